@@ -34,6 +34,17 @@ def test_replaced_key_alone_is_refused(tmp_path: Path) -> None:
         assert node.process.poll() == 1
 
 
+def test_handover_stays_pending_without_previous_key_file(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        node = start_founders(stack, tmp_path)[0]
+        run_command("key", "generate", node.directory / "new.key")
+        node.stop()
+        node.settings = node.settings | {"key_file": "new.key"}
+        node.start()
+        wait_until(lambda: is_ready(node.url))
+        assert fetch_json(node.url, "consensus")["signing"]["is_handover_pending"]
+
+
 def test_retired_key_is_not_ready_on_a_network_that_continues(tmp_path: Path) -> None:
     with ExitStack() as stack:
         node, observer, *_ = start_founders(stack, tmp_path)

@@ -99,7 +99,7 @@ pub struct SigningView {
     pub reported_weight_share: Option<f64>,
     /// Whether another process has recently used this node's key.
     pub is_key_duplicated: bool,
-    /// Whether the node still signs with its previous key.
+    /// Whether the node still signs with its previous key, or an earlier key of its data directory has weight and does not sign.
     pub is_handover_pending: bool,
     /// The height of this node's latest signature since start-up.
     pub last_signed_height: Option<u64>,

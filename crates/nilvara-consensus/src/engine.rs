@@ -141,6 +141,8 @@ pub struct EngineOptions {
     pub trusted_boundary: Option<Hash>,
     /// The configured key, if it has retired and the engine runs under another. The status reports its weight.
     pub retired_key: Option<PublicKey>,
+    /// The other keys that have run in the data directory. They affect only the status.
+    pub unconfigured_keys: Vec<PublicKey>,
     /// For the simulator. A node has no setting for it.
     pub variant: Option<Variant>,
 }

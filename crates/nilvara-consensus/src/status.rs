@@ -68,7 +68,7 @@ pub struct SigningStatus {
     pub is_key_duplicated: bool,
     /// Whether another process with this key has stopped this one from signing until a restart.
     pub is_key_in_use: bool,
-    /// Whether the node still signs with its previous key.
+    /// Whether the node still signs with its previous key, or an earlier key of its data directory has weight and does not sign.
     pub is_handover_pending: bool,
     /// The height of this node's latest signature since start-up.
     pub last_signed_height: Option<u64>,

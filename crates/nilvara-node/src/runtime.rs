@@ -100,6 +100,7 @@ fn build_engine_setup(
             reference_hash_rate: config.consensus.reference_hash_rate,
             trusted_boundary: config.consensus.checkpoint,
             retired_key: recovered.is_retired.then(|| key.public_key()),
+            unconfigured_keys: recovered.unconfigured_keys.clone(),
             variant: None,
         },
         ..EngineSetup::new(genesis, Arc::new(key), rand::random())

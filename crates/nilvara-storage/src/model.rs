@@ -61,6 +61,8 @@ pub struct Recovered {
     pub is_disk_trusted: bool,
     /// Whether [`Store::retire_key`](crate::Store::retire_key) has ended the key's signing.
     pub is_retired: bool,
+    /// The keys that have run in this directory, and that the store was not opened with.
+    pub unconfigured_keys: Vec<PublicKey>,
     /// The height of the last committed block.
     pub stored_height: u64,
     /// The height and hash of the last block that the node has reported final.

@@ -247,6 +247,10 @@ impl Signers {
         Ok(signers)
     }
 
+    pub fn list_unconfigured_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.record.keys.keys().filter(|key| self.key_states.iter().all(|(configured, _)| configured != *key))
+    }
+
     /// Replaces the retirement `old` of each configured key with `new`. Returns whether any key had it.
     pub fn replace_retirement(&mut self, old: LoggedRetirement, new: LoggedRetirement) -> bool {
         let mut is_changed = false;

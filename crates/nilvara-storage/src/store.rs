@@ -164,6 +164,7 @@ impl Store {
                 .or_else(|| is_legacy_new_key(&store.directory.path, genesis, key).then(Vec::new)),
             is_disk_trusted: signers.is_trusted,
             is_retired: signers.is_retired,
+            unconfigured_keys: signers.list_unconfigured_keys().copied().collect(),
             stored_height,
             final_block: state.get_reported_block(),
             tentative_blocks: store.log.read_tentative_blocks()?,
@@ -181,16 +182,15 @@ impl Store {
         if genesis.find_predecessor_hash().is_none() {
             return Ok(());
         }
-        let Signers { key_states, record, .. } = &self.signers;
         let network_id = genesis.compute_network_id();
         // A moved directory is newer than its blocks, and a pruned one older.
         let birth_time = self.directory.path.metadata().and_then(|metadata| metadata.created());
         let block_times_ms = ([1, self.reader.get_first_contiguous_height()].into_iter())
             .filter_map(|height| Some(self.reader.read_summary(height).ok()?.into_option()?.timestamp_ms));
         let times_ms = Vec::from_iter(block_times_ms.chain(birth_time.map(to_unix_ms)));
-        for (_, state) in key_states {
+        for (_, state) in &self.signers.key_states {
             state.record_successor(genesis, self.log.state.stored_height == 0, &times_ms)?;
-            for key in record.keys.keys().filter(|key| key_states.iter().all(|(configured, _)| configured != *key)) {
+            for key in self.signers.list_unconfigured_keys() {
                 let other_state = KeyState::open_unlocked(state.get_root(), key, network_id)?;
                 other_state.record_successor(genesis, false, &times_ms)?;
             }

@@ -121,7 +121,8 @@ impl Consensus {
             is_disk_trusted: self.signing.state().is_trusted,
             reported_weight_share: (!self.signing.is_resumed()).then(|| to_share(self.sum_reported_weight())),
             required_report_share: self.find_unmet_report_share(),
-            is_handover_pending: self.is_handover_pending(),
+            is_handover_pending: self.is_handover_pending()
+                || missing.iter().any(|signer| self.options.unconfigured_keys.contains(&signer.key)),
             is_key_in_use: self.is_key_in_use,
             is_key_duplicated: self.is_key_in_use
                 || self.duplicate_key_time.is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
