@@ -4,8 +4,8 @@ use crate::{
     cluster::Cluster,
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
-        configure_rate_after_restore, create_parameters, get_attacker_share, restore_node_after_departure,
-        resumes_on_stale_reports, run_epochs, start_cluster, start_small_cluster,
+        configure_rate_after_restore, create_parameters, get_attacker_share, is_finalizing,
+        restore_node_after_departure, resumes_on_stale_reports, run_epochs, start_cluster, start_small_cluster,
     },
 };
 
@@ -82,8 +82,10 @@ fn a_signer_finalizes_with_a_quorum_that_mines_less_than_its_weight() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_restored_node_resumes_beside_an_honest_key_with_a_third() {
-    let signing = configure_rate_after_restore(1).get_status(1).signing;
+    let mut cluster = configure_rate_after_restore(1);
+    let signing = cluster.get_status(1).signing;
     assert!(signing.is_signing, "known issue: the other reporters have under a third of the weight");
+    assert!(is_finalizing(&mut cluster, 1), "{:?}", cluster.get_status(1));
 }
 
 #[test]

@@ -48,7 +48,7 @@ fn start_cluster_with_outage() -> Cluster {
     cluster
 }
 
-fn is_finalizing(cluster: &mut Cluster, index: usize) -> bool {
+pub fn is_finalizing(cluster: &mut Cluster, index: usize) -> bool {
     let final_height = cluster.get_status(index).final_height;
     cluster.run_steps(32);
     cluster.get_status(index).final_height > final_height
