@@ -13,7 +13,7 @@ use nilvara_types::encode;
 
 use crate::{
     Result,
-    record::{Extent, PAGE_BYTES, RecordFile, RecordKind, write_atomically},
+    record::{Extent, PAGE_BYTES, RecordFile, RecordKind, write_and_open_file},
 };
 
 pub const RUN_EXTENSION: &str = "run";
@@ -83,7 +83,10 @@ pub struct Run {
 
 impl Run {
     pub fn open(path: &Path) -> Result<Self> {
-        let file = RecordFile::open(path)?;
+        Self::from_file(RecordFile::open(path)?)
+    }
+
+    fn from_file(file: RecordFile) -> Result<Self> {
         let header_extent = file.read_header(0)?.1;
         let entries = file.read_header(header_extent.get_end_offset())?.1;
         let header: RunHeader = file.decode_extent(header_extent)?;
@@ -105,7 +108,7 @@ impl Run {
         check_source: impl Fn() -> Result<()>,
     ) -> Result<Self> {
         let path = directory.join(format!("{:012}-{:012}.{RUN_EXTENSION}", header.first_height, header.last_height));
-        write_atomically(&path, |writer| {
+        write_and_open_file(&path, |writer| {
             writer.append_record(RecordKind::Value, &encode(&header))?;
             writer.append_header(RecordKind::Value, header.entry_count * ENTRY_BYTES as u64)?;
             let mut batch = Vec::new();
@@ -119,8 +122,8 @@ impl Run {
                 }
                 writer.append_pages(batch.as_flattened())?;
             }
-        })?;
-        Self::open(&path)
+        })
+        .and_then(Self::from_file)
     }
 
     fn count_pages(&self) -> u64 {

@@ -299,6 +299,14 @@ pub fn write_atomically(path: &Path, write: impl FnOnce(&mut RecordWriter) -> Re
     file.commit()
 }
 
+/// Like [`write_atomically`]. Opens the file before it is renamed to `path`, from where it may be deleted at once.
+pub fn write_and_open_file(path: &Path, write: impl FnOnce(&mut RecordWriter) -> Result<()>) -> Result<RecordFile> {
+    let mut file = AtomicFile::create(path)?;
+    write(&mut file.writer)?;
+    let reader = RecordFile { path: path.to_owned(), ..RecordFile::open(&file.writer.file.path)? };
+    file.commit().map(|()| reader)
+}
+
 pub fn write_value_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {
     write_atomically(path, |writer| writer.append_record(RecordKind::Value, &encode(value)).map(drop))
 }
