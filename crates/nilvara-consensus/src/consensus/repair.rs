@@ -77,6 +77,11 @@ impl Consensus {
     fn compare_progress(&mut self, peer: PeerId) {
         self.send_messages(peer, self.list_latest_commits().pop().map(ConsensusMessage::Certificate));
         self.send_evidence(peer);
+        // A peer with another boundary cannot verify the epochs after it, and sync compares only stored blocks.
+        for epoch in self.tree.stored().height() / self.parameters().epoch_length..self.epoch() {
+            let commit = self.pool.list_commits(epoch, 0).next().cloned();
+            self.send_messages(peer, commit.map(ConsensusMessage::Certificate));
+        }
         self.send_progress(peer);
         self.repair.peers.entry(peer).or_default().is_compared = true;
     }
