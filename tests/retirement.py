@@ -12,12 +12,16 @@ from processes import start_process, stop_process
 from devnet import Devnet, run_command, run_devnet, wait_until
 
 
-def query_account(devnet: Devnet, index: int) -> dict:
+def query_node(devnet: Devnet, index: int, path: str) -> dict:
     """Returns the body of node `index`'s response, which is empty if the node does not listen."""
     with suppress(urllib3.exceptions.HTTPError):
-        url = f"{devnet.urls[index]}/v1/accounts/{devnet.keys[0].address}"
+        url = f"{devnet.urls[index]}/v1/{path}"
         return urllib3.request("GET", url, retries=False).json()
     return {}
+
+
+def query_account(devnet: Devnet, index: int) -> dict:
+    return query_node(devnet, index, f"accounts/{devnet.keys[0].address}")
 
 
 def wait_for_height(devnet: Devnet, index: int, min_height: int, timeout: float = 180) -> int:
@@ -51,7 +55,12 @@ def assert_syncing(devnet: Devnet) -> None:
 
 @contextmanager
 def run_restored_node(
-    directory: Path, *, retires_original: bool = True, retires_backup: bool = False, has_successor: bool = False
+    directory: Path,
+    *,
+    retires_original: bool = True,
+    retires_backup: bool = False,
+    has_successor: bool = False,
+    missed_block_count: int = 0,
 ) -> Iterator[tuple[Devnet, int]]:
     """Yields a retired network in which only node 0 runs, and a height above the backup that this node has reported."""
     with run_devnet(directory) as devnet, ExitStack() as stack:
@@ -63,6 +72,8 @@ def run_restored_node(
         reported_height = wait_for_height(devnet, 0, wait_for_height(devnet, 0, 2) + 5)
         wait_for_height(devnet, 1, reported_height)
         for index, entry in enumerate(devnet.nodes):
+            if index == 1 and missed_block_count:
+                wait_for_height(devnet, 1, wait_for_height(devnet, 1, 1) + missed_block_count)
             stop_process(entry["pid"])
             if index > 0 or retires_original:
                 retire_node(entry, directory / f"{index}.report")

@@ -4,9 +4,17 @@ from pathlib import Path
 
 import pytest
 from processes import start_process, stop_process
-from retirement import assert_syncing, create_successor, retire_node, run_restored_node, wait_for_height
+from retirement import (
+    assert_syncing,
+    create_successor,
+    query_account,
+    query_node,
+    retire_node,
+    run_restored_node,
+    wait_for_height,
+)
 
-from devnet import run_command, run_devnet
+from devnet import run_command, run_devnet, wait_until
 
 
 @pytest.mark.parametrize("retires_backup", [False, True])
@@ -21,6 +29,22 @@ def test_restored_retired_node_answers_once_it_has_caught_up(tmp_path: Path) -> 
             start_process(stack, node["command"])
         wait_for_height(devnet, 1, reported_height)
         wait_for_height(devnet, 0, reported_height, timeout=20)
+
+
+def test_restored_retired_node_catches_up_without_a_successor(tmp_path: Path) -> None:
+    with run_restored_node(tmp_path) as (devnet, reported_height), ExitStack() as stack:
+        for node in devnet.nodes[1:]:
+            start_process(stack, node["command"])
+
+        def has_caught_up() -> bool:
+            if query_account(devnet, 0).get("height", 0) >= reported_height:
+                return True
+            # The peers can commit one more block while they stop. See `known_issues/test_early_retirement.py`.
+            final_height = query_node(devnet, 0, "status").get("final_height", 0)
+            return reported_height <= final_height < query_node(devnet, 0, "consensus").get("committed_height", 0)
+
+        wait_until(lambda: query_account(devnet, 1))
+        wait_until(has_caught_up, 20)
 
 
 def test_node_that_first_retires_on_a_backup_serves_no_old_balance(tmp_path: Path) -> None:

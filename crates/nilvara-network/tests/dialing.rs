@@ -132,10 +132,17 @@ fn peers_without_an_address_leave_a_third_of_the_inbound_slots_to_others() {
         let address = (index > 20).then(|| format!("node{index}.invalid:7421"));
         protocol.handle_link(Link { peer, node_key: [index; 32], ip_address, address, is_outbound: false });
     }
-    // The trials of the peers above the limit end.
-    list_dials(&mut protocol);
-    let peers = protocol.list_peers();
-    assert_eq!((peers.len(), peers.iter().filter(|peer| peer.address.is_some()).count()), (18, 6));
+    let count_peers = |protocol: &Protocol| {
+        let peers = protocol.list_peers();
+        (peers.len(), peers.iter().filter(|peer| peer.address.is_some()).count())
+    };
+    // Peers 19 and 20 exceed the 18 slots until their trials end.
+    assert_eq!(count_peers(&protocol), (20, 6));
+    for second in 0..60 {
+        protocol.set_time(Duration::from_secs(second));
+        protocol.poll();
+        assert_eq!(count_peers(&protocol), (if second < 20 { 20 } else { 18 }, 6), "after {second} s");
+    }
 }
 
 #[test]

@@ -233,6 +233,8 @@ async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
         (&[(100, 100, 100, 7), (100, 60, 100, 10)], 7, 1.0),
         (&[(100, 100, 100, 7), (100, 60, 100, 10), (100, 60, 100, 10)], 7, 1.0),
         (&[(100, 100, 100, 7), (100, 60, 100, 10)], 9, TABLE_RISK),
+        (&[(100, 60, 100, 10); 2], 7, 1.0),
+        (&[(100, 60, 100, 10)], 9, TABLE_RISK),
         (&[(100, 31, 323, 7), (100, 31, 323, 7)], 7, TABLE_RISK),
         (&[(100, 31, 323, 7), (100, 20, 323, 10)], 7, 1.0),
         (&[(100, 12, 100, 10), (100, 12, 100, 10)], 7, 1.0),
@@ -258,8 +260,10 @@ async fn a_checkpoint_of_version_1_does_not_hide_lost_work() {
 #[tokio::test]
 async fn stalls_that_have_lasted_for_weeks_count_as_lost_work() {
     let windows = [&[(100, 100, 100, 10)][..], &[(100, 70, 100, 10); 24]].concat();
-    let (receipt, file) = build_receipt_after(&windows, 7).await;
-    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0);
+    for windows in [&windows[..], &windows[1..]] {
+        let (receipt, file) = build_receipt_after(windows, 7).await;
+        assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "{} windows", windows.len());
+    }
 }
 
 #[tokio::test]

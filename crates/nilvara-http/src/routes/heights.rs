@@ -262,6 +262,31 @@ mod tests {
     }
 
     #[test]
+    fn a_run_of_false_timestamps_does_not_affect_much_later_periods() {
+        for false_timestamp_ms in [0, u64::MAX] {
+            let read_timestamp =
+                |height| Ok(if (100..200).contains(&height) { false_timestamp_ms } else { height * INTERVAL_MS });
+            let boundary = find_boundary(1..=1_000, 900 * INTERVAL_MS, &read_timestamp).unwrap();
+            assert_eq!(boundary, Some(Boundary { height: 899, closing_height: Some(902) }));
+        }
+    }
+
+    #[test]
+    fn a_period_that_ends_in_an_outage_contains_no_later_block() {
+        let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from(height > 100) * 7_200_000);
+        let find = |last_height| find_boundary(1..=last_height, 500 * INTERVAL_MS, &read_timestamp).unwrap().unwrap();
+        assert!((100..300).all(|last_height| find(last_height).height == 100));
+        assert!(find(300).closing_height.is_some());
+    }
+
+    #[test]
+    fn a_node_that_never_held_the_blocks_of_wrong_clocks_closes_no_other_boundary() {
+        let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from((100..300).contains(&height)) * 7_200_000);
+        let find = |first_height| find_boundary(first_height..=1_000, 900 * INTERVAL_MS, &read_timestamp).unwrap();
+        assert!(find(600).is_none() || find(600) == find(1));
+    }
+
+    #[test]
     fn a_boundary_near_the_first_stored_height_is_unknown() {
         assert_eq!(find_boundary(390..=1_000, 460 * INTERVAL_MS, &read_timestamp).unwrap(), None);
     }

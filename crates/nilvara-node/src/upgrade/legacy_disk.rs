@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use nilvara_config::NodeConfig;
-use nilvara_storage::{Recovered, Store, StoreOptions};
+use nilvara_storage::{Recovered, Store, StoreOptions, StoreReader};
 use nilvara_types::{Genesis, PublicKey};
 
 use super::{LegacyRecord, legacy_successors::record_legacy_successors};
@@ -103,12 +103,17 @@ impl UpgradeMarker {
 
     /// Returns whether a directory that ends at this block cannot even count as a copy. An empty file covers the blocks up to
     /// its time. A copy needs every signer's report, so one correct clock keeps a completed upgrade from being repeated.
-    pub fn covers_block(&self, height: u64, timestamp_ms: u64) -> Result<bool> {
+    fn covers_block(&self, height: u64, timestamp_ms: u64) -> Result<bool> {
         Ok(self.read_contents()?.iter().any(|content| match *content {
             MarkerContent::Missing => false,
             MarkerContent::Height(marked_height) => marked_height >= height,
             MarkerContent::Empty(time) => time >= SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms),
         }))
+    }
+
+    /// Applies [`Self::covers_block`] to the block of `store` at `height`.
+    pub fn covers_stored_block(&self, store: &StoreReader, height: u64) -> Result<bool> {
+        self.covers_block(height, store.read_summary(height)?.into_option().map_or(0, |block| block.timestamp_ms))
     }
 
     pub fn raise_height(&self, height: u64) -> Result<()> {
@@ -179,7 +184,11 @@ mod tests {
             }
         }
         let is_trusted = || open_store(&config, &genesis, &key, StoreOptions::default()).unwrap().1.is_disk_trusted;
-        [is_trusted(), is_trusted(), marker.covers_height(height + 1).unwrap()]
+        let results = [is_trusted(), is_trusted(), marker.covers_height(height + 1).unwrap()];
+        let reader = open_store(&config, &genesis, &key, StoreOptions::default()).unwrap().0.create_reader();
+        let is_excluded = results[2] && marker_depth != Some(EMPTY_MARKER_DEPTH);
+        assert_eq!(marker.covers_stored_block(&reader, height + 1).unwrap(), is_excluded, "excluded even as a copy");
+        results
     }
 
     #[test]

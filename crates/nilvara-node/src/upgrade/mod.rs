@@ -108,8 +108,7 @@ impl UpgradeWorker {
     pub fn new(context: Arc<Context>, setup: SyncSetup, recovered: &Recovered) -> Result<Self> {
         let (marker, is_disk_trusted) =
             (UpgradeMarker::new(&context.config, &context.genesis)?, recovered.is_disk_trusted);
-        let last = context.store.read_summary(recovered.stored_height)?.into_option();
-        let is_covered = marker.covers_block(recovered.stored_height, last.map_or(0, |last| last.timestamp_ms))?;
+        let is_covered = marker.covers_stored_block(&context.store, recovered.stored_height)?;
         let is_superseded = !is_disk_trusted && (is_covered || recovered.signing_state.is_some());
         let legacy_record = LegacyRecord::from_recovered(recovered)?.filter(|_| !is_superseded);
         let legacy_record = legacy_record.or(is_disk_trusted.then(Default::default));

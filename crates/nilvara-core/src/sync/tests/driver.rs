@@ -35,8 +35,9 @@ pub struct Driver<'a> {
     pub syncing_changes: Vec<bool>,
     /// The stored height at each `StartEngine`.
     pub engine_heights: Vec<u64>,
-    /// The unresolved ones.
+    /// Includes the resolved ones.
     pub conflicts: Vec<Conflict>,
+    unresolved_conflict_heights: Vec<u64>,
     pub synchronizer: Synchronizer,
     peers: Vec<Peer<'a>>,
     /// By arrival time and request id.
@@ -64,6 +65,7 @@ impl<'a> Driver<'a> {
             syncing_changes: Vec::new(),
             engine_heights: Vec::new(),
             conflicts: Vec::new(),
+            unresolved_conflict_heights: Vec::new(),
             synchronizer,
             peers,
             responses: BTreeMap::new(),
@@ -153,12 +155,19 @@ impl<'a> Driver<'a> {
                 self.synchronizer.handle_input(self.now, SyncInput::Applied);
             }
             SyncEffect::ResolveConflict { checkpoint_height } => {
-                self.conflicts.retain(|conflict| conflict.height > checkpoint_height)
+                self.unresolved_conflict_heights.retain(|height| *height > checkpoint_height)
             }
             SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
             SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),
-            SyncEffect::Engine(Input::Conflict(conflict)) => self.conflicts.push(conflict),
+            SyncEffect::Engine(Input::Conflict(conflict)) => {
+                self.unresolved_conflict_heights.push(conflict.height);
+                self.conflicts.push(conflict);
+            }
             SyncEffect::Engine(input) => panic!("unexpected {input:?}"),
         }
+    }
+
+    pub fn has_unresolved_conflict(&self) -> bool {
+        !self.unresolved_conflict_heights.is_empty()
     }
 }

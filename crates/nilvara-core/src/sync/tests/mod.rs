@@ -499,8 +499,13 @@ fn a_fork_below_a_checkpoint_that_the_node_has_not_reached_is_ignored() {
     let (source, rival) = (build_history(20), build_history(0).with_blocks(8, Some(5)));
     let (boundary, peers) = (Some(source.blocks[&12].block.hash()), [&rival, &source].map(create_honest_peer));
     let mut driver = Driver::new(build_history(7), peers.into(), |setup| setup.required_boundary = boundary);
+    // Until headers link the stored block to the checkpoint, the node may be on the wrong branch.
+    assert!(driver.run_until(2, Driver::has_unresolved_conflict));
+    assert!(driver.run_until(10, |driver| !driver.has_unresolved_conflict()));
+    let conflict_count = driver.conflicts.len();
     driver.reach_height(20, 60);
-    assert!(driver.conflicts.is_empty());
+    driver.run_until(90, |_| false);
+    assert_eq!(driver.conflicts.len(), conflict_count, "the node has halted again");
 }
 
 #[test]
@@ -516,7 +521,7 @@ fn only_a_node_on_the_side_of_its_checkpoint_reaches_it_despite_a_fork() {
                 (setup.required_boundary, setup.is_halted) = (Some(source.blocks[&12].block.hash()), is_halted);
             });
             driver.run_until(200, |_| false);
-            let result = (driver.history.get_stored_height(), driver.conflicts.is_empty());
+            let result = (driver.history.get_stored_height(), !driver.has_unresolved_conflict());
             assert_eq!(result, (expected_height, expected_height == 20), "from height {}", own.get_stored_height());
         }
     }
@@ -529,7 +534,9 @@ fn a_node_on_another_branch_stays_halted_after_epoch_proofs_have_led_to_its_chec
     let peers = vec![create_misleading_peer(&source, 20, ROUND_TRIP)];
     let mut driver = Driver::new(own, peers, |setup| setup.required_boundary = Some(source.blocks[&12].block.hash()));
     assert!(driver.run_until(30, |driver| !driver.conflicts.is_empty()));
-    assert!(!driver.run_until(90, |driver| driver.conflicts.is_empty() || driver.history.get_stored_height() > 5));
+    assert!(
+        !driver.run_until(90, |driver| !driver.has_unresolved_conflict() || driver.history.get_stored_height() > 5)
+    );
 }
 
 #[test]
