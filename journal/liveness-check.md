@@ -169,3 +169,30 @@ The guess was right: the miner stays for over half of the window of 192 heights,
 the stall lasts until operators set `consensus.reference_hash_rate`. A node cannot tell this from an outage of nine tenths of the miners, in which it must not finalize.
 
 `crates/nilvara-sim/tests/simulation/liveness.rs` has an expected failure for this case, and for the first two causes above.
+
+## Repetition at 6a055eb
+
+No fix was tried. The campaign's 45 runs of `chosen` and `hour` at 024e5fb met every limit. Their worst times equal those of c4b2ff4, except for one recovery of 5.0 s instead of 7.0 s.
+
+### Chosen delays (K38, K39)
+
+Each strategy ran for one hour with seeds 1 to 12, and with the arguments above. No run had a conflict, a halt or a penalty of an honest node.
+
+| Strategy | p99 | Hours with a stall over 60 s | Longest stall | Selected draw | The same at c5a38ba |
+|---|---|---|---|---|---|
+| `leader-suppression` | 50.9 to 62.5 s | 2 | 64.0 s | 128.2 s | 122.6 s |
+| `forced-backoff` | 45.6 to 58.0 s | 1 | 61.1 s | 84.2 s | 80.3 s |
+
+The selected draw is `--nodes 7 --duration 4m --rate 100 --tick 100ms --seed 2127`, the best for the attacker among the heights 4 to 17 of 8,000 seeds. It leads six
+consecutive heights, one of them with seven keys. So twelve hours understate the tail. The difference from c5a38ba was not traced.
+Both runs are expected failures in `tests/simulation/liveness.rs`.
+
+### Retargeting (K40, K41)
+
+The tenfold miner that leaves after a minute still stalls finality for 23.7 s. The model of `chain/tests/retarget.rs` has three expected failures (one seed, no network):
+
+| Case | Result |
+|---|---|
+| A tenfold fall of the hash rate on `one-block` or `k51` | The work is within 25% after 1,827 s |
+| A hundredfold fall on `fast` | After 293 s |
+| Three quarters of the votes have a clock at a tenth of its speed | The work reaches 9.3 times the ideal one within 60 heights |

@@ -111,6 +111,30 @@ fn a_tenfold_miner_that_leaves_after_a_minute_stalls_for_under_20_seconds() {
     assert!(stall_seconds < 20.0, "known issue: a stall of {stall_seconds} s");
 }
 
+/// Returns the longest stall under chosen delays. In this seed's leader draw, the attacker leads the heights 4 to 9.
+fn measure_stall_of_consecutive_leaders(attack: LivenessAttack) -> f64 {
+    let mut options = create_options(attack, 100, 240, &[]);
+    (options.seed, options.transfer_rate, options.tick) = (2_127, 100, Duration::from_millis(100));
+    let report = run_simulation(&options).unwrap();
+    assert_eq!([report.conflict_count, report.honest_penalty_count, report.halt_count], [0; 3]);
+    assert!(report.longest_stall_seconds < 150.0, "{report:?}");
+    report.longest_stall_seconds
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn twin_blocks_that_suppress_honest_leaders_stall_for_at_most_a_minute() {
+    let stall_seconds = measure_stall_of_consecutive_leaders(LivenessAttack::LeaderSuppression);
+    assert!(stall_seconds <= 60.0, "known issue: a stall of {stall_seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_attacker_that_leads_consecutive_heights_stalls_for_at_most_a_minute() {
+    let stall_seconds = measure_stall_of_consecutive_leaders(LivenessAttack::ForcedBackoff);
+    assert!(stall_seconds <= 60.0, "known issue: a stall of {stall_seconds} s");
+}
+
 /// Returns the options of `node_count` honest nodes with ordinary delays and epochs of 8 heights.
 fn create_honest_options(node_count: usize, seconds: u64, faults: &[&str]) -> SimulationOptions {
     let mut options = SimulationOptions {

@@ -22,14 +22,19 @@ struct Model {
     hash_rate: f64,
     /// From the `k`-th vote on a block to the next prepared block.
     spread_ms: f64,
-    /// Of an attacker that has a quarter of the votes and leads a quarter of the blocks, with as few honest votes as it can.
+    /// Of an attacker that has `attacker_share` of the votes and leads that share of the blocks, with as few honest votes as it can.
     false_clock: Option<FalseClock>,
+    attacker_share: f64,
     omitted_votes: Vec<(u64, Work, Vec<Vote>)>,
 }
 
 impl Model {
     fn new(spread_ms: f64) -> Self {
-        let parameters = Parameters { epoch_length: 100, ..Profile::Fast.to_parameters() };
+        Self::from_profile(Profile::Fast, spread_ms)
+    }
+
+    fn from_profile(profile: Profile, spread_ms: f64) -> Self {
+        let parameters = Parameters { epoch_length: 100, ..profile.to_parameters() };
         let mut model = Self {
             retarget: Retarget::new(parameters.initial_vote_work),
             reference_rate: ReferenceRate::new(&parameters, parameters.initial_vote_work),
@@ -40,6 +45,7 @@ impl Model {
             hash_rate: 1.0,
             spread_ms,
             false_clock: None,
+            attacker_share: 0.25,
             omitted_votes: Vec::new(),
         };
         model.mine_heights(40);
@@ -57,7 +63,7 @@ impl Model {
                 break;
             }
             let create_vote = |timestamp_ms: f64| Vote::new(Hash::ZERO, create_key(0), timestamp_ms as u64, 0);
-            match self.false_clock.filter(|_| self.rng.random_bool(0.25)) {
+            match self.false_clock.filter(|_| self.rng.random_bool(self.attacker_share)) {
                 Some(read_clock) => votes.push(create_vote(read_clock(self.height, self.now_ms))),
                 None => honest_votes.push(create_vote(self.now_ms)),
             }
@@ -65,7 +71,7 @@ impl Model {
                 end_ms = self.now_ms + self.spread_ms * self.rng.random_range(0.7..1.3);
             }
         }
-        let is_attacker_leader = self.false_clock.is_some() && self.rng.random_bool(0.25);
+        let is_attacker_leader = self.false_clock.is_some() && self.rng.random_bool(self.attacker_share);
         votes.extend(honest_votes.drain(..quorum_size.saturating_sub(votes.len())));
         self.omitted_votes.push((self.height, work, honest_votes));
         let mut included = vec![(self.height, work, votes)];
@@ -116,6 +122,40 @@ fn the_work_follows_a_tenfold_change_within_a_minute() {
             assert_within("afterwards", model.mine_heights(300), 1.12);
         }
     }
+}
+
+/// Returns the seconds until the work is within 25% of the ideal one, after the hash rate has fallen by `factor`.
+fn measure_retargeting_seconds(profile: Profile, factor: f64) -> f64 {
+    let mut model = Model { hash_rate: factor, ..Model::from_profile(profile, 950.0) };
+    model.mine_heights(100);
+    assert_within("before the fall", model.mine_heights(1), 1.25);
+    let start_ms = model.now_ms;
+    model.hash_rate = 1.0;
+    assert!((0..40).any(|_| (model.mine_height() - 1.0).abs() <= 0.25), "the work has not followed in 40 heights");
+    (model.now_ms - start_ms) / 1e3
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_work_follows_a_tenfold_fall_within_ten_minutes_with_15_second_blocks() {
+    let seconds = [Profile::OneBlock, Profile::K51].map(|profile| measure_retargeting_seconds(profile, 10.0));
+    assert!(seconds.iter().all(|seconds| *seconds < 600.0), "known issue: retargeting takes {seconds:.0?} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_work_follows_a_hundredfold_fall_within_a_minute() {
+    let seconds = measure_retargeting_seconds(Profile::Fast, 100.0);
+    assert!(seconds < 65.0, "known issue: retargeting takes {seconds:.0} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn false_timestamps_of_a_majority_have_a_bounded_effect() {
+    let slow_clock: FalseClock = |_, now| 1e12 + (now - 1e12) / 10.0;
+    let mut model = Model { false_clock: Some(slow_clock), attacker_share: 0.75, ..Model::new(50.0) };
+    let (_, max_ratio) = model.mine_heights(60);
+    assert!(max_ratio <= 1.25, "known issue: the work reaches {max_ratio:.1} times the ideal one");
 }
 
 #[test]
