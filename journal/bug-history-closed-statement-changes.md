@@ -33,6 +33,8 @@ A run with future timestamps in a period's last 15 minutes also ended it early, 
 The period closes when that reaches its end, at the last crossing. Unlike the chain clock below, it forgets a wrong run at once, and needs no earlier block.
 The bisection also probes the 15 minutes below its result, because a short run of slow clocks after the closing could attract it.
 
+Its first form [mishandled alternating clocks](bug-history-alternating-clocks-move-day.md).
+
 **Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours`, `future_timestamps_shortly_before_the_boundary_do_not_move_it` and
 `a_closed_boundary_stays_if_clocks_are_wrong_for_under_14_minutes`. A test that required closing three blocks after an outage was replaced: those blocks equal the start of a wrong run.
 

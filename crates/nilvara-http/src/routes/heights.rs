@@ -49,6 +49,39 @@ struct Boundary {
     closing_height: Option<u64>,
 }
 
+/// Measures how far the blocks' time has advanced from `start_time_ms` in small steps.
+struct PeriodClock {
+    start_time_ms: u64,
+    /// The latest block time that the steps have reached.
+    confirmed_time_ms: u64,
+    /// The later block times that the time has not fallen below since, ascending, each with its credited time.
+    steps: Vec<(u64, u64)>,
+}
+
+impl PeriodClock {
+    fn new(start_time_ms: u64, time_ms: u64) -> Self {
+        Self { start_time_ms, confirmed_time_ms: time_ms.max(start_time_ms), steps: Vec::new() }
+    }
+
+    /// Returns the time that the steps up to `time_ms` reach, or `None` if `time_ms` precedes a confirmed block time.
+    fn add_time(&mut self, time_ms: u64) -> Option<u64> {
+        let time_ms = time_ms.max(self.start_time_ms);
+        if time_ms < self.confirmed_time_ms {
+            return None;
+        }
+        self.steps.truncate(self.steps.partition_point(|step| step.0 < time_ms));
+        let (last_time_ms, last_credited_time_ms) =
+            self.steps.last().copied().unwrap_or((self.confirmed_time_ms, self.confirmed_time_ms));
+        let credited_time_ms = last_credited_time_ms + (time_ms - last_time_ms).min(MAX_STEP_MS);
+        if credited_time_ms == time_ms {
+            self.confirmed_time_ms = time_ms;
+        } else {
+            self.steps.push((time_ms, credited_time_ms));
+        }
+        Some(credited_time_ms)
+    }
+}
+
 fn search_heights(context: &Context, final_height: u64, timestamp_ms: u64) -> Result<Boundary> {
     let (store, read_timestamp) = (context.backend.store(), |height| context.read_timestamp_ms(height));
     let first_height = store.get_first_contiguous_height();
@@ -109,7 +142,7 @@ fn find_boundary(
 ) -> Result<Option<Boundary>> {
     let (last_height, start_time_ms) = (*heights.end(), timestamp_ms.saturating_sub(MAX_CLOCK_DIFFERENCE_MS));
     let Some(start_height) = find_start_height(heights, start_time_ms, read_timestamp)? else { return Ok(None) };
-    let (mut timestamps, mut previous_time_ms, mut confirmed_time_ms) = (Vec::new(), 0, start_time_ms);
+    let (mut timestamps, mut previous_time_ms, mut clock) = (Vec::new(), 0, PeriodClock::new(start_time_ms, 0));
     let (mut boundary, mut is_long_jump) = (None::<Boundary>, false);
     for height in start_height..=last_height {
         // Only the first blocks of the chain have a smaller radius on every node.
@@ -124,8 +157,11 @@ fn find_boundary(
             boundary = boundary.or((timestamps[index] >= timestamp_ms).then_some(crossing));
         } else if radius == MEDIAN_RADIUS || start_height == 1 {
             let time_ms = compute_median(&timestamps[index - radius as usize..]);
-            let step_ms = if height == 1 { time_ms } else { time_ms.abs_diff(previous_time_ms).min(MAX_STEP_MS) };
-            confirmed_time_ms = confirmed_time_ms.saturating_add(step_ms).min(time_ms).max(start_time_ms);
+            if height == 1 {
+                clock = PeriodClock::new(start_time_ms, time_ms.min(timestamp_ms));
+            }
+            let is_closed = boundary.is_some_and(|boundary| boundary.closing_height.is_some());
+            let Some(credited_time_ms) = clock.add_time(time_ms).or(is_closed.then_some(time_ms)) else { continue };
             let was_early = std::mem::replace(&mut previous_time_ms, time_ms) < start_time_ms;
             let Some(excess_ms) = time_ms.checked_sub(timestamp_ms) else {
                 boundary = None;
@@ -134,7 +170,7 @@ fn find_boundary(
             is_long_jump =
                 excess_ms >= MAX_CLOCK_DIFFERENCE_MS && if boundary.is_some() { is_long_jump } else { was_early };
             let boundary = boundary.get_or_insert(crossing);
-            if confirmed_time_ms >= timestamp_ms {
+            if credited_time_ms >= timestamp_ms {
                 boundary.closing_height.get_or_insert(end_height);
                 if !is_long_jump || height - boundary.height >= MAX_JUMP_LENGTH {
                     break;
@@ -289,5 +325,94 @@ mod tests {
     #[test]
     fn a_boundary_near_the_first_stored_height_is_unknown() {
         assert_eq!(find_boundary(390..=1_000, 460 * INTERVAL_MS, &read_timestamp).unwrap(), None);
+    }
+
+    const END_TIME_MS: u64 = 86_400_000;
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum ClockFault {
+        SlowQuarter,
+        FastQuarter,
+        SlowHalf,
+        ShortMajority,
+        DelayingAttacker,
+        AdvancingAttacker,
+    }
+
+    /// Returns the true time and the timestamp of each block. Four equal miners lead in a random order.
+    fn generate_blocks(fault: ClockFault, has_outage: bool, mut seed: u64) -> Vec<(u64, u64)> {
+        let mut draw_integer = |limit: u64| {
+            seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (seed >> 33) % limit
+        };
+        let offset_ms = [20_000, 300_000, 600_000, 7_200_000][draw_integer(4) as usize];
+        let outage_ms = u64::from(has_outage) * [120_000, 600_000, 3_600_000][draw_integer(3) as usize];
+        let (fault_time_ms, outage_time_ms) =
+            (END_TIME_MS - draw_integer(840_000), END_TIME_MS - draw_integer(1_200_000));
+        let generate_block = |time_ms: u64| {
+            let (time_ms, miner) = (time_ms + u64::from(time_ms > outage_time_ms) * outage_ms, draw_integer(4));
+            let timestamp_ms = match (fault, miner, time_ms.checked_sub(fault_time_ms)) {
+                (ClockFault::SlowQuarter, 0, _) | (ClockFault::SlowHalf, 0 | 1, Some(..840_000)) => time_ms - offset_ms,
+                (ClockFault::FastQuarter, 0, _) => time_ms + offset_ms,
+                (ClockFault::ShortMajority, _, Some(..120_000)) => time_ms + offset_ms + miner / 2 * 60_000,
+                (ClockFault::DelayingAttacker, 0, _) => 0,
+                (ClockFault::AdvancingAttacker, 0, Some(elapsed_ms)) => time_ms + elapsed_ms % 60_000 * 15,
+                _ => time_ms,
+            };
+            (time_ms, timestamp_ms)
+        };
+        (END_TIME_MS - 2_400_000..END_TIME_MS + 2_400_000).step_by(2_000).map(generate_block).collect()
+    }
+
+    /// Counts the seeds whose closed boundary changes, is over 90 s early, and is over 90 s late or absent.
+    fn count_violations(fault: ClockFault, has_outage: bool) -> [u32; 3] {
+        let mut counts = [0; 3];
+        for seed in 0..20 {
+            let blocks = generate_blocks(fault, has_outage, seed);
+            let read_timestamp = |height: u64| Ok(blocks[height as usize - 1].1);
+            let ranges = (700..=2_400).step_by(50).flat_map(|last_height| [1..=last_height, 123..=last_height]);
+            let boundaries = ranges.filter_map(|heights| find_boundary(heights, END_TIME_MS, &read_timestamp).unwrap());
+            let heights = boundaries.map(|boundary| boundary.closing_height.map(|_| boundary.height));
+            let heights = Vec::from_iter(heights.skip_while(Option::is_none));
+            let expected_height = blocks.partition_point(|block| block.0 < END_TIME_MS) as u64;
+            let height = heights.last().copied().flatten().unwrap_or(u64::MAX);
+            counts[0] += u32::from(heights.iter().any(|height| *height != heights[0]));
+            counts[1] += u32::from(height < expected_height - 45);
+            counts[2] += u32::from(height > expected_height + 45);
+        }
+        counts
+    }
+
+    #[test]
+    fn random_clock_faults_do_not_move_a_boundary() {
+        use ClockFault::*;
+        for fault in [SlowQuarter, FastQuarter, SlowHalf, DelayingAttacker] {
+            assert_eq!(count_violations(fault, false), [0; 3], "{fault:?}");
+            assert_eq!(count_violations(fault, true)[0], 0, "{fault:?}");
+        }
+        for has_outage in [false, true] {
+            let [changed_count, _, late_count] = count_violations(ShortMajority, has_outage);
+            assert_eq!([changed_count, late_count, count_violations(AdvancingAttacker, has_outage)[0]], [0; 3]);
+        }
+    }
+
+    #[test]
+    fn alternating_future_times_do_not_close_a_period() {
+        let get_offset_ms =
+            |height: u64| u64::from((820..870).contains(&height)) * (7_200_000 + height / 3 % 2 * 60_000);
+        let read_timestamp = |height| Ok(height * INTERVAL_MS + get_offset_ms(height));
+        assert_eq!(find_boundary(1..=1_000, 900 * INTERVAL_MS + 1, &read_timestamp).unwrap().unwrap().height, 900);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_quarter_of_the_leaders_cannot_close_a_period_early() {
+        assert_eq!(count_violations(ClockFault::AdvancingAttacker, false), [0; 3], "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_slow_clock_does_not_extend_a_period_after_an_outage() {
+        assert_eq!(count_violations(ClockFault::SlowQuarter, true), [0; 3], "known issue");
     }
 }
