@@ -97,6 +97,7 @@ impl Consensus {
     /// Starts the epoch above the committed block (rule E3), which `certificate` commits.
     pub(super) fn enter_next_epoch(&mut self, certificate: Option<&Certificate>) {
         self.close_signer_epoch(certificate);
+        self.decay_initial_rates();
         self.raise_reference_rate();
         let boundary = self.tree.committed();
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);

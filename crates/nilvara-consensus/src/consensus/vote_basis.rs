@@ -54,6 +54,11 @@ pub(super) fn compute_min_hash_rate(genesis: &Genesis, height: u64) -> f64 {
     parameters.initial_vote_work as f64 * parameters.get_vote_rate() * compute_decay(parameters, height)
 }
 
+/// Returns the height that the chain has at `now` with its target block interval.
+fn compute_max_height(genesis: &Genesis, now: Now) -> u64 {
+    now.wall_ms.saturating_sub(genesis.timestamp_ms) / genesis.parameters.block_interval_ms
+}
+
 /// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates `signing_state` lacks, together
 /// with the epoch before them.
 pub(crate) fn list_unmeasured_epochs(parameters: &Parameters, signing_state: Option<&[u8]>, height: u64) -> Range<u64> {
@@ -67,8 +72,7 @@ impl VoteBasis {
     /// Returns the basis of a node that has stored none, and starts at `height`.
     pub fn new(genesis: &Genesis, now: Now, height: u64) -> Self {
         // The snapshot may date from an outage, and stolen keys can certify one with any height and rate.
-        let max_height = now.wall_ms.saturating_sub(genesis.timestamp_ms) / genesis.parameters.block_interval_ms;
-        let reference_hash_rate = compute_min_hash_rate(genesis, height.min(max_height));
+        let reference_hash_rate = compute_min_hash_rate(genesis, height.min(compute_max_height(genesis, now)));
         Self {
             height,
             decay_height: height,
@@ -104,7 +108,7 @@ impl Consensus {
             .any(|block| block.bound.met_requirement == VoteRequirement::HiddenAttacker);
         let basis = &mut self.vote_basis;
         if is_bounded {
-            let decay = compute_decay(&self.genesis.parameters, stored.height() - basis.decay_height);
+            let decay = compute_decay(&self.genesis.parameters, stored.height().saturating_sub(basis.decay_height));
             basis.reference_hash_rate *= decay;
             basis.unconfigured_hash_rate *= decay;
             if let Some(rate) = &mut basis.configured_rate {
@@ -118,7 +122,23 @@ impl Consensus {
         self.raise_reference_rate();
         self.raise_vote_requirement(self.compute_vote_requirement(self.table()));
         if is_bounded || !self.is_reference_rate_high() {
-            self.vote_basis.decay_height = self.vote_basis.height;
+            self.vote_basis.decay_height = self.vote_basis.decay_height.max(self.vote_basis.height);
+        }
+    }
+
+    /// Gives a node without a final block the rates that it would have after joining at the committed boundary.
+    pub(super) fn decay_initial_rates(&mut self) {
+        if self.finality.height > 0 {
+            return;
+        }
+        let (boundary, basis) = (self.tree.committed(), &mut self.vote_basis);
+        let height = boundary.height().min(compute_max_height(&self.genesis, self.now)).max(basis.decay_height);
+        let decay = compute_decay(&self.genesis.parameters, height - basis.decay_height);
+        basis.reference_hash_rate *= decay;
+        basis.unconfigured_hash_rate *= decay;
+        basis.decay_height = height;
+        if self.options.trusted_boundary == Some(boundary.hash()) {
+            self.initial_hash_rate = compute_min_hash_rate(&self.genesis, boundary.height());
         }
     }
 

@@ -495,4 +495,20 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
     }
     (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (None, Some(512.0));
     assert!(join_from_snapshot(&mut cluster) > 0);
+
+    // A joiner that replays the history from the genesis block follows the same rule.
+    let boundary_hash = cluster.nodes[0].disk.epoch_proofs[&last_epoch].finality.headers[0].compute_hash();
+    for trusted_boundary in [None, Some(boundary_hash)] {
+        (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (trusted_boundary, None);
+        let (index, mut disk) = (cluster.nodes.len(), Disk::default());
+        disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+        let key = nilvara_types::SecretKey::derive_insecure("replay", index as u64);
+        let mut joiner = cluster.create_node(key, disk, false);
+        joiner.votes_per_step = 0;
+        cluster.nodes.push(joiner);
+        cluster.connect_nodes();
+        cluster.run_seconds(60.0);
+        let is_current = cluster.get_status(index).final_height + 20 > cluster.get_status(0).final_height;
+        assert_eq!([cluster.get_status(index).final_height > 0, is_current], [trusted_boundary.is_some(); 2]);
+    }
 }
