@@ -36,4 +36,4 @@ On ten real nodes with such outages, a 25% party reached 38%. A receipt with 68.
 On eight healthy real nodes whose weight had moved by 40%, every receipt kept its figure, also after a restart and from a checkpoint (one run).
 
 **Cost.** Once over 8% of the weight has moved, a receipt can need a state: 0.1 MB in that run, and about 2 MB with 800 miners (computed). Receipts of blocks from before the upgrade,
-or from a node that joined later, have none, and can verify at 1. Nodes store about 1 MB more per epoch (computed).
+or from a node that joined later, have none, and [can verify at 1](bug-receipt-old-epochs-lack-states.md). Nodes store about 1 MB more per epoch (computed).

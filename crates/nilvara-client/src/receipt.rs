@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Client, Error, VersionedFile};
 
-/// One state covers the window of the block's table, and another that of the last boundary's table.
-const MAX_FETCHED_STATE_COUNT: usize = 2;
+/// Limits the size of a receipt, and the number of times that its epoch proofs are verified.
+const MAX_FETCHED_STATE_COUNT: usize = 8;
 /// A boundary with a larger signed share has a rival only if about two thirds of the weight are faulty, which no receipt withstands.
 const MAX_BOUNDARY_SHARE: f64 = 0.99;
 
@@ -220,6 +220,11 @@ impl VerifiedChain {
     fn excludes_rivals(&self, proof: &TransactionProof) -> bool {
         self.anchor.excludes_rivals(&proof.finality.0, &self.windows, self.is_unique)
     }
+
+    /// Like [`Self::excludes_rivals`], for a verifier that trusts the checkpoint of the block's epoch.
+    fn excludes_rivals_in_epoch(&self, proof: &TransactionProof) -> bool {
+        self.anchor.excludes_rivals(&proof.finality.0, &self.windows, true)
+    }
 }
 
 impl Receipt {
@@ -242,6 +247,42 @@ impl Receipt {
             summary.signer_risk = 1.0;
         }
         Ok(summary)
+    }
+
+    /// Replaces `state_proofs` by those that lower the risk from `anchor`, or else from the checkpoint of the block's epoch.
+    /// States are large, and earlier releases cannot read them, so it keeps none if neither applies.
+    #[doc(hidden)]
+    pub async fn select_states<F: Future<Output = Result<Option<StateProof>, Error>>>(
+        &mut self,
+        anchor: &TrustAnchor,
+        fetch_state: impl Fn(u64) -> F,
+    ) -> Result<(), Error> {
+        let last_epoch = self.first_epoch + self.epoch_proofs.len() as u64;
+        // One state covers the window of the block's table, and the others consecutive windows up to the last boundary's.
+        let earlier_epochs =
+            (self.first_epoch..last_epoch).rev().step_by(anchor.genesis.parameters.window_epochs as usize);
+        let mut epochs = std::iter::once(last_epoch).chain(earlier_epochs).take(MAX_FETCHED_STATE_COUNT);
+        let (mut states, mut selected_states) = (Vec::new(), None);
+        'selection: while self.summary.signer_risk < 1.0 {
+            let chain = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs, &states)?;
+            if chain.excludes_rivals(&self.proof) {
+                selected_states = Some(states);
+                break;
+            }
+            if chain.excludes_rivals_in_epoch(&self.proof) {
+                selected_states.get_or_insert_with(|| states.clone());
+            }
+            loop {
+                let Some(epoch) = epochs.next() else { break 'selection };
+                if let Some(state) = fetch_state(epoch).await? {
+                    states.insert(0, Encoded(state));
+                    break;
+                }
+            }
+        }
+        self.state_proofs = selected_states.unwrap_or_default();
+        self.version = select_version(&anchor.genesis, &self.summary, &self.state_proofs);
+        Ok(())
     }
 }
 
@@ -312,31 +353,28 @@ impl Client {
             check_condition(byte_count <= Receipt::MAX_BYTES / 3, ReceiptError::TooLarge)?;
             epoch_proofs.push(Encoded(proof));
         }
-        let (mut chain, mut state_proofs) = (anchor.verify_epochs(first_epoch, &epoch_proofs, &[])?, Vec::new());
+        let chain = anchor.verify_epochs(first_epoch, &epoch_proofs, &[])?;
         let summary = verify_proof(&anchor.genesis, chain.anchor.checkpoint(), &proof)?;
-        // States are large, and earlier releases cannot read them, so a receipt has them only if they lower its risk.
-        for epoch in (first_epoch..=epoch).rev().take(MAX_FETCHED_STATE_COUNT) {
-            if summary.signer_risk >= 1.0 || chain.excludes_rivals(&proof) {
-                break;
-            }
-            match self.call_any_node(|node| async move { node.get_state_proof(epoch).await }).await {
-                Err(error) if error.get_code().is_some_and(|code| code != ErrorCode::Overloaded) => continue,
-                result => state_proofs.insert(0, Encoded(result?)),
-            }
-            chain = anchor.verify_epochs(first_epoch, &epoch_proofs, &state_proofs)?;
-        }
-        if !chain.excludes_rivals(&proof) {
-            state_proofs.clear();
-        }
-        Ok(Receipt {
-            version: select_version(&anchor.genesis, &summary, &state_proofs),
+        let mut receipt = Receipt {
+            version: select_version(&anchor.genesis, &summary, &[]),
             network_id: anchor.checkpoint().network_id,
             summary,
             proof,
             first_epoch,
             epoch_proofs,
-            state_proofs,
-        })
+            state_proofs: Vec::new(),
+        };
+        if !chain.excludes_rivals(&receipt.proof) {
+            receipt.select_states(anchor, |epoch| self.find_state_proof(epoch)).await?;
+        }
+        Ok(receipt)
+    }
+
+    async fn find_state_proof(&self, epoch: u64) -> Result<Option<StateProof>, Error> {
+        match self.call_any_node(|node| async move { node.get_state_proof(epoch).await }).await {
+            Err(error) if error.get_code().is_some_and(|code| code != ErrorCode::Overloaded) => Ok(None),
+            result => Ok(Some(result?)),
+        }
     }
 
     /// Verifies the epochs after `anchor`, and returns the anchor of `epoch`, or of the current epoch.

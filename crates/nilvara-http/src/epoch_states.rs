@@ -3,7 +3,7 @@
 //! The store keeps only two snapshots, so the chain state of each epoch's last one is copied, and pruned with its block.
 
 use nilvara_storage::StoreReader;
-use nilvara_types::StateProof;
+use nilvara_types::{Parameters, StateProof};
 
 use crate::{context::Context, error::Result};
 
@@ -25,13 +25,24 @@ fn read_snapshot_state(store: &StoreReader, height: u64) -> Option<Vec<u8>> {
     (metadata.block.header().version == nilvara_types::BLOCK_VERSION).then_some(metadata.chain_state)
 }
 
-/// Copies the last chain state of the closed `epoch`, if a snapshot still has it.
+/// Returns whether the snapshot height `height` is the last one whose children are in their epoch.
+pub fn is_last_epoch_state(parameters: &Parameters, height: u64) -> bool {
+    height / parameters.epoch_length < height.saturating_add(parameters.snapshot_interval) / parameters.epoch_length
+}
+
+pub fn write_epoch_state(store: &StoreReader, height: u64, chain_state: &[u8]) {
+    if !store.has_span_value(KIND, &(height..=height)) {
+        store.write_span_value(KIND, &(height..=height), &chain_state);
+    }
+}
+
+/// Copies the last chain state of the closed `epoch` from a snapshot, which may be a peer's or an earlier release's.
 pub fn save_epoch_state(context: &Context, epoch: u64) {
     let store = context.backend.store();
     let mut heights =
         list_snapshot_heights(context, epoch).take_while(|&height| !store.has_span_value(KIND, &(height..=height)));
     if let Some((height, state)) = heights.find_map(|height| Some((height, read_snapshot_state(store, height)?))) {
-        store.write_span_value(KIND, &(height..=height), &state);
+        write_epoch_state(store, height, &state);
     }
 }
 

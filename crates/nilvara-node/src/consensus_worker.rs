@@ -251,7 +251,12 @@ impl ConsensusWorker {
                 context.send_to_storage(StorageTask::Persist { signing_state, blocks, messages });
             }
             Effect::Finalize(finalization) => self.store_finalization(finalization)?,
-            Effect::Snapshot(snapshot) => context.send_to_ledger(LedgerTask::ChainSnapshot(snapshot)),
+            Effect::Snapshot(snapshot) => {
+                if nilvara_http::is_last_epoch_state(&context.genesis.parameters, snapshot.block.height()) {
+                    context.send_to_storage(StorageTask::WriteEpochState(snapshot.clone()));
+                }
+                context.send_to_ledger(LedgerTask::ChainSnapshot(snapshot))
+            }
             Effect::RiskLowered { height, vote_risk } => {
                 context.send_to_storage(StorageTask::LowerRisk { height, vote_risk })
             }

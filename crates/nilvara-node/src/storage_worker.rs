@@ -6,7 +6,7 @@ use std::{
 };
 
 use crossbeam_channel::Receiver;
-use nilvara_consensus::{Conflict, Input, LOCAL_PEER};
+use nilvara_consensus::{ChainSnapshot, Conflict, Input, LOCAL_PEER};
 use nilvara_core::sync::{SyncInput, VerifiedSnapshot, find_conflict};
 use nilvara_ledger::SnapshotExport;
 use nilvara_network::{Event, Network};
@@ -41,6 +41,8 @@ pub enum StorageTask {
         metadata: SnapshotMetadata,
         export: SnapshotExport,
     },
+    /// Keeps a chain state for receipts. A replay of the history writes too few snapshots to copy it from.
+    WriteEpochState(ChainSnapshot),
     InstallSnapshot(Box<VerifiedSnapshot>),
     StoreConflict(Conflict),
     ResolveConflict,
@@ -107,6 +109,10 @@ impl StorageWorker {
             StorageTask::StoreBatch { batch, origin } => self.append_batch(batch, origin)?,
             StorageTask::WriteSnapshot { metadata, export } => {
                 self.store.write_snapshot(metadata, export.into_chunks())?
+            }
+            StorageTask::WriteEpochState(ChainSnapshot { block, chain_state }) => {
+                self.store.commit()?;
+                nilvara_http::write_epoch_state(&self.context.store, block.height(), &chain_state);
             }
             StorageTask::InstallSnapshot(snapshot) => self.install_snapshot(snapshot)?,
             StorageTask::StoreConflict(conflict) => {

@@ -19,7 +19,7 @@ from nilvara._proofs import (
     FinalityProof,
     SignerTable,
 )
-from nilvara.receipt import build_receipt
+from nilvara.receipt import build_receipt, select_states
 
 TABLE_RISK = 1e-12
 KEYS = sorted((SecretKey(bytes([index]) * 32) for index in range(10)), key=lambda key: key.public_key)
@@ -102,6 +102,13 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
         state_proofs.append(state_proof)
         anchor, _ = anchor.verify_epochs(anchor.checkpoint.epoch, epoch_proofs[-1:])
     proof = proof | {"finality": certify_boundary(anchor.checkpoint, 1, 0, signer_count, b"")[0].hex()}
+    # The states that a client fetches yield the same risk as all states, also from the block's checkpoint.
+    fetched_states = select_states(first_anchor, proof, epoch_proofs, dict(enumerate(state_proofs, 2)).get)
+    text = json.dumps(build_receipt(first_anchor, proof, 1, epoch_proofs, fetched_states)[0])
+    checkpoint_risk = TABLE_RISK if signer_count == 9 else expected_risk
+    assert verify_receipt(text, first_anchor).signer_risk == expected_risk
+    assert build_receipt(anchor, proof, anchor.checkpoint.epoch, [], fetched_states[-1:])[1] == checkpoint_risk
+    assert bool(fetched_states) == (checkpoint_risk < 1)
     receipt = build_receipt(first_anchor, proof, 1, epoch_proofs, state_proofs)[0]
     assert receipt["summary"]["signer_risk"] == TABLE_RISK
     assert verify_receipt(json.dumps(receipt), first_anchor).signer_risk == expected_risk
@@ -116,6 +123,6 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
     # A checkpoint keeps the lost work, and is trusted whatever the weight of its boundaries was.
     receipt = build_receipt(anchor, proof, anchor.checkpoint.epoch, [], state_proofs[-1:])[0]
     summary = verify_receipt(json.dumps(receipt), TrustAnchor.from_json(anchor.to_json()))
-    assert summary.signer_risk == (TABLE_RISK if signer_count == 9 else expected_risk)
+    assert summary.signer_risk == checkpoint_risk
     # A checkpoint file of version 1 has no history, so it hides no lost work.
     assert verify_receipt(json.dumps(receipt), TrustAnchor(genesis, anchor.checkpoint)).signer_risk == 1

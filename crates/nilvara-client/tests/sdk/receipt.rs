@@ -212,6 +212,14 @@ async fn build_receipt_after(windows: &[(u64, u64, u64, usize)], signer_count: u
     (receipt, file)
 }
 
+/// Returns `receipt` with the states that a client selects from a node that has those from `first_epoch` on.
+async fn fetch_states(receipt: &Receipt, anchor: &TrustAnchor, first_epoch: u64) -> Receipt {
+    let find_state = |epoch| (epoch >= first_epoch).then(|| receipt.state_proofs[epoch as usize - 1].0.clone());
+    let mut fetched = receipt.clone();
+    fetched.select_states(anchor, |epoch| std::future::ready(Ok(find_state(epoch)))).await.unwrap();
+    fetched
+}
+
 /// Returns the `signer_risk` of `receipt` without its epoch proofs.
 fn verify_from_checkpoint(receipt: &Receipt, checkpoint_file: &Value) -> f64 {
     let anchor = TrustAnchor::from_json(checkpoint_file.to_string().as_bytes()).unwrap();
@@ -244,10 +252,24 @@ async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
         let (receipt, checkpoint_file) = build_receipt_after(windows, signer_count).await;
         let anchor = TrustAnchor::from_genesis(serde_json::from_value(checkpoint_file["genesis"].clone()).unwrap());
         assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected_risk, "{windows:?}, {signer_count}");
+        let fetched = fetch_states(&receipt, &anchor, 1).await;
+        assert_eq!(fetched.verify(&anchor).unwrap().signer_risk, expected_risk, "{windows:?}, {signer_count}");
         // A checkpoint keeps the lost work, and is trusted whatever the weight of its boundaries was.
         let expected_risk = if signer_count == 9 { TABLE_RISK } else { expected_risk };
+        let checkpoint = TrustAnchor::from_json(checkpoint_file.to_string().as_bytes()).unwrap();
+        assert_eq!(fetched.verify(&checkpoint).unwrap().signer_risk, expected_risk, "{windows:?}, {signer_count}");
+        assert_eq!(fetched.state_proofs.is_empty(), expected_risk == 1.0);
         assert_eq!(verify_from_checkpoint(&receipt, &checkpoint_file), expected_risk, "{windows:?}, {signer_count}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_node_that_joined_by_a_later_snapshot_proves_the_risk_of_a_healthy_network() {
+    let (receipt, file) = build_receipt_after(&[(100, 100, 100, 7); 2], 7).await;
+    let anchor = TrustAnchor::from_genesis(serde_json::from_value(file["genesis"].clone()).unwrap());
+    let summary = fetch_states(&receipt, &anchor, u64::MAX).await.verify(&anchor).unwrap();
+    assert_eq!(summary.signer_risk, TABLE_RISK, "known issue: the node has no chain state of those epochs");
 }
 
 #[tokio::test]

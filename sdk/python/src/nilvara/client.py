@@ -4,7 +4,7 @@ import re
 import time
 from collections.abc import Sequence
 
-from ._encoding import MAX_FILE_BYTES, Json, decode_hex, format_json
+from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
 from ._history import format_cursor, scan_history
 from ._lanes import fetch_account
 from ._nodes import SYNC_POLL_INTERVAL, NodePool
@@ -16,12 +16,10 @@ from .errors import InvalidInputError, RequestError, UnresolvedError, verify_con
 from .follower import EventFollower
 from .genesis import Genesis
 from .prices import Prices
-from .receipt import TrustAnchor, build_receipt
+from .receipt import TrustAnchor, build_receipt, select_states
 from .status import Balances, Event, Freshness, ReferenceMatches, TransactionStatus
 
 TRANSACTION_ID_PATTERN = re.compile("[0-9a-fA-F]{112}")
-# One state covers the window of the block's table, and another that of the last boundary's table.
-MAX_FETCHED_STATE_COUNT = 2
 
 
 class Client:
@@ -143,9 +141,9 @@ class Client:
             byte_count += len(epoch_proofs[-1])
             verify_condition(byte_count <= MAX_FILE_BYTES * 2 // 3, "the receipt is too large; use a later anchor")
         receipt, signer_risk = build_receipt(anchor, proof, first_epoch, epoch_proofs)
-        # States are large, and earlier releases cannot read them, so a receipt has them only if they lower its risk.
-        if signer_risk >= 1:
-            receipt = self._build_receipt_with_states(anchor, proof, epoch_proofs) or receipt
+        if signer_risk > receipt["summary"]["signer_risk"]:
+            state_proofs = select_states(anchor, proof, epoch_proofs, self._find_state_proof)
+            receipt, _ = build_receipt(anchor, proof, first_epoch, epoch_proofs, state_proofs)
         verify_condition(receipt["summary"]["transaction_id"] == transaction_id, "the proof is of another transaction")
         return format_json(receipt)
 
@@ -157,20 +155,13 @@ class Client:
             anchor, _ = anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)])
         return anchor
 
-    def _build_receipt_with_states(self, anchor: TrustAnchor, proof: Json, epoch_proofs: list[str]) -> Json | None:
-        """Returns None unless the nodes' chain states yield a `signer_risk` below 1."""
-        first_epoch, state_proofs = anchor.checkpoint.epoch, list[str]()
-        for epoch in range(first_epoch + len(epoch_proofs), first_epoch - 1, -1)[:MAX_FETCHED_STATE_COUNT]:
-            try:
-                state_proofs.insert(0, self.pool.fetch_from_any(f"epochs/{epoch}/state")["proof"])
-            except RequestError as error:
-                if error.code in (None, "overloaded"):
-                    raise
-                continue
-            receipt, signer_risk = build_receipt(anchor, proof, first_epoch, epoch_proofs, state_proofs)
-            if signer_risk < 1:
-                return receipt
-        return None
+    def _find_state_proof(self, epoch: int) -> str | None:
+        try:
+            return str(self.pool.fetch_from_any(f"epochs/{epoch}/state")["proof"])
+        except RequestError as error:
+            if error.code in (None, "overloaded"):
+                raise
+            return None
 
     def _get_epoch_proof(self, epoch: int) -> str:
         return str(self.pool.fetch_from_any(f"epochs/{epoch}/proof")["proof"])

@@ -1,7 +1,7 @@
 """Receipts: files that prove offline that a transaction settled."""
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Self
 
@@ -37,6 +37,8 @@ UPGRADED_VERSION = 2
 STATE_PROOF_VERSION = 3
 # A boundary with a larger signed share has a rival only if about two thirds of the weight are faulty.
 MAX_BOUNDARY_SHARE = 0.99
+# Limits the size of a receipt, and the number of times that its epoch proofs are verified.
+MAX_FETCHED_STATE_COUNT = 8
 # A checkpoint file of version 1 has no history.
 WORK_HISTORY_VERSION = 2
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
@@ -201,6 +203,30 @@ def build_receipt(
     if state_proofs:
         receipt |= {"version": STATE_PROOF_VERSION, "state_proofs": list(state_proofs)}
     return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], is_chain_unique) else 1.0
+
+
+def select_states(
+    anchor: TrustAnchor, proof: Json, epoch_proofs: list[str], fetch_state: Callable[[int], str | None]
+) -> list[str]:
+    """Returns the states that lower the risk from `anchor`, or else from the checkpoint of the block's epoch.
+
+    States are large, and earlier releases cannot read them, so it returns none if neither applies.
+    """
+    first_epoch, window_epochs = anchor.checkpoint.epoch, anchor.genesis.parameters["window_epochs"]
+    last_epoch = first_epoch + len(epoch_proofs)
+    # One state covers the window of the block's table, and the others consecutive windows up to the last boundary's.
+    epochs = [last_epoch, *range(last_epoch - 1, first_epoch - 1, -window_epochs)][:MAX_FETCHED_STATE_COUNT]
+    remaining_states, states = filter(None, map(fetch_state, epochs)), list[str]()
+    selected_states = None
+    while True:
+        last_anchor, is_chain_unique = anchor.verify_epochs(first_epoch, epoch_proofs, states)
+        if last_anchor.excludes_rivals(proof["finality"], is_chain_unique):
+            return states
+        if selected_states is None and last_anchor.excludes_rivals(proof["finality"], True):
+            selected_states = states
+        if (state := next(remaining_states, None)) is None:
+            return selected_states or []
+        states = [state, *states]
 
 
 def _read_finality(proof: str) -> FinalityProof:
