@@ -10,4 +10,4 @@
 
 **Test.** `a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate` now also replays, with and without a checkpoint.
 
-**Cost.** For a founder that has never finalized a block, the rate falls in the same way.
+**Limit.** A node with a founder's key counts as a joiner only if it has the checkpoint during the replay.

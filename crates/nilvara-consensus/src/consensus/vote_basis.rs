@@ -126,9 +126,10 @@ impl Consensus {
         }
     }
 
-    /// Gives a node without a final block the rates that it would have after joining at the committed boundary.
+    /// Gives a joiner without a final block the rates that it would take from a snapshot at the committed boundary.
     pub(super) fn decay_initial_rates(&mut self) {
-        if self.finality.height > 0 {
+        let is_founder = || self.genesis.founders.iter().any(|founder| founder.key == self.key);
+        if self.finality.height > 0 || (self.options.trusted_boundary.is_none() && is_founder()) {
             return;
         }
         let (boundary, basis) = (self.tree.committed(), &mut self.vote_basis);
