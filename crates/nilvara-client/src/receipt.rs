@@ -263,7 +263,7 @@ impl Receipt {
             (self.first_epoch..last_epoch).rev().step_by(anchor.genesis.parameters.window_epochs as usize);
         let mut epochs = std::iter::once(last_epoch).chain(earlier_epochs).take(MAX_FETCHED_STATE_COUNT);
         let (mut states, mut selected_states) = (Vec::new(), None);
-        'selection: while self.summary.signer_risk < 1.0 {
+        'selection: loop {
             let chain = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs, &states)?;
             if chain.excludes_rivals(&self.proof) {
                 selected_states = Some(states);
@@ -364,7 +364,7 @@ impl Client {
             epoch_proofs,
             state_proofs: Vec::new(),
         };
-        if !chain.excludes_rivals(&receipt.proof) {
+        if receipt.summary.signer_risk < 1.0 && !chain.excludes_rivals(&receipt.proof) {
             receipt.select_states(anchor, |epoch| self.find_state_proof(epoch)).await?;
         }
         Ok(receipt)
