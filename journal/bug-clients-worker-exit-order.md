@@ -11,4 +11,7 @@ through an open `ThreadPoolExecutor` left its record after a clean exit, so a la
 
 **Test.** `test_record_stays_only_if_the_worker_process_is_killed_during_its_exit`; three of its four cases fail without the fix.
 
-**Cost.** A worker that exits beside a running thread starts one more non-daemon thread, which joins it.
+**Cost.** A worker that exits beside a running thread starts one more non-daemon thread, which joins it. After 5 s it leaves the record, so a retry is refused.
+
+**Regression.** Without that timeout, a worker deadlocked if one of its threads joined all others. A second such test found it, and
+`test_worker_process_exits_although_one_of_its_threads_joins_all_others` shows it.

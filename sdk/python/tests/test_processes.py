@@ -67,6 +67,15 @@ def exit_with_open_executor():
 def exit_beside_thread():
     send_payment(164)
     threading.Thread(target=threading.main_thread().join).start()
+def join_threads():
+    threading.main_thread().join()
+    for thread in threading.enumerate():
+        if thread is not threading.current_thread() and not thread.daemon:
+            thread.join(60)
+            assert not thread.is_alive()
+def exit_beside_joining_thread():
+    send_payment(167)
+    threading.Thread(target=join_threads).start()
 def kill_beside_thread():
     send_payment(165)
     threading.Thread(target=lambda: (threading.main_thread().join(), kill_process())).start()
@@ -172,3 +181,9 @@ def test_record_stays_only_if_the_worker_process_is_killed_during_its_exit(
     result = subprocess.run(command, capture_output=True, text=True, check=True)
     assert (result.stderr, len(list(tmp_path.glob("returned-v1/*")))) == ("", expected_record_count)
     assert Client(devnet.urls[0]).get_balances(recipient)["USD"] == 1
+
+
+def test_worker_process_exits_although_one_of_its_threads_joins_all_others(devnet: Devnet) -> None:
+    arguments = [devnet.urls[0], devnet.key_files[1], create_address(), "exit_beside_joining_thread"]
+    result = subprocess.run([sys.executable, "-c", WORKER_EXIT_SCRIPT, *arguments], capture_output=True, check=True)
+    assert result.stderr == b""

@@ -21,6 +21,8 @@ DIRECTORY_NAME = "returned-v1"
 RECORD_PREFIX = "returned-"
 # Below the priorities of `multiprocessing`, so that its queues are flushed first.
 _EXIT_PRIORITY = -1000
+# A thread may itself join all others, which deadlocks without a timeout. The record then stays.
+_JOIN_TIMEOUT_SECONDS = 5
 
 _thread_state = threading.local()
 
@@ -40,7 +42,9 @@ class _Record:
 def _finalize_main_record(remove_record: Callable[[], None]) -> None:
     def remove_after_threads() -> None:
         while thread := _find_running_thread():
-            thread.join()
+            thread.join(_JOIN_TIMEOUT_SECONDS)
+            if thread.is_alive():
+                return
         remove_record()
 
     # A worker process runs its exit finalizers before it joins its threads, which may still deliver the outcome.
