@@ -250,3 +250,19 @@ fn a_probe_of_a_bootstrap_address_joins_two_groups_although_the_outbound_slots_a
     connect_outbound_peer(&mut protocol, 2, other_address, Vec::new());
     assert_eq!(Vec::from_iter(protocol.list_peers().iter().map(|peer| peer.id.0)), [2]);
 }
+
+#[test]
+fn a_failed_bootstrap_address_is_probed_until_the_node_has_a_peer() {
+    let address = "192.0.2.1:7421";
+    let config = NetworkConfig { bootstrap_addresses: vec![address.into()], ..Default::default() };
+    let mut protocol = Protocol::new(&config, 1 << 20, [0; 32], 0);
+    assert_eq!(protocol.poll_bootstrap_probe(), None);
+    protocol.handle_dial_failure(address);
+    for seconds in (10..1_000).step_by(10) {
+        protocol.set_time(Duration::from_secs(seconds));
+        assert_eq!([(); 2].map(|()| protocol.poll_bootstrap_probe()), [address.parse().ok(), None]);
+    }
+    connect_outbound_peer(&mut protocol, 1, "192.0.2.2:7421", Vec::new());
+    protocol.set_time(Duration::from_secs(1_010));
+    assert_eq!(protocol.poll_bootstrap_probe(), None);
+}

@@ -46,6 +46,8 @@ const TRIAL_DURATION: Duration = Duration::from_secs(20);
 const INBOUND_SLOTS_PER_TRIAL: usize = 6;
 const MAX_BOOTSTRAP_INTERVAL: Duration = Duration::from_secs(600);
 const MIN_BOOTSTRAP_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Keeps the unanswered probes within the transport's limit on their sockets.
+const FAILED_BOOTSTRAP_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the most recently failed addresses are probed.
@@ -541,7 +543,8 @@ impl PeerManager {
         record.node_key == Some(self.node_key) || is_connected(context, address, record)
     }
 
-    /// A load balancer that assigns flows leads to another node only from another source port.
+    /// A load balancer that assigns flows leads to another node only from another source port. That includes a
+    /// flow whose backend has stopped, which leaves this node without peers.
     pub fn poll_bootstrap_probe(&mut self, context: &mut Context) -> Option<SocketAddr> {
         let interval = self.bootstrap_probe_interval.clamp(MIN_BOOTSTRAP_PROBE_INTERVAL, MAX_BOOTSTRAP_INTERVAL);
         if !restart_if_due(&mut self.bootstrap_probe_time, context.now, interval) {
@@ -550,11 +553,22 @@ impl PeerManager {
         // Nodes that probe in a fixed order could get the same backends of a round robin each time.
         self.bootstrap_probe_time -= interval.mul_f64(context.rng.random_range(0.0..0.5));
         let records = self.book.records.iter();
-        let eligible = records
-            .filter(|(address, record)| record.is_bootstrap && self.leads_to_peer_or_self(context, address, record));
-        let addresses = Vec::from_iter(eligible.filter_map(|(address, _)| address.parse().ok()));
-        let address = addresses.into_iter().choose(&mut context.rng)?;
-        self.bootstrap_probe_interval = 2 * interval;
+        let is_isolated = context.get_slots().is_empty();
+        let eligible = records.filter(|(address, record)| {
+            record.is_bootstrap
+                && (self.leads_to_peer_or_self(context, address, record)
+                    || is_isolated && record.failure_time.is_some())
+        });
+        let candidates = Vec::from_iter(
+            eligible.filter_map(|(address, record)| Some((address.parse().ok()?, record.failure_time.is_some()))),
+        );
+        let (address, has_failed) = candidates.into_iter().choose(&mut context.rng)?;
+        if is_isolated && has_failed {
+            self.bootstrap_probe_time =
+                context.now + FAILED_BOOTSTRAP_PROBE_INTERVAL.mul_f64(context.rng.random_range(1.0..1.5));
+        } else {
+            self.bootstrap_probe_interval = 2 * interval;
+        }
         Some(address)
     }
 
