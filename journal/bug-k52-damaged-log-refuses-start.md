@@ -10,7 +10,7 @@ replace its blocks. No file is moved and no height is lost, so putting the file 
 **Tests.** `a_missing_old_segment_fails_its_reads_until_it_is_put_back_or_fetched`, `heights_files_do_not_replace_the_newest_segments` and
 `test_node_without_an_old_segment_starts_and_fetches_its_blocks`.
 
-**Cost.** As with damage, only a read starts the fetch, so peers can prune the blocks first.
+**Cost.** The node starts even if no peer holds the blocks. At first [only a read started the fetch](bug-storage-missing-segment-never-fetched.md).
 
 **Open.** The loss of the newest blocks, for the reason below. A segment that is lost with its `.heights` file looks like a lost `log/pruned`:
 `a_store_without_an_old_segment_and_its_heights_file_opens_for_repair` is expected to fail.

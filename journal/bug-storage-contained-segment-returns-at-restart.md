@@ -6,6 +6,6 @@ Found while writing the missing test of `f136f48`. It predates that commit, and 
 
 **Cause.** A segment removes those that it contains when it is published. Of two with the same last height, the start published the shorter one last.
 
-**Fix.** It publishes the longer one last.
+**Fix.** Publishing the longer one last caused [a regression](bug-storage-restart-hides-shorter-replacement.md). A read now tries both.
 
 **Test.** `a_segment_replaces_exactly_the_segments_that_it_contains`.

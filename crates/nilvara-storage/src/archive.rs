@@ -18,11 +18,12 @@ use crate::{
 };
 
 /// The grid restarts in each epoch, because one certificate proves a whole segment.
-const SEGMENT_HEIGHT_COUNT: u64 = 128;
+pub const SEGMENT_HEIGHT_COUNT: u64 = 128;
 
 impl StoreReader {
-    /// Returns the heights of the next segment that the archive should get: one with a damaged block, or else the highest
-    /// missing one that pruning would keep. A damaged height is returned again only after a further failed read.
+    /// Returns the heights of the next segment that the archive should get: one with a damaged block, or else in turn those
+    /// of lost log segments and the highest missing one, if pruning would keep them.
+    /// A damaged height is returned again only after a further failed read.
     pub fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
         let (options, view) = (&self.options, self.history.view.read());
         let (stored_height, gap_height) = (view.get_stored_height(), view.first_contiguous_height - 1);
@@ -33,8 +34,11 @@ impl StoreReader {
             available_bytes / 2 > options.min_free_bytes.max(options.reserved_bytes)
         };
         let damaged_height = self.history.damaged_heights.lock().pop_last();
-        let height = damaged_height.or_else(|| (gap_height >= min_height && has_space()).then_some(gap_height))?;
-        Some(self.compute_segment_heights(height))
+        damaged_height.map(|height| self.compute_segment_heights(height)).or_else(|| {
+            let gap_heights =
+                (gap_height >= min_height && has_space()).then(|| self.compute_segment_heights(gap_height));
+            self.rotate_repair_queue(min_height, gap_heights)
+        })
     }
 
     /// Returns the heights, from `min_height` on, of the segment with the lowest missing block that lies above a held one
@@ -49,7 +53,7 @@ impl StoreReader {
         Some(first_height.max(min_height)..=last_height)
     }
 
-    fn compute_segment_heights(&self, height: u64) -> RangeInclusive<u64> {
+    pub(crate) fn compute_segment_heights(&self, height: u64) -> RangeInclusive<u64> {
         let first_height = height - (height - 1) % self.epoch_length % SEGMENT_HEIGHT_COUNT;
         let last_height = height.next_multiple_of(self.epoch_length).min(first_height + SEGMENT_HEIGHT_COUNT - 1);
         first_height..=last_height.min(self.get_stored_height())
@@ -58,7 +62,7 @@ impl StoreReader {
     /// Makes the archive's complete segments readable.
     pub(crate) fn open_archive(&self) -> Result<()> {
         let mut segments = list_segments(&self.history.archive_files.directory, HEIGHTS_EXTENSION)?;
-        // Each segment follows those that it contains, and so replaces them.
+        // Each segment follows those that it contains, which may replace its damaged blocks when it is indexed.
         segments.sort_by_key(|segment| (segment.number, Reverse(segment.first_height)));
         // A restored log can end below a segment, whose blocks cannot be read or indexed then.
         for segment in segments.into_iter().filter(|segment| segment.number <= self.get_stored_height()) {
@@ -79,13 +83,8 @@ impl StoreReader {
         let result = self.archive_index.add_heights(history, first_height..=segment.number, &self.options);
         let mut view = history.view.write();
         view.unindexed_segment = None;
-        let segments = &mut view.archived_segments;
-        match result {
-            // A contained segment would hide the blocks that replace its damaged ones.
-            Ok(()) => segments
-                .extract_if(first_height + 1..segment.number + 1, |_, other| other.number <= segment.number)
-                .for_each(drop),
-            Err(_) => drop(segments.remove(&first_height)),
+        if result.is_err() {
+            view.archived_segments.remove(&first_height);
         }
         result
     }
@@ -95,9 +94,9 @@ impl StoreReader {
         // The next call repeats the pruning, so the log's writer need not wait for the index.
         let Some(_guard) = self.archive_index.coverage_lock.try_lock() else { return Ok(()) };
         let mut view = self.history.view.write();
-        let pruned = view.archived_segments.extract_if(..height, |_, segment| segment.number < height).last();
-        let Some((_, last_pruned)) = pruned else { return Ok(()) };
-        view.first_contiguous_height = view.first_contiguous_height.max(last_pruned.number + 1);
+        let pruned = view.archived_segments.extract_if(..height, |_, segment| segment.number < height);
+        let Some(last_height) = pruned.map(|(_, segment)| segment.number).max() else { return Ok(()) };
+        view.first_contiguous_height = view.first_contiguous_height.max(last_height + 1);
         drop(view);
         self.history.archive_files.remove_files_below(height, HEIGHTS_EXTENSION)?;
         self.history.archive_files.remove_files_below(height, LOG_EXTENSION)

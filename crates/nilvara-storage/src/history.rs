@@ -7,6 +7,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Lookup, Result,
+    archive::SEGMENT_HEIGHT_COUNT,
     record::RecordFile,
     segment::SegmentId,
     segment_files::{HeightEntry, SegmentFiles},
@@ -57,9 +58,14 @@ impl HistoryView {
         archived_end.max(self.find_log_segment(height).map(|segment| segment.first_height)).unwrap_or(0)
     }
 
-    fn find_archived_segment(&self, height: u64) -> Option<SegmentId> {
-        let (_, segment) = self.archived_segments.range(..=height).next_back()?;
-        (height <= segment.number).then_some(*segment)
+    /// Returns the archived segments that contain `height`. They overlap after a repair, and any of them may be the intact one.
+    fn list_archived_segments(&self, height: u64) -> impl Iterator<Item = SegmentId> {
+        let candidates = self.archived_segments.range(height.saturating_sub(SEGMENT_HEIGHT_COUNT)..=height);
+        candidates.rev().map(|(_, segment)| *segment).filter(move |segment| height <= segment.number)
+    }
+
+    pub fn find_archived_segment(&self, height: u64) -> Option<SegmentId> {
+        self.list_archived_segments(height).next()
     }
 }
 
@@ -98,12 +104,17 @@ impl History {
             Some(entry) => read(entry, files),
             None => Ok(None),
         };
-        let archived_segment = self.view.read().find_archived_segment(height);
+        let archived_segments = Vec::from_iter(self.view.read().list_archived_segments(height));
         let mut result = read_entry(&self.log_files, self.find_log_entry(height));
         let mut is_pruned = height < self.view.read().get_first_height();
-        if let Some(segment) = archived_segment.filter(|_| !matches!(result, Ok(Some(_)))) {
-            result = read_entry(&self.archive_files, self.archive_files.read_entry(segment, height));
-            is_pruned = self.view.read().find_archived_segment(height).is_none();
+        if !matches!(result, Ok(Some(_))) {
+            for segment in archived_segments {
+                result = read_entry(&self.archive_files, self.archive_files.read_entry(segment, height));
+                is_pruned = self.view.read().find_archived_segment(height).is_none();
+                if result.is_ok() {
+                    break;
+                }
+            }
         }
         match result {
             // Pruning removed a file during the read.
@@ -134,7 +145,7 @@ impl History {
         self.read_payload(height, |entry, file| Ok((entry.block.read_executed_block(file)?, entry.risk)))
     }
 
-    fn find_log_entry(&self, height: u64) -> Result<Option<HeightEntry>> {
+    pub fn find_log_entry(&self, height: u64) -> Result<Option<HeightEntry>> {
         let view = self.view.read();
         let Some(segment) = view.find_log_segment(height) else { return Ok(None) };
         if segment == view.get_active_segment() {

@@ -20,6 +20,7 @@ mod index_maintenance;
 mod index_run;
 mod lineage;
 mod log;
+mod lost_heights;
 mod model;
 mod pruned_headers;
 mod reader;

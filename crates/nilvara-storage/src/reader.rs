@@ -1,7 +1,7 @@
 //! Reads of committed data.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
     sync::Arc,
@@ -18,6 +18,7 @@ use crate::{
     history::History,
     index::Index,
     index_run::Entry,
+    lost_heights::RepairRequest,
     record::{read_value_file, write_value_file},
     snapshot::SnapshotSet,
 };
@@ -32,6 +33,7 @@ pub struct StoreReader {
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
     pub(crate) damaged_epochs: Arc<Mutex<BTreeSet<u64>>>,
+    pub(crate) repair_queue: Arc<Mutex<VecDeque<RepairRequest>>>,
     pub(crate) header_directory: Arc<Path>,
     pub(crate) epoch_length: u64,
 }

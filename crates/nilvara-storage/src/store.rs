@@ -120,10 +120,12 @@ impl Store {
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
             damaged_epochs: Arc::default(),
+            repair_queue: Arc::default(),
             header_directory: directory.path.join(HEADER_DIRECTORY).into(),
             epoch_length: genesis.parameters.epoch_length,
         };
         reader.open_archive()?;
+        reader.enqueue_lost_heights();
         reader.index.add_unflushed_blocks(&reader.history, &options)?;
         let failure = WriteFailure::default();
         let (close_sender, close_signal) = crossbeam_channel::bounded(0);

@@ -63,6 +63,8 @@ impl Backfill {
             let heights = missing_heights.clone().and_then(|heights| self.limit_heights(history, downloader, heights));
             self.state = match (missing_heights, &heights) {
                 (None, _) => BackfillState::Complete,
+                // A repair says nothing about the blocks below the first height, and may never succeed.
+                (Some(heights), _) if *heights.start() >= history.get_first_height() => self.state,
                 (_, None) => BackfillState::NoSource,
                 _ => BackfillState::Fetching,
             };

@@ -309,3 +309,53 @@ fn a_missing_old_segment_fails_its_reads_until_it_is_put_back_or_fetched() {
         assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 45);
     }
 }
+
+#[test]
+fn a_shorter_replacement_of_a_damaged_segment_is_read_after_a_restart() {
+    let fixture = Fixture::new(40, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=25).and_then(|()| fixture.install_snapshot(&mut store, 40, 2)).unwrap();
+    let reader = store.create_reader();
+    assert_eq!(fetch_missing_range(&fixture, &reader), Some(21..=40));
+    fs::write(&fixture.list_files("archive", "log")[0], "damaged").unwrap();
+    let writer = ArchiveWriter::new(reader.clone(), 24..=40).unwrap();
+    (24..=40).try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
+    assert_complete(&fixture, &reader, 40);
+    drop(store);
+    assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 40);
+}
+
+#[test]
+fn a_missing_segment_is_requested_without_a_read_until_it_is_fetched() {
+    for indexes in [0..1, 1..2, 0..usize::MAX] {
+        let fixture = Fixture::new(45, 6, SMALL_FILES);
+        fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();
+        let paths = fixture.list_files("log", "log");
+        paths[indexes.start..indexes.end.min(paths.len() - 1)].iter().for_each(|path| fs::remove_file(path).unwrap());
+        let (store, _) = fixture.open_store().unwrap();
+        let reader = store.create_reader();
+        // Each of these downloads fails.
+        for _ in 0..30 {
+            assert!((0..10).any(|_| reader.take_missing_heights().is_some()));
+        }
+        assert!((0..60).filter_map(|_| fetch_missing_range(&fixture, &reader)).count() > 0);
+        assert!((0..60).all(|_| reader.take_missing_heights().is_none()));
+        assert_complete(&fixture, &reader, 45);
+        drop((store, reader));
+        assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 45);
+    }
+}
+
+#[test]
+fn a_missing_segment_that_no_peer_holds_does_not_stop_the_backfill() {
+    let fixture = Fixture::new(60, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=30).and_then(|()| fixture.install_snapshot(&mut store, 60, 3)).unwrap();
+    drop(store);
+    fs::remove_file(&fixture.list_files("log", "log")[0]).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    for _ in 0..2 {
+        let ranges = Vec::from_iter((0..10).filter_map(|_| store.create_reader().take_missing_heights()));
+        assert!(ranges.contains(&(1..=20)) && ranges.contains(&(41..=60)), "{ranges:?}");
+    }
+}

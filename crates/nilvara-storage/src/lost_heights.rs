@@ -1,0 +1,78 @@
+//! The heights of the log segments that start-up has found missing or unreadable. They are requested until they are readable.
+
+use std::{collections::VecDeque, ops::RangeInclusive};
+
+use itertools::Itertools;
+
+use crate::{StoreReader, history::History, segment::LOG_EXTENSION, segment_files::HEIGHTS_EXTENSION};
+
+/// The requests for a gap between two passes over the lost ranges, which no peer may hold.
+const GAP_REQUEST_COUNT: usize = 8;
+const MIN_WARNING_ATTEMPT_COUNT: u64 = 16;
+
+#[derive(Clone)]
+pub enum RepairRequest {
+    /// `heights` lie within one segment of the archive.
+    Lost {
+        heights: RangeInclusive<u64>,
+        attempt_count: u64,
+    },
+    Gap,
+}
+
+impl StoreReader {
+    pub(crate) fn enqueue_lost_heights(&self) {
+        let (history, mut queue) = (&self.history, VecDeque::new());
+        let segments = history.view.read().segments.clone();
+        for (segment, next_segment) in segments.into_iter().tuple_windows() {
+            let has_file = |extension| segment.get_path(&history.log_files.directory, extension).exists();
+            if has_file(LOG_EXTENSION) && has_file(HEIGHTS_EXTENSION) {
+                continue;
+            }
+            // A later segment can finalize the last blocks that this one stores.
+            let heights = (segment.first_height..).take_while(|height| match history.find_log_entry(*height) {
+                Ok(entry) => entry.is_some_and(|entry| entry.block.location.segment.number <= segment.number),
+                Err(_) => *height < next_segment.first_height,
+            });
+            for (_, mut chunk) in &heights.chunk_by(|height| self.compute_segment_heights(*height)) {
+                let first_height = chunk.next().expect("a chunk is not empty");
+                let heights = first_height..=chunk.last().unwrap_or(first_height);
+                queue.push_back(RepairRequest::Lost { heights, attempt_count: 0 });
+            }
+        }
+        queue.extend(std::iter::repeat_n(RepairRequest::Gap, GAP_REQUEST_COUNT));
+        *self.repair_queue.lock() = queue;
+    }
+
+    /// Returns the lost ranges from `min_height` on, oldest first, and `gap_heights`, even if that is `None`, in
+    /// round-robin order.
+    pub(crate) fn rotate_repair_queue(
+        &self,
+        min_height: u64,
+        gap_heights: Option<RangeInclusive<u64>>,
+    ) -> Option<RangeInclusive<u64>> {
+        let mut queue = self.repair_queue.lock();
+        (0..queue.len()).find_map(|_| {
+            let RepairRequest::Lost { heights, attempt_count } = queue.pop_front()? else {
+                queue.push_back(RepairRequest::Gap);
+                return Some(gap_heights.clone());
+            };
+            let height = heights.clone().find(|height| *height >= min_height && is_lost(&self.history, *height))?;
+            if attempt_count >= MIN_WARNING_ATTEMPT_COUNT && attempt_count.is_power_of_two() {
+                tracing::warn!(?heights, attempt_count, "no peer has replaced these blocks; restore their log segment");
+            }
+            queue.push_back(RepairRequest::Lost { heights, attempt_count: attempt_count + 1 });
+            Some(Some(height..=*self.compute_segment_heights(height).end()))
+        })?
+    }
+}
+
+fn is_lost(history: &History, height: u64) -> bool {
+    let is_archived = history.view.read().find_archived_segment(height).is_some();
+    let open_segments = || {
+        let mut locations =
+            history.find_log_entry(height)?.into_iter().flat_map(|entry| [entry.block.location, entry.finalization]);
+        locations.try_for_each(|location| history.log_files.open_segment(location.segment).map(drop))
+    };
+    !is_archived && open_segments().is_err()
+}
