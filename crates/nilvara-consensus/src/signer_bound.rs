@@ -197,7 +197,7 @@ impl InclusionHistory {
         }
         let deviation = sample.compute_deviation(parameters, SecurityBits::from_risk_bound(table.signer_risk));
         // No set of keys has gained more than this since the genesis, whatever work was lost.
-        let moved_share = compute_moved_share(&genesis.build_signer_table(), table);
+        let moved_share = compute_moved_share(&genesis.build_signer_table(), table, |_| true);
         // Such a node can overestimate the reference rate, and underestimate the included one.
         let [majority_share, joiner_share] =
             [lost_share, 1.0 - (1.0 - lost_share) / MAX_WORK_ERROR.powi(2)].map(|lost_share| {
@@ -256,11 +256,12 @@ impl SignerBound {
     }
 
     /// Like [`Self::get_intersection_share`], for reporters whose largest suspect key has `key_share` (rule R2).
+    /// `max_mined_share` is `α` plus the share that the reporters have gained since the genesis.
     ///
-    /// Finality needs more than two thirds by as much as `own_share` exceeds a third, so that many fewer reports cover the
-    /// epoch's final blocks. Otherwise the largest of three signers could never be restored.
-    pub fn get_report_share(&self, key_share: f64, own_share: f64) -> f64 {
-        1.0 / 3.0 + self.mined_share.max(key_share - (own_share - 1.0 / 3.0).max(0.0))
+    /// The excess of `own_share` over a third is subtracted, or the largest of three signers could never be restored. A
+    /// faulty key above `mined_share` can then hide final blocks. See `journal/bug-consensus-restored-nodes-fork-with-28-percent.md`.
+    pub fn get_report_share(&self, max_mined_share: f64, key_share: f64, own_share: f64) -> f64 {
+        1.0 / 3.0 + self.mined_share.min(max_mined_share).max(key_share - (own_share - 1.0 / 3.0).max(0.0))
     }
 
     /// Returns the share above which the signers of a commit certificate make it final (rule F1). `is_chain_unique`

@@ -1,6 +1,6 @@
 //! The thresholds of rule F1 for a verifier that has only proofs. The Python SDK's `_proof_bound.py` mirrors them.
 
-use nilvara_types::{BlockHeader, Certificate, Checkpoint, Genesis, Parameters, SignerTable};
+use nilvara_types::{BlockHeader, Certificate, Checkpoint, Genesis, Parameters, PublicKey, SignerTable};
 
 use crate::{
     EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, MAX_WORK_ERROR, SecurityBits, WindowWork, WorkHistory, work_history::apply_decay,
@@ -29,10 +29,15 @@ pub fn compute_signed_share(table: &SignerTable, certificate: &Certificate) -> f
     signers.map(|signer| u128::from(signer.weight)).sum::<u128>() as f64 / table.compute_total_weight() as f64
 }
 
-/// Returns the sum of the shares that keys have gained from `old_table` to `new_table`.
-pub fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> f64 {
+/// Returns the sum of the shares that the keys with `is_counted` have gained from `old_table` to `new_table`. A handover
+/// counts as a gain, because tables do not distinguish it from a new miner.
+pub fn compute_moved_share(
+    old_table: &SignerTable,
+    new_table: &SignerTable,
+    is_counted: impl Fn(&PublicKey) -> bool,
+) -> f64 {
     let [old_total, new_total] = [old_table, new_table].map(|table| table.compute_total_weight() as f64);
-    let gains = new_table.signers.iter().map(|signer| {
+    let gains = new_table.signers.iter().filter(|signer| is_counted(&signer.key)).map(|signer| {
         let old_weight =
             old_table.find_index(&signer.key).map_or(0, |index| old_table.signers[usize::from(index)].weight);
         (signer.weight as f64 / new_total - old_weight as f64 / old_total).max(0.0)
@@ -110,7 +115,7 @@ impl ProofHistory {
         let vote_count = parameters.epoch_length as f64 * f64::from(parameters.votes_per_block);
         let bits = SecurityBits::MAX.0 as f64 + window_epochs * libm::log2(vote_count);
         let deviation = libm::sqrt(bits / (2.0 * window_epochs * vote_count)).min(coverage / 3.0 - alpha);
-        let moved_share = compute_moved_share(&genesis.build_signer_table(), table);
+        let moved_share = compute_moved_share(&genesis.build_signer_table(), table, |_| true);
         (
             ((expected_share + deviation) / coverage).min(alpha + moved_share),
             ((base_majority + lost_share + deviation) / coverage).min(base_majority + moved_share),

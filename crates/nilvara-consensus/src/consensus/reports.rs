@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use nilvara_risk::compute_moved_share;
 use nilvara_types::{
     ConsensusMessage, Domain, Hash, Heartbeat, MAX_HEARTBEAT_NONCES, PeerId, PendingReason, PublicKey, ReportRequest,
     Signature, SignatureClaim,
@@ -137,10 +138,13 @@ impl Consensus {
         let total_weight = table.compute_total_weight() as f64;
         // As in rule F1, a key with a third counts as honest if the genesis gave a founder that much.
         let is_third_suspect = table.compute_reported_risk(&self.genesis) >= 1.0;
-        let reporters = table.signers.iter().filter(|signer| self.report_collector.has_report(&signer.key, position));
+        let is_reporter = |key: &PublicKey| self.report_collector.has_report(key, position);
+        let reporters = table.signers.iter().filter(|signer| is_reporter(&signer.key));
         let shares = reporters.map(|signer| signer.weight as f64 / total_weight);
         let key_share = shares.filter(|share| is_third_suspect || *share < 1.0 / 3.0).fold(0.0, f64::max);
-        self.signer_bound().finality.get_report_share(key_share, self.get_weight_share(&self.key))
+        let moved_share = compute_moved_share(&self.genesis.build_signer_table(), table, is_reporter);
+        let max_mined_share = self.parameters().attacker_share + moved_share;
+        self.signer_bound().finality.get_report_share(max_mined_share, key_share, self.get_weight_share(&self.key))
     }
 
     pub(super) fn find_unmet_report_share(&self) -> Option<f64> {

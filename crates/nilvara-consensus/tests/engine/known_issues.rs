@@ -5,7 +5,8 @@ use crate::{
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
         configure_rate_after_restore, create_parameters, get_attacker_share, is_finalizing,
-        restore_node_after_departure, resumes_on_stale_reports, run_epochs, start_cluster, start_small_cluster,
+        restore_node_after_departure, resumes_after_handover, resumes_on_stale_reports, run_epochs, start_cluster,
+        start_small_cluster,
     },
 };
 
@@ -114,5 +115,34 @@ fn one_key_below_a_third_hides_no_final_block_from_a_restored_node_with_a_third(
     }
     cluster.run_seconds(10.0);
     let signed_height = cluster.get_status(0).signing.last_signed_height;
-    assert_eq!(signed_height, None, "known issue: the reports cover only the final blocks of their own epoch");
+    assert_eq!(signed_height, None, "known issue: the honest reporter has under a third of the weight");
+}
+
+/// The founders have 37.5%, 31.25% and 31.25%. Node 1 is faulty, and node 2 is down within epoch 0.
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_key_below_a_third_hides_no_final_block_of_the_same_epoch_from_a_restored_founder() {
+    let weights = [24, 20, 20];
+    let mut cluster = Cluster::with_weights(&weights, create_parameters());
+    cluster.nodes.iter_mut().zip(weights).for_each(|(node, weight)| node.votes_per_step = weight as usize);
+    cluster.run_seconds(2.0);
+    let copies = Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.clone()));
+    cluster.nodes[2].is_paused = true;
+    cluster.run_seconds(7.0);
+    let status = cluster.get_status(0);
+    assert_eq!(status.signing.epoch, 0);
+    let has_hidden_blocks = status.final_height > cluster.get_status(2).tip_height + 2;
+    for (index, copy) in copies.into_iter().enumerate() {
+        cluster.nodes[index].disk = copy.clone();
+        cluster.restart_node(index, (index == 0).then_some(copy));
+    }
+    cluster.run_seconds(10.0);
+    let is_signing = cluster.get_status(0).signing.is_signing;
+    assert!(!(has_hidden_blocks && is_signing), "known issue: the honest reporter has under a third of the weight");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_restored_node_resumes_after_a_reporters_handover() {
+    assert!(resumes_after_handover(1), "known issue: the reporter's new key counts as a new miner");
 }

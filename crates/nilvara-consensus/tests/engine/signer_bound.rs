@@ -403,6 +403,26 @@ fn one_of_three_founders_resumes_after_a_restore() {
     }
 }
 
+/// Returns whether node 0, with 39% of the weight, resumes on an untrusted disk a window after node `index` replaced its key.
+pub fn resumes_after_handover(index: usize) -> bool {
+    let weights = [25, 20, 19];
+    let mut cluster = Cluster::with_weights(&weights, create_parameters());
+    let node = &mut cluster.nodes[index];
+    node.disk.previous_key = Some(std::mem::replace(&mut node.key, SecretKey::derive_insecure("handover", 0)));
+    cluster.restart_node(index, None);
+    cluster.nodes.iter_mut().zip(weights).for_each(|(node, weight)| node.votes_per_step = weight as usize);
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    assert!(is_finalizing(&mut cluster, 0) && !cluster.get_status(index).signing.is_handover_pending);
+    cluster.restart_node(0, Some(cluster.nodes[0].disk.clone()));
+    cluster.run_seconds(15.0);
+    cluster.get_status(0).signing.is_signing
+}
+
+#[test]
+fn a_restored_node_resumes_after_its_own_handover() {
+    assert!(resumes_after_handover(0));
+}
+
 #[test]
 fn signer_risk_is_1_until_a_started_node_knows_the_current_table() {
     assert_eq!(ConsensusStatus::default().signing.signer_risk, 1.0);
