@@ -24,6 +24,24 @@ Both cases need an attacker above `attacker_share`, and have a test that is expe
 | Case | Attempt | Result |
 |---|---|---|
 | Over 26.6% in several keys | Count the two largest reporters, or require two thirds | Rejected on paper. Four of six equal nodes could no longer restore the other two, which the fault suite requires. Keys cost nothing, and their stale reports equal those of honest nodes that stopped together |
-| One key, if the restored node has 33% to 40% in the selected table. Its excess over a third is subtracted, which covers the final blocks of that epoch but not those of later ones | No subtraction | In simulated engines it stops the attack. But the largest of three nearly equal signers then never resumes after a restore, and three tests fail. The attack's test and `a_restored_node_does_not_count_its_own_third_as_faulty_reports` have the same shares |
+| One key, if the restored node has 33% to 40% in the selected table. Its excess over a third is subtracted, which leaves the final blocks of later epochs uncovered. If a founder has a third, so are those of the same epoch | No subtraction | In simulated engines it stops the attack. But the largest of three nearly equal signers then never resumes after a restore, and three tests fail. The attack's test and `a_restored_node_does_not_count_its_own_third_as_faulty_reports` have the same shares |
+| The same, within one epoch | While the largest key has 33% to 40%, finality needs a third beside it, even if a founder has a third | In simulated engines with 37.5%, 31.25% and 31.25%, it stops the attack within the epoch. The attack still succeeds after four epochs, when the weights have shifted. Rejected: it only postpones the attack, and three such honest founders lose finality whenever one is down |
 
 A `signer_risk` of 1 beside a key with a third, as in `c5a38ba`, was rejected on paper. The attacker avoids it by dividing its keys, while three honest signers could never meet a `max_risk`.
+
+## The subtraction does not cover its own epoch
+
+The first argument for the subtraction was that finality needs as much more. That is false if a founder has a third, because rule F1 then keeps the threshold at two thirds.
+An independent, model-run test of restarts showed it on real nodes, also of `c5a38ba`. Of founders with 38%, 31% and 31%, the last was down while a payment became final.
+The first lost its disk, the second reported an old height, and the funds were spent again in epoch 0.
+`one_key_below_a_third_hides_no_final_block_of_the_same_epoch_from_a_restored_founder` is expected to fail.
+
+No rule both tolerates one faulty key below a third and restores the largest of three signers. Let `R` have over a third, and `F` and `H` under a third each.
+
+1. All are honest, and stop at height `h`. `R` loses its disk.
+2. `H` stops at `h`, and `R` and `F` finalize further blocks. `R` loses its disk, and `F` starts from its state at `h`.
+
+`R` and `H` have the same disks and receive the same messages in both runs. If `R` resumes in the first, it reverses final blocks in the second. A finality threshold excludes
+the second run only if `R` and `F` never finalize without `H`, even after its weight has aged out. Then no such miner could ever leave.
+
+`F` is above `attacker_share` in these runs. Up to `f`, the reports always exceed a third plus the faulty reporters' weight, whatever is subtracted.
