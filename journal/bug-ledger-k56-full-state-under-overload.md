@@ -22,4 +22,4 @@ refused, and beyond 5/4 of it all are. Smaller states keep their throughput: wit
 **Cost.** With the full state, the two loads took 12 and 24 s instead of 7 and 14 s.
 
 **Limits.** Only 31 MiB remained. Many peers, rival blocks, a faulty leader or full buffers of the API can add more, and were not measured
-together with this load.
+together with this load. Queries did: see `bug-core-full-state-exceeds-2-gib.md`.

@@ -1,14 +1,13 @@
 //! The state that all requests share, and the limits on their resources.
 
-use std::{num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
-use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
 use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
-use nilvara_types::{BackfillState, BlockRisk, ExecutedBlock, NetworkId};
+use nilvara_types::{BackfillState, NetworkId};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -16,6 +15,7 @@ use crate::{
     error::{HttpError, Result},
     limits::{CONNECTION, Limit, Permit},
     past_balances::{OpeningState, RecentSamples},
+    payload_reader::ChunkCache,
     risk::EpochFiguresCache,
     worker_pool::WorkerPool,
 };
@@ -28,13 +28,10 @@ const MAX_DECODED_BYTES: usize = 160 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 128 << 20;
 /// A request or response body up to this size counts against neither limit.
 pub const MAX_UNCOUNTED_BYTES: usize = 8 << 10;
-/// Each reader of the history holds one decoded block.
+/// Each reader of the history holds one page of events.
 const MAX_BLOCK_READER_COUNT: usize = 4;
 /// The limit on the ids of all batch look-ups in progress.
 const MAX_LOOKUP_ID_COUNT: usize = 1 << 18;
-const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(4).expect("4 is not zero");
-
-type StoredBlock = (ExecutedBlock, BlockRisk);
 
 /// Blocking work runs in two pools, so that a status query never queues behind a scan.
 #[derive(Clone, Copy)]
@@ -58,8 +55,8 @@ pub struct Context {
     pub epoch_figures: EpochFiguresCache,
     pub recent_samples: Mutex<RecentSamples>,
     pub opening_state: OpeningState,
+    pub chunk_cache: Mutex<ChunkCache>,
     pools: [WorkerPool; 2],
-    blocks: Mutex<LruCache<u64, Arc<OnceCell<StoredBlock>>>>,
 }
 
 impl Context {
@@ -81,7 +78,7 @@ impl Context {
             recent_samples: Mutex::default(),
             opening_state: OpeningState::default(),
             pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
-            blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
+            chunk_cache: Mutex::default(),
         }
     }
 
@@ -101,14 +98,6 @@ impl Context {
         self.pools[pool as usize].run_job(move || work(&context)).await
     }
 
-    /// Returns the final block at `height`. Concurrent readers of one height share one read.
-    pub async fn read_executed_block(self: &Arc<Self>, height: u64) -> Result<StoredBlock> {
-        self.check_final(height)?;
-        let cell = self.blocks.lock().get_or_insert(height, Arc::default).clone();
-        let read_block = move |context: &Self| context.read_final(height, StoreReader::read_executed_block);
-        cell.get_or_try_init(|| self.run_blocking(Pool::Scans, read_block)).await.cloned()
-    }
-
     /// Returns what `read` finds in the store for `height`, or an error that says why there is nothing.
     pub fn read_final<T>(
         &self,
@@ -116,14 +105,12 @@ impl Context {
         read: impl FnOnce(&StoreReader, u64) -> nilvara_storage::Result<Lookup<T>>,
     ) -> Result<T> {
         self.check_final(height)?;
-        let lookup = read(self.backend.store(), height)?;
-        lookup.into_option().ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
+        self.require_held(height, read(self.backend.store(), height)?)
     }
 
-    /// Unlike [`Self::read_executed_block`], also returns a block that is not reported yet.
-    pub fn read_stored_block(&self, height: u64) -> Result<ExecutedBlock> {
-        let found = self.backend.store().read_executed_block(height)?.into_option();
-        Ok(found.ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))?.0)
+    /// Returns what `lookup` has found for the stored `height`, or an error that says why there is nothing.
+    pub fn require_held<T>(&self, height: u64, lookup: Lookup<T>) -> Result<T> {
+        lookup.into_option().ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
     }
 
     /// Returns the maximal range around `height` in which the store holds every final block. Reads the store if `height` is

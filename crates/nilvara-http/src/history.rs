@@ -6,12 +6,13 @@ use foldhash::HashSet;
 use nilvara_api::{
     Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Risk, Status, TransferView, list_legs,
 };
-use nilvara_types::{BlockRisk, ExecutedBlock, Guard, PublicKey, RejectionReason, Transaction, TransactionBody};
+use nilvara_types::{Guard, PublicKey, RejectionReason, Transaction, TransactionBody};
 
 use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
     limits::CONNECTION,
+    payload_reader::PayloadReader,
 };
 
 const DEFAULT_PAGE_LENGTH: usize = 1_000;
@@ -107,8 +108,7 @@ pub async fn read_page(
         let _client_permit = connection.client.block_reader_permits.acquire().await;
         let _permit = context.block_reader_permits.acquire().await;
         for height in heights {
-            let (block, risk) = context.read_executed_block(height).await?;
-            page = context.run_blocking(Pool::Scans, move |context| Ok(page.add_block(context, &block, risk))).await?;
+            page = context.run_blocking(Pool::Scans, move |context| page.add_block(context, height)).await?;
             if page.is_full() {
                 break;
             }
@@ -175,12 +175,17 @@ impl PageBuilder {
         Ok(EventPage { events, next_cursor, has_more, freshness: context.read_freshness(final_height).await? })
     }
 
-    /// Returns the event of the transaction at the cursor, which must lie in `executed`, if it passes the filter.
-    pub fn build_current_event(&self, context: &Context, executed: &ExecutedBlock, risk: &Risk) -> Option<Event> {
-        let (block, index) = (&executed.block, self.cursor.index);
-        let position = Position { height: block.height(), index, block_hash: block.hash() };
-        let (transaction, rejection) = (&executed.payload[index as usize], executed.rejections.find_reason(index));
-        self.filter.build_event(context, transaction, rejection, position, block.header().timestamp_ms, risk)
+    /// Returns the event of the transaction at the cursor, which must lie in `payload`, if it passes the filter.
+    pub fn build_current_event(
+        &self,
+        context: &Context,
+        payload: &mut PayloadReader,
+        risk: &Risk,
+    ) -> Result<Option<Event>> {
+        let (block, index) = (payload.summary, self.cursor.index);
+        let position = Position { height: block.height, index, block_hash: block.hash };
+        let (transaction, rejection) = payload.read_transaction(index)?;
+        Ok(self.filter.build_event(context, transaction, *rejection, position, block.timestamp_ms, risk))
     }
 
     pub fn add_event(&mut self, event: Event) {
@@ -188,20 +193,21 @@ impl PageBuilder {
         self.events.push(event);
     }
 
-    fn add_block(mut self, context: &Context, executed: &ExecutedBlock, stored_risk: BlockRisk) -> Self {
-        let height = executed.block.height();
-        let risk = context.compute_risk(height, stored_risk);
+    fn add_block(mut self, context: &Context, height: u64) -> Result<Self> {
+        context.check_final(height)?;
+        let mut payload = PayloadReader::open_block(context, height)?;
+        let risk = context.compute_risk(height, payload.summary.risk);
         self.cursor = self.cursor.max(Cursor::from_height(height));
-        while (self.cursor.index as usize) < executed.payload.len() {
+        while self.cursor.index < payload.summary.transaction_count {
             if self.is_full() {
-                return self;
+                return Ok(self);
             }
-            if let Some(event) = self.build_current_event(context, executed, &risk) {
+            if let Some(event) = self.build_current_event(context, &mut payload, &risk)? {
                 self.add_event(event);
             }
             self.cursor.index += 1;
         }
         self.cursor = Cursor::from_height(height + 1);
-        self
+        Ok(self)
     }
 }

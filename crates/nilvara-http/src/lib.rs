@@ -14,6 +14,7 @@ mod limits;
 mod lookup;
 mod mistyped_id;
 mod past_balances;
+mod payload_reader;
 mod recent_events;
 mod response_body;
 mod risk;

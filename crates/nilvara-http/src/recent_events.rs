@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nilvara_api::{Cursor, EventPage, RecentEventsQuery, unquote_reference};
-use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey};
+use nilvara_types::PublicKey;
 
 use crate::{
     context::{Context, Pool},
@@ -11,6 +11,7 @@ use crate::{
     error::Result,
     history::{AccountFilter, PageBuilder},
     limits::CONNECTION,
+    payload_reader::PayloadReader,
 };
 
 /// A page ends after this many blocks, or once its blocks have `MAX_SCANNED_TRANSACTION_COUNT` transactions.
@@ -74,10 +75,13 @@ pub async fn read_recent_page(
         if page.is_full() || transaction_count >= MAX_SCANNED_TRANSACTION_COUNT {
             break;
         }
-        let (executed, risk) = context.read_executed_block(height).await?;
-        transaction_count += executed.payload.len();
-        let add_block = move |context: &Context| Ok(add_block(context, page, &executed, risk, filter.as_ref()));
-        page = context.run_blocking(Pool::Scans, add_block).await?;
+        let add_block = move |context: &Context| {
+            context.check_final(height)?;
+            let payload = PayloadReader::open_block(context, height)?;
+            let transaction_count = transaction_count + payload.summary.transaction_count as usize;
+            Ok((add_block(context, page, payload, filter.as_ref())?, transaction_count))
+        };
+        (page, transaction_count) = context.run_blocking(Pool::Scans, add_block).await?;
     }
     context.check_not_withdrawn(newest_height)?;
     let has_more = get_last_height(page.cursor) > 0;
@@ -110,20 +114,19 @@ fn find_last_height(context: &Context, account: &PublicKey, mut last_height: u64
 fn add_block(
     context: &Context,
     mut page: PageBuilder,
-    executed: &ExecutedBlock,
-    stored_risk: BlockRisk,
+    mut payload: PayloadReader,
     filter: Option<&ReferenceFilter>,
-) -> PageBuilder {
-    let height = executed.block.height();
-    let risk = context.compute_risk(height, stored_risk);
-    page.cursor = page.cursor.min(Cursor::new(height, executed.payload.len() as u32));
+) -> Result<PageBuilder> {
+    let height = payload.summary.height;
+    let risk = context.compute_risk(height, payload.summary.risk);
+    page.cursor = page.cursor.min(Cursor::new(height, payload.summary.transaction_count));
     while page.cursor.index > 0 && !page.is_full() {
         page.cursor.index -= 1;
-        let Some(mut event) = page.build_current_event(context, executed, &risk) else { continue };
+        let Some(mut event) = page.build_current_event(context, &mut payload, &risk)? else { continue };
         event.transfers.retain(|transfer| filter.is_none_or(|filter| filter.matches(&transfer.reference)));
         if filter.is_none() || !event.transfers.is_empty() {
             page.add_event(event);
         }
     }
-    page
+    Ok(page)
 }

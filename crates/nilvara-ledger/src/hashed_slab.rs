@@ -9,7 +9,7 @@ use slab::Slab;
 
 /// A hash table of indexes, each stored with its hash.
 #[derive(Default)]
-pub struct IndexTable(HashTable<(u32, u32)>);
+struct IndexTable(HashTable<(u32, u32)>);
 
 /// Repeats `hash`, because [`HashTable`] uses both the lowest and the highest bits of a hash.
 fn widen_hash(hash: u32) -> u64 {

@@ -3,7 +3,7 @@
 //! Execution appends rows in a deterministic order, so a row has the same index on every node. The rows of the final
 //! state are a prefix; the rows after it belong to the active tentative branch and have a `final_value` of 0.
 
-use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
+use std::{hash::BuildHasher, ops::Range};
 
 use foldhash::{HashMap, quality::RandomState};
 use nilvara_types::{Asset, AssetId, Hash, LaneKey, PublicKey};
@@ -12,8 +12,9 @@ use crate::{
     account_index::AccountHashTable,
     capacity::{Pool, PoolCounts},
     cell::{Cell, TipDifferences},
+    compact_map::CompactMap,
     currency_table::{CurrencyIndex, CurrencyTable},
-    hashed_slab::IndexTable,
+    lane_index::LaneHashTable,
     pricing::PREPAID_CELL_COUNT,
     rows::Rows,
 };
@@ -96,6 +97,14 @@ pub struct CellKey {
     pub field: Field,
 }
 
+impl CellKey {
+    /// Returns a number that is unique within the account's group, and that is ordered like `self` there.
+    fn to_overflow_key(self) -> u32 {
+        let (kind, number) = self.field.to_parts();
+        (self.account % OVERFLOW_GROUP_SIZE as u32) << 24 | u32::from(kind) << 16 | u32::from(number)
+    }
+}
+
 /// The index of a cell and the tag of its field, so that a look-up rarely reads another cell than the one it returns.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct CellReference(u32);
@@ -165,10 +174,10 @@ pub struct Tables {
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
     /// The cell of each final lane, by the hash of its lane key. With the hash stored, growth needs no SHA-256.
-    lane_cells: [IndexTable; LANE_SHARD_COUNT],
+    lane_cells: [LaneHashTable; LANE_SHARD_COUNT],
     hasher: RandomState,
     /// The cells that are not inline, by group of accounts.
-    overflow_cells: Vec<BTreeMap<CellKey, CellIndex>>,
+    overflow_cells: Vec<CompactMap>,
 }
 
 impl Tables {
@@ -198,11 +207,11 @@ impl Tables {
         let mut candidates =
             inline_cells.filter(|reference| reference.get_tag() == tag).map(|reference| reference.get_cell());
         let inline_cell = candidates.find(|&cell| self.cells[cell].get_key().field == key.field);
-        inline_cell.or_else(|| self.find_overflow_map(key.account)?.get(&key).copied())
+        inline_cell.or_else(|| self.find_overflow_map(key.account)?.find_value(key.to_overflow_key()))
     }
 
     /// Returns `None` if all cells of `account` are known to be inline.
-    fn find_overflow_map(&self, account: AccountIndex) -> Option<&BTreeMap<CellKey, CellIndex>> {
+    fn find_overflow_map(&self, account: AccountIndex) -> Option<&CompactMap> {
         let may_overflow = self.accounts[account].inline_cells[INLINE_CELL_COUNT - 1] != CellReference::NONE
             || self.cells.len() > CellReference::NONE.get_cell() as usize;
         may_overflow.then(|| &self.overflow_cells[account as usize / OVERFLOW_GROUP_SIZE])
@@ -242,15 +251,17 @@ impl Tables {
 
     pub fn get_final_sequence(&self, lane_key: &LaneKey) -> u64 {
         let (shard_index, short_hash) = self.hash_lane(lane_key);
-        let mut cells = self.lane_cells[shard_index].list_indexes(short_hash).map(|cell| &self.cells[cell]);
+        let mut cells = self.lane_cells[shard_index].list_cells(short_hash).map(|cell| &self.cells[cell]);
         cells.find(|cell| self.compute_lane_key(cell.get_key()) == Some(*lane_key)).map_or(0, |cell| cell.final_value)
     }
 
     pub fn list_cells(&self, account: AccountIndex) -> impl Iterator<Item = &Cell> {
-        let [first, last] = [Field::Balance(0), Field::Attribute(u16::MAX)].map(|field| CellKey { account, field });
-        let overflow_cells = self.find_overflow_map(account).into_iter().flat_map(move |map| map.range(first..=last));
+        let [first, last] =
+            [Field::Balance(0), Field::Attribute(u16::MAX)].map(|field| CellKey { account, field }.to_overflow_key());
+        let overflow_cells =
+            self.find_overflow_map(account).into_iter().flat_map(move |map| map.list_values(first..=last));
         let inline_cells = self.accounts[account].list_inline_cells().map(|reference| reference.get_cell());
-        inline_cells.chain(overflow_cells.map(|(_, &cell)| cell)).map(|cell| &self.cells[cell])
+        inline_cells.chain(overflow_cells).map(|cell| &self.cells[cell])
     }
 
     /// Appends an account. `key` must be absent.
@@ -258,7 +269,7 @@ impl Tables {
         let index = self.accounts.push(Account { key, inline_cells: [CellReference::NONE; INLINE_CELL_COUNT] });
         self.account_indexes.push_account(self.hash_key(&key));
         self.pool_counts[Pool::Accounts] += 1;
-        self.overflow_cells.resize_with(self.accounts.len().div_ceil(OVERFLOW_GROUP_SIZE), BTreeMap::new);
+        self.overflow_cells.resize_with(self.accounts.len().div_ceil(OVERFLOW_GROUP_SIZE), CompactMap::default);
         index
     }
 
@@ -267,7 +278,7 @@ impl Tables {
         let index = self.cells.push(Cell::new(key));
         let insert_inline = |reference| self.accounts[key.account].replace_inline_cell(CellReference::NONE, reference);
         if !CellReference::new(index, key.field).is_some_and(insert_inline) {
-            self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert(key, index);
+            self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert_entry(key.to_overflow_key(), index);
             self.pool_counts[Pool::from_cell(key)] += 1;
         }
         match key.field {
@@ -291,7 +302,7 @@ impl Tables {
     /// Lets [`Self::get_final_sequence`] find the lanes of `entries`, whose cells must never be removed.
     pub fn insert_lane_entries(&mut self, entries: &[LaneEntry]) {
         for entry in entries {
-            self.lane_cells[entry.shard_index].insert_index(entry.short_hash, entry.cell);
+            self.lane_cells[entry.shard_index].insert_cell(entry.short_hash, entry.cell);
         }
     }
 
@@ -304,7 +315,7 @@ impl Tables {
             let remove_inline =
                 |reference| self.accounts[key.account].replace_inline_cell(reference, CellReference::NONE);
             if !CellReference::new(index, key.field).is_some_and(remove_inline) {
-                self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].remove(&key);
+                self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].remove_entry(key.to_overflow_key());
             }
             if let Field::IssuedBalance(currency) = key.field {
                 self.currencies.rows[usize::from(currency)].cells.pop();

@@ -23,6 +23,9 @@ use crate::{context::Context, ledger_worker::LedgerTask};
 
 /// Larger batches gain little per signature.
 const MAX_BATCH_SIZE: usize = 4096;
+/// A batch ends at this estimated memory, which [`MAX_BATCH_SIZE`] single transfers do not reach. It has left the backlog's
+/// limits, so only this bounds the batches that wait for the ledger.
+const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Smaller, so that all threads share a payload.
 const PAYLOAD_BATCH_SIZE: usize = 1024;
 /// Each transaction of a batch postpones the next batch by this time, up to the batch delay in all. Above 20,000
@@ -102,6 +105,38 @@ impl Backlog {
         }
     }
 
+    fn has_full_batch(&self) -> bool {
+        self.transaction_count >= MAX_BATCH_SIZE || self.byte_count >= MAX_BATCH_BYTES
+    }
+
+    /// Removes the first submission. Of gossip it removes only the transactions that start within `max_bytes`. A client's
+    /// submission has one reply, and counts against the API's limit on memory until then.
+    fn pop_submission(&mut self, max_bytes: usize) -> Option<QueuedSubmission> {
+        let mut queued = self.submissions.pop_front()?;
+        if let Submitter::Peer(peer) = queued.submission.submitter
+            && queued.byte_count > max_bytes
+        {
+            let (transactions, mut length, mut byte_count) = (&mut queued.submission.transactions, 0, 0);
+            while byte_count < max_bytes {
+                byte_count += estimate_memory(&transactions[length]);
+                length += 1;
+            }
+            if length < transactions.len() {
+                self.submissions.push_front(QueuedSubmission {
+                    submission: Submission {
+                        transactions: transactions.split_off(length),
+                        submitter: Submitter::Peer(peer),
+                    },
+                    byte_count: queued.byte_count - byte_count,
+                    deadline: queued.deadline,
+                });
+                queued.byte_count = byte_count;
+            }
+        }
+        self.release_submission(&queued);
+        Some(queued)
+    }
+
     /// Returns `false` if `peer` has reached its share of the backlog or exceeded [`REFUSAL_RATE`].
     fn reserve_bytes(&mut self, now: Duration, peer: PeerId, byte_count: usize) -> bool {
         if !self.peers.contains_key(&peer) {
@@ -160,7 +195,7 @@ impl VerifierQueue {
         if is_earliest {
             backlog.submissions[0].deadline = deadline;
         }
-        if is_earliest || backlog.transaction_count >= MAX_BATCH_SIZE {
+        if is_earliest || backlog.has_full_batch() {
             self.changed.notify_one();
         }
         true
@@ -203,7 +238,7 @@ impl VerifierQueue {
             }
             match backlog.submissions.front().and_then(|queued| backlog.next_batch_time.max(Some(queued.deadline))) {
                 None => self.changed.wait(&mut backlog),
-                Some(deadline) if backlog.transaction_count < MAX_BATCH_SIZE && Instant::now() < deadline => {
+                Some(deadline) if !backlog.has_full_batch() && Instant::now() < deadline => {
                     self.changed.wait_until(&mut backlog, deadline);
                 }
                 Some(_) => break,
@@ -213,11 +248,11 @@ impl VerifierQueue {
         let pacing_delay = PACING_INTERVAL * (backlog.transaction_count - remaining_count) as u32;
         let duration_delay = backlog.last_batch_duration.min(self.batch_delay) * DURATION_PACING_FACTOR;
         backlog.next_batch_time = Some(Instant::now() + pacing_delay.min(self.batch_delay).max(duration_delay));
-        let mut submissions = Vec::new();
-        while let Some(queued) = backlog.submissions.pop_front() {
-            backlog.release_submission(&queued);
+        let (mut submissions, mut byte_count) = (Vec::new(), 0);
+        while let Some(queued) = backlog.pop_submission(MAX_BATCH_BYTES - byte_count) {
+            byte_count += queued.byte_count;
             submissions.push(queued.submission);
-            if backlog.transaction_count <= remaining_count {
+            if backlog.transaction_count <= remaining_count || byte_count >= MAX_BATCH_BYTES {
                 break;
             }
         }
@@ -305,7 +340,7 @@ pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submiss
 
 #[cfg(test)]
 mod tests {
-    use nilvara_types::{Operation, SecretKey, TransactionBody};
+    use nilvara_types::{Operation, SecretKey, Signature, TransactionBody};
 
     use super::*;
 
@@ -373,6 +408,26 @@ mod tests {
             let batch_time = queue.backlog.lock().next_batch_time.unwrap() - expected;
             assert!((start_time..=Instant::now()).contains(&batch_time));
         }
+    }
+
+    #[test]
+    fn batches_of_large_transactions_are_bounded_by_memory_and_keep_their_order() {
+        let (queue, body) = (VerifierQueue::new(Duration::ZERO), sign_transaction(0, &Hash::ZERO).body().clone());
+        let expected = Vec::from_iter((0..1_000).map(|sequence| {
+            let body = TransactionBody { sequence, operations: vec![Operation::Noop; 256], ..body.clone() };
+            Transaction::new(body, Signature::ZERO).unwrap()
+        }));
+        assert!(expected.chunks(450).all(|chunk| queue.push_submission(create_gossip(chunk.to_vec()))));
+        let mut transactions = Vec::new();
+        while transactions.len() < expected.len() {
+            let Batch::Submissions(submissions) = queue.wait_for_batch() else { panic!("no payload was queued") };
+            let batch = Vec::from_iter(submissions.into_iter().flat_map(|submission| submission.transactions));
+            assert!(batch[1..].iter().map(estimate_memory).sum::<usize>() < 4 << 20);
+            transactions.extend(batch);
+        }
+        assert_eq!(transactions, expected);
+        let backlog = queue.backlog.lock();
+        assert_eq!([backlog.byte_count, backlog.transaction_count, backlog.peers[&PeerId(0)].byte_count], [0; 3]);
     }
 
     #[test]

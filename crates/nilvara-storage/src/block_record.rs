@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{Block, BlockHeader, ExecutedBlock, Hash, RejectionReason, Transaction, encode};
 
-use crate::{Result, StorageError, record::RecordFile, segment::Location};
+use crate::{ExecutedTransaction, Result, StorageError, record::RecordFile, segment::Location};
 
 const LAYOUT_BYTES: u64 = 96;
 
@@ -162,12 +162,22 @@ impl StoredBlock {
     }
 
     pub fn read_transaction(&self, file: &RecordFile, index: u32) -> Result<(Transaction, Option<RejectionReason>)> {
-        let slot_offset = u64::from(self.layout.encoded_length) + u64::from(index) * SLOT_BYTES;
-        // The next slot's offset is the end of this transaction.
-        let (start, result, end): (u32, u8, u32) =
-            self.decode_range(file, slot_offset..slot_offset + SLOT_BYTES + 4)?;
-        let rejection = result.checked_sub(1).map(|variant| borsh::from_slice(&[variant])).transpose();
-        let rejection = rejection.map_err(|error| file.create_corruption_error(self.location.extent.offset, error))?;
-        Ok((self.decode_range(file, start.into()..end.into())?, rejection))
+        Ok(self.read_transactions(file, index..index + 1)?.remove(0))
+    }
+
+    /// `indexes` must lie within the block.
+    pub fn read_transactions(&self, file: &RecordFile, indexes: Range<u32>) -> Result<Vec<ExecutedTransaction>> {
+        let [first_slot, end_slot] = [indexes.start, indexes.end]
+            .map(|index| u64::from(self.layout.encoded_length) + u64::from(index) * SLOT_BYTES);
+        // The next slot's offset is the end of the last transaction.
+        let slots = self.read_range(file, first_slot..end_slot + 4)?;
+        let create_error = |error| file.create_corruption_error(self.location.extent.offset, error);
+        let decode_offset = |start: usize| u32::deserialize(&mut &slots[start..]).map(u64::from).map_err(create_error);
+        let mut bytes = &self.read_range(file, decode_offset(0)?..decode_offset(slots.len() - 4)?)?[..];
+        let decode_transaction = |[.., result]: &[u8; SLOT_BYTES as usize]| {
+            let rejection = result.checked_sub(1).map(|variant| borsh::from_slice(&[variant])).transpose()?;
+            Ok((Transaction::deserialize(&mut bytes)?, rejection))
+        };
+        slots.as_chunks().0.iter().map(decode_transaction).collect::<std::io::Result<_>>().map_err(create_error)
     }
 }

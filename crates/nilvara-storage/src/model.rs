@@ -105,6 +105,9 @@ pub struct BlockSummary {
     pub ends_finalization: bool,
 }
 
+/// A transaction of a block, and the reason if the block has rejected it.
+pub type ExecutedTransaction = (Transaction, Option<RejectionReason>);
+
 /// A transaction in a final block.
 #[derive(Clone, Debug, PartialEq)]
 pub struct FinalTransaction {

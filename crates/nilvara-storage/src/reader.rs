@@ -14,7 +14,7 @@ use nilvara_types::{
 use parking_lot::Mutex;
 
 use crate::{
-    BlockSummary, FinalTransaction, Lookup, Result, Snapshot, StoreOptions,
+    BlockSummary, ExecutedTransaction, FinalTransaction, Lookup, Result, Snapshot, StoreOptions,
     history::History,
     index::Index,
     index_run::Entry,
@@ -95,6 +95,14 @@ impl StoreReader {
             let layout = entry.block.layout;
             let is_held = layout.get_encoded_length().is_some() && index < layout.transaction_count;
             is_held.then(|| Ok(entry.block.read_transaction(file, index)?.0)).transpose()
+        })
+    }
+
+    /// Reads the transactions at `indexes` with their results. Omits the indexes beyond the block.
+    pub fn read_transactions(&self, height: u64, indexes: Range<u32>) -> Result<Lookup<Vec<ExecutedTransaction>>> {
+        self.history.read_payload(height, |entry, file| {
+            let end = indexes.end.min(entry.block.layout.transaction_count);
+            entry.block.read_transactions(file, indexes.start.min(end)..end)
         })
     }
 

@@ -24,9 +24,10 @@ pub use samples::RecentSamples;
 use samples::{Sample, find_sample};
 
 use crate::{
-    balances::{list_zero_balances, name_balances},
+    balances::{CURRENCY_ENTRY_BYTES, list_zero_balances, name_balances},
     context::{Context, Pool},
     error::{HttpError, Result},
+    payload_reader::PayloadReader,
 };
 
 /// The heights that one cache file covers.
@@ -51,6 +52,7 @@ pub async fn compute_past_balances(
     }
     let (mut balances, changes) = match sample {
         Some(sample) => {
+            let _permit = context.reserve_response(sample.balances.len() * CURRENCY_ENTRY_BYTES)?;
             let changes = sum_changes(context, account, height + 1..=sample.height).await?;
             (
                 BTreeMap::from_iter(sample.balances),
@@ -136,15 +138,17 @@ fn add_next_block(
     let Some(height) = store.find_account_heights(account, heights.clone(), 1)?.pop() else {
         return Ok(*heights.end());
     };
-    let executed = context.read_stored_block(height)?;
-    for (index, body) in (0..).zip(executed.payload.iter().map(|transaction| transaction.body())) {
+    let mut payload = PayloadReader::open_block(context, height)?;
+    for index in 0..payload.summary.transaction_count {
+        let (transaction, rejection) = payload.read_transaction(index)?;
+        let body = transaction.body();
         if body.sender == *account {
             *changes.entry(Asset::NATIVE).or_default() -= i128::from(body.fee);
         }
         for leg in list_legs(body) {
             let sign = i128::from(leg.recipient == *account) - i128::from(leg.sender == *account);
             // An issuer has no balance of its own currency.
-            if sign != 0 && !leg.asset.is_issued_by(account) && executed.rejections.find_reason(index).is_none() {
+            if sign != 0 && !leg.asset.is_issued_by(account) && rejection.is_none() {
                 *changes.entry(leg.asset.clone()).or_default() += sign * i128::from(leg.amount);
             }
         }

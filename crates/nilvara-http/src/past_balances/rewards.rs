@@ -13,6 +13,7 @@ use super::{
 use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
+    payload_reader::PayloadReader,
 };
 
 /// Assumes that `miner` had an account, or that the ledger could create one.
@@ -56,13 +57,16 @@ async fn count_paid_votes(
     for part in split_heights(1..=*heights.end(), SPAN_LENGTH) {
         let add_blocks = move |context: &Context| {
             for height in part {
-                let executed = context.read_stored_block(height)?;
-                for voter in executed.block.body().list_rewarded_miners() {
+                let mut payload = PayloadReader::open_block(context, height)?;
+                let block = context.require_held(height, context.backend.store().read_block(height)?)?;
+                for voter in block.body().list_rewarded_miners() {
                     let Some(new_supply) = supply.checked_add(context.backend.genesis().vote_reward) else { break };
                     supply = new_supply;
                     vote_count += u64::from(voter == miner && height >= first_counted_height);
                 }
-                supply -= executed.payload.iter().map(|transaction| transaction.body().fee).sum::<Amount>();
+                for index in 0..payload.summary.transaction_count {
+                    supply -= payload.read_transaction(index)?.0.body().fee;
+                }
             }
             Ok((supply, vote_count))
         };

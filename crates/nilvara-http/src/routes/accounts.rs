@@ -11,7 +11,7 @@ use nilvara_types::{PublicKey, SigningPolicy};
 
 use super::SharedContext;
 use crate::{
-    balances::{name_balances, read_reported_state},
+    balances::{estimate_state_memory, name_balances, read_reported_state},
     cursor::validate_cursor,
     error::Result,
     extract::{Path, Query},
@@ -35,7 +35,10 @@ pub async fn get_account(
     }
     // The mempool is read first, so a sequence number that turns final between the two reads is in both.
     let pending_ranges = context.backend.ledger().list_pending_sequences(&address);
-    let state = read_reported_state(&context, &address).await?;
+    let charge_state = |state| {
+        Ok((context.reserve_response(estimate_state_memory(&state) + size_of_val(&pending_ranges[..]))?, state))
+    };
+    let (_permit, state) = read_reported_state(&context, &address, charge_state).await?;
     let (height, balances) = (state.final_height, name_balances(&context, &state));
     let freshness = context.read_freshness(height).await?;
 
@@ -110,4 +113,40 @@ pub async fn get_recent_events(
     Query(query): Query<RecentEventsQuery>,
 ) -> Result<Json<EventPage>> {
     Ok(Json(read_recent_page(&context, address, query).await?))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use nilvara_api::ErrorCode;
+    use nilvara_types::{Signature, Transaction, TransactionBody};
+
+    use super::*;
+    use crate::{
+        limits::{ActivityGuard, CONNECTION, ClientTable},
+        test_node::{TestNode, derive_address},
+    };
+
+    #[tokio::test]
+    async fn waiting_queries_of_a_large_account_count_by_their_memory() {
+        let (node, address) = (TestNode::start(), derive_address(0));
+        let transactions = Vec::from_iter((0..=u16::MAX).map(|lane| {
+            let body = TransactionBody::create_cancellation(address, lane, 0, node.genesis().operation_fee);
+            Transaction::new(body, Signature::ZERO).unwrap()
+        }));
+        transactions.chunks(4_096).for_each(|block| drop(node.finalize_transactions(block)));
+        let (context, connection) =
+            (std::sync::Arc::new(node.create_context()), ClientTable::default().add_connection([127, 0, 0, 1].into()));
+        // Without job permits, each query waits for its timestamp.
+        connection.client.job_permits[0].forget_permits(usize::MAX);
+        CONNECTION.sync_scope(connection, || {
+            let (_request, mut queries) = (ActivityGuard::begin_request(), Vec::new());
+            let error = (0..128).find_map(|_| {
+                let query = Query(AccountQuery { allow_stale: true });
+                queries.push(Box::pin(get_account(State(context.clone()), Path(address), query)));
+                queries.last_mut()?.now_or_never()?.err()
+            });
+            assert_eq!((error.map(|error| error.0.code), queries.len()), (Some(ErrorCode::Overloaded), 97));
+        });
+    }
 }

@@ -6,7 +6,7 @@ use nilvara_api::{
     TransactionProof,
 };
 use nilvara_storage::StoreReader;
-use nilvara_types::{Checkpoint, EpochProof, Transaction, TransactionId, merkle};
+use nilvara_types::{Checkpoint, EpochProof, Rejections, TransactionId, merkle};
 
 use super::SharedContext;
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
     error::{HttpError, Result},
     extract::{Path, Query},
     lookup::find_typed_records,
+    payload_reader::PayloadReader,
 };
 
 /// Proves that a final block contains the transaction, and whether it settled there.
@@ -28,13 +29,20 @@ pub async fn get_transaction_proof(
 ) -> Result<Json<TransactionProof>> {
     let outcome = find_typed_records(&context, &[id]).await?[0].require_inclusion(&context, id)?;
     let (height, index) = (outcome.block.height, outcome.index as usize);
-    let (executed, _) = context.read_executed_block(height).await?;
     let build_proof = move |context: &Context| {
+        context.check_final(height)?;
+        let mut payload = PayloadReader::open_block(context, height)?;
+        let (mut leaves, mut rejections) = (Vec::new(), Rejections::default());
+        for index in 0..payload.summary.transaction_count {
+            let (transaction, rejection) = payload.read_transaction(index)?;
+            leaves.push(transaction.witness_hash());
+            rejections.0.extend(rejection.map(|reason| (index, reason)));
+        }
         Ok(Json(TransactionProof {
-            transaction: Encoded(executed.payload[index].clone()),
+            transaction: Encoded(payload.read_transaction(outcome.index)?.0.clone()),
             transaction_index: outcome.index,
-            merkle_path: merkle::build_path(executed.payload.iter().map(Transaction::witness_hash), index),
-            rejections: Encoded(executed.rejections.clone()),
+            merkle_path: merkle::build_path(leaves, index),
+            rejections: Encoded(rejections),
             finality: Encoded(context.read_final(height, StoreReader::read_finality_proof)?),
         }))
     };

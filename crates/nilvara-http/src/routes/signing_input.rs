@@ -32,8 +32,10 @@ pub async fn get_lane_head(
 ) -> Result<Json<LaneHead>> {
     context.check_current()?;
     let (ledger, lane_key) = (context.backend.ledger(), LaneKey::new(&address, lane));
-    let AccountState { final_height, next_sequences, .. } = read_reported_state(&context, &address).await?;
-    let next_sequence = next_sequences.iter().find(|entry| entry.0 == lane).map_or(0, |entry| entry.1);
+    let select_lane = |AccountState { final_height, next_sequences, .. }| {
+        Ok((final_height, next_sequences.iter().find(|entry| entry.0 == lane).map_or(0, |entry| entry.1)))
+    };
+    let (final_height, next_sequence) = read_reported_state(&context, &address, select_lane).await?;
     let slots = (next_sequence..).map(|sequence| ledger.list_slot_candidates(lane_key, sequence));
     let candidates = slots.take_while(|candidates| !candidates.is_empty()).flatten().take(MAX_HEAD_LENGTH);
     Ok(Json(LaneHead { final_height, next_sequence, pending_transactions: candidates.map(Encoded).collect() }))

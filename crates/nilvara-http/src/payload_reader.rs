@@ -1,0 +1,84 @@
+//! Reads the transactions of stored blocks in chunks, because one decoded block can take over 100 MiB.
+//!
+//! Only the threads of [`Pool::Scans`](crate::context::Pool::Scans) read, and each holds one chunk besides the cache.
+
+use std::sync::Arc;
+
+use lru::LruCache;
+use nilvara_storage::{BlockSummary, ExecutedTransaction, Lookup};
+
+use crate::{context::Context, error::Result};
+
+/// A chunk of the largest transactions takes about 10 MiB.
+const CHUNK_LENGTH: u32 = 128;
+/// About 65,000 single transfers, so the streams that follow the final height decode a block once.
+const MAX_CACHED_BYTES: usize = 32 << 20;
+
+type Chunk = Arc<[ExecutedTransaction]>;
+
+fn estimate_chunk_memory(chunk: &Chunk) -> usize {
+    chunk.iter().map(|(transaction, _)| transaction.estimate_memory_bytes()).sum()
+}
+
+pub struct ChunkCache {
+    /// By the height and the index of the first transaction.
+    chunks: LruCache<(u64, u32), Chunk>,
+    byte_count: usize,
+}
+
+impl Default for ChunkCache {
+    fn default() -> Self {
+        Self { chunks: LruCache::unbounded(), byte_count: 0 }
+    }
+}
+
+impl ChunkCache {
+    fn insert_chunk(&mut self, key: (u64, u32), chunk: Chunk) {
+        self.byte_count += estimate_chunk_memory(&chunk);
+        self.byte_count -= self.chunks.put(key, chunk).as_ref().map_or(0, estimate_chunk_memory);
+        while self.byte_count > MAX_CACHED_BYTES
+            && let Some((_, evicted_chunk)) = self.chunks.pop_lru()
+        {
+            self.byte_count -= estimate_chunk_memory(&evicted_chunk);
+        }
+    }
+}
+
+pub struct PayloadReader<'a> {
+    context: &'a Context,
+    pub summary: BlockSummary,
+    /// The current chunk, and the index of its first transaction.
+    chunk: Option<(u32, Chunk)>,
+}
+
+impl<'a> PayloadReader<'a> {
+    /// Also opens a block that is not reported final yet.
+    pub fn open_block(context: &'a Context, height: u64) -> Result<Self> {
+        let lookup = match context.backend.store().read_summary(height)? {
+            Lookup::Found(summary) if summary.encoded_length.is_none() => Lookup::NotHeld,
+            lookup => lookup,
+        };
+        Ok(Self { context, summary: context.require_held(height, lookup)?, chunk: None })
+    }
+
+    /// `index` must be below the block's `transaction_count`.
+    pub fn read_transaction(&mut self, index: u32) -> Result<&ExecutedTransaction> {
+        let first_index = index - index % CHUNK_LENGTH;
+        let chunk = match self.chunk.take().filter(|chunk| chunk.0 == first_index) {
+            Some(chunk) => chunk,
+            None => (first_index, self.read_chunk(first_index)?),
+        };
+        Ok(&self.chunk.insert(chunk).1[(index - first_index) as usize])
+    }
+
+    fn read_chunk(&self, first_index: u32) -> Result<Chunk> {
+        let (context, height) = (self.context, self.summary.height);
+        if let Some(chunk) = context.chunk_cache.lock().chunks.get(&(height, first_index)) {
+            return Ok(chunk.clone());
+        }
+        let lookup = context.backend.store().read_transactions(height, first_index..first_index + CHUNK_LENGTH)?;
+        let chunk = Chunk::from(context.require_held(height, lookup)?);
+        context.chunk_cache.lock().insert_chunk((height, first_index), chunk.clone());
+        Ok(chunk)
+    }
+}

@@ -1,0 +1,32 @@
+//! The heap memory of the state. The allocator counts the whole process, so this binary has one test.
+
+#[allow(dead_code)]
+#[path = "ledger/fixture.rs"]
+mod fixture;
+
+use fixture::*;
+use nilvara_ledger::Ledger;
+use nilvara_types::{NATIVE_ASSET, Operation};
+use peak_alloc::PeakAlloc;
+
+#[global_allocator]
+static ALLOCATOR: PeakAlloc = PeakAlloc;
+
+/// Lanes are the largest cells, and most of those of a full state.
+#[test]
+fn a_lane_takes_at_most_40_bytes() {
+    for (account_count, lanes_per_account) in [(2, 60_000), (2_000, 60)] {
+        let setup = Setup::new(&Vec::from_iter((0..account_count).map(|account| (account, NATIVE_ASSET, 1 << 40))));
+        let mut chain = setup.create_chain();
+        let transactions = Vec::from_iter((0..account_count).flat_map(|account| {
+            (0..lanes_per_account).map(move |lane| create_transaction(account, lane, 0, &[Operation::Noop]))
+        }));
+        transactions.chunks(2_000).for_each(|block| assert_eq!(chain.settle_all(block), []));
+
+        let initial_bytes = ALLOCATOR.current_usage();
+        let ledger = Ledger::from_snapshot(setup.genesis.into(), chain.copy_snapshot(), setup.limits).unwrap();
+        let lane_bytes = (ALLOCATOR.current_usage() - initial_bytes) / transactions.len();
+        assert!(lane_bytes <= 40, "a lane takes {lane_bytes} bytes with account_count {account_count}");
+        assert_eq!(ledger.reader().get_account(&derive_key(1)).next_sequences.len(), usize::from(lanes_per_account));
+    }
+}
