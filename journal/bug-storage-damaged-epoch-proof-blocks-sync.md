@@ -11,4 +11,4 @@ Test: `damaged_epoch_proofs_are_fetched_before_the_node_catches_up`. There is no
 An independent test of this fix found that a node stayed `syncing` if the repaired proof was that of its `consensus.checkpoint`. The search for the
 checkpoint is repeated after a repair (`a_repaired_epoch_proof_supplies_the_checkpoint`).
 
-Two adjacent damaged proofs below the held headers are not repaired, because nothing then names the boundary between them.
+Adjacent damaged proofs below the held headers have [a weaker check](bug-sync-adjacent-epoch-proofs-never-repaired.md).

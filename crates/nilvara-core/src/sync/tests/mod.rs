@@ -180,6 +180,25 @@ fn damaged_epoch_proofs_are_fetched_before_the_node_catches_up() {
 }
 
 #[test]
+fn adjacent_epoch_proofs_below_the_held_headers_are_repaired_only_from_the_own_history() {
+    let source = build_history(14);
+    let fork = TestHistory::new(3, 4, 1).with_blocks(14, Some(2));
+    for (peer_history, expected_damaged_count) in [(&source, 0), (&fork, 4)] {
+        let mut own = TestHistory { damaged_epochs: vec![3, 2, 1, 0], ..source.clone() };
+        own.prune_below(13);
+        own.pruned_headers.clear();
+        let peer: Peer = Box::new(|request| {
+            let history = if matches!(request.item, Item::EpochProof { .. }) { peer_history } else { &source };
+            (ROUND_TRIP, read_response(history, request))
+        });
+        let mut driver = Driver::new(own, vec![peer], |_| ());
+        driver.run_until(10, |_| false);
+        assert_eq!(driver.history.damaged_epochs.len(), expected_damaged_count);
+        assert_eq!(driver.history.epoch_proofs, source.epoch_proofs);
+    }
+}
+
+#[test]
 fn a_repaired_epoch_proof_supplies_the_checkpoint() {
     let source = build_history(10);
     let mut own = TestHistory { damaged_epochs: vec![1], ..source.clone() };
