@@ -114,6 +114,17 @@ impl TestNode {
         further_balances: &[OpeningBalance],
         account_capacity: Option<NonZeroU32>,
     ) -> Self {
+        let edit_genesis = |genesis| Genesis { account_capacity, ..genesis };
+        Self::start_with_genesis(network_name, config, founders, further_balances, edit_genesis)
+    }
+
+    pub fn start_with_genesis(
+        network_name: &str,
+        config: ApiConfig,
+        founders: Vec<Signer>,
+        further_balances: &[OpeningBalance],
+        edit_genesis: impl FnOnce(Genesis) -> Genesis,
+    ) -> Self {
         let list_balances =
             |account| (0..3).map(move |asset| OpeningBalance { account, asset, amount: OPENING_BALANCE });
         let balances: Vec<_> =
@@ -122,7 +133,7 @@ impl TestNode {
             Parameters { epoch_length: EPOCH_LENGTH, snapshot_interval: EPOCH_LENGTH, ..Profile::Fast.to_parameters() };
         let currencies = ["USD", "EUR"].map(|code| Currency { code: code.into(), decimals: 2 });
         let genesis = Genesis::new(network_name, 0, parameters, &currencies, founders, &balances);
-        let genesis = Arc::new(Genesis { account_capacity, ..genesis });
+        let genesis = Arc::new(edit_genesis(genesis));
         let ledger = Ledger::from_genesis(genesis.clone(), &balances, MempoolLimits::default()).unwrap();
         let directory = TempDir::new().unwrap();
         let (store, _) =

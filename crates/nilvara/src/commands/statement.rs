@@ -54,17 +54,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.nodes.connect_client().await?;
     let (mut from_height, mut to_height) = (arguments.from_height, arguments.to_height.unwrap_or(u64::MAX));
     let mut is_period_over = true;
+    // Blocks can precede this timestamp.
     let genesis_time = Timestamp::from_millisecond(client.genesis().timestamp_ms.try_into()?)?;
     if let Some(date) = arguments.from_date {
         ensure!(arguments.to_date.is_none_or(|to_date| date <= to_date), "--from-date is after --to-date");
         let start_time = date.to_zoned(arguments.time_zone.clone())?.timestamp();
         ensure!(start_time <= Timestamp::now(), "--from-date {date} is in the future");
+        let view = find_height_before(&client, start_time).await?;
         ensure!(
-            start_time >= genesis_time || client.genesis().find_predecessor_hash().is_none(),
+            view.height > 0 || start_time >= genesis_time || client.genesis().find_predecessor_hash().is_none(),
             "--from-date {date} is before {genesis_time}, when this network replaced another; omit it, and take the \
              earlier rows from a node of the replaced network"
         );
-        let view = find_height_before(&client, start_time).await?;
         from_height = view.height + 1;
         if !view.is_closed {
             // The blocks that a lagging node finalizes next may still precede the date.
@@ -73,8 +74,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     if let Some(date) = arguments.to_date {
         let end_time = date.tomorrow()?.to_zoned(arguments.time_zone.clone())?.timestamp();
-        ensure!(end_time > genesis_time, "--to-date {date} is before this network's start at {genesis_time}");
         let view = find_height_before(&client, end_time).await?;
+        ensure!(
+            view.height > 0 || end_time > genesis_time,
+            "--to-date {date} is before this network's start at {genesis_time}"
+        );
         to_height = to_height.min(view.height);
         is_period_over &= view.is_closed;
     }

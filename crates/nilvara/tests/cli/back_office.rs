@@ -4,7 +4,7 @@ use std::fs;
 
 use nilvara_backoffice::PaymentFile;
 use nilvara_http::test_node::{TestNode, create_transfer, derive_address};
-use nilvara_types::{PendingReason, PublicKey, Transfer};
+use nilvara_types::{Genesis, PendingReason, PublicKey, Transfer};
 use serde_json::json;
 
 use crate::{
@@ -165,6 +165,17 @@ async fn closed_statement_never_changes_and_an_open_one_shows_withheld_finality(
             "{text}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_statement_lists_blocks_that_precede_the_genesis_timestamp() {
+    let (directory, founders) = (create_key_directory(), TestNode::start().genesis().build_signer_table().signers);
+    let postpone_genesis = |genesis| Genesis { timestamp_ms: 2 * 86_400_000, ..genesis };
+    let node = TestNode::start_with_genesis("future", Default::default(), founders, &[], postpone_genesis);
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
+    let command = format!("statement --from-date 1970-01-01 --to-date 1970-01-01 --key 1.key --node {}", node.url());
+    let output = run_command(directory.path(), &command).await;
+    assert_eq!((output.exit_code, output.stdout.matches("incoming").count()), (0, 1), "{}", output.stderr);
 }
 
 #[tokio::test]
