@@ -12,4 +12,6 @@ On real nodes, [27,000 per second](bug-network-mock-peers.md) had not delayed an
 **Cost.** One more mempool look-up per gossiped transaction. One that is dropped is verified only if a block contains it.
 
 **Unchanged.** Clients' transactions already had this precheck. Their other checks, as of invalid signatures, are limited only by the clients' common backlog.
-A pending transaction under a new signature is still verified and not charged.
+
+**Pending transactions under new signatures** were free in the same way. They are now dropped too, unless only a block has delivered them
+(`gossip_of_a_pending_transaction_is_not_verified_again`).

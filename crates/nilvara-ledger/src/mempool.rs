@@ -591,6 +591,11 @@ impl Mempool {
         self.find_entry(id).is_some()
     }
 
+    /// Returns `Some(None)` for a pending transaction that only blocks have delivered.
+    pub fn find_origin(&self, id: &TransactionId) -> Option<Option<Origin>> {
+        self.find_entry(id).map(|entry| entry.origin)
+    }
+
     pub fn is_local(&self, id: &TransactionId) -> bool {
         self.find_entry(id).is_some_and(|entry| entry.origin == Some(Origin::Local))
     }

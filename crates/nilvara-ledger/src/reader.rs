@@ -295,7 +295,8 @@ impl LedgerReader {
         Ok(if is_pending && mempool.is_local(transaction.id()) { Admission::Duplicate } else { Admission::Admitted })
     }
 
-    /// Removes the transactions for which their slot, their sender's share or the mempool has no space in any state.
+    /// Removes the transactions for which their slot, their sender's share or the mempool has no space in any state,
+    /// and those that a peer or client has already delivered under any signature.
     pub fn retain_fitting_transactions(&self, transactions: &mut Vec<Transaction>) {
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
@@ -304,7 +305,10 @@ impl LedgerReader {
             results.extend(batch.iter().map(|transaction| {
                 let next_sequence = transaction.body().sequence;
                 let state = SenderState { next_sequence, native_balance: Amount::MAX, ..SenderState::default() };
-                mempool.check_capacity(transaction, state).is_ok() || mempool.is_pending(transaction.id())
+                match mempool.find_origin(transaction.id()) {
+                    Some(origin) => origin.is_none(),
+                    None => mempool.check_capacity(transaction, state).is_ok(),
+                }
             }));
         }
         let mut results = results.into_iter();

@@ -283,7 +283,7 @@ fn release_check(context: &Context, check: Arc<PayloadCheck>) {
     }
 }
 
-/// Drops the gossip that the mempool has no space for. Honest peers cause such refusals too, so no budget limits them.
+/// Drops the gossip that the mempool holds or has no space for. Honest peers cause such refusals too, so no budget limits them.
 fn drop_excess_gossip(ledger: &LedgerReader, submissions: &mut [Submission]) {
     let mut candidate_counts = HashMap::default();
     for Submission { transactions, submitter } in submissions {

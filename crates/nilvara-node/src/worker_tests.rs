@@ -467,6 +467,25 @@ async fn gossip_above_the_candidate_limit_of_its_slot_is_not_verified() {
 }
 
 #[tokio::test]
+async fn gossip_of_a_pending_transaction_is_not_verified_again() {
+    let node = Node::start();
+    let (context, submissions) = (node.context.clone(), node.submissions.clone());
+    thread::spawn(move || run_verifier(&context, &submissions));
+    let (body, network_id) = (node.history.blocks[&1].payload[0].body(), node.context.network_id);
+    for expected in [true, false] {
+        let transaction = body.clone().sign(&network_id, &create_key()).unwrap();
+        let (reply, admission) = tokio::sync::oneshot::channel();
+        for (transactions, submitter) in
+            [(vec![transaction.clone()], Submitter::Peer(PeerId(0))), (Vec::new(), Submitter::Client(reply))]
+        {
+            assert!(node.context.verifier.push_submission(Submission { transactions, submitter }));
+        }
+        admission.await.unwrap();
+        assert_eq!(transaction.is_verified(&network_id), expected);
+    }
+}
+
+#[tokio::test]
 async fn unfunded_gossip_exhausts_the_budget_of_its_peer_and_duplicates_do_not() {
     let node = Node::start();
     let (key, network_id) = (SecretKey::derive_insecure("unfunded", 0), node.context.network_id);
