@@ -13,8 +13,9 @@ use crate::{Now, timing::Timing};
 
 const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
-/// A request of a smaller signer costs proportionally more, so that splitting a key gains no requests.
-const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
+/// A request of a smaller signer costs proportionally more, so that splitting a key gains no requests. Such a signer can also
+/// pay like a key without weight.
+pub(crate) const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
 /// The mean number of votes per second, of all miners, that earn their key a credit. Each answer enlarges all heartbeats.
 const CREDIT_RATE: f64 = 16.0;
 const MAX_CREDIT_COUNT: usize = 1_024;
@@ -54,7 +55,7 @@ pub(crate) struct Reporter {
     timing: Timing,
     budgets: HashMap<Requester, Budget>,
     recent_requests: VecDeque<(u64, PublicKey)>,
-    /// A credit pays for the next request of a key without weight. A flood can exhaust the budgets of honest relays.
+    /// A credit pays for the next request of a key with little or no weight. A flood can exhaust the budgets of honest relays.
     credited_keys: VecDeque<PublicKey>,
     /// Each key's latest request. Heartbeats repeat an answer for `Δ`, because a later one can overtake it.
     open_requests: BTreeMap<PublicKey, OpenRequest>,
@@ -96,7 +97,7 @@ impl Reporter {
 
     /// A replay of an old request must not spend the credit.
     fn uses_credit(&self, now: Now, request: &ReportRequest, weight_share: f64) -> bool {
-        weight_share == 0.0 && !self.is_stale(now, request) && self.has_credit(&request.key)
+        weight_share < MIN_FULL_RATE_SHARE && !self.is_stale(now, request) && self.has_credit(&request.key)
     }
 
     fn is_stale(&self, now: Now, request: &ReportRequest) -> bool {
@@ -123,6 +124,9 @@ impl Reporter {
         // A replay, which looks like a request after a clock step, is accepted only by a full bucket.
         let is_old = weight_share > 0.0 && request.timestamp_ms <= highest_timestamp_ms;
         let is_admitted = full_time <= now.monotonic + capacity * u32::from(!is_old);
+        if !is_admitted && !is_old && weight_share < MIN_FULL_RATE_SHARE && matches!(requester, Requester::Signer(_)) {
+            return self.charge_request(now, source, request, 0.0);
+        }
         let highest_timestamp_ms = highest_timestamp_ms.max(request.timestamp_ms);
         is_admitted
             .then_some((requester, Budget { full_time: full_time.max(now.monotonic) + cost, highest_timestamp_ms }))
@@ -189,6 +193,21 @@ mod tests {
     use nilvara_types::{Profile, Signature};
 
     use super::*;
+
+    #[test]
+    fn a_small_signer_with_an_exhausted_budget_pays_like_a_key_without_weight() {
+        let mut reporter = Reporter::new(Timing::new(&Profile::Fast.to_parameters()));
+        let (now, key) = (Now { monotonic: Duration::ZERO, wall_ms: 0 }, PublicKey([1; 32]));
+        let record_request = |reporter: &mut Reporter, nonce| {
+            let request = ReportRequest { key, timestamp_ms: nonce, nonce, signature: Signature([0; 64]) };
+            reporter.record_request(now, PeerId(0), &request, 1.0 / 10_000.0)
+        };
+        let admitted_count = (1..1_000).filter(|nonce| record_request(&mut reporter, *nonce)).count();
+        // The signer's own budget pays for two, and a bucket admits one request beyond its capacity.
+        assert_eq!(admitted_count, 2 + PEER_REQUEST_BURST as usize + 1);
+        reporter.add_credit(key);
+        assert_eq!([1_000, 1_001].map(|nonce| record_request(&mut reporter, nonce)), [true, false]);
+    }
 
     #[test]
     fn a_request_without_weight_spreads_although_another_peer_floods_the_first_node() {

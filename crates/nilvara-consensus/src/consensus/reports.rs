@@ -11,6 +11,7 @@ use nilvara_types::{
 use super::Consensus;
 use crate::{
     LOCAL_PEER,
+    reporter::MIN_FULL_RATE_SHARE,
     restart::{is_reduced_quorum, sum_reporting_weight},
 };
 
@@ -119,7 +120,7 @@ impl Consensus {
     /// Returns whether the node must mine a vote that pays for its next request.
     pub(super) fn needs_request_credit(&self) -> bool {
         !self.signing.is_resumed()
-            && self.get_weight_share(&self.key) == 0.0
+            && self.get_weight_share(&self.key) < MIN_FULL_RATE_SHARE
             && self.report_collector.lacks_answers(self.table())
             && !self.reporter.has_credit(&self.miner)
     }
