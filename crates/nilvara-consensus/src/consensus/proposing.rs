@@ -116,7 +116,8 @@ impl Consensus {
     fn update_round(&mut self) {
         let (now, position) = (self.now.monotonic, (self.epoch(), self.tree.tip().height() + 1));
         let commit_time = self.tree.committed().get_prepare_time().expect("the committed block is prepared");
-        self.backoff.record_committed_age(&self.timing, now - commit_time);
+        let is_quorum_absent = self.monitor.find_suspension_reason() == Some(PendingReason::InsufficientSigners);
+        self.backoff.record_committed_age(&self.timing, now - commit_time, is_quorum_absent);
         let is_in_backoff = self.backoff.is_active() && self.options.variant != Some(Variant::NoBackoff);
         if self.round.take_if(|round| round.position != position).is_some() {
             self.proposal = None;

@@ -18,6 +18,9 @@ const FALLBACK_BLOCK_COUNT: usize = 2;
 #[derive(Default)]
 pub(crate) struct Backoff {
     score: u32,
+    /// The score before the present stall of the commits.
+    score_before_stall: Option<u32>,
+    has_stall_lacked_quorum: bool,
     remaining_fallback_heights: u32,
 }
 
@@ -35,9 +38,16 @@ impl Backoff {
         self.remaining_fallback_heights = FALLBACK_HEIGHT_COUNT;
     }
 
-    pub fn record_committed_age(&mut self, timing: &Timing, age: Duration) {
+    /// A stall without a quorum is no evidence of long delays, so its score lasts only until the next commit.
+    pub fn record_committed_age(&mut self, timing: &Timing, age: Duration, is_quorum_absent: bool) {
         if age > timing.backoff_timeout {
+            self.score_before_stall.get_or_insert(self.score);
+            self.has_stall_lacked_quorum |= is_quorum_absent;
             self.score = STALL_SCORE;
+        } else if let Some(score) = self.score_before_stall.take()
+            && std::mem::take(&mut self.has_stall_lacked_quorum)
+        {
+            self.score = score;
         }
     }
 
@@ -51,5 +61,27 @@ impl Backoff {
             0 => self.score.saturating_sub(1),
             _ => (self.score + increment).min(MAX_HEIGHT_SCORE).max(self.score),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::Profile;
+
+    use super::*;
+
+    #[test]
+    fn a_commit_ends_the_backoff_only_if_an_absent_quorum_has_started_it() {
+        let timing = Timing::new(&Profile::Fast.to_parameters());
+        for (lost_height_count, was_quorum_absent, expected) in [(0, true, false), (0, false, true), (3, true, true)] {
+            let mut backoff = Backoff::default();
+            (0..lost_height_count).for_each(|_| backoff.record_height(&timing, Duration::ZERO, MAX_INCREMENT));
+            for is_quorum_absent in [was_quorum_absent, false] {
+                backoff.record_committed_age(&timing, 2 * timing.backoff_timeout, is_quorum_absent);
+                assert!(backoff.is_active());
+            }
+            backoff.record_committed_age(&timing, Duration::ZERO, false);
+            assert_eq!(backoff.is_active(), expected);
+        }
     }
 }

@@ -95,9 +95,8 @@ fn restarted_signers_do_not_limit_their_own_payloads_for_a_slow_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_backlog_of_a_partition_drains_within_45_seconds_beside_an_attacker_on_slow_links() {
-    for seed in 6..14 {
+    let check_seed = |seed| {
         let options = SimulationOptions {
             network: NetworkModel::Links,
             delay_mode: DelayMode::Ordinary,
@@ -111,6 +110,11 @@ fn the_backlog_of_a_partition_drains_within_45_seconds_beside_an_attacker_on_slo
         };
         // More pending transfers include one that was submitted at most 45 s after the heal, and has waited over 10 s.
         let report = run_simulation(&options).unwrap();
-        assert!(report.pending_transfer_count <= 40_000, "known issue: seed {seed}: {report:?}");
-    }
+        assert!(report.pending_transfer_count <= 40_000, "seed {seed}: {report:?}");
+    };
+    std::thread::scope(|scope| {
+        for seed in 6..14 {
+            scope.spawn(move || check_seed(seed));
+        }
+    });
 }
