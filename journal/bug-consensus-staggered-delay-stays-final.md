@@ -6,7 +6,7 @@ Found on real nodes by an independent, model-run test of the core.
 
 **Cause.** The delay monitor stored the delay of a sole late signer as a clock offset, and nothing checked that. Each signer was the sole late one in its turn.
 
-**Fix.** Such an offset is only presumed. The next round trip replaces it, and a node requests one while its timely quorum depends on presumed offsets.
+**Fix.** Such an offset is only presumed. A round trip above `2Δ` [ends it](bug-consensus-confirmed-offset-suspends-within-bound.md), and a node requests one while its timely quorum depends on presumed offsets.
 It keeps signing meanwhile, so that a slow clock causes no stall.
 
 **Tests.** `finality_is_withheld_if_the_nodes_exceed_the_delay_bound_one_after_another` fails without the fix. `a_quorum_that_needs_a_signer_with_a_slow_clock_is_never_suspended` covers the slow clock.

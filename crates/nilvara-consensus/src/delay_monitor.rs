@@ -2,8 +2,8 @@
 //!
 //! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. Three rules
 //! remove the offset between two wall clocks: no delay is negative, none exceeds the round trip of a nonce, and a signer
-//! that stays late while both it and this node find a quorum timely is presumed to have a slow clock, until the next
-//! round trip. See `journal/delay-monitor.md`.
+//! that stays late while both it and this node find a quorum timely is presumed to have a slow clock, until a round trip
+//! exceeds `2Δ`. See `journal/delay-monitor.md`.
 
 use std::time::Duration;
 
@@ -103,26 +103,40 @@ impl DelayMonitor {
                 || sample.full_time <= now.monotonic + self.timing.min_heartbeat_interval * HEARTBEAT_BURST)
     }
 
+    /// Returns the part of an apparent `delay_ms` that `round_trip` does not attribute to a clock offset.
+    fn limit_delay(&self, delay_ms: i128, round_trip: Option<Duration>) -> i128 {
+        let Some(round_trip) = round_trip else { return delay_ms.min(u64::MAX.into()) };
+        let [round_trip_ms, bound_ms] = [round_trip, self.timing.delay_bound].map(|time| time.as_millis() as i128);
+        if round_trip > 2 * self.timing.delay_bound {
+            return delay_ms.min(round_trip_ms);
+        }
+        // A round trip that two timely messages can explain is no evidence of a late one. The time for which the signer
+        // held the nonce is unknown, so an allowance for it would hide as much excess delay. A limit below half of the
+        // round trip would turn delay into a clock offset, which hides a later rise.
+        delay_ms.min((bound_ms * 3 / 4).clamp(round_trip_ms / 2, round_trip_ms))
+    }
+
     fn create_sample(&self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) -> Sample {
         let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, is_lagging, .. } = *heartbeat;
         let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.instance == instance);
         let difference_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
         let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
-        // A round trip that two timely messages can explain is no evidence of a late one. The time for which the signer
-        // held the nonce is unknown, so an allowance for it would hide as much excess delay. A limit below half of the
-        // round trip would turn delay into a clock offset, which hides a later rise.
+        let estimated_delay_ms = (difference_ms - previous.map_or(0, |sample| sample.clock_offset_ms)).max(0);
+        let confirmed_offset_ms = previous.map_or(0, |sample| sample.clock_offset_ms - sample.presumed_offset_ms);
+        let apparent_delay_ms = (difference_ms - confirmed_offset_ms).max(0);
+        let confirmed_delay_ms = self.limit_delay(apparent_delay_ms, round_trip);
         let delay_bound = self.timing.delay_bound;
-        let is_explained = |duration| duration <= 2 * delay_bound;
-        let round_trip = round_trip.map(|duration| {
-            if is_explained(duration) { duration.min(delay_bound * 3 / 4).max(duration / 2) } else { duration }
-        });
-        let max_delay = round_trip.or((late_count >= MAX_LATE_COUNT).then_some(delay_bound / 2));
-        let max_delay_ms = max_delay.map_or(u64::MAX, |duration| duration.as_millis() as u64);
-        let previous_offset_ms = previous.map_or(0, |sample| sample.clock_offset_ms);
-        let confirmed_offset_ms = previous_offset_ms - previous.map_or(0, |sample| sample.presumed_offset_ms);
-        let base_offset_ms = if round_trip.is_some() { confirmed_offset_ms } else { previous_offset_ms };
-        let delay_ms = (difference_ms - base_offset_ms).clamp(0, max_delay_ms.into());
+        let delay_ms = match round_trip {
+            Some(duration) if duration > 2 * delay_bound => confirmed_delay_ms,
+            // The clocks differ. Presuming the longest hold time makes a delay increase cause a request, not a suspension.
+            Some(duration) if apparent_delay_ms > duration.as_millis() as i128 => {
+                let transit_time = duration.saturating_sub(self.timing.min_heartbeat_interval);
+                estimated_delay_ms.min(transit_time.as_millis() as i128 / 2)
+            }
+            None if late_count >= MAX_LATE_COUNT => estimated_delay_ms.min((delay_bound / 2).as_millis() as i128),
+            _ => estimated_delay_ms.min(confirmed_delay_ms),
+        };
         let clock_offset_ms = difference_ms - delay_ms;
         let delay = Duration::from_millis(delay_ms as u64);
         let full_time = self.samples.get(&heartbeat.key).map_or(Duration::ZERO, |sample| sample.full_time);
@@ -143,7 +157,7 @@ impl DelayMonitor {
             sequence,
             timestamp_ms,
             clock_offset_ms,
-            presumed_offset_ms: if round_trip.is_some() { 0 } else { (clock_offset_ms - confirmed_offset_ms).max(0) },
+            presumed_offset_ms: confirmed_delay_ms - delay_ms,
             delay,
             late_count: (late_count + 1) * u8::from(is_sole_cause && round_trip.is_none() && delay > delay_bound),
             is_trusted,
@@ -287,10 +301,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn only_a_round_trip_within_two_delay_bounds_makes_a_late_heartbeat_timely() {
-        let monitor = DelayMonitor::new(Timing::new(&Profile::Fast.to_parameters()), PublicKey::default());
-        let heartbeat = Heartbeat {
+    fn create_heartbeat() -> Heartbeat {
+        Heartbeat {
             key: PublicKey([1; 32]),
             instance: 1,
             sequence: 1,
@@ -302,7 +314,47 @@ mod tests {
             is_lagging: false,
             nonces: Vec::new(),
             signature: Signature([0; 64]),
-        };
+        }
+    }
+
+    #[test]
+    fn a_presumed_offset_outlasts_a_round_trip_only_within_two_delay_bounds() {
+        let mut monitor = DelayMonitor::new(Timing::new(&Profile::Fast.to_parameters()), PublicKey::default());
+        let heartbeat = create_heartbeat();
+        let sample = Sample { instance: 1, clock_offset_ms: 4_800, presumed_offset_ms: 4_800, ..Sample::default() };
+        monitor.samples.insert(heartbeat.key, sample);
+        // The signer's clock is 5 s behind, and it holds the first nonce for 1 s.
+        for (delay_ms, round_trip_ms, is_timely, is_presumed) in [
+            (800, Some(2_600), true, false),
+            (1_200, None, true, false),
+            (1_600, None, true, true),
+            (1_600, Some(5_200), false, false),
+            (1_600, Some(3_200), true, false),
+        ] {
+            let now = Now { monotonic: Duration::ZERO, wall_ms: 5_000 + delay_ms };
+            monitor.record_heartbeat(now, &heartbeat, round_trip_ms.map(Duration::from_millis));
+            let sample = &monitor.samples[&heartbeat.key];
+            let actual = (monitor.is_timely(sample), monitor.is_presumed_timely(sample));
+            assert_eq!(actual, (is_timely, is_presumed), "delay_ms {delay_ms}, round_trip_ms {round_trip_ms:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_held_nonce_leaves_a_slow_clock_within_the_bound_timely() {
+        let mut monitor = DelayMonitor::new(Timing::new(&Profile::Fast.to_parameters()), PublicKey::default());
+        let heartbeat = create_heartbeat();
+        for (delay_ms, hold_ms) in [(800, 0), (1_600, 1_000)] {
+            let now = Now { monotonic: Duration::ZERO, wall_ms: 5_000 + delay_ms };
+            monitor.record_heartbeat(now, &heartbeat, Some(Duration::from_millis(2 * delay_ms + hold_ms)));
+        }
+        assert!(monitor.is_timely(&monitor.samples[&heartbeat.key]), "known issue: hold_ms counts as delay");
+    }
+
+    #[test]
+    fn only_a_round_trip_within_two_delay_bounds_makes_a_late_heartbeat_timely() {
+        let monitor = DelayMonitor::new(Timing::new(&Profile::Fast.to_parameters()), PublicKey::default());
+        let heartbeat = create_heartbeat();
         let now = Now { monotonic: Duration::ZERO, wall_ms: 2_200 };
         for (round_trip_ms, expected) in [(4_000, true), (4_400, false)] {
             let sample = monitor.create_sample(now, &heartbeat, Some(Duration::from_millis(round_trip_ms)));

@@ -40,6 +40,8 @@ pub(crate) enum Requester {
 struct Budget {
     full_time: Duration,
     highest_timestamp_ms: u64,
+    /// Whether a request at or below `highest_timestamp_ms` has been admitted since the bucket was last full.
+    has_old_request: bool,
 }
 
 struct OpenRequest {
@@ -120,16 +122,24 @@ impl Reporter {
         } else {
             (Requester::Peer(source), delay_bound, delay_bound * PEER_REQUEST_BURST)
         };
-        let Budget { full_time, highest_timestamp_ms } = self.budgets.get(&requester).copied().unwrap_or_default();
-        // A replay, which looks like a request after a clock step, is accepted only by a full bucket.
+        let Budget { full_time, highest_timestamp_ms, has_old_request } =
+            self.budgets.get(&requester).copied().unwrap_or_default();
+        let has_old_request = has_old_request && full_time > now.monotonic;
+        // A replay looks like a request after a clock step. They share one token until the bucket is full again, which a
+        // request that would get no answer must not spend.
         let is_old = weight_share > 0.0 && request.timestamp_ms <= highest_timestamp_ms;
-        let is_admitted = full_time <= now.monotonic + capacity * u32::from(!is_old);
+        let is_admitted =
+            full_time <= now.monotonic + capacity && !(is_old && (has_old_request || self.is_superseded(request)));
         if !is_admitted && !is_old && weight_share < MIN_FULL_RATE_SHARE && matches!(requester, Requester::Signer(_)) {
             return self.charge_request(now, source, request, 0.0);
         }
         let highest_timestamp_ms = highest_timestamp_ms.max(request.timestamp_ms);
-        is_admitted
-            .then_some((requester, Budget { full_time: full_time.max(now.monotonic) + cost, highest_timestamp_ms }))
+        let (full_time, has_old_request) = (full_time.max(now.monotonic) + cost, has_old_request || is_old);
+        is_admitted.then_some((requester, Budget { full_time, highest_timestamp_ms, has_old_request }))
+    }
+
+    fn is_superseded(&self, request: &ReportRequest) -> bool {
+        self.open_requests.get(&request.key).is_some_and(|open| open.timestamp_ms > request.timestamp_ms)
     }
 
     pub fn is_useful(&self, now: Now, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
@@ -154,7 +164,7 @@ impl Reporter {
         }
         self.recent_requests.push_back((request.nonce, request.key));
         let ReportRequest { key, nonce, timestamp_ms, .. } = *request;
-        if self.open_requests.get(&key).is_none_or(|open| open.timestamp_ms <= timestamp_ms) {
+        if !self.is_superseded(request) {
             self.open_requests
                 .insert(key, OpenRequest { nonce, timestamp_ms, weight_share, is_credited, answer_time: None });
         }
@@ -193,6 +203,26 @@ mod tests {
     use nilvara_types::{Profile, Signature};
 
     use super::*;
+
+    #[test]
+    fn replays_take_one_token_until_the_bucket_is_full_again() {
+        let mut reporter = Reporter::new(Timing::new(&Profile::Fast.to_parameters()));
+        let mut nonce = 0;
+        let mut record_request = |seconds, timestamp_ms| {
+            nonce += 1;
+            let now = Now { monotonic: Duration::from_secs(seconds), wall_ms: 1_000_000 };
+            let request = ReportRequest { key: PublicKey([1; 32]), timestamp_ms, nonce, signature: Signature([0; 64]) };
+            let is_admitted = reporter.record_request(now, PeerId(0), &request, 0.25);
+            reporter.poll_heartbeat(now.monotonic, [false; 2]);
+            is_admitted
+        };
+        assert!((10..14).all(|timestamp_ms| record_request(0, timestamp_ms)));
+        // The last of those requests is open for 5 s, and each request costs 32 s.
+        let admission_times = Vec::from_iter((1..250).filter(|seconds| record_request(*seconds, 1)));
+        assert_eq!(admission_times, [6, 160, 192, 224]);
+        let admitted_count = (14..100).filter(|timestamp_ms| record_request(250, *timestamp_ms)).count();
+        assert_eq!(admitted_count, SIGNER_REQUEST_BURST as usize);
+    }
 
     #[test]
     fn a_small_signer_with_an_exhausted_budget_pays_like_a_key_without_weight() {

@@ -204,6 +204,17 @@ fn nodes_resume_at_once_after_their_clocks_were_set_back() {
 }
 
 #[test]
+fn a_node_resumes_at_once_after_a_backward_step_between_two_wrong_clocks() {
+    let mut cluster = Cluster::new(4);
+    for offset_ms in [200_000, 200_000, 200_000, 200_000, -200_000] {
+        cluster.nodes[0].clock_offset_ms = offset_ms;
+        cluster.restart_node(0, None);
+        cluster.run_seconds(6.0);
+    }
+    cluster.assert_progress();
+}
+
+#[test]
 fn a_node_that_finds_its_key_in_use_signs_nothing_in_a_later_partition() {
     let mut cluster = Cluster::new(4);
     cluster.run_seconds(8.0);
@@ -277,4 +288,39 @@ fn a_quorum_that_needs_a_signer_with_a_slow_clock_is_never_suspended() {
         cluster.run_steps(1);
         assert_eq!(cluster.get_status(1).withheld_reason, None);
     }
+}
+
+#[test]
+fn a_delay_increase_within_the_bound_suspends_no_quorum_with_a_slow_clock() {
+    for (initial_delay_ms, increased_delay_ms) in [(125, 1_375), (625, 1_375), (875, 1_500)] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        cluster.nodes[0].clock_offset_ms = -5_000;
+        cluster.restart_node(0, None);
+        cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(initial_delay_ms));
+        cluster.run_seconds(30.0);
+        cluster.nodes[3].is_paused = true;
+        cluster.run_seconds(30.0);
+        cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(increased_delay_ms));
+        for _ in 0..8 * 20 {
+            cluster.run_steps(1);
+            let reason = cluster.get_status(1).withheld_reason;
+            assert_ne!(reason, Some(PendingReason::DelayExceeded), "increased_delay_ms {increased_delay_ms}");
+        }
+        cluster.nodes[0].send_delay = Duration::from_millis(2_500);
+        cluster.run_seconds(15.0);
+        assert_eq!(cluster.get_status(1).withheld_reason, Some(PendingReason::DelayExceeded));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_resumes_at_once_after_two_backward_clock_steps() {
+    let mut cluster = Cluster::new(4);
+    for offset_ms in [200_000, 100_000, -200_000] {
+        cluster.nodes[0].clock_offset_ms = offset_ms;
+        cluster.restart_node(0, None);
+        cluster.run_seconds(10.0);
+    }
+    assert!(cluster.get_status(0).signing.is_signing, "known issue: peers drop the report request as a replay");
 }
