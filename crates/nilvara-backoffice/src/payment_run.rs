@@ -26,7 +26,7 @@ use crate::{
     pending_transfers::AccountPoller,
     reserve_estimate::estimate_reserve,
     row_journal::{RoundRecord, RowJournal, SignedRow, hash_row},
-    row_locks::{estimate_padding_cost, list_row_locks, list_settled_locks, pad_transfers},
+    row_locks::{estimate_padding_cost, find_native_padding, list_row_locks, list_settled_locks, pad_transfers},
     sent_history::scan_settled_transactions,
     truncation::{UNTERMINATED_ROW_FEE, has_unterminated_row},
 };
@@ -470,9 +470,14 @@ impl PaymentRun {
     fn check_balances(&self, account: &Account) -> Result<()> {
         let genesis = self.client.genesis();
         let mut totals = self.file.sum_amounts(PaymentStatus::Unpaid);
+        let rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid);
+        if self.scope.includes_other_lanes
+            && let Some(amount) = find_native_padding(&account.address, rows.clone())
+        {
+            totals.entry(Asset::NATIVE).or_insert(amount.into());
+        }
         // The reserve can pay fees, but no transfer.
         totals.entry(Asset::NATIVE).and_modify(|total| *total += i128::from(account.reserve));
-        let rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid);
         *totals.entry(Asset::NATIVE).or_default() += self.estimate_total_fee(rows);
         let mut shortfalls = Vec::new();
         for (asset, total) in totals.into_iter().filter(|(asset, _)| !asset.is_issued_by(&account.address)) {

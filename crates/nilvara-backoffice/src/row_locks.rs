@@ -7,7 +7,7 @@ use nilvara_types::{Amount, Asset, Lock, MAX_LOCKS_PER_TRANSFER, PublicKey, Tran
 
 use crate::{Payment, row_journal::hash_row};
 
-/// In minor units of the native asset.
+/// In minor units.
 const PADDING_AMOUNT: Amount = 1;
 
 /// A row and its copy with a damaged reference differ in their lanes. Both share the recipient, the asset and the amount,
@@ -34,16 +34,26 @@ pub(crate) fn pad_transfers(sender: PublicKey, mut rows: Vec<Transfer>, lock_cou
     if lock_count > MAX_LOCKS_PER_TRANSFER * rows.len() {
         // With a constant reference, `cancel` would take unrelated transactions for attempts of one payment.
         let reference = format!("guard {:016x}", hash_row(&rows[0]));
-        rows.insert(0, Transfer { recipient: sender, asset: Asset::NATIVE, amount: PADDING_AMOUNT, reference });
+        // The sender holds the row's asset, unless it is the issuer, whose transfer would be an issue and a redemption.
+        let asset = if rows[0].asset.is_issued_by(&sender) { Asset::NATIVE } else { rows[0].asset.clone() };
+        rows.insert(0, Transfer { recipient: sender, asset, amount: PADDING_AMOUNT, reference });
     }
     rows
 }
 
-/// Returns an upper bound on the native units that [`pad_transfers`] needs for `rows`.
+/// Returns an upper bound on the fees that [`pad_transfers`] needs for `rows`.
 pub(crate) fn estimate_padding_cost<'a>(rows: impl Iterator<Item = &'a Payment>, operation_fee: Amount) -> i128 {
     let rows = rows.filter(|row| has_two_keys(&row.transfer));
     let transaction_count = BTreeSet::from_iter(rows.map(|row| (row.lane, row.nonce))).len();
-    transaction_count as i128 * (i128::from(operation_fee) + i128::from(PADDING_AMOUNT))
+    transaction_count as i128 * i128::from(operation_fee)
+}
+
+/// Returns the native units that [`pad_transfers`] can transfer for those of `rows` whose currency `sender` issues.
+pub(crate) fn find_native_padding<'a>(
+    sender: &PublicKey,
+    mut rows: impl Iterator<Item = &'a Payment>,
+) -> Option<Amount> {
+    rows.any(|row| row.transfer.asset.is_issued_by(sender) && has_two_keys(&row.transfer)).then_some(PADDING_AMOUNT)
 }
 
 /// Returns the locks that a run with the default scope has taken for `rows`, which have no idempotency key, in `lane`.

@@ -339,7 +339,7 @@ impl Client {
     }
 
     /// Fails unless the shared lane of `cancellation`, at `min_height` or above, has no final or pending transaction that
-    /// can be an attempt of a payment of the rejected `id`. Its signer has found none up to `read_height`.
+    /// can be an attempt of a payment of the rejected `id`. Only blocks up to `read_height` may be pruned.
     async fn check_other_attempts(
         &self,
         cancellation: &TransactionBody,
@@ -355,7 +355,7 @@ impl Client {
         }
         let mut attempts: Vec<_> =
             head.pending_transactions.iter().map(|encoded| Attempt::from_transaction(&encoded.0)).collect();
-        let add_attempt = |event: Event| {
+        let mut add_attempt = |event: Event| {
             let attempt = Attempt::new(event.id, event.nonce, self.list_transfers(&event));
             if event.id == *id {
                 target = Some(attempt);
@@ -365,8 +365,13 @@ impl Client {
         };
         // The signer of `id` has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
         let first_sequence = id.sequence.saturating_sub(MAX_HEAD_LENGTH as u64 - 1);
-        self.scan_lane(sender, *lane, first_sequence..head.next_sequence, read_height.saturating_add(1), add_attempt)
-            .await?;
+        let sequences = first_sequence..head.next_sequence;
+        match self.scan_lane(sender, *lane, sequences.clone(), 0, &mut add_attempt).await {
+            Err(error) if read_height > 0 && error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+                self.scan_lane(sender, *lane, sequences, read_height.saturating_add(1), add_attempt).await?
+            }
+            result => result?,
+        }
         match attempts.iter().find(|attempt| attempt.may_share_payment(id.sequence, target.as_ref())) {
             Some(other) => Err(CancellationError::OtherAttempt { id: *id, other_id: other.id.into() }.into()),
             None => Ok(()),

@@ -54,10 +54,17 @@ impl TransactionFile {
     }
 }
 
-/// Returns the transfer of a transaction that has no other operation than a guard.
+/// Returns the transfer of a transaction that has no other operation than a guard, and the transfer to its sender that
+/// `nilvara pay` adds for a third lock.
 pub fn get_sole_transfer(transaction: &Transaction) -> Option<&Transfer> {
     match transaction.body().operations.as_slice() {
         [Operation::Transfer(transfer)] | [Operation::Transfer(transfer), Operation::Guard(_)] => Some(transfer),
+        [Operation::Transfer(padding), Operation::Transfer(transfer), Operation::Guard(guard)]
+            if padding.recipient == transaction.body().sender
+                && guard.locks.len() > nilvara_types::MAX_LOCKS_PER_TRANSFER =>
+        {
+            Some(transfer)
+        }
         _ => None,
     }
 }

@@ -151,3 +151,18 @@ def test_cancellation_scans_each_lock_if_the_node_refuses_a_list(devnet: Devnet)
         scanned_locks.clear()
         run_command("cancel", target_id, "--key", devnet.key_files[1], "--node", url)
         assert scanned_locks == refused_locks
+
+
+def test_keyed_payment_retries_no_history_request_after_its_timeout(devnet: Devnet) -> None:
+    transfer, refused_paths = Transfer(create_address(), "USD", 1), []
+    Wallet(Client(devnet.urls[0]), devnet.keys[1]).send_transfer(transfer, idempotency_key="deadline")
+
+    def refuse_lane_history(path: str, document: Any) -> Any:
+        if "from_sequence" not in path:
+            return document
+        refused_paths.append(path)
+        return {"error": {"code": "history_unavailable", "message": "pruned", "retryable": True}}
+
+    with run_proxy(devnet, refuse_lane_history) as url, pytest.raises(UnresolvedError):
+        Wallet(Client(url), devnet.keys[1]).send_transfer(transfer, idempotency_key="deadline", timeout=0)
+    assert len(refused_paths) == 1

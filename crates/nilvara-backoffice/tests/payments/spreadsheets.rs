@@ -247,3 +247,28 @@ async fn unrelated_rows_that_an_exporter_has_quoted_do_not_reject_each_other() {
     node.finalize_transactions(&transactions);
     assert_eq!(known_issues::get_dollar_balance(&node, FIRST_RECIPIENT).await, 400);
 }
+
+#[tokio::test]
+async fn each_cell_with_two_readings_is_paid_once_in_either_scope() {
+    for cell in QUOTED_CELLS.into_iter().chain([r#"="Zürich""#, r#"="Zrich""#, "“Zürich”"]) {
+        for includes_other_lanes in [true, false] {
+            let (node, row) = (TestNode::start(), format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT)));
+            for expected in [[1, 0, 0], [0, 1, 0]] {
+                let scope = HistoryScope { includes_other_lanes, ..create_scope() };
+                let mut run = prepare_scoped_run(&[&node], &row, scope).await.unwrap();
+                assert_eq!(settle_run(&node, &mut run).await, expected, "{cell}");
+            }
+            assert_paid_once(&node, 1).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn padded_row_transfers_only_its_own_asset_and_is_one_payment() {
+    let (node, row) = (TestNode::start(), format!("{},USD,1,{}\n", derive_address(FIRST_RECIPIENT), QUOTED_CELLS[0]));
+    let run = prepare_run(&[&node], &row).await.unwrap();
+    let (transaction, expected) = (run.sign_round().await.unwrap().0.remove(0), &run.file().payments()[0].transfer);
+    let [Operation::Transfer(padding), _, _] = &transaction.body().operations[..] else { panic!("expected padding") };
+    assert_eq!(padding.asset, expected.asset);
+    assert_eq!(nilvara_client::get_sole_transfer(&transaction), Some(expected));
+}

@@ -192,3 +192,32 @@ async fn cancellation_needs_no_history_below_the_read_height_of_its_target() {
     let error = cancel_id(&pruned, sign_variant(&pruned, &original, 2, Some(7)).id()).await.unwrap_err();
     assert!(error.to_string().contains("never moves funds, but no node stores"), "{error}");
 }
+
+#[tokio::test]
+async fn cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target() {
+    let (node, paid) = (TestNode::start(), sign_keyed_payment(OPENING_BALANCE / 2 + 1).await);
+    node.finalize_transactions(from_ref(&paid));
+    let mut body = TransactionBody { sequence: 1, ..paid.body().clone() };
+    body.operations[1] = Operation::Guard(Guard { read_height: 1, ..Guard::default() });
+    let target = body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
+    node.finalize_transactions(from_ref(&target));
+    assert_other_attempt(cancel_id(&node, target.id()).await, &paid);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn repeated_cancellation_succeeds_on_a_pruned_node() {
+    let ([pruned, archive], original) = ([(); 2].map(|()| TestNode::start()), sign_keyed_payment(5).await);
+    archive.finalize_transactions(&[sign_variant(&archive, &original, 0, None)]);
+    for _ in 1..EPOCH_LENGTH {
+        archive.finalize_mempool();
+    }
+    pruned.install_snapshot(&archive);
+    let wallet = open_wallet(&create_client(&[&archive])).await;
+    let target = get_unresolved(wallet.send_transfer_once(create_transfer(2, 7), "a", NO_WAIT).await);
+    let key = derive_account_key(0);
+    let body =
+        TransactionBody::create_cancellation(key.address(), target.body().lane, 1, pruned.genesis().operation_fee);
+    pruned.finalize_transactions(&[body.sign(&pruned.genesis().compute_network_id(), &key).unwrap()]);
+    assert!(cancel_id(&pruned, target.id()).await.expect("known issue"));
+}

@@ -3,7 +3,11 @@
 use nilvara_client::api::Status;
 use nilvara_http::test_node::*;
 
-use crate::{TestWallet, WAIT, create_client, get_balance_change, idempotency::finalize_row, open_wallet};
+use crate::{
+    TestWallet, WAIT, create_client, get_balance_change,
+    idempotency::{NO_WAIT, finalize_row, get_unresolved},
+    open_wallet,
+};
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
@@ -57,4 +61,31 @@ async fn unsent_id_with_a_mistyped_sequence_number_does_not_read_as_cancelled() 
     id.sequence = 0;
     let result = node.finalize_until(create_client(&[&node]).cancel_transaction(&key, &id, WAIT)).await;
     assert!(!result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn abandoned_entry_whose_block_is_pruned_has_an_outcome() {
+    let [pruned, archive] = [(); 2].map(|()| TestNode::start());
+    let wallet = open_wallet(&create_client(&[&archive])).await;
+    let abandoned = get_unresolved(wallet.send_transfer(create_transfer(1, 5), NO_WAIT).await);
+    archive.finalize_transactions(&[abandoned]);
+    for _ in 1..EPOCH_LENGTH {
+        archive.finalize_mempool();
+    }
+    pruned.install_snapshot(&archive);
+    let wallet = TestWallet::open(&create_client(&[&pruned]), 0, wallet.state_directory).await;
+    pruned.finalize_until(wallet.send_transfer(create_transfer(1, 5), WAIT)).await.expect("known issue");
+}
+
+/// A retired node without adopted heights reports only a stall.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn follower_fails_on_a_replaced_network_whose_node_lacks_the_adopted_heights() {
+    let old_node = TestNode::start();
+    old_node.finalize_transactions(&[old_node.sign_transfer(0, 0, create_transfer(1, 5))]);
+    let mut follower = create_client(&[&old_node]).follow_events(&[derive_address(1)], old_node.create_cursor(1, 0));
+    follower.receive_payment().await.unwrap();
+    let result = tokio::time::timeout(std::time::Duration::from_secs(1), follower.receive_payment()).await;
+    assert_eq!(result.expect("known issue").unwrap_err().get_code(), Some(nilvara_api::ErrorCode::NetworkReplaced));
 }

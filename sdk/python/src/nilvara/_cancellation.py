@@ -70,7 +70,7 @@ def check_other_attempts(
 ) -> None:
     """Raises `UnresolvedError` if a final or pending transaction can be an attempt of a payment of `outcome.id`.
 
-    The target's signer has found no attempt up to `read_height`. `current_height` is the final height of a node whose
+    Only blocks up to the target's `read_height` may be pruned. `current_height` is the final height of a node whose
     finality advances, if there is one.
     """
     lane, sequence = cancellation.lane, cancellation.sequence
@@ -80,7 +80,14 @@ def check_other_attempts(
     attempts = list_pending_attempts(head, pool.genesis)
     # The target's signer has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
     first_sequence = max(0, sequence - (MAX_HEAD_LENGTH - 1))
-    for event in scan_lane(pool, address, lane, range(first_sequence, head.next_sequence), read_height + 1):
+    sequences = range(first_sequence, head.next_sequence)
+    try:
+        events = list(scan_lane(pool, address, lane, sequences, 0))
+    except RequestError as error:
+        if not read_height or error.code != "history_unavailable":
+            raise
+        events = list(scan_lane(pool, address, lane, sequences, read_height + 1))
+    for event in events:
         attempt = Attempt.from_event(event)
         if attempt.id == outcome.id:
             target = attempt

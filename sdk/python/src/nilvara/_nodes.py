@@ -1,6 +1,7 @@
 """HTTP requests to one node, and failover between several."""
 
 import json
+import math
 import re
 import threading
 import time
@@ -8,6 +9,7 @@ from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, contextmanager
+from contextvars import ContextVar
 from functools import partial
 from typing import TypeVar
 from urllib.parse import unquote_to_bytes, urlencode
@@ -29,6 +31,8 @@ FAN_OUT_TIMEOUT = 1.0
 # A node that has exceeded FAN_OUT_TIMEOUT gets SILENT_NODE_TIMEOUT instead, for SILENCE_DURATION.
 SILENT_NODE_TIMEOUT, SILENCE_DURATION = 0.1, 10.0
 SYNC_POLL_INTERVAL = 0.2
+# The `time.monotonic()` at which the current call stops retrying, even within `failover_timeout`.
+RETRY_DEADLINE = ContextVar("retry_deadline", default=math.inf)
 # These refusals show that the other nodes' answers may be wrong.
 DECISIVE_CODES = {"halted", "mistyped_id"}
 # If all nodes fail, the error with the lowest rank is raised. Other codes have rank 2.
@@ -222,7 +226,7 @@ class NodePool:
 
     def fetch_with_retries(self, path: str, query: Json, min_height: int = 0) -> Json:
         """Repeats `fetch_from_any` for up to `failover_timeout` after a retryable refusal other than a halt."""
-        deadline = time.monotonic() + self.failover_timeout
+        deadline = min(time.monotonic() + self.failover_timeout, RETRY_DEADLINE.get())
         while True:
             try:
                 return self.fetch_from_any(path, query, min_height)

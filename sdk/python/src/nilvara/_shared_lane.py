@@ -12,7 +12,7 @@ from ._attempt import PaymentTerms, decode_attempt, list_terms
 from ._guard import FIRST_LINK, LINK_AFTER_TAG, NO_LINK, Guard, encode_link
 from ._history import scan_history, scan_lane
 from ._lane_index import LaneIndex, hash_row
-from ._nodes import NodePool
+from ._nodes import RETRY_DEADLINE, NodePool
 from ._payment_key import (
     SHARED_LANES,
     compute_lock,
@@ -126,6 +126,7 @@ class LaneCursor:
         """
         stall_time = time.monotonic() + self._pool.failover_timeout
         while True:
+            token = RETRY_DEADLINE.set(deadline)
             try:
                 if step := self._inspect_lane(previous, time.monotonic() > stall_time):
                     return step
@@ -136,6 +137,8 @@ class LaneCursor:
             except RequestError as error:
                 if not error.is_retryable or error.code == "halted" or time.monotonic() >= deadline:
                     raise
+            finally:
+                RETRY_DEADLINE.reset(token)
             time.sleep(POLL_INTERVAL)
 
     def _inspect_lane(self, previous: Transaction | None, is_stalled: bool) -> NextStep | None:
