@@ -139,8 +139,8 @@ pub struct EngineOptions {
     pub reference_hash_rate: Option<f64>,
     /// The hash of a boundary that the operator trusts. It overrides the keys of the epochs up to it.
     pub trusted_boundary: Option<Hash>,
-    /// The configured key, if it has retired and the engine runs under another. The status reports its weight.
-    pub retired_key: Option<PublicKey>,
+    /// The configured keys, if one has retired and the engine runs under another. The status reports their weight.
+    pub retired_keys: std::collections::BTreeSet<PublicKey>,
     /// The other keys that have run in the data directory. They affect only the status.
     pub unconfigured_keys: Vec<PublicKey>,
     /// For the simulator. A node has no setting for it.

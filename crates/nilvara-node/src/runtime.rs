@@ -87,19 +87,20 @@ pub fn build_store_options(config: &NodeConfig, previous_key: Option<&SecretKey>
     }
 }
 
-fn build_engine_setup(
+pub(crate) fn build_engine_setup(
     config: &NodeConfig,
     genesis: Arc<Genesis>,
     key: SecretKey,
     previous_key: Option<SecretKey>,
     recovered: &Recovered,
 ) -> EngineSetup {
+    let configured_keys = previous_key.iter().chain([&key]).map(SecretKey::public_key);
     let setup = EngineSetup {
         final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
         options: EngineOptions {
             reference_hash_rate: config.consensus.reference_hash_rate,
             trusted_boundary: config.consensus.checkpoint,
-            retired_key: recovered.is_retired.then(|| key.public_key()),
+            retired_keys: configured_keys.filter(|_| recovered.is_retired).collect(),
             unconfigured_keys: recovered.unconfigured_keys.clone(),
             variant: None,
         },

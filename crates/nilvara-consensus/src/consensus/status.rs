@@ -111,11 +111,12 @@ impl Consensus {
             signers.partition(|signer| self.is_signing(&signer.key));
         missing.sort_by_key(|signer| std::cmp::Reverse(signer.weight));
         let is_risk_bounded = self.resume_position.is_some() && self.signer_bound().risk.attacker_share < 1.0 / 3.0;
+        let own_keys = self.options.retired_keys.iter().chain([&self.key]);
         SigningStatus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
             signer_risk: if is_risk_bounded { table.signer_risk } else { 1.0 },
-            own_weight_share: self.get_weight_share(&self.options.retired_key.unwrap_or(self.key)),
+            own_weight_share: own_keys.map(|key| self.get_weight_share(key)).sum(),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.can_sign() && self.find_signer_index().is_some(),
             is_disk_trusted: self.signing.state().is_trusted,

@@ -180,7 +180,8 @@ fn a_late_heartbeat_from_before_a_clock_correction_is_no_duplicate() {
 #[test]
 fn the_status_has_the_weight_of_a_retired_key() {
     let cluster = Cluster::new(4);
-    let options = EngineOptions { retired_key: Some(cluster.nodes[0].key.public_key()), ..EngineOptions::default() };
+    let options =
+        EngineOptions { retired_keys: [cluster.nodes[0].key.public_key()].into(), ..EngineOptions::default() };
     let (genesis, key) = (cluster.nodes[0].engine.genesis().clone(), SecretKey::derive_insecure("substitute", 0));
     let engine = Consensus::new(
         EngineSetup { options, ..EngineSetup::new(genesis, std::sync::Arc::new(key), [0; 32]) },

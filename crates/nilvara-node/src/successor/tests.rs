@@ -405,6 +405,19 @@ fn a_backup_stays_incomplete_after_create_with_allow_lost_finality() {
 }
 
 #[test]
+fn the_status_has_the_weight_of_a_retired_previous_key() {
+    use nilvara_consensus::{Consensus, Engine, Now};
+    let (mut node, _directory) = open_node(&create_fixture(), 0);
+    node.recovered.is_retired = true;
+    for key in [SecretKey::derive_insecure("replacement", 0), create_key()] {
+        let (genesis, previous_key) = (node.genesis.clone(), Some(create_key()));
+        let setup = crate::runtime::build_engine_setup(&node.config, genesis, key, previous_key, &node.recovered);
+        let signing = Consensus::new(setup, Now::default()).unwrap().get_status(Now::default()).signing;
+        assert_eq!((signing.own_weight_share, signing.is_signing), (1.0, false));
+    }
+}
+
+#[test]
 fn a_stopped_node_opens_its_store_with_the_configured_options() {
     let directory = tempfile::tempdir().unwrap();
     let mut config = write_config(&create_fixture(), directory.path());
