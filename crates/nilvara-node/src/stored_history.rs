@@ -41,6 +41,10 @@ impl History for StoredHistory<'_> {
         self.0.get_latest_snapshot().map_or(0, |snapshot| snapshot.height())
     }
 
+    fn is_block_lost(&self, height: u64) -> bool {
+        self.0.is_block_lost(height)
+    }
+
     fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
         self.0.take_missing_heights()
     }

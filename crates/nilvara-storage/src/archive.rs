@@ -34,6 +34,8 @@ impl StoreReader {
             available_bytes / 2 > options.min_free_bytes.max(options.reserved_bytes)
         };
         let damaged_height = self.history.damaged_heights.lock().pop_last();
+        // The repair of lost blocks reads them itself, and would otherwise always precede the gap.
+        let damaged_height = damaged_height.filter(|height| gap_height < min_height || !self.is_repair_queued(*height));
         damaged_height.map(|height| self.compute_segment_heights(height)).or_else(|| {
             let gap_heights =
                 (gap_height >= min_height && has_space()).then(|| self.compute_segment_heights(gap_height));

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 
 use itertools::Itertools;
 
-use crate::{StoreReader, history::History, segment::LOG_EXTENSION, segment_files::HEIGHTS_EXTENSION};
+use crate::{StoreReader, segment::LOG_EXTENSION, segment_files::HEIGHTS_EXTENSION};
 
 /// The requests for a gap between two passes over the lost ranges, which no peer may hold.
 const GAP_REQUEST_COUNT: usize = 8;
@@ -57,7 +57,7 @@ impl StoreReader {
                 queue.push_back(RepairRequest::Gap);
                 return Some(gap_heights.clone());
             };
-            let height = heights.clone().find(|height| *height >= min_height && is_lost(&self.history, *height))?;
+            let height = heights.clone().find(|height| *height >= min_height && self.is_block_lost(*height))?;
             if attempt_count >= MIN_WARNING_ATTEMPT_COUNT && attempt_count.is_power_of_two() {
                 tracing::warn!(?heights, attempt_count, "no peer has replaced these blocks; restore their log segment");
             }
@@ -65,14 +65,24 @@ impl StoreReader {
             Some(Some(height..=*self.compute_segment_heights(height).end()))
         })?
     }
-}
 
-fn is_lost(history: &History, height: u64) -> bool {
-    let is_archived = history.view.read().find_archived_segment(height).is_some();
-    let open_segments = || {
-        let mut locations =
-            history.find_log_entry(height)?.into_iter().flat_map(|entry| [entry.block.location, entry.finalization]);
-        locations.try_for_each(|location| history.log_files.open_segment(location.segment).map(drop))
-    };
-    !is_archived && open_segments().is_err()
+    pub(crate) fn is_repair_queued(&self, height: u64) -> bool {
+        let has_height =
+            |request: &_| matches!(request, RepairRequest::Lost { heights, .. } if heights.contains(&height));
+        self.repair_queue.lock().iter().any(has_height) && self.is_block_lost(height)
+    }
+
+    /// Returns whether a log segment of `height` cannot be opened, and the archive lacks the block. Requests no repair.
+    pub fn is_block_lost(&self, height: u64) -> bool {
+        let history = &self.history;
+        let is_archived = history.view.read().find_archived_segment(height).is_some();
+        let open_segments = || {
+            let mut locations = history
+                .find_log_entry(height)?
+                .into_iter()
+                .flat_map(|entry| [entry.block.location, entry.finalization]);
+            locations.try_for_each(|location| history.log_files.open_segment(location.segment).map(drop))
+        };
+        !is_archived && open_segments().is_err()
+    }
 }

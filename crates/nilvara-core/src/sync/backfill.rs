@@ -179,7 +179,7 @@ impl Backfill {
         Some(heights)
     }
 
-    /// Starts `heights` of a gap where some peer's history starts, if that is higher. A peer's claim may be false, so each
+    /// Starts `heights` where some peer's history starts, if that is higher. A peer's claim may be false, so each
     /// failure selects the next start. Returns `None` if the last download has covered the result.
     fn limit_heights(
         &self,
@@ -187,13 +187,15 @@ impl Backfill {
         downloader: &Downloader,
         heights: RangeInclusive<u64>,
     ) -> Option<RangeInclusive<u64>> {
-        let (first_height, last_height) = heights.clone().into_inner();
-        if first_height >= history.get_first_height() {
-            return Some(heights);
-        }
+        let has_gap = heights.contains(&(history.get_first_height() - 1));
+        let (first_height, last_height) = heights.into_inner();
         let statuses = downloader.sources.values().map(|source| source.status);
         let holders = statuses.filter(|status| status.holds_block(last_height));
         let mut starts = BTreeSet::from_iter(holders.map(|status| status.first_height.max(first_height)));
+        // A lost block is requested again after the blocks above it have been replaced.
+        if !has_gap && history.is_block_lost(first_height) {
+            starts.retain(|start| history.is_block_lost(*start));
+        }
         if let Some(completed) = self.completed_heights.as_ref().filter(|heights| heights.contains(&last_height)) {
             starts.retain(|start| *start == first_height || start < completed.start());
         }

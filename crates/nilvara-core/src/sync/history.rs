@@ -37,6 +37,11 @@ pub trait History {
         None
     }
 
+    /// Returns whether the file of the block at `height` is missing or unreadable, and no download has replaced the block.
+    fn is_block_lost(&self, _height: u64) -> bool {
+        false
+    }
+
     /// Returns the closed epochs whose proof a read has found missing or damaged.
     fn list_damaged_epochs(&self) -> Vec<u64> {
         Vec::new()

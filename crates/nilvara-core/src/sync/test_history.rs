@@ -27,6 +27,8 @@ pub struct TestHistory {
     pub epoch_proofs: Vec<EpochProof>,
     pub snapshot: Option<(SnapshotMetadata, Vec<Vec<u8>>)>,
     pub fetches_old_blocks: bool,
+    /// The heights of a missing log segment. They count as held even while `blocks` lacks them.
+    pub lost_heights: Range<u64>,
     pub damaged_epochs: Vec<u64>,
     /// The number of transactions of each block, and of their no-ops.
     pub block_shape: (u64, usize),
@@ -54,6 +56,7 @@ impl TestHistory {
             epoch_proofs: Vec::new(),
             snapshot: None,
             fetches_old_blocks: false,
+            lost_heights: 0..0,
             damaged_epochs: Vec::new(),
             block_shape: (1, 1),
         }
@@ -128,14 +131,22 @@ impl History for TestHistory {
     }
 
     fn get_first_height(&self) -> u64 {
-        (0..=self.get_stored_height()).rfind(|height| !self.blocks.contains_key(height)).unwrap() + 1
+        let is_missing = |height: &u64| !self.blocks.contains_key(height) && !self.lost_heights.contains(height);
+        (0..=self.get_stored_height()).rfind(is_missing).unwrap() + 1
     }
 
     fn get_snapshot_height(&self) -> u64 {
         self.snapshot.as_ref().map_or(0, |(metadata, _)| metadata.block.height())
     }
 
+    fn is_block_lost(&self, height: u64) -> bool {
+        self.lost_heights.contains(&height) && !self.blocks.contains_key(&height)
+    }
+
     fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        if let Some(height) = self.lost_heights.clone().find(|height| self.is_block_lost(*height)) {
+            return Some(height..=height.next_multiple_of(self.genesis.parameters.epoch_length));
+        }
         let height = self.get_first_height() - 1;
         (self.fetches_old_blocks && height > 0)
             .then(|| height - (height - 1) % self.genesis.parameters.epoch_length..=height)

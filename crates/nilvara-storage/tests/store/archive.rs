@@ -359,3 +359,35 @@ fn a_missing_segment_that_no_peer_holds_does_not_stop_the_backfill() {
         assert!(ranges.contains(&(1..=20)) && ranges.contains(&(41..=60)), "{ranges:?}");
     }
 }
+
+#[test]
+fn reads_of_a_missing_segment_do_not_stop_the_backfill() {
+    let fixture = Fixture::new(60, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=30).and_then(|()| fixture.install_snapshot(&mut store, 60, 3)).unwrap();
+    drop(store);
+    fs::remove_file(&fixture.list_files("log", "log")[0]).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    assert!((0..10).any(|_| {
+        assert!(reader.read_finality_proof(1).is_err());
+        reader.take_missing_heights() == Some(41..=60)
+    }));
+}
+
+#[test]
+fn the_replaced_end_of_a_missing_segment_is_not_lost() {
+    let fixture = Fixture::new(45, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();
+    fs::remove_file(&fixture.list_files("log", "log")[0]).unwrap();
+    let list_lost_heights =
+        |reader: StoreReader| Vec::from_iter((1..=45).filter(|height| reader.is_block_lost(*height)));
+    let (store, _) = fixture.open_store().unwrap();
+    assert!(list_lost_heights(store.create_reader()).starts_with(&[1, 2]));
+    let writer = ArchiveWriter::new(store.create_reader(), 2..=20).unwrap();
+    (2..=20).try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
+    drop(store);
+    let (store, _) = fixture.open_store().unwrap();
+    assert_eq!(list_lost_heights(store.create_reader()), [1]);
+    assert!(store.create_reader().read_finality_proof(2).unwrap().into_option().is_some());
+}

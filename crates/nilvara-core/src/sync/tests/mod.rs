@@ -349,6 +349,46 @@ fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
     assert_eq!(driver.synchronizer.get_backfill_state(), nilvara_types::BackfillState::NoSource);
 }
 
+/// Returns a complete history of 30 blocks, and a copy that has lost the blocks 5 to 14.
+fn build_repair_pair() -> (TestHistory, TestHistory) {
+    let source = TestHistory::new(20, 16, 1).with_blocks(30, None);
+    let mut own = TestHistory { lost_heights: 5..15, ..source.clone() };
+    own.blocks.retain(|height, _| !own.lost_heights.contains(height));
+    own.proofs.retain(|height, _| !own.lost_heights.contains(height));
+    (source, own)
+}
+
+#[test]
+fn a_repair_fetches_once_the_lost_blocks_that_a_peer_holds() {
+    for (first_height, expected_request_count) in [(1, 16), (10, 11), (15, 0)] {
+        let (mut source, own) = build_repair_pair();
+        source.prune_below(first_height);
+        let request_count = std::cell::Cell::new(0);
+        let peer: Peer = Box::new(|request| {
+            request_count.update(|count| count + u32::from(matches!(request.item, Item::Block { .. })));
+            (ROUND_TRIP, read_response(&source, request))
+        });
+        let mut driver = Driver::new(own, vec![peer], |_| ());
+        driver.run_until(60, |_| false);
+        let lost_heights = Vec::from_iter((1..=30).filter(|height| driver.history.is_block_lost(*height)));
+        assert_eq!((lost_heights, request_count.get()), (Vec::from_iter(5..first_height), expected_request_count));
+    }
+}
+
+#[test]
+fn a_repair_leaves_the_backfill_state_complete() {
+    let (source, own) = build_repair_pair();
+    let peer: Peer = Box::new(|request| {
+        (if matches!(request.item, Item::Block { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
+    });
+    let mut driver = Driver::new(source.clone(), vec![peer], |_| ());
+    let is_complete =
+        |driver: &Driver| driver.synchronizer.get_backfill_state() == nilvara_types::BackfillState::Complete;
+    assert!(driver.run_until(10, is_complete));
+    driver.history = own;
+    assert!(!driver.run_until(60, |driver| !is_complete(driver)));
+}
+
 /// Returns the first height of a returning node after backfill. The only holder of its oldest missed blocks connects after the
 /// snapshot, and prunes them once it has served `item_count` items for which `is_counted` holds.
 fn backfill_from_pruning_holder(item_count: u32, is_counted: fn(Item) -> bool) -> u64 {
