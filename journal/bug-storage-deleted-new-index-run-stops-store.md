@@ -6,6 +6,6 @@ Found by one failure of `deleted_snapshots_and_index_runs_do_not_stop_the_store`
 
 **Fix.** It opens the file before the rename.
 
-**Test.** That one, which reaches the race only occasionally.
+**Test.** `a_run_that_is_deleted_at_its_rename_is_readable`, in which a symbolic link makes the rename itself delete the file.
 
 **Cost.** None.

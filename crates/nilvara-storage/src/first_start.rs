@@ -415,6 +415,37 @@ mod tests {
         }
     }
 
+    /// Returns the retirement height of a backup whose last segment has `Signer` records with these values of `sequence`
+    /// and `is_retired`.
+    fn read_backup_retirement_height(records: &[(u64, bool)]) -> Option<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, genesis) = (directory.path(), create_genesis());
+        create_original(&root.join("data"), &genesis, &KEYS[1..]);
+        let mut log = Log::open(root.join("data").join(LOG_DIRECTORY), genesis.compute_network_id()).unwrap();
+        for &(sequence, is_retired) in records {
+            let record = SignerRecord { sequence, is_retired, ..log.state.signers[&KEYS[1]].clone() };
+            log.segment.append_record(RecordKind::Signer, &encode(&(KEYS[0], record))).unwrap();
+        }
+        log.segment.commit_group().unwrap();
+        drop(log);
+        let (store, recovered) = open_network(root, "data", &genesis, &KEYS[0]);
+        assert!(recovered.is_retired);
+        store.get_retirement_height()
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_retirement_by_c5a38ba_after_it_stored_a_signing_state_on_a_backup_gives_no_last_block() {
+        assert_eq!(read_backup_retirement_height(&[(1, false), (2, false), (3, true)]), None, "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_retirement_by_c5a38ba_on_a_backup_gives_no_last_block_after_it_began_another_segment() {
+        assert_eq!(read_backup_retirement_height(&[(1, false), (1, true)]), None);
+        assert_eq!(read_backup_retirement_height(&[(1, true)]), None, "known issue");
+    }
+
     #[test]
     fn a_key_that_retired_in_a_copy_under_c5a38ba_is_retired_in_the_original() {
         let directory = tempfile::tempdir().unwrap();

@@ -189,3 +189,21 @@ impl Run {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::TEMPORARY_EXTENSION;
+
+    #[test]
+    fn a_run_that_is_deleted_at_its_rename_is_readable() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("000000000001-000000000002.run");
+        // The writer follows this link and creates `path`, which the rename of the link then unlinks.
+        std::os::unix::fs::symlink(&path, path.with_added_extension(TEMPORARY_EXTENSION)).unwrap();
+        let header = RunHeader { index_key: [0; 16], first_height: 1, last_height: 2, level: 0, entry_count: 1 };
+        let run = Run::create(directory.path(), header, [Entry(7)].into_iter(), || Ok(())).unwrap();
+        assert!(!path.exists());
+        assert!(run.find_entries(&(Entry(0)..=Entry(9)), 2).unwrap() == [Entry(7)]);
+    }
+}

@@ -488,3 +488,22 @@ fn a_configured_reference_rate_lowers_no_signer_risk_at_a_joiner_or_after_its_re
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_unrelated_key_keeps_the_unbounded_height_of_the_data_directory() {
+    let mut cluster = start_small_cluster();
+    cluster.nodes[3].is_paused = true;
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
+    let index = add_joiner(&mut cluster);
+    cluster.restart_node(0, None);
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    cluster.run_seconds(8.0);
+    assert_eq!(get_unbounded_height(&cluster, index), Some(1));
+    let node = &mut cluster.nodes[index];
+    (node.key, node.disk.signing_state) = (SecretKey::derive_insecure("unrelated", 0), None);
+    cluster.restart_node(index, None);
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    assert_eq!(get_unbounded_height(&cluster, index), Some(1), "known issue: the height is stored per key");
+}
