@@ -18,3 +18,6 @@ A delay increase therefore first causes a request, and a round trip above `2Δ` 
 **Remains.** A signer holds a nonce for up to `Δ/2`, so a request [can still fail](bug-history-k74-final-during-excess-delay.md) at a delay above `3Δ/4`.
 The reported case still gave `delay_exceeded` in 2 of 3 real runs, in 1 and 5 status samples at one per node and second. The longest intervals without finality
 were 26 to 29 s, against 28 to 72 s before and 31 s with correct clocks. `a_held_nonce_leaves_a_slow_clock_within_the_bound_timely` is expected to fail.
+
+**Second failed attempt.** Keeping the presumption after a round trip above `2Δ` while the signer is timely without it. All 4 real runs gave `delay_exceeded`, and two had no finality
+for 61 and 70 s. The present rule probably allows the same. Untried: repeat a request at once after a round trip between `2Δ` and `2.5Δ`.
