@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream::BoxStream};
+use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
 use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status};
 use nilvara_types::PublicKey;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -28,6 +28,16 @@ pub struct EventFollower {
     /// Of consecutive permanent refusals. It outlasts a cancelled call.
     refusal_count: usize,
     stream: Option<BoxStream<'static, Result<StreamMessage, RequestError>>>,
+    /// Yields the error `network_replaced` if the other nodes confirm it. It outlasts a cancelled call.
+    replacement_check: Option<BoxFuture<'static, Result<(), RequestError>>>,
+}
+
+/// Returns `error` if no reachable node has finalized `height`. A network can resume after one operator has created a successor.
+async fn confirm_replacement(client: Client, height: u64, error: RequestError) -> Result<(), RequestError> {
+    match client.call_all_nodes(|node| async move { node.get_status().await }).await {
+        Ok(statuses) if statuses.iter().all(|status| status.final_height < height) => Err(error),
+        _ => Ok(()),
+    }
 }
 
 impl Client {
@@ -61,6 +71,7 @@ impl Client {
             deadline: None,
             refusal_count: 0,
             stream: None,
+            replacement_check: None,
         }
     }
 }
@@ -90,6 +101,11 @@ impl EventFollower {
         let attempt_count = REFUSAL_DURATION.min(self.client.failover_timeout).div_duration_f64(RECONNECT_DELAY);
         let max_refusal_count = self.client.count_nodes().max(attempt_count as usize);
         loop {
+            if let Some(check) = &mut self.replacement_check {
+                let result = check.await;
+                self.replacement_check = None;
+                result?;
+            }
             self.message_timeout = self.message_timeout.min(self.client.failover_timeout);
             let deadline = *self.deadline.get_or_insert(Instant::now() + self.message_timeout);
             let result = timeout_at(deadline, self.receive_message()).await;
@@ -105,11 +121,15 @@ impl EventFollower {
                         StreamMessage::Progress(_) => continue,
                     }
                 }
-                // Another node may still deliver either of the conflicting histories. A replaced network has lost
-                // nodes, which never refuse.
-                Ok(Err(error)) if matches!(error.get_code(), Some(ErrorCode::Halted | ErrorCode::NetworkReplaced)) => {
+                // Another node may still deliver either of the conflicting histories.
+                Ok(Err(error)) if error.get_code() == Some(ErrorCode::Halted) => {
                     self.stream = None;
                     return Err(error);
+                }
+                // A replaced network has lost nodes, which never refuse.
+                Ok(Err(error)) if error.get_code() == Some(ErrorCode::NetworkReplaced) => {
+                    let check = confirm_replacement(self.client.clone(), self.cursor.height, error);
+                    self.replacement_check = Some(Box::pin(check));
                 }
                 Ok(Err(error)) if !error.is_retryable() => {
                     self.refusal_count += 1;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilvara_api::{Cursor, ErrorCode};
+use nilvara_api::{Cursor, ErrorCode, Reason};
 use nilvara_consensus::compute_withheld_timeout;
 use nilvara_storage::StoreReader;
 use nilvara_types::Parameters;
@@ -71,7 +71,11 @@ pub async fn validate_cursor(context: &Arc<Context>, cursor: Option<Cursor>) -> 
 /// Fails if a stream at `cursor` would wait for a block that only a successor network has executed.
 pub fn check_not_replaced(context: &Context, cursor: Cursor) -> Result<()> {
     let (heights, Cursor { height, index, .. }) = (context.backend.get_adopted_heights(), cursor);
-    if !heights.contains(&height) || height <= context.get_final_height() {
+    // The peers of a syncing node may have finalized the block.
+    if !heights.contains(&height)
+        || context.get_withheld_reason() == Some(Reason::Syncing)
+        || height <= context.get_final_height()
+    {
         return Ok(());
     }
     let message = format!(

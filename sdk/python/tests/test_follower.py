@@ -15,6 +15,8 @@ from nilvara import Client, RequestError, Transfer, Wallet
 from nilvara._nodes import Node
 from nilvara.status import Event
 
+REPLACED_BODY = json.dumps({"error": {"code": "network_replaced", "message": "see outcomes.csv", "retryable": False}})
+
 
 @pytest.fixture(scope="module")
 def payments(devnet: Devnet) -> tuple[str, str, list[str]]:
@@ -67,10 +69,19 @@ def test_halt_is_an_error_even_if_another_node_delivers_the_payment(
 def test_adopted_block_is_an_error_although_only_one_node_refuses(
     devnet: Devnet, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    body = json.dumps({"error": {"code": "network_replaced", "message": "see outcomes.csv", "retryable": False}})
-    refuse_streams(monkeypatch, repeat((410, body), 1))
+    # No node has finalized this height.
+    cursor = f"{10**9}-0-{devnet.client.genesis.network_id[:4].hex()}"
+    refuse_streams(monkeypatch, repeat((410, REPLACED_BODY), 1))
     with pytest.raises(RequestError, match="outcomes"):
-        Client(devnet.urls).follow_payments(create_address(), "1-0").receive_event(timeout=10)
+        Client(devnet.urls).follow_payments(create_address(), cursor).receive_event(timeout=10)
+
+
+def test_retired_node_does_not_end_a_follower_of_a_live_network(
+    devnet: Devnet, payments: tuple[str, str, list[str]], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    recipient, cursor, ids = payments
+    refuse_streams(monkeypatch, repeat((410, REPLACED_BODY), 1))
+    assert Client(devnet.urls).follow_payments(recipient, cursor).receive_event(timeout=180).outcome.id == ids[0]
 
 
 @pytest.mark.parametrize("exception", [KeyboardInterrupt, KeyError])

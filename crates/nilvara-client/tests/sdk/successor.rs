@@ -89,3 +89,22 @@ async fn follower_fails_at_the_first_block_that_only_the_successor_has_executed(
         assert_eq!(follower.cursor(), old_node.create_cursor(2, 0));
     }
 }
+
+#[tokio::test]
+async fn follower_leaves_a_retired_node_if_another_node_has_finalized_the_block() {
+    let (retired_node, live_node) = (TestNode::start(), TestNode::start());
+    let block = live_node.finalize_transactions(&[live_node.sign_transfer(0, 0, create_transfer(1, 5))]);
+    retired_node.set_adopted_heights(1..3);
+    let client = create_client(&[&retired_node, &live_node]);
+    let mut follower = client.follow_events(&[derive_address(1)], live_node.create_cursor(1, 0));
+    assert_eq!(follower.receive_payment().await.unwrap().id, *block.payload[0].id());
+}
+
+#[tokio::test]
+async fn syncing_node_opens_a_stream_at_an_adopted_height() {
+    let node = TestNode::start();
+    node.set_adopted_heights(1..3);
+    node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::Syncing));
+    let query = nilvara_api::EventsQuery { account: vec![derive_address(1)], cursor: Some(node.create_cursor(1, 0)) };
+    nilvara_client::NodeClient::new(&node.url()).unwrap().stream_events(&query).await.map(drop).unwrap();
+}

@@ -72,11 +72,12 @@ class EventFollower:
                 self.close()
                 # Another node may still deliver either of the conflicting histories. A replaced network has lost nodes,
                 # which never refuse.
-                if error.code in ("halted", "network_replaced"):
+                if error.code == "halted" or (error.code == "network_replaced" and self._confirm_replacement()):
                     raise
                 self._refusing_nodes = [] if error.is_retryable else [*self._refusing_nodes, self._node]
                 has_own_tag = self.cursor.endswith(f"-{self._pool.genesis.network_id[:4].hex()}")
-                if self._do_all_nodes_refuse() or (error.code == "invalid_cursor" and not has_own_tag):
+                is_refused = error.code != "network_replaced" and self._do_all_nodes_refuse()
+                if is_refused or (error.code == "invalid_cursor" and not has_own_tag):
                     self._refusing_nodes = []
                     raise
                 self._message_timeout = min(2 * self._message_timeout, REQUEST_TIMEOUT)
@@ -98,6 +99,14 @@ class EventFollower:
         if self._stream:
             self._stream.close()
         self._stream, self._stall_duration = None, 0.0
+
+    def _confirm_replacement(self) -> bool:
+        """Returns whether no reachable node has finalized the next block. A network can resume beside a successor."""
+        try:
+            statuses = self._pool.fetch_from_all("status")
+        except RequestError:
+            return False
+        return all(status["final_height"] < max(1, int(self.cursor.partition("-")[0])) for status in statuses)
 
     def _do_all_nodes_refuse(self) -> bool:
         attempt_count = min(REFUSAL_DURATION, self._pool.failover_timeout) / RECONNECT_DELAY
