@@ -4,14 +4,14 @@ use anyhow::Result;
 use nilvara_api::{Reason, Status, list_legs};
 use nilvara_types::{ExecutedBlock, Genesis};
 
-use crate::ReferenceFormat;
+use crate::{ReferenceFormat, payment_file::create_csv_writer};
 
 const COLUMNS: [&str; 10] =
     ["id", "height", "index", "status", "reason", "sender", "recipient", "asset", "amount", "reference"];
 
 /// Returns one row for each transfer or exchange leg in `blocks`, and one for each transaction that has none.
 pub fn format_outcomes(genesis: &Genesis, blocks: &[ExecutedBlock]) -> Result<Vec<u8>> {
-    let mut writer = csv::Writer::from_writer(Vec::new());
+    let mut writer = create_csv_writer(Vec::new(), ReferenceFormat::Spreadsheet)?;
     writer.write_record(COLUMNS)?;
     for ExecutedBlock { block, payload, rejections } in blocks {
         for (index, transaction) in (0..).zip(payload.iter()) {
@@ -57,7 +57,7 @@ mod tests {
             body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
         };
         let transactions = [
-            sign_operations(0, vec![create_operation(1, 150, "INV-1"), create_operation(2, 7, "=1,\n2")]),
+            sign_operations(0, vec![create_operation(1, 150, "Zürich;=1"), create_operation(2, 7, "=1,\n2")]),
             sign_operations(1, vec![create_operation(1, OPENING_BALANCE, "")]),
             sign_operations(2, vec![Operation::Noop]),
         ];
@@ -67,11 +67,17 @@ mod tests {
         let balance = node.genesis().get_currency(&USD.into()).format_amount(OPENING_BALANCE);
         let expected = format!(
             "id,height,index,status,reason,sender,recipient,asset,amount,reference\n\
-             {paid},1,0,final,,{sender},{first},USD,1.50,INV-1\n\
+             {paid},1,0,final,,{sender},{first},USD,1.50,Zürich;=1\n\
              {paid},1,0,final,,{sender},{second},USD,0.07,\"'=1,\n2\"\n\
              {rejected},1,1,rejected,insufficient_funds,{sender},{first},USD,{balance},\n\
              {noop},1,2,final,,{sender},,,,\n"
         );
-        assert_eq!(String::from_utf8(bytes).unwrap(), expected);
+        let parse_rows = |text: &str| {
+            let reader = csv::ReaderBuilder::new().has_headers(false).from_reader(text.as_bytes());
+            Vec::from_iter(reader.into_records().map(Result::unwrap))
+        };
+        let text = String::from_utf8(bytes).unwrap();
+        assert_eq!(parse_rows(&text), parse_rows(&expected));
+        assert!(text.starts_with('\u{feff}') && text.contains(",1.50,\"Zürich;=1\"\n"), "{text}");
     }
 }

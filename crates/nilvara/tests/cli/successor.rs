@@ -160,7 +160,7 @@ async fn check_recovery(directory: &Path) {
     let result = create_successor("0.toml", "next-0", "0.report 1.report").await.parse_json(0);
     assert_eq!(create_successor("1.toml", "next-1", "1.report 0.report").await.parse_json(0), result);
     assert!(result["last_height"].as_u64().unwrap() >= lost_status.final_height);
-    let outcomes = fs::read_to_string(directory.join("next-0/outcomes.csv")).unwrap();
+    let outcomes = fs::read_to_string(directory.join("next-0/outcomes.csv")).unwrap().replace('"', "");
     let (TransactionBody { sender, sequence, .. }, recipient) = (adopted.body(), accounts.accounts[3].address);
     let cells = format!("{sender},{recipient},NIL,0.000007,adopted-{sequence}");
     assert!(outcomes.contains(&format!("{},{adopted_height},0,final,,{cells}\n", adopted.id())), "{outcomes}");
