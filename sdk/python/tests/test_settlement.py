@@ -180,3 +180,11 @@ def test_acceptance_of_an_offer_of_another_network_is_unresolved(devnet: Devnet)
     with pytest.raises(UnresolvedError, match=offer.genesis.network_id.hex()) as failure:
         taker.accept_offer(offer)
     assert [status.id for status in failure.value.statuses] == [offer.compute_transaction_id()]
+
+
+def test_offer_file_of_the_predecessor_is_unresolved_on_a_successor(devnet: Devnet) -> None:
+    offer = Wallet(devnet.client, devnet.keys[1]).sign_offer(create_address(), pay=("USD", 1), receive=("EUR", 1))
+    successor = Genesis(offer.genesis.document | {"name": f"devnet after {bytes(32).hex()}"})
+    with pytest.raises(UnresolvedError, match=offer.genesis.network_id.hex()) as failure:
+        Offer.from_json(offer.to_json(), successor)
+    assert [status.id for status in failure.value.statuses] == [offer.compute_transaction_id()]

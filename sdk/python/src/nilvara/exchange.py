@@ -7,9 +7,10 @@ from typing import NamedTuple, Self
 from ._address import format_address, parse_address
 from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
 from ._operations import EXCHANGE_SLOT_LAYOUT, ZERO_SIGNATURE, Exchange, encode_funds, encode_reference
-from .errors import VerificationError, verify_condition
+from .errors import UnresolvedError, VerificationError, verify_condition
 from .genesis import Genesis
 from .policy import Approvals, encode_approvals, read_approvals
+from .status import TransactionStatus
 from .transaction import encode_body, hash_body
 
 # An offer may name only these lanes of the taker, so it never competes with the taker's own payments.
@@ -50,15 +51,20 @@ class Offer:
 
     @classmethod
     def from_json(cls, text: str | bytes, genesis: Genesis) -> Self:
-        """Reads an offer file, and verifies the maker's signature."""
+        """Reads an offer file, and verifies the maker's signature.
+
+        On a successor, raises `UnresolvedError` for an offer of another network, where it may have settled.
+        """
         with convert_errors("offer", VerificationError):
             document = parse_versioned_json(text)
-            genesis.verify_network_id(document["network_id"])
+            if not genesis.is_successor:
+                genesis.verify_network_id(document["network_id"])
             maker, taker = (OfferLeg.from_json(document[party], genesis) for party in ("maker", "taker"))
             slot = (int(document["taker_lane"]), int(document["taker_sequence"]), int(document["expiry_height"]))
             approvals = decode_hex(document["maker_approvals"], read_approvals) if "maker_approvals" in document else {}
             signature = bytes.fromhex(document["maker_signature"])
             offer = cls(genesis, maker, taker, document["reference"], *slot, signature, approvals)
+            check_offer_network(offer, bytes.fromhex(document["network_id"]), genesis)
             offer.to_exchange().verify_maker(genesis, approvals)
             verify_condition(offer.taker_lane in EXCHANGE_LANES, f"taker_lane {offer.taker_lane} is a payment lane")
             verify_condition(is_same_json(document, offer._build_document()), "a field is unknown or not canonical")
@@ -102,3 +108,11 @@ class Offer:
             "taker_sequence": self.taker_sequence,
             "maker_signature": self.maker_signature.hex(),
         } | ({"maker_approvals": encode_approvals(self.maker_approvals).hex()} if self.maker_approvals else {})
+
+
+def check_offer_network(offer: Offer, network_id: bytes, genesis: Genesis) -> None:
+    """Raises `UnresolvedError` unless `network_id`, for which `offer` was signed, is that of `genesis`."""
+    if network_id != genesis.network_id:
+        actual, expected = network_id.hex(), genesis.network_id.hex()
+        message = f"the offer's network_id is {actual}, expected {expected}; it may have settled on that network"
+        raise UnresolvedError(message, [TransactionStatus(offer.compute_transaction_id(), "unknown", "not_seen")], [])

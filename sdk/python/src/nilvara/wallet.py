@@ -42,7 +42,7 @@ from .errors import (
     UnresolvedError,
     verify_condition,
 )
-from .exchange import Offer
+from .exchange import Offer, check_offer_network
 from .genesis import Amount
 from .keys import SecretKey
 from .status import TransactionStatus
@@ -286,11 +286,7 @@ class Wallet:
         on_status: StatusCallback | None = None,
     ) -> TransactionStatus:
         """Settles both legs or neither, and ends like `send_transfer`. Accepting again returns the same outcome."""
-        if offer.genesis.network_id != self._genesis.network_id:
-            status = TransactionStatus(offer.compute_transaction_id(), "unknown", "not_seen")
-            actual, expected = offer.genesis.network_id.hex(), self._genesis.network_id.hex()
-            message = f"the offer's network_id is {actual}, expected {expected}; it may have settled on that network"
-            raise UnresolvedError(message, [status], [])
+        check_offer_network(offer, offer.genesis.network_id, self._genesis)
         offer = Offer.from_json(offer.to_json(), self._genesis)
         verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
         lane, sequence, expiry_height = offer.taker_lane, offer.taker_sequence, offer.expiry_height
