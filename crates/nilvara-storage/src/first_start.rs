@@ -99,6 +99,11 @@ pub struct SignerRecord {
 }
 
 impl SignerRecord {
+    /// Classifies a key's first record of a segment. Only a retirement on an untrusted disk leaves `sequence` at 0.
+    pub fn from_first_record(record: Self) -> Self {
+        Self { is_retirement_untrusted: record.is_retired && record.sequence == 0, ..record }
+    }
+
     /// Release c5a38ba raises `sequence` with a retirement only on a trusted disk.
     pub fn apply_record(&mut self, next: Self) {
         let is_untrusted = if self.is_retired { self.is_retirement_untrusted } else { next.sequence == self.sequence };
@@ -387,6 +392,21 @@ mod tests {
         let successor = create_successor(Genesis { timestamp_ms: 1, ..create_genesis() });
         drop(open_network(directory.path(), "successor", &successor, &KEYS[0]));
         assert!(!open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+    }
+
+    #[test]
+    fn a_retirement_by_c5a38ba_on_the_backup_of_a_peer_gives_no_last_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, genesis) = (directory.path(), create_genesis());
+        create_original(&root.join("data"), &genesis, &KEYS[1..]);
+        let mut log = Log::open(root.join("data").join(LOG_DIRECTORY), genesis.compute_network_id()).unwrap();
+        let peer_record = log.state.signers[&KEYS[1]].clone();
+        let record = SignerRecord { sequence: 0, is_retired: true, signing_state: Vec::new(), ..peer_record };
+        log.segment.append_record(RecordKind::Signer, &encode(&(KEYS[0], record))).unwrap();
+        log.segment.commit_group().unwrap();
+        drop(log);
+        let (store, recovered) = open_network(root, "data", &genesis, &KEYS[0]);
+        assert_eq!((recovered.is_retired, store.get_retirement_height()), (true, None));
     }
 
     #[test]

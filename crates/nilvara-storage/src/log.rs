@@ -132,7 +132,11 @@ fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry
             ),
             RecordKind::Signer => {
                 let (key, record): (_, SignerRecord) = file.decode_extent(extent)?;
-                state.signers.entry(key).and_modify(|signer| signer.apply_record(record.clone())).or_insert(record);
+                state
+                    .signers
+                    .entry(key)
+                    .and_modify(|signer| signer.apply_record(record.clone()))
+                    .or_insert_with(|| SignerRecord::from_first_record(record));
             }
             RecordKind::Signing => state.signing = Some(file.decode_extent(extent)?),
             RecordKind::UnsignedState => state.unsigned_state = file.decode_extent(extent)?,
