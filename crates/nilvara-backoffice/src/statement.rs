@@ -7,7 +7,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nilvara_api::{Event, Freshness, Reason, Status, TransferKind};
 use nilvara_client::{Client, NodeClient};
 use nilvara_types::{Amount, Asset, Genesis, ISSUED_ASSET_TAG, OpeningBalance, PublicKey};
@@ -73,13 +73,8 @@ impl Statement {
     pub async fn read(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Result<Self> {
         let (genesis, account) = (client.genesis().clone(), client.get_account(&address).await?);
         let (from_height, to_height) = (1.max(*heights.start()), account.height.min(*heights.end()));
-        if let Some(adopted_height) = account.freshness.adopted_height {
-            ensure!(
-                to_height == *heights.end(),
-                "a successor network has adopted the blocks up to height {adopted_height}, but this node's final height is \
-                 {to_height}; end the statement with --to-height {to_height}, and take the later transfers from the \
-                 successor's outcomes.csv"
-            );
+        if to_height < *heights.end() {
+            check_no_adopted_blocks(&account.freshness)?;
         }
         ensure!(from_height <= to_height + 1, "from_height is {from_height}, but the statement ends at {to_height}");
         let read_balances = async |height| {
@@ -124,6 +119,11 @@ impl Statement {
             vote_rewards,
             freshness: account.freshness,
         })
+    }
+
+    /// Fails if the statement is open, and a successor network has adopted later blocks.
+    pub fn check_adopted_blocks(&self) -> Result<()> {
+        if self.is_closed { Ok(()) } else { check_no_adopted_blocks(&self.freshness) }
     }
 
     pub fn heights(&self) -> &RangeInclusive<u64> {
@@ -183,6 +183,15 @@ impl Statement {
         }
         Ok(writer.flush()?)
     }
+}
+
+fn check_no_adopted_blocks(freshness: &Freshness) -> Result<()> {
+    let Freshness { final_height, adopted_height: Some(adopted_height), .. } = freshness else { return Ok(()) };
+    bail!(
+        "a successor network has adopted the blocks up to height {adopted_height}, but this node's final height is \
+         {final_height}; end the statement with --to-height {final_height}, and take the later transfers from the \
+         successor's outcomes.csv"
+    )
 }
 
 pub fn format_timestamp(timestamp_ms: u64) -> String {

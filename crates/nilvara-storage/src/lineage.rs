@@ -111,6 +111,22 @@ pub fn record_legacy_successor(
     state.record_successor(genesis, false, &[to_unix_ms(founding_time)])
 }
 
+/// Returns the smallest range that covers `heights` and the adopted heights that are recorded in `directories`.
+pub fn merge_adopted_heights(directories: &[&Path], heights: Range<u64>) -> Result<Range<u64>> {
+    let mut ranges = vec![heights];
+    for directory in directories {
+        ranges.extend(read_optional_value_file::<Range<u64>>(&directory.join(ADOPTED_HEIGHTS_FILE))?);
+    }
+    let ranges = ranges.into_iter().filter(|range| !range.is_empty());
+    Ok(ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default())
+}
+
+/// Extends the recorded range, because the operators may start any of the successors that they have created.
+pub fn record_adopted_heights(directories: &[&Path], heights: Range<u64>) -> Result<()> {
+    let heights = merge_adopted_heights(directories, heights)?;
+    directories.iter().try_for_each(|directory| write_value_file(&directory.join(ADOPTED_HEIGHTS_FILE), &heights))
+}
+
 impl SuccessorRecord {
     /// A damaged file counts as a successor of any name, from the time at which it was written.
     fn read_file(path: &Path) -> Result<Option<Self>> {
@@ -144,17 +160,6 @@ impl KeyState {
     pub fn record_predecessor(&self, genesis: &Genesis, last_hash: &Hash) -> Result<()> {
         let (network_id, predecessor_hash) = (genesis.compute_network_id(), genesis.find_predecessor_hash());
         write_value_file(&self.get_predecessor_path(last_hash), &PredecessorRecord { network_id, predecessor_hash })
-    }
-
-    /// Extends the recorded range, because the operators may start any of the successors that they have created.
-    pub fn record_adopted_heights(&self, heights: Range<u64>) -> Result<()> {
-        let ranges = [self.read_adopted_heights()?, heights].into_iter().filter(|range| !range.is_empty());
-        let merged = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
-        merged.map_or(Ok(()), |heights| write_value_file(&self.directory.join(ADOPTED_HEIGHTS_FILE), &heights))
-    }
-
-    pub fn read_adopted_heights(&self) -> Result<Range<u64>> {
-        Ok(read_optional_value_file(&self.directory.join(ADOPTED_HEIGHTS_FILE))?.unwrap_or_default())
     }
 
     /// Returns the id of the first network in the lineage of `genesis`, or `None` if a link has no readable record.
@@ -225,6 +230,10 @@ impl KeyState {
             }
         }
         Ok(None)
+    }
+
+    pub fn has_run_on_successor(&self, name: &str) -> Result<bool> {
+        Ok(self.read_other_successors()?.iter().any(|(_, record)| record.name.as_deref() == Some(name)))
     }
 
     fn get_refutation_path(&self, successor_path: &Path) -> PathBuf {

@@ -23,7 +23,7 @@ use crate::{
     identity::{KeyState, LastBlock},
     index::Index,
     index_maintenance::IndexWriter,
-    lineage::{InferredRetirement, to_unix_ms},
+    lineage::{InferredRetirement, merge_adopted_heights, record_adopted_heights, to_unix_ms},
     log::{Log, ReportingState, initialize_log},
     record::write_value_file,
     segment::LOG_EXTENSION,
@@ -207,11 +207,16 @@ impl Store {
 
     /// Records the heights of the blocks that a successor has adopted, in addition to those of earlier calls.
     pub fn record_adopted_heights(&self, heights: Range<u64>) -> Result<()> {
-        self.signers.key_states[0].1.record_adopted_heights(heights)
+        record_adopted_heights(&self.list_adoption_directories(), heights)
     }
 
     pub fn read_adopted_heights(&self) -> Result<Range<u64>> {
-        self.signers.key_states[0].1.read_adopted_heights()
+        merge_adopted_heights(&self.list_adoption_directories(), 0..0)
+    }
+
+    /// Either directory can be lost, or restored from an older backup.
+    fn list_adoption_directories(&self) -> [&Path; 2] {
+        [&self.signers.key_states[0].1.directory, &self.log.history.log_files.directory]
     }
 
     /// Returns why the key counts as retired, unless its retirement is recorded.
@@ -261,6 +266,11 @@ impl Store {
         let timestamp_ms = summary.map_or(0, |summary| summary.timestamp_ms);
         let mut states = self.signers.key_states.iter();
         states.find_map(|(_, state)| state.find_successor_name(genesis, timestamp_ms).transpose()).transpose()
+    }
+
+    /// Returns whether the key has run on the successor network `name`.
+    pub fn has_run_on_successor(&self, name: &str) -> Result<bool> {
+        self.signers.key_states[0].1.has_run_on_successor(name)
     }
 
     /// Returns the hash of the last block of the last appended finalization.

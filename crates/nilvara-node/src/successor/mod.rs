@@ -202,6 +202,13 @@ impl StoppedNode {
         })
     }
 
+    /// Returns whether the key has run on a successor with the last block of `successor`, and that is its only finality risk.
+    pub fn is_repetition(&self, successor: &Successor) -> Result<bool> {
+        Ok(successor.finality_risks.len() == 1
+            && self.store.find_successor_name(&self.genesis)?.is_some()
+            && self.store.has_run_on_successor(&successor.genesis.name)?)
+    }
+
     fn list_finality_risks(&self, reports: &[RetirementReport], tables: &[SignerTable]) -> Result<Vec<String>> {
         let mut risks = Vec::new();
         if let Some(name) = self.store.find_successor_name(&self.genesis)? {

@@ -280,6 +280,24 @@ fn a_network_is_not_continued_again_once_the_key_has_run_on_its_successor() {
 }
 
 #[test]
+fn only_a_started_successor_without_another_risk_is_a_repetition() {
+    let fixture = create_fixture();
+    let (node, directory) = open_node(&fixture, 1);
+    let successors = [(2, true), (2, false), (1, true)].map(|(height, is_disk_trusted)| {
+        let report = RetirementReport { is_disk_trusted, ..create_report(&fixture, height..=height) };
+        move |node: &StoppedNode| node.derive_successor(std::slice::from_ref(&report)).unwrap()
+    });
+    let list_repetitions = || successors.each_ref().map(|derive| node.is_repetition(&derive(&node)).unwrap());
+    assert_eq!(list_repetitions(), [false; 3]);
+    let (successor, mut config) = (successors[0](&node), node.build_successor_config(&[]).unwrap());
+    (config.genesis_file, config.data_directory) = (directory.path().join("next.json"), directory.path().join("next"));
+    write_genesis(&config.genesis_file, &successor.genesis, &successor.balances).unwrap();
+    std::fs::create_dir(&config.data_directory).unwrap();
+    StoppedNode::open(config).unwrap();
+    assert_eq!(list_repetitions(), [true, false, false]);
+}
+
+#[test]
 fn the_weight_of_a_previous_key_goes_to_the_key_that_replaces_it() {
     let (StoppedNode { mut config, .. }, _, directory) = open_tentative_node(2, 1);
     let new_key = SecretKey::derive_insecure("replacement", 0);
@@ -377,6 +395,22 @@ fn a_successor_that_needs_allow_lost_finality_has_every_final_block() {
     let successor = derive_own_successor(&mut backup);
     assert!(successor.finality_risks[0].contains("expected at least a third"));
     assert!(successor.last_header.height >= final_height, "known issue: no report has the block at {final_height}");
+}
+
+#[test]
+fn the_adopted_heights_survive_the_loss_of_key_state_or_of_the_log() {
+    let fixture = create_fixture();
+    let ((node, directory), reports) = (open_node(&fixture, 1), [create_report(&fixture, 3..=3)]);
+    let (config, successor) = (node.config.clone(), node.derive_successor(&reports).unwrap());
+    node.finalize_adopted_blocks(&successor, &reports).unwrap();
+    let empty_directory = tempfile::tempdir_in(&directory).unwrap();
+    let key_state_directory = list_key_state_directories(&config).unwrap().pop();
+    for config in [
+        NodeConfig { data_directory: empty_directory.path().into(), key_state_directory, ..config.clone() },
+        NodeConfig { key_state_directory: Some(directory.path().join("empty")), ..config },
+    ] {
+        assert_eq!(StoppedNode::open(config).unwrap().store.read_adopted_heights().unwrap(), 1..4);
+    }
 }
 
 #[test]

@@ -84,6 +84,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let mut statement = Statement::read(&client, address, from_height..=to_height).await?;
     statement.is_closed &= is_period_over;
+    if arguments.to_height != Some(*statement.heights().end()) {
+        statement.check_adopted_blocks()?;
+    }
     if let Some(path) = &arguments.genesis_file {
         statement.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
     }

@@ -124,6 +124,9 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         .collect::<Result<_>>()?;
     let node = StoppedNode::open(NodeConfig::read(&arguments.config)?)?;
     let successor = node.derive_successor(&reports)?;
+    if !arguments.allow_lost_finality && node.is_repetition(&successor)? {
+        return complete_old_node(&arguments.output_directory, node, &successor, &reports, output);
+    }
     let Successor { genesis, last_header, weight_share, weightless_reporters, finality_risks, .. } = &successor;
     let share_text = format!("{:.1}% of the signer weight", weight_share * 100.0);
     ensure!(
@@ -160,6 +163,32 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
     output.print_result(&result, &format_fields(&fields))
 }
 
+/// Writes no genesis, configuration or data directory, with which the key could start a second history of `successor`.
+fn complete_old_node(
+    directory: &Path,
+    node: StoppedNode,
+    successor: &Successor,
+    reports: &[RetirementReport],
+    output: Output,
+) -> Result<()> {
+    write_adopted_blocks(directory, &node, successor)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    node.finalize_adopted_blocks(successor, reports)?;
+    let (last_height, last_hash) = (successor.last_header.height, successor.last_header.compute_hash());
+    let explanation = format!(
+        "none, because this key has run on the successor {:?}; to replace it, retire and create with its node.toml",
+        successor.genesis.name
+    );
+    output.print_result(
+        &json!({ "last_height": last_height, "last_hash": last_hash }),
+        &format_fields(&[
+            ("New network", explanation),
+            ("Last old block", format!("height {last_height} ({last_hash})")),
+            ("Written", "the old node's last blocks, outcomes.csv and adopted.blocks".into()),
+        ]),
+    )
+}
+
 /// Writes every file except the configuration, which it returns.
 fn write_successor(
     directory: &Path,
@@ -168,15 +197,20 @@ fn write_successor(
     reports: &[RetirementReport],
 ) -> Result<NodeConfig> {
     let config = node.build_successor_config(reports)?;
-    fs::create_dir(directory)?;
+    write_adopted_blocks(directory, node, successor)?;
     write_genesis(&directory.join(&config.genesis_file), &successor.genesis, &successor.balances)?;
+    initialize_signing_state(&directory.join(&config.data_directory), &node.key.public_key())?;
+    Ok(config)
+}
+
+/// Creates `directory` with `outcomes.csv` and `adopted.blocks`.
+fn write_adopted_blocks(directory: &Path, node: &StoppedNode, successor: &Successor) -> Result<()> {
+    fs::create_dir(directory)?;
     create_file(&directory.join("outcomes.csv"), &format_outcomes(&node.genesis, &successor.adopted_blocks)?)?;
     let adopted = AdoptedBlocks {
         network_id: node.genesis.compute_network_id(),
         last_header: successor.last_header.clone(),
         blocks: successor.adopted_blocks.clone(),
     };
-    create_file(&directory.join("adopted.blocks"), &adopted.encode_file())?;
-    initialize_signing_state(&directory.join(&config.data_directory), &node.key.public_key())?;
-    Ok(config)
+    create_file(&directory.join("adopted.blocks"), &adopted.encode_file())
 }

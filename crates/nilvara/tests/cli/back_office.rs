@@ -179,6 +179,25 @@ async fn a_statement_lists_blocks_that_precede_the_genesis_timestamp() {
 }
 
 #[tokio::test]
+async fn a_statement_by_date_that_would_omit_adopted_blocks_is_refused() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
+    node.set_adopted_heights(1..3);
+    for (options, is_refused) in [
+        ("--to-date 1970-01-01", true),
+        ("--from-date 1970-01-02", true),
+        ("--from-date 1970-01-02 --to-height 2", true),
+        ("--from-date 1970-01-02 --to-height 1", false),
+        ("--from-date 1970-01-01 --to-height 1", false),
+    ] {
+        let command = format!("statement {options} --key 1.key --node {}", node.url());
+        let output = run_command(directory.path(), &command).await;
+        let actual = (output.exit_code != 0, output.stderr.contains("--to-height 1"));
+        assert_eq!(actual, (is_refused, is_refused), "{options}: {}", output.stderr);
+    }
+}
+
+#[tokio::test]
 async fn transfers_are_selected_by_date_and_by_reference() {
     let (directory, node) = (create_key_directory(), TestNode::start());
     for (sequence, reference) in (0..).zip(["Gebühr", "other"]) {
