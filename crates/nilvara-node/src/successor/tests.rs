@@ -400,14 +400,14 @@ fn a_successor_that_needs_allow_lost_finality_has_every_final_block() {
 #[test]
 fn the_adopted_heights_survive_the_loss_of_key_state_or_of_the_log() {
     let fixture = create_fixture();
-    let ((node, directory), reports) = (open_node(&fixture, 1), [create_report(&fixture, 3..=3)]);
+    let ((node, _directory), reports) = (open_node(&fixture, 1), [create_report(&fixture, 3..=3)]);
     let (config, successor) = (node.config.clone(), node.derive_successor(&reports).unwrap());
     node.finalize_adopted_blocks(&successor, &reports).unwrap();
-    let empty_directory = tempfile::tempdir_in(&directory).unwrap();
+    let empty_directory = tempfile::tempdir().unwrap();
     let key_state_directory = list_key_state_directories(&config).unwrap().pop();
     for config in [
         NodeConfig { data_directory: empty_directory.path().into(), key_state_directory, ..config.clone() },
-        NodeConfig { key_state_directory: Some(directory.path().join("empty")), ..config },
+        NodeConfig { key_state_directory: Some(empty_directory.path().join("keys")), ..config },
     ] {
         assert_eq!(StoppedNode::open(config).unwrap().store.read_adopted_heights().unwrap(), 1..4);
     }
