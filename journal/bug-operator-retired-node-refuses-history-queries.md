@@ -16,3 +16,7 @@ node then has the same history, with receipts.
 **Tests.** `every_old_node_reports_the_adopted_blocks_that_are_committed`, and the `balance` in `crates/nilvara/tests/cli/successor.rs`.
 
 **Cost.** Those last blocks have no `vote_risk`. The log and the metrics of an old node still say `syncing`, and it refuses submissions.
+
+**Regression.** The [fix for adopted payments](bug-clients-recipient-misses-adopted-payments.md) refused a `statement` without an end, and this bug's script failed again.
+Such a statement is labelled open and names the successor's `outcomes.csv`, so it is now written. Only a requested end in the adopted blocks fails.
+`a_statement_by_date_that_would_omit_adopted_blocks_is_refused` covers both.

@@ -73,7 +73,8 @@ impl Statement {
     pub async fn read(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Result<Self> {
         let (genesis, account) = (client.genesis().clone(), client.get_account(&address).await?);
         let (from_height, to_height) = (1.max(*heights.start()), account.height.min(*heights.end()));
-        if to_height < *heights.end() {
+        // Without an end, a statement claims only the blocks up to the final height.
+        if to_height < *heights.end() && *heights.end() != u64::MAX {
             check_no_adopted_blocks(&account.freshness)?;
         }
         ensure!(from_height <= to_height + 1, "from_height is {from_height}, but the statement ends at {to_height}");

@@ -329,7 +329,8 @@ async fn a_statement_that_would_omit_adopted_blocks_is_refused() {
     let node = TestNode::start();
     node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
     let client = create_client(&[&node]);
-    for (adopted_heights, to_height, is_refused) in [(1..3, u64::MAX, true), (1..3, 1, false), (1..2, u64::MAX, false)]
+    for (adopted_heights, to_height, is_refused) in
+        [(1..3, 2, true), (1..3, 1, false), (1..2, 2, false), (1..3, u64::MAX, false)]
     {
         node.set_adopted_heights(adopted_heights);
         let error = Statement::read(&client, derive_address(1), 1..=to_height).await.err();

@@ -84,7 +84,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let mut statement = Statement::read(&client, address, from_height..=to_height).await?;
     statement.is_closed &= is_period_over;
-    if arguments.to_height != Some(*statement.heights().end()) {
+    let has_end = arguments.to_date.is_some() || arguments.to_height.is_some();
+    if has_end && arguments.to_height != Some(*statement.heights().end()) {
         statement.check_adopted_blocks()?;
     }
     if let Some(path) = &arguments.genesis_file {

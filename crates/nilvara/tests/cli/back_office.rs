@@ -185,7 +185,8 @@ async fn a_statement_by_date_that_would_omit_adopted_blocks_is_refused() {
     node.set_adopted_heights(1..3);
     for (options, is_refused) in [
         ("--to-date 1970-01-01", true),
-        ("--from-date 1970-01-02", true),
+        ("--from-date 1970-01-02", false),
+        ("--from-height 1", false),
         ("--from-date 1970-01-02 --to-height 2", true),
         ("--from-date 1970-01-02 --to-height 1", false),
         ("--from-date 1970-01-01 --to-height 1", false),
@@ -194,6 +195,7 @@ async fn a_statement_by_date_that_would_omit_adopted_blocks_is_refused() {
         let output = run_command(directory.path(), &command).await;
         let actual = (output.exit_code != 0, output.stderr.contains("--to-height 1"));
         assert_eq!(actual, (is_refused, is_refused), "{options}: {}", output.stderr);
+        assert!(output.stderr.contains("outcomes.csv"), "{options}: {}", output.stderr);
     }
 }
 
