@@ -8,8 +8,8 @@ use crate::{
     signer_bound::{create_parameters, get_attacker_share, run_epochs, start_cluster},
 };
 
-/// Returns `f` of the current table without and with the latest chain state.
-fn compute_attacker_shares(cluster: &Cluster) -> [f64; 2] {
+/// Returns `f` of the current table without and with the latest chain state, after `modify_window` has changed its window.
+fn compute_attacker_shares(cluster: &Cluster, modify_window: fn(&mut WindowWork)) -> [f64; 2] {
     let (genesis, node) = (&cluster.genesis, &cluster.nodes[0]);
     let (mut history, mut checkpoint) = (ProofHistory::from_genesis(genesis), Checkpoint::from_genesis(genesis));
     for proof in node.disk.epoch_proofs.values() {
@@ -18,8 +18,9 @@ fn compute_attacker_shares(cluster: &Cluster) -> [f64; 2] {
     }
     let snapshot = node.latest_snapshot.as_ref().unwrap();
     assert_eq!(snapshot.block.height() / checkpoint.epoch_length, checkpoint.epoch);
-    let window = WindowWork::from_chain_state(checkpoint.epoch, &snapshot.chain_state).unwrap();
+    let mut window = WindowWork::from_chain_state(checkpoint.epoch, &snapshot.chain_state).unwrap();
     assert_eq!((window.mean_works.len(), window.vote_counts.len()), (3, 3));
+    modify_window(&mut window);
     [vec![], vec![window]].map(|windows| {
         ProofHistory { windows, ..history.clone() }.compute_thresholds(genesis, &checkpoint).0 - 1.0 / 3.0
     })
@@ -41,7 +42,7 @@ fn epoch_proofs_show_an_outage_that_ends_before_each_boundary() {
         }
     }
     assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
-    let shares = compute_attacker_shares(&cluster);
+    let shares = compute_attacker_shares(&cluster, |_| ());
     assert!(shares.iter().all(|share| *share > get_attacker_share(&cluster)), "{shares:?}");
 }
 
@@ -51,6 +52,21 @@ fn a_chain_state_shows_that_weight_has_moved_without_lost_work() {
     cluster.nodes[2].votes_per_step += std::mem::take(&mut cluster.nodes[3].votes_per_step);
     run_epochs(&mut cluster, 4);
     cluster.run_seconds(4.0);
-    let [unproven_share, proven_share] = compute_attacker_shares(&cluster);
+    let [unproven_share, proven_share] = compute_attacker_shares(&cluster, |_| ());
     assert!(unproven_share > 0.36 && proven_share < 0.34, "{unproven_share}, {proven_share}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_blocks_before_an_upgrade_within_its_epoch_are_no_lost_work() {
+    let mut cluster = start_cluster();
+    cluster.nodes[2].votes_per_step += std::mem::take(&mut cluster.nodes[3].votes_per_step);
+    run_epochs(&mut cluster, 4);
+    cluster.run_seconds(4.0);
+    // `vote_counts` after an upgrade from block version 2 in the last tenth of the window's second epoch.
+    let [_, proven_share] = compute_attacker_shares(&cluster, |window| {
+        window.vote_counts.remove(0);
+        window.vote_counts[0] /= 10;
+    });
+    assert!(proven_share < 0.34, "known issue: proven_share is {proven_share}");
 }
