@@ -6,8 +6,8 @@
 
 **Cause.** The reference rate fell only up to the height at which the engine started, which is 0 in a replay.
 
-**Fix.** Until the first final block, the rate falls at each boundary, as far as for a node that joins there by a snapshot. The floor for the first final block falls when the chain passes the checkpoint.
+**Fix.** Until the first final block, the rate falls at each boundary [up to the checkpoint](bug-consensus-waiting-joiner-lowers-reference-rate.md), as far as for a node that joins there by a snapshot. The floor for the first final block falls when the chain passes the checkpoint.
 
 **Test.** `a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate` now also replays, with and without a checkpoint.
 
-**Limit.** A node with a founder's key counts as a joiner only if it has the checkpoint during the replay.
+**Limit.** The node must have the checkpoint during the replay. Afterwards it needs `consensus.reference_hash_rate`, or a new replay.

@@ -116,6 +116,8 @@ pub struct Consensus {
     initial_requirement: VoteRequirement,
     /// The lowest reference hash rate for `initial_requirement`. Old keys can certify any fall after the checkpoint.
     initial_hash_rate: f64,
+    /// Whether `trusted_boundary` is above the committed block. Meaningful only before the first final block.
+    is_below_checkpoint: bool,
     /// By epoch, from that of the stored block's child to the current one.
     signer_bounds: BTreeMap<u64, PerReference<SignerBound>>,
     ambiguous_boundaries: PerReference<AmbiguousBoundaries>,
@@ -179,6 +181,11 @@ impl Consensus {
         let mut ambiguous_boundaries = PerReference { finality: boundaries.clone(), risk: boundaries };
         // `skipped_boundaries` start at the final block, which can be above `first_unbounded_height`.
         ambiguous_boundaries.risk.raise_untracked_height(final_block.0 - final_block.0 % checkpoint.epoch_length);
+        // The driver replays towards a `trusted_boundary` that it has not stored only after epoch proofs have led there.
+        let is_below_checkpoint = (trusted_height == 0 || trusted_height > height)
+            && options
+                .trusted_boundary
+                .is_some_and(|hash| hash != nilvara_types::Checkpoint::from_genesis(&genesis).boundary);
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
             signer_bounds: BTreeMap::new(),
@@ -189,6 +196,7 @@ impl Consensus {
             )
             .min(VoteRequirement::IncludedAttacker),
             initial_hash_rate: vote_basis::compute_min_hash_rate(&genesis, trusted_height),
+            is_below_checkpoint,
             genesis,
             keyring,
             key,

@@ -126,10 +126,9 @@ impl Consensus {
         }
     }
 
-    /// Gives a joiner without a final block the rates that it would take from a snapshot at the committed boundary.
+    /// Lowers the rates of a joiner without a final block, if its checkpoint covers the committed boundary.
     pub(super) fn decay_initial_rates(&mut self) {
-        let is_founder = || self.genesis.founders.iter().any(|founder| founder.key == self.key);
-        if self.finality.height > 0 || (self.options.trusted_boundary.is_none() && is_founder()) {
+        if self.finality.height > 0 || !self.is_below_checkpoint {
             return;
         }
         let (boundary, basis) = (self.tree.committed(), &mut self.vote_basis);
@@ -139,6 +138,7 @@ impl Consensus {
         basis.unconfigured_hash_rate *= decay;
         basis.decay_height = height;
         if self.options.trusted_boundary == Some(boundary.hash()) {
+            self.is_below_checkpoint = false;
             self.initial_hash_rate = compute_min_hash_rate(&self.genesis, boundary.height());
         }
     }

@@ -497,8 +497,9 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
     assert!(join_from_snapshot(&mut cluster) > 0);
 
     // A joiner that replays the history from the genesis block follows the same rule.
-    let boundary_hash = cluster.nodes[0].disk.epoch_proofs[&last_epoch].finality.headers[0].compute_hash();
-    for trusted_boundary in [None, Some(boundary_hash)] {
+    for max_epoch in [None, Some(last_epoch), Some(u64::MAX)] {
+        let proof = max_epoch.and_then(|epoch| cluster.nodes[0].disk.epoch_proofs.range(..=epoch).next_back());
+        let trusted_boundary = proof.map(|(_, proof)| proof.finality.headers[0].compute_hash());
         (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (trusted_boundary, None);
         let (index, mut disk) = (cluster.nodes.len(), Disk::default());
         disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
@@ -509,6 +510,51 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         cluster.connect_nodes();
         cluster.run_seconds(60.0);
         let is_current = cluster.get_status(index).final_height + 20 > cluster.get_status(0).final_height;
-        assert_eq!([cluster.get_status(index).final_height > 0, is_current], [trusted_boundary.is_some(); 2]);
+        assert_eq!(cluster.get_status(index).final_height > 0, trusted_boundary.is_some());
+        // The windows after `last_epoch` lower the reference rate only if the checkpoint covers them.
+        assert_eq!(is_current, max_epoch == Some(u64::MAX));
     }
+}
+
+#[test]
+fn a_waiting_joiner_keeps_its_reference_rate_above_its_checkpoint() {
+    let parameters = Parameters {
+        initial_vote_work: 2,
+        epoch_length: 10,
+        window_epochs: 2,
+        snapshot_interval: 10,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    cluster.options.reference_hash_rate = Some(512.0);
+    // The hash rate is twice the genesis rate, and then a quarter of that peak.
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 64);
+    cluster.run_seconds(60.0);
+    let proof = cluster.nodes[0].disk.epoch_proofs.values().next_back().unwrap();
+    let boundary_hash = proof.finality.headers[0].compute_hash();
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 16);
+    cluster.run_seconds(20.0);
+    cluster.restart_node(0, None);
+    cluster.run_seconds(40.0);
+    for (trusted_boundary, has_snapshot) in
+        [(None, false), (None, true), (Some(boundary_hash), false), (Some(boundary_hash), true)]
+    {
+        (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (trusted_boundary, None);
+        let mut disk = Disk::default();
+        disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+        if has_snapshot {
+            disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+            disk.epoch_proofs = cluster.nodes[0].disk.epoch_proofs.clone();
+        }
+        let key = nilvara_types::SecretKey::derive_insecure("joiner", cluster.nodes.len() as u64);
+        let mut joiner = cluster.create_node(key, disk, false);
+        joiner.votes_per_step = 0;
+        cluster.nodes.push(joiner);
+    }
+    cluster.connect_nodes();
+    let start_height = cluster.get_status(0).committed_height;
+    cluster.run_seconds(1_000.0);
+    let statuses = [4, 5, 6, 7].map(|index| cluster.get_status(index));
+    assert!(statuses.iter().all(|status| status.committed_height > start_height + 30 * 20), "{statuses:?}");
+    assert_eq!(statuses.map(|status| status.final_height), [0; 4]);
 }
