@@ -46,6 +46,13 @@ pub struct Pull {
     due_time: Duration,
 }
 
+impl Pull {
+    /// Returns the peer whose request has not timed out.
+    pub fn get_requested_slot(&self) -> Option<Slot> {
+        if let State::Requested { slot, .. } = self.state { Some(slot) } else { None }
+    }
+}
+
 struct Provider {
     /// The ready pulls that the peer has announced, and some that have since left that state.
     ready_ids: VecDeque<ItemId>,

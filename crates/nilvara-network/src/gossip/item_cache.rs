@@ -44,6 +44,8 @@ pub struct Entry<T> {
     pub arrival: Arrival,
     /// The peers that have sent or announced the item, or have received it on request.
     pub holders: SlotSet,
+    /// The peer whose response was outstanding when the parent pushed the item.
+    pub requested_slot: Option<u8>,
     /// Whether the node has got the item from gossip, or has supplied it.
     pub is_delivered: bool,
     /// Whether the node has verified the item and asked to relay it.
@@ -144,6 +146,7 @@ impl<T: Item> ItemCache<T> {
                 tree: 0,
                 arrival: Arrival::Local,
                 holders: SlotSet::default(),
+                requested_slot: None,
                 is_delivered: false,
                 is_published: false,
                 is_included: false,

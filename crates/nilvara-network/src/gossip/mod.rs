@@ -3,6 +3,7 @@
 //! Trees are built by their receivers. An item without a tree spreads by announce-and-pull, and each node subscribes to
 //! the origin's later items at the peer from which it pulled. A pushed item is also announced to a few random peers.
 //! A node whose parent has not pushed an announced item within [`REPAIR_DELAY`] pulls it and changes its parent.
+//! On a long link the push can still precede the response. A tree of small messages then moves if that response is timely.
 //!
 //! A transaction is pushed only into an open send window, and is otherwise announced. So a congested link carries only
 //! what its receiver requests. Local transactions wait in a queue until some window is open.
@@ -135,15 +136,20 @@ impl<T: Item> Gossip<T> {
             return self.local_queue.push_item(context.now, id, item.get_wire_bytes());
         }
         self.unsent_ids.push(id);
-        let former_parent = self.trees.get_parent(entry.tree);
         if let Arrival::Pulled { slot } = entry.arrival
             && uses_trees
-            && context.get_slots().contains(slot.into())
-            && self.trees.change_parent(context, entry.tree, slot.into())
         {
-            self.outbox.add_subscription(context, slot.into(), entry.tree, true);
-            if let Some(former_parent) = former_parent.filter(|&parent| parent != Slot::from(slot)) {
-                self.outbox.add_subscription(context, former_parent, entry.tree, false);
+            let tree = entry.tree;
+            self.change_parent(context, tree, slot.into());
+        }
+    }
+
+    fn change_parent(&mut self, context: &mut Context, tree: TreeId, slot: Slot) {
+        let former_parent = self.trees.get_parent(tree);
+        if context.get_slots().contains(slot) && self.trees.change_parent(context, tree, slot) {
+            self.outbox.add_subscription(context, slot, tree, true);
+            if let Some(former_parent) = former_parent.filter(|&parent| parent != slot) {
+                self.outbox.add_subscription(context, former_parent, tree, false);
             }
         }
     }
@@ -176,6 +182,9 @@ impl<T: Item> Gossip<T> {
                 (entry.holders, wait) = (entry.holders.union(pull.announcers), context.now - pull.creation_time);
                 if pull.requested_slots.contains(slot) {
                     entry.arrival = Arrival::Pulled { slot: slot as u8 };
+                } else if !T::IS_BULK && self.trees.get_parent(tree) == Some(slot) {
+                    // Transactions are announced to few peers, so a change of parent could lose those in transit.
+                    entry.requested_slot = pull.get_requested_slot().map(|slot| slot as u8);
                 }
             }
             // A long path is no lack of capacity.
@@ -190,6 +199,13 @@ impl<T: Item> Gossip<T> {
             }
             entry.mark_handled(context.now);
             self.unsent_ids.push(entry.fingerprint as ItemId);
+        } else if entry.requested_slot.take_if(|requested_slot| Slot::from(*requested_slot) == slot).is_some()
+            && entry.is_published
+            && entry.get_age(context.now) < context.get_round_trip(slot)
+        {
+            // A push from `slot` saves the round trip and the repair delay, so it would have preceded the parent's.
+            let tree = entry.tree;
+            self.change_parent(context, tree, slot);
         } else if let Arrival::Pushed { slot: first_slot } = entry.arrival
             && let Some(parent) = self.trees.get_parent(tree)
         {

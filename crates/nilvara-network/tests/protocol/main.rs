@@ -5,6 +5,7 @@ mod congestion;
 #[path = "../support/fixtures.rs"]
 mod fixtures;
 mod gossip;
+mod heartbeats;
 mod peers;
 mod signatures;
 #[path = "../support/simulation.rs"]
