@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
 use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
@@ -15,7 +16,7 @@ use crate::{
     error::{HttpError, Result},
     limits::{CONNECTION, Limit, Permit},
     past_balances::{OpeningState, RecentSamples},
-    payload_reader::ChunkCache,
+    payload_reader::{CACHED_DIGEST_COUNT, ChunkCache, PayloadDigest},
     risk::EpochFiguresCache,
     worker_pool::WorkerPool,
 };
@@ -56,6 +57,7 @@ pub struct Context {
     pub recent_samples: Mutex<RecentSamples>,
     pub opening_state: OpeningState,
     pub chunk_cache: Mutex<ChunkCache>,
+    pub digest_cache: Mutex<LruCache<u64, Arc<PayloadDigest>>>,
     pools: [WorkerPool; 2],
 }
 
@@ -79,6 +81,7 @@ impl Context {
             opening_state: OpeningState::default(),
             pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
             chunk_cache: Mutex::default(),
+            digest_cache: Mutex::new(LruCache::new(CACHED_DIGEST_COUNT)),
         }
     }
 

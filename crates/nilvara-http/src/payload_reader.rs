@@ -2,10 +2,11 @@
 //!
 //! Only the threads of [`Pool::Scans`](crate::context::Pool::Scans) read, and each holds one chunk besides the cache.
 
-use std::sync::Arc;
+use std::{num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
-use nilvara_storage::{BlockSummary, ExecutedTransaction, Lookup};
+use nilvara_storage::{BlockSummary, ExecutedTransaction};
+use nilvara_types::{Hash, Rejections};
 
 use crate::{context::Context, error::Result};
 
@@ -13,6 +14,14 @@ use crate::{context::Context, error::Result};
 const CHUNK_LENGTH: u32 = 128;
 /// About 65,000 single transfers, so the streams that follow the final height decode a block once.
 const MAX_CACHED_BYTES: usize = 32 << 20;
+pub const CACHED_DIGEST_COUNT: NonZeroUsize = NonZeroUsize::new(4).expect("4 is not zero");
+
+/// What a transaction's proof needs of the rest of its block: at most 40 bytes per transaction.
+#[derive(Default)]
+pub struct PayloadDigest {
+    pub leaves: Vec<Hash>,
+    pub rejections: Rejections,
+}
 
 type Chunk = Arc<[ExecutedTransaction]>;
 
@@ -54,10 +63,7 @@ pub struct PayloadReader<'a> {
 impl<'a> PayloadReader<'a> {
     /// Also opens a block that is not reported final yet.
     pub fn open_block(context: &'a Context, height: u64) -> Result<Self> {
-        let lookup = match context.backend.store().read_summary(height)? {
-            Lookup::Found(summary) if summary.encoded_length.is_none() => Lookup::NotHeld,
-            lookup => lookup,
-        };
+        let lookup = context.backend.store().read_payload_summary(height)?;
         Ok(Self { context, summary: context.require_held(height, lookup)?, chunk: None })
     }
 
@@ -71,6 +77,20 @@ impl<'a> PayloadReader<'a> {
         Ok(&self.chunk.insert(chunk).1[(index - first_index) as usize])
     }
 
+    /// Has its own cache, because a scan of more than `MAX_CACHED_BYTES` misses on every chunk.
+    pub fn read_digest(&mut self) -> Result<Arc<PayloadDigest>> {
+        if let Some(digest) = self.context.digest_cache.lock().get(&self.summary.height) {
+            return Ok(digest.clone());
+        }
+        let mut digest = PayloadDigest::default();
+        for index in 0..self.summary.transaction_count {
+            let (transaction, rejection) = self.read_transaction(index)?;
+            digest.leaves.push(transaction.witness_hash());
+            digest.rejections.0.extend(rejection.map(|reason| (index, reason)));
+        }
+        Ok(self.context.digest_cache.lock().get_or_insert(self.summary.height, || digest.into()).clone())
+    }
+
     fn read_chunk(&self, first_index: u32) -> Result<Chunk> {
         let (context, height) = (self.context, self.summary.height);
         if let Some(chunk) = context.chunk_cache.lock().chunks.get(&(height, first_index)) {
@@ -80,5 +100,23 @@ impl<'a> PayloadReader<'a> {
         let chunk = Chunk::from(context.require_held(height, lookup)?);
         context.chunk_cache.lock().insert_chunk((height, first_index), chunk.clone());
         Ok(chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::{TestNode, create_unsigned_transfers};
+
+    #[tokio::test]
+    async fn a_repeated_digest_decodes_no_evicted_chunk() {
+        let node = TestNode::start();
+        node.finalize_transactions(&create_unsigned_transfers(3));
+        let context = node.create_context();
+        for expected_chunk_count in [1, 0] {
+            let digest = PayloadReader::open_block(&context, 1).and_then(|mut payload| payload.read_digest());
+            assert_eq!(digest.ok().map(|digest| digest.leaves.len()), Some(3));
+            assert_eq!(std::mem::take(&mut *context.chunk_cache.lock()).chunks.len(), expected_chunk_count);
+        }
     }
 }

@@ -7,7 +7,7 @@ use nilvara_api::{Cursor, PeerView};
 use nilvara_config::{ApiConfig, FileError};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
-use nilvara_storage::{SnapshotMetadata, Store, StoreOptions, StoreReader};
+use nilvara_storage::{ArchiveWriter, SnapshotMetadata, Store, StoreOptions, StoreReader};
 use nilvara_types::*;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -374,6 +374,19 @@ impl TestNode {
         crate::write_closing_state(&self.backend.ledger, &self.backend.store);
         ledger.install_snapshot(importer).unwrap();
         self.report_final_block(ledger);
+    }
+
+    /// Copies the missing blocks from `source` into the archive.
+    pub fn backfill_history(&self, source: &Self) {
+        while let Some(mut heights) = self.backend.store.take_missing_heights() {
+            let writer = ArchiveWriter::new(self.backend.store.clone(), heights.clone()).unwrap();
+            let writer = heights.try_fold(writer, |writer, height| {
+                let (executed, risk) = source.backend.store.read_executed_block(height).unwrap().into_option().unwrap();
+                let proof = source.certify_block(&executed.block);
+                writer.append_batch(CommittedBatch { blocks: vec![(executed, risk)], proof, next_table: None }).unwrap()
+            });
+            assert!(writer.is_none());
+        }
     }
 
     fn certify_block(&self, block: &Block) -> FinalityProof {

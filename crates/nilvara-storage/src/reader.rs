@@ -53,6 +53,11 @@ impl StoreReader {
         self.history.read_height(height, |entry, _| Ok(Some(entry.to_summary())))
     }
 
+    /// Like [`Self::read_summary`], for a block whose payload is held. Only the archive has that of an installed snapshot.
+    pub fn read_payload_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
+        self.history.read_payload(height, |entry, _| Ok(entry.to_summary()))
+    }
+
     pub fn read_header(&self, height: u64) -> Result<Lookup<BlockHeader>> {
         self.history.read_height(height, |entry, file| entry.block.read_header(file).map(Some))
     }

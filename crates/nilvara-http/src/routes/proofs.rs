@@ -6,7 +6,7 @@ use nilvara_api::{
     TransactionProof,
 };
 use nilvara_storage::StoreReader;
-use nilvara_types::{Checkpoint, EpochProof, Rejections, TransactionId, merkle};
+use nilvara_types::{Checkpoint, EpochProof, TransactionId, merkle};
 
 use super::SharedContext;
 use crate::{
@@ -32,17 +32,12 @@ pub async fn get_transaction_proof(
     let build_proof = move |context: &Context| {
         context.check_final(height)?;
         let mut payload = PayloadReader::open_block(context, height)?;
-        let (mut leaves, mut rejections) = (Vec::new(), Rejections::default());
-        for index in 0..payload.summary.transaction_count {
-            let (transaction, rejection) = payload.read_transaction(index)?;
-            leaves.push(transaction.witness_hash());
-            rejections.0.extend(rejection.map(|reason| (index, reason)));
-        }
+        let digest = payload.read_digest()?;
         Ok(Json(TransactionProof {
             transaction: Encoded(payload.read_transaction(outcome.index)?.0.clone()),
             transaction_index: outcome.index,
-            merkle_path: merkle::build_path(leaves, index),
-            rejections: Encoded(rejections),
+            merkle_path: merkle::build_path(digest.leaves.iter().copied(), index),
+            rejections: Encoded(digest.rejections.clone()),
             finality: Encoded(context.read_final(height, StoreReader::read_finality_proof)?),
         }))
     };

@@ -225,6 +225,28 @@ async fn node_without_the_history_says_so() {
 }
 
 #[tokio::test]
+async fn backfilled_node_serves_the_block_of_its_installed_snapshot() {
+    let ((source, _), (node, _)) = (start_node(), start_node());
+    let sign_transfer = |sequence| source.sign_transfer(0, sequence, create_transfer(1, 5));
+    let transactions = Vec::from_iter((0..EPOCH_LENGTH).map(sign_transfer));
+    for payload in transactions.chunks(1) {
+        source.finalize_transactions(payload);
+    }
+    node.install_snapshot(&source);
+    node.backfill_history(&source);
+    for path in [
+        format!("/v1/blocks/{EPOCH_LENGTH}/transactions"),
+        format!("/v1/accounts/{}/history", derive_address(0)),
+        format!("/v1/accounts/{}/recent", derive_address(0)),
+        format!("/v1/transactions/{}/proof", transactions.last().unwrap().id()),
+    ] {
+        let ((status, actual), (_, expected)) = (get_json(&node, &path).await, get_json(&source, &path).await);
+        assert_eq!(status, 200, "path {path}: {actual}");
+        assert_eq!((&actual["events"], &actual["transaction"]), (&expected["events"], &expected["transaction"]));
+    }
+}
+
+#[tokio::test]
 async fn a_refusal_of_a_transaction_that_can_still_settle_is_retryable() {
     let (node, client) = start_node();
     let statuses = client.submit_transactions(&[node.sign_transfer(9, 0, create_transfer(1, 1))]).await.unwrap();
