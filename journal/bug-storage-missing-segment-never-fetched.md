@@ -14,4 +14,4 @@ In the case that found the bug, the node now fetches the blocks without a read.
 **Tests.** `a_missing_segment_is_requested_without_a_read_until_it_is_fetched` and `a_missing_segment_that_no_peer_holds_does_not_stop_the_backfill`.
 `test_node_without_a_sealed_segment_above_its_snapshot_refuses_to_start` covers the refusal that remains.
 
-**Cost.** Two `stat` calls per segment at start-up. The node is ready during the repair. At first [a range was only fetched whole](bug-storage-partly-pruned-range-not-repaired.md).
+**Cost.** Start-up [opens each segment](bug-storage-empty-segment-never-fetched.md). The node is ready during the repair. At first [a range was only fetched whole](bug-storage-partly-pruned-range-not-repaired.md).

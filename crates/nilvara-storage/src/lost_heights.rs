@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 
 use itertools::Itertools;
 
-use crate::{StoreReader, segment::LOG_EXTENSION, segment_files::HEIGHTS_EXTENSION};
+use crate::StoreReader;
 
 /// The requests for a gap between two passes over the lost ranges, which no peer may hold.
 const GAP_REQUEST_COUNT: usize = 8;
@@ -25,8 +25,10 @@ impl StoreReader {
         let (history, mut queue) = (&self.history, VecDeque::new());
         let segments = history.view.read().segments.clone();
         for (segment, next_segment) in segments.into_iter().tuple_windows() {
-            let has_file = |extension| segment.get_path(&history.log_files.directory, extension).exists();
-            if has_file(LOG_EXTENSION) && has_file(HEIGHTS_EXTENSION) {
+            let files = &history.log_files;
+            let result = files.open_segment(segment).and_then(|_| files.read_entry(segment, segment.first_height));
+            files.close_segment(segment);
+            if result.is_ok() {
                 continue;
             }
             // A later segment can finalize the last blocks that this one stores.

@@ -347,6 +347,17 @@ fn a_missing_segment_is_requested_without_a_read_until_it_is_fetched() {
 }
 
 #[test]
+fn an_empty_segment_is_requested_without_a_read() {
+    let fixture = Fixture::new(45, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();
+    fs::write(&fixture.list_files("log", "log")[1], "").unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    assert!((0..60).filter_map(|_| fetch_missing_range(&fixture, &reader)).count() > 0);
+    assert_complete(&fixture, &reader, 45);
+}
+
+#[test]
 fn a_missing_segment_that_no_peer_holds_does_not_stop_the_backfill() {
     let fixture = Fixture::new(60, 6, SMALL_FILES);
     let (mut store, _) = fixture.open_store().unwrap();
