@@ -356,6 +356,7 @@ impl Ledger {
         self.final_manifest = block.manifest;
         self.remove_slots(&block.payload.transactions);
         self.release_blocks(conflicting_blocks);
+        self.remove_policy_changes(&block.hash);
         BTreeSet::from_iter(&block.delta.policy_changes).into_iter().for_each(|sender| self.evict_unauthorized(sender));
         Ok(block.payload)
     }
@@ -458,6 +459,7 @@ impl Ledger {
         self.update_mempool(&block.payload.transactions, |mempool, transaction| {
             first_arrival = first_arrival.min(mempool.add_inclusion(transaction, &reference, now));
         });
+        self.mempool.write().policy_changes.extend(block.delta.policy_changes.iter().map(|key| (*key, block.hash)));
         first_arrival
     }
 
@@ -466,7 +468,12 @@ impl Ledger {
             self.update_mempool(&block.payload.transactions, |mempool, transaction| {
                 mempool.remove_inclusion(transaction.id(), &block.hash);
             });
+            self.remove_policy_changes(&block.hash);
         }
+    }
+
+    fn remove_policy_changes(&self, block: &Hash) {
+        self.mempool.write().policy_changes.retain(|change| change.1 != *block);
     }
 
     /// Keeps replaced keys from occupying the slots and the fee budget of `sender`.

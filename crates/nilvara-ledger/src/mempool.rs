@@ -4,7 +4,10 @@
 //! transactions count against the limit. An admitted transaction leaves when a final block consumes its slot, or when it
 //! is evicted as stale.
 
-use std::{hash::BuildHasher, hint::black_box, num::Wrapping, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, hash::BuildHasher, hint::black_box, num::Wrapping, ops::RangeInclusive, sync::Arc,
+    time::Duration,
+};
 
 use foldhash::{HashSet, quality::RandomState};
 use nilvara_types::{Amount, Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
@@ -226,6 +229,8 @@ pub struct Mempool {
     /// Local transactions that arrived at or after this time are no candidates.
     pub unsent_time: Option<Duration>,
     pub dropped_ids: DroppedIds,
+    /// Each account whose policy a tentative block changes, with the hash of that block.
+    pub policy_changes: BTreeSet<(PublicKey, Hash)>,
     /// The number of cells of the final state at the last admission.
     pub state_cell_count: usize,
     /// By the hash of the slot.
@@ -594,6 +599,17 @@ impl Mempool {
     /// Returns `Some(None)` for a pending transaction that only blocks have delivered.
     pub fn find_origin(&self, id: &TransactionId) -> Option<Option<Origin>> {
         self.find_entry(id).map(|entry| entry.origin)
+    }
+
+    /// Returns whether `transaction` may renew the signatures of a waiting copy that a tentative block has outdated.
+    pub fn may_renew_signatures(&self, transaction: &Transaction) -> bool {
+        let sender = transaction.body().sender;
+        let list_keys = |copy: &Transaction| copy.approvals().map(|approvals| approvals.sender.list_keys());
+        let is_replaceable =
+            |entry: &Entry| entry.blocks.is_empty() && list_keys(&entry.transaction) != list_keys(transaction);
+        transaction.approvals().is_some()
+            && self.policy_changes.range((sender, Hash::ZERO)..).next().is_some_and(|change| change.0 == sender)
+            && self.find_entry(transaction.id()).is_some_and(is_replaceable)
     }
 
     pub fn is_local(&self, id: &TransactionId) -> bool {

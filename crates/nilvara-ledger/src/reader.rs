@@ -296,7 +296,7 @@ impl LedgerReader {
     }
 
     /// Removes the transactions for which their slot, their sender's share or the mempool has no space in any state,
-    /// and those that a peer or client has already delivered under any signature.
+    /// and those that a peer or client has already delivered, unless a key rotation may need their new signatures.
     pub fn retain_fitting_transactions(&self, transactions: &mut Vec<Transaction>) {
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
@@ -306,7 +306,7 @@ impl LedgerReader {
                 let next_sequence = transaction.body().sequence;
                 let state = SenderState { next_sequence, native_balance: Amount::MAX, ..SenderState::default() };
                 match mempool.find_origin(transaction.id()) {
-                    Some(origin) => origin.is_none(),
+                    Some(origin) => origin.is_none() || mempool.may_renew_signatures(transaction),
                     None => mempool.check_capacity(transaction, state).is_ok(),
                 }
             }));

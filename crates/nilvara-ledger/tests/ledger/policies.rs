@@ -65,6 +65,30 @@ fn rotation_evicts_what_the_old_key_signed_unless_the_new_key_signs_it_again() {
 }
 
 #[test]
+fn gossip_under_other_keys_is_retained_only_during_a_tentative_rotation() {
+    let is_retained = |chain: &Chain, signer| {
+        let mut gossip = vec![replace_signers(create_noop(0, 0), &[signer])];
+        chain.ledger.reader().retain_fitting_transactions(&mut gossip);
+        !gossip.is_empty()
+    };
+    for is_finalized in [false, true] {
+        let mut chain = Setup::with_two_accounts().create_chain();
+        chain.ledger.admit_transactions(&[create_noop(0, 0)], Origin::Peer, START);
+        assert!(!is_retained(&chain, 5));
+        let (block, _) = chain.propose_block(Selection::Given(&[create_rotation(0, 1, &[5])]));
+        assert!(is_retained(&chain, 5));
+        assert_eq!(chain.admit_one(&replace_signers(create_noop(0, 0), &[5])), Ok(Admission::Admitted));
+        assert!(!is_retained(&chain, 5));
+        if is_finalized {
+            chain.finalize_block(&block);
+        } else {
+            chain.ledger.discard_blocks(&[block.hash()]);
+        }
+        assert!(!is_retained(&chain, 6));
+    }
+}
+
+#[test]
 fn rotation_in_a_snapshot_evicts_what_the_old_key_signed() {
     let setup = Setup::with_two_accounts();
     let (mut source, mut lagging) = (setup.create_chain(), setup.create_chain());
