@@ -39,6 +39,8 @@ pub(crate) enum Requester {
 #[derive(Clone, Copy, Default)]
 struct Budget {
     full_time: Duration,
+    /// The range of the signer's admitted requests, including those that a link or a credit has paid for.
+    lowest_timestamp_ms: Option<u64>,
     highest_timestamp_ms: u64,
     /// Whether a request at or below `highest_timestamp_ms` has been admitted since the bucket was last full.
     has_old_request: bool,
@@ -106,6 +108,17 @@ impl Reporter {
         Duration::from_millis(now.wall_ms.abs_diff(request.timestamp_ms)) > self.timing.max_request_age
     }
 
+    fn classify_signer(&self, now: Now, request: &ReportRequest) -> Requester {
+        if self.is_stale(now, request) { Requester::StaleSigner(request.key) } else { Requester::Signer(request.key) }
+    }
+
+    /// Returns whether `request` may have been admitted before it became stale.
+    fn is_in_admitted_range(&self, request: &ReportRequest) -> bool {
+        let budget = self.budgets.get(&Requester::Signer(request.key));
+        let range = budget.and_then(|budget| Some(budget.lowest_timestamp_ms?..=budget.highest_timestamp_ms));
+        range.is_some_and(|range| range.contains(&request.timestamp_ms))
+    }
+
     /// Returns the budget that remains after `request`, if that is within the rate limit. `weight_share` is that of its key.
     fn charge_request(
         &self,
@@ -117,25 +130,24 @@ impl Reporter {
         let Timing { max_request_interval, delay_bound, .. } = self.timing;
         let (requester, cost, capacity) = if weight_share > 0.0 {
             let cost = max_request_interval.mul_f64((MIN_FULL_RATE_SHARE / weight_share).clamp(1.0, 10.0));
-            let to_requester = if self.is_stale(now, request) { Requester::StaleSigner } else { Requester::Signer };
-            (to_requester(request.key), cost, max_request_interval * SIGNER_REQUEST_BURST)
+            (self.classify_signer(now, request), cost, max_request_interval * SIGNER_REQUEST_BURST)
         } else {
             (Requester::Peer(source), delay_bound, delay_bound * PEER_REQUEST_BURST)
         };
-        let Budget { full_time, highest_timestamp_ms, has_old_request } =
-            self.budgets.get(&requester).copied().unwrap_or_default();
+        let budget = self.budgets.get(&requester).copied().unwrap_or_default();
+        let Budget { full_time, highest_timestamp_ms, has_old_request, .. } = budget;
         let has_old_request = has_old_request && full_time > now.monotonic;
         // A replay looks like a request after a clock step. They share one token until the bucket is full again, which a
         // request that would get no answer must not spend.
         let is_old = weight_share > 0.0 && request.timestamp_ms <= highest_timestamp_ms;
         let is_admitted =
             full_time <= now.monotonic + capacity && !(is_old && (has_old_request || self.is_superseded(request)));
-        if !is_admitted && !is_old && weight_share < MIN_FULL_RATE_SHARE && matches!(requester, Requester::Signer(_)) {
+        let is_small_signer = weight_share > 0.0 && weight_share < MIN_FULL_RATE_SHARE;
+        if !is_admitted && !is_old && is_small_signer && !self.is_in_admitted_range(request) {
             return self.charge_request(now, source, request, 0.0);
         }
-        let highest_timestamp_ms = highest_timestamp_ms.max(request.timestamp_ms);
         let (full_time, has_old_request) = (full_time.max(now.monotonic) + cost, has_old_request || is_old);
-        is_admitted.then_some((requester, Budget { full_time, highest_timestamp_ms, has_old_request }))
+        is_admitted.then_some((requester, Budget { full_time, has_old_request, ..budget }))
     }
 
     fn is_superseded(&self, request: &ReportRequest) -> bool {
@@ -164,6 +176,11 @@ impl Reporter {
         }
         self.recent_requests.push_back((request.nonce, request.key));
         let ReportRequest { key, nonce, timestamp_ms, .. } = *request;
+        if weight_share > 0.0 {
+            let budget = self.budgets.entry(self.classify_signer(now, request)).or_default();
+            budget.lowest_timestamp_ms = Some(budget.lowest_timestamp_ms.unwrap_or(u64::MAX).min(timestamp_ms));
+            budget.highest_timestamp_ms = budget.highest_timestamp_ms.max(timestamp_ms);
+        }
         if !self.is_superseded(request) {
             self.open_requests
                 .insert(key, OpenRequest { nonce, timestamp_ms, weight_share, is_credited, answer_time: None });
@@ -237,6 +254,27 @@ mod tests {
         assert_eq!(admitted_count, 2 + PEER_REQUEST_BURST as usize + 1);
         reporter.add_credit(key);
         assert_eq!([1_000, 1_001].map(|nonce| record_request(&mut reporter, nonce)), [true, false]);
+    }
+
+    #[test]
+    fn a_link_pays_for_a_small_signer_with_a_clock_offset_but_not_for_replays() {
+        for first_timestamp_ms in [700_000, 1_100_000] {
+            let mut reporter = Reporter::new(Timing::new(&Profile::Fast.to_parameters()));
+            let (key, signature, mut nonce) = (PublicKey([1; 32]), Signature([0; 64]), 0);
+            let mut count_admitted = |wall_ms, first_timestamp_ms: u64| {
+                let now = Now { monotonic: Duration::ZERO, wall_ms };
+                let record_request = |&timestamp_ms: &u64| {
+                    nonce += 1;
+                    let request = ReportRequest { key, timestamp_ms, nonce, signature };
+                    reporter.record_request(now, PeerId(0), &request, 1.0 / 10_000.0)
+                };
+                (first_timestamp_ms..first_timestamp_ms + 10).filter(record_request).count()
+            };
+            assert_eq!(count_admitted(1_000_000, 1_000_000), 10);
+            assert_eq!(count_admitted(1_050_000, first_timestamp_ms), 10);
+            assert_eq!(count_admitted(1_050_000, first_timestamp_ms), 0);
+            assert_eq!(count_admitted(1_050_000, 1_000_000), 0);
+        }
     }
 
     #[test]
