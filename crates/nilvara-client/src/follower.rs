@@ -87,6 +87,10 @@ impl EventFollower {
         loop {
             let mut event = self.receive_event().await?;
             event.transfers.retain(|transfer| self.accounts.is_empty() || self.accounts.contains(&transfer.recipient));
+            // `pay` adds such a transfer only to raise a guard's lock limit.
+            event
+                .transfers
+                .retain(|transfer| transfer.sender != transfer.recipient || !transfer.reference.starts_with("guard "));
             if event.status == Status::Final && !event.transfers.is_empty() {
                 return Ok(event);
             }

@@ -272,3 +272,13 @@ async fn padded_row_transfers_only_its_own_asset_and_is_one_payment() {
     assert_eq!(padding.asset, expected.asset);
     assert_eq!(nilvara_client::get_sole_transfer(&transaction), Some(expected));
 }
+
+#[tokio::test]
+async fn follower_of_the_sender_delivers_no_padding() {
+    let (node, row) = (TestNode::start(), format!("{},USD,1,{}\n", derive_address(FIRST_RECIPIENT), QUOTED_CELLS[0]));
+    node.finalize_transactions(&prepare_run(&[&node], &row).await.unwrap().sign_round().await.unwrap().0);
+    let payment = node.sign_transfer(1, 0, create_transfer(0, 5));
+    node.finalize_transactions(std::slice::from_ref(&payment));
+    let mut follower = create_client(&[&node]).follow_events(&[derive_address(0)], node.create_cursor(1, 0));
+    assert_eq!(follower.receive_payment().await.unwrap().id, *payment.id());
+}

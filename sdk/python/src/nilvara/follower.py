@@ -138,4 +138,8 @@ class EventFollower:
         if not self._is_incoming_only:
             return event
         transfers = [transfer for transfer in event.transfers if transfer.recipient in self._addresses]
+        # `pay` adds such a transfer only to raise a guard's lock limit.
+        transfers = [
+            item for item in transfers if item.sender != item.recipient or not item.reference.startswith("guard ")
+        ]
         return event._replace(transfers=transfers) if transfers and event.outcome.is_final else None
