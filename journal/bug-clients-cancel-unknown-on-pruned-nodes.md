@@ -11,5 +11,7 @@ Found by an independent, model-run test of the clients.
 
 **Tests.** `cancellation_needs_no_history_below_the_read_height_of_its_target` in both SDKs.
 
+**Cost.** Its first form [missed an attempt below `read_height`](bug-clients-cancel-ignores-attempt-below-from-height.md).
+
 **Limit.** Nodes discard a target that has lost its slot. A repeated `cancel` then lacks its `read_height`, and a pruned slot can be another attempt. The result stays
 unknown, as it does on an archive node with a keyed payment in those slots. The error says that the target never moves funds, and that history is missing.

@@ -9,3 +9,5 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 **Fix.** It skips that transfer. This also covers the command's saved transaction file.
 
 **Test.** `padded_row_transfers_only_its_own_asset_and_is_one_payment`.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 **Fix.** Those retries end at the payment's deadline.
 
 **Test.** `test_keyed_payment_retries_no_history_request_after_its_timeout`.
+
+**Cost.** Not measured.

@@ -8,4 +8,4 @@ Found by an independent, model-run test of the fixes of the vote bound.
 
 **Fix.** That read is optional. `bug-holdout-restart-drops-vote-risk.md` has the design and its cost.
 
-**Test.** None in the repository; the tester's script passes.
+**Test.** None in the repository. The run that showed it passes.

@@ -15,4 +15,4 @@ On real nodes at 57% of the genesis rate, a joiner stayed `syncing` for 45 s bef
 **Cost.** A start from a snapshot in a later epoch than the final block reads the epoch proofs of up to 512 windows.
 
 **What remains.** Once much weight has left the founders, that `f` is too high for boundaries that lack a signer, and the joiner still needs `consensus.reference_hash_rate`. So it does for such
-boundaries of `9b2e6f3`. The proofs [cannot tell those heights from stalls](bug-consensus-receipt-ignores-lost-work.md#why-no-fix-is-possible).
+boundaries of `9b2e6f3`. The proofs [cannot tell those heights from stalls](bug-consensus-receipt-ignores-lost-work.md#stalls-that-last-for-weeks).

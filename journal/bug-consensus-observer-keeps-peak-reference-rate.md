@@ -8,4 +8,4 @@ Found by an independent, model-run test of the fixes of the vote bound.
 
 **Fix.** Observers lower it as miners do. But every node lowers it by only 1/64 per window, so that fall needs `consensus.reference_hash_rate`. `bug-engine-secret-history-lowers-reference-rate.md` has the design and its cost.
 
-**Test.** The tester's script still fails, for that reason.
+**Test.** The run that showed it still fails, for that reason. [A lasting fall](bug-k43-lasting-fall-needs-operator.md) has the expected failures.

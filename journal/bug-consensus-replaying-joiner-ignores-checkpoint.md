@@ -10,4 +10,6 @@
 
 **Test.** `a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate` now also replays, with and without a checkpoint.
 
+**Cost.** Its first form also lowered the rate above the checkpoint, which the linked entry corrects.
+
 **Limit.** The node must have the checkpoint during the replay. Afterwards it needs `consensus.reference_hash_rate`, or a new replay.

@@ -13,6 +13,8 @@ The node logs `required_share` with the remedy, and the manual has both.
 
 **Tests.** `a_restored_node_does_not_count_its_own_third_as_faulty_reports` and `reference_hash_rate_lets_a_restored_node_resume_after_a_departure`.
 
+**Cost.** Not measured.
+
 ## Why no fix is possible
 
 After the departure, recovery takes that setting: `a_restored_node_resumes_by_itself_after_a_quarter_of_the_hash_rate_has_left` is expected to fail.

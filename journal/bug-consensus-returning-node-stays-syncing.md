@@ -8,4 +8,4 @@ Found by an independent, model-run test of the fixes of the vote bound.
 
 **Fix.** The first case is fixed. The second needs `consensus.reference_hash_rate`, like every lasting fall of the hash rate. `bug-engine-secret-history-lowers-reference-rate.md` has the design and its cost.
 
-**Test.** The tester's script passes in the first case, and fails in the second.
+**Test.** The run that showed it passes in the first case, and fails in the second. [A lasting fall](bug-k43-lasting-fall-needs-operator.md) has the expected failures.

@@ -9,3 +9,5 @@ Found by an independent, model-run test of the engine.
 **Fix.** Records are no longer copied, and replacement has its own flag.
 
 **Test.** `replacements_keep_the_signing_state_and_contradictory_keys_are_refused`.
+
+**Cost.** Part of storage format 3, which `c5a38ba` cannot open.

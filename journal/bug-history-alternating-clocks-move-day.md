@@ -34,4 +34,6 @@ errors of 20 s to 2 hours). Each cell counts the seeds, of 200, whose closed bou
 | Restart it at every early block | No boundary changed, but a quarter with the time 0 delayed 22 seeds without an outage |
 | Also ignore blocks below a time from before the last 15 minutes | Up to 16 closed boundaries changed |
 
+**Cost.** An attacker that ramps its time up closes a period early in 56 of 200 seeds, against 43 before.
+
 **What remains.** No rule is the best in every row. `a_quarter_of_the_leaders_cannot_close_a_period_early`, `slow_clocks_on_half_of_the_leaders_do_not_extend_a_period` and `a_slow_clock_does_not_extend_a_period_after_an_outage` are expected to fail.

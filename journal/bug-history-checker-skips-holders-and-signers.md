@@ -11,3 +11,5 @@ Listed as a lead by an independent, model-run test of the checker.
 **Tests.** `wrong_holder_count_does_not_hide_a_missing_holder` and `the_signers_of_a_foreign_record_replace_those_that_were_sent`.
 
 An undocumented `withheld_reason` in a `node_status` record still passes. No check claims to cover it.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ and a permanent `invalid_cursor` for a valid cursor.
 64 heights, and follows from that timeout and the block interval (108 heights in the `fast` profile).
 
 **Test.** `status_expires_if_it_is_not_published_again` in `crates/nilvara-node/src/status_age.rs`.
+
+**Cost.** A wrong cursor up to that lag above the chain is accepted.

@@ -12,4 +12,6 @@ slot is reported, also if that block came in a snapshot.
 **Test.** `an_accepted_transaction_stays_pending_until_the_block_that_displaces_it_is_reported` in
 `crates/nilvara-http/tests/api/visibility.rs`.
 
+**Cost.** The node keeps the last 65,536 dropped ids.
+
 **What remains.** After a snapshot the answer is `unknown (history_unavailable)` until the node has fetched the older blocks.

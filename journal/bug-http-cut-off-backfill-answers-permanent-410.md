@@ -9,5 +9,7 @@
 
 **Test.** `missing_history_is_retryable_while_the_node_may_fetch_it` in `crates/nilvara-http/tests/api/lag.rs`.
 
+**Cost.** While its finality is withheld, a node answers a retryable 503 even for blocks that no peer holds.
+
 **What remains.** A current node answers 410 for blocks whose only holder connects later. A retryable answer would make followers wait
 silently for blocks that may exist nowhere.

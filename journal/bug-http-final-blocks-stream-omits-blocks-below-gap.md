@@ -7,3 +7,5 @@
 **Fix.** A page ends with the stored range, so the stream fails at the first missing block.
 
 **Test.** `the_history_below_a_gap_stays_readable` in `crates/nilvara-http/tests/api/statements.rs`.
+
+**Cost.** Not measured.

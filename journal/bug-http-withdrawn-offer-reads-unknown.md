@@ -1,5 +1,7 @@
 # A withdrawn offer reads `unknown` by its id (open)
 
+Found by an independent, model-run test of the dashboard.
+
 **Symptom.** After a withdrawal is final, the id of the offer's acceptance is `unknown`, although it can never move funds.
 
 **Cause.** No block contains that transaction, and the state marks a hash of the terms, which the id does not reveal.

@@ -9,3 +9,5 @@ Found by an independent, model-run test of the successor procedure.
 **Fix.** A file beside the key's marker records it. An older retirement is copied there at the next start.
 
 **Test.** `crates/nilvara-storage/tests/disk_identity.rs`.
+
+**Cost.** Not measured.

@@ -15,3 +15,5 @@ Test: `a_minority_that_withholds_proven_blocks_does_not_keep_the_node_syncing`.
 
 `tests/scenarios/test_sync_source_crash.py` runs the case on real nodes, and fails with the release c5a38ba. Its source has no weight: a signer
 below a third now waits for a vote bound, and so does not finalize the last committed blocks after the others have crashed.
+
+**Cost.** Not measured.

@@ -14,3 +14,5 @@ Tests: `a_long_first_frame_ends_the_connection_before_it_is_complete`, `a_dialer
 `incomplete_frames_above_the_total_limit_end_a_link`, `one_read_decodes_a_bounded_number_of_operations`.
 
 One link carries at most 8 MiB per round trip, which QUIC's congestion window already was. The wire format is unchanged.
+
+**Cost.** Not measured.

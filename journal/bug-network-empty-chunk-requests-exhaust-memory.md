@@ -8,3 +8,5 @@ The window is now charged with the whole frame, and an unordered frame allocates
 penalized. The queue limits omit about 50 bytes of bookkeeping per frame.
 
 Tests: `an_unordered_frame_allocates_only_the_counted_bytes`, `a_chunk_request_without_offsets_is_penalized`.
+
+**Cost.** Not measured.

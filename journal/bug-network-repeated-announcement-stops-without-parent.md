@@ -9,3 +9,5 @@ Test: `a_repeated_announcement_spreads_although_the_tree_is_broken`. Any peer ca
 
 The review also found that a renewed cache entry kept the slots of peers that had left, so that a later peer in such a slot could be blamed for it. A renewal
 clears them. That change has no test.
+
+**Cost.** Not measured.

@@ -15,3 +15,5 @@ A review found that such a late engine did not get the stored tentative blocks. 
 
 No snapshot is written before the checkpoint, so a restart executes the stored blocks again. Leaked keys of an earlier epoch can make such a replay store a
 branch that lacks the checkpoint. The node then reports none of it as final, and needs an empty directory.
+
+**Cost.** Not measured.

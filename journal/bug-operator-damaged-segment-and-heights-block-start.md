@@ -9,6 +9,8 @@ repaired.
 
 **Test.** `a_damaged_segment_without_its_heights_file_is_replaced`.
 
+**Cost.** Not measured.
+
 ## Related faults, found by reading
 
 | Fault | Result |

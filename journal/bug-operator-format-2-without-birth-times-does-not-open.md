@@ -10,3 +10,5 @@ had none, although format 2 never stored one.
 The reproduction then showed that a file system that reports no size, as ramfs does, counted as full. It counts as unlimited.
 
 **Test.** `tests/test_mounts.py`, with the mark of a new key on ramfs. It needs root.
+
+**Cost.** Not measured.

@@ -11,5 +11,7 @@ record that named C, took A's for a real retirement, and passed it on.
 
 **Test.** `replacements_keep_the_signing_state_and_contradictory_keys_are_refused`.
 
+**Cost.** Part of storage format 3, which `c5a38ba` cannot open.
+
 **Remains.** A directory in which `c5a38ba` has already done this looks exactly like a retired one, and stays retired. Start that key with
 an empty data directory before the first start of this release.

@@ -15,4 +15,6 @@ Its reproduction then showed the same mistake for *every* node: the new director
 
 **Test.** `the_directory_is_persistent_and_adds_no_entry_to_the_data_directory`.
 
+**Cost.** Such a path detects fewer restores.
+
 **Remains.** Such a node cannot detect a return to an untouched older directory, since nothing is outside it.

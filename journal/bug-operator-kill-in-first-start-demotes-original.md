@@ -11,3 +11,5 @@ Found by an independent, model-run test of the operator's tools.
 **Test.** `an_original_stays_trusted_if_its_first_start_ends_before_the_marker_is_stored`.
 
 `tests/scenarios/test_interrupted_upgrade.py` repeats the case on real nodes. It fails with the binary of `c5a38ba`.
+
+**Cost.** Not measured.

@@ -8,3 +8,5 @@ blocks are waiting or the verifier or the link is full, and no metric showed tha
 **Fix.** The threshold is 0.4. The gauge `nilvara_congested` is the condition under which the API refuses, and the alert also fires on it.
 
 **Test.** `deploy/alerts.test.yml`, which `promtool` runs.
+
+**Cost.** Operators must install `deploy/alerts.yml` again.

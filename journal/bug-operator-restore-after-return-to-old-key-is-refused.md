@@ -9,3 +9,5 @@ Found by an independent, model-run test of the operator's tools. A regression fr
 **Fix.** It is skipped if the key's marker belongs to another log. Such a directory is untrusted anyway.
 
 **Test.** `a_backup_from_before_the_return_to_a_key_opens_untrusted`.
+
+**Cost.** Not measured.

@@ -15,4 +15,6 @@ on an empty directory, after which `c5a38ba` keeps the original's file.
 
 **Test.** `only_an_original_that_is_newer_than_the_last_use_of_its_key_is_trusted`.
 
+**Cost.** After a return to `c5a38ba`, that release must sign before the next upgrade.
+
 **Remains.** It needs a clock that has not been set back between the two.

@@ -19,6 +19,8 @@ would count again.
 
 An attempt with `c5a38ba` has [its own fix](bug-operator-retry-after-c5a38ba-attempt-stalls.md).
 
+**Cost.** Not measured.
+
 ## Why no fix is possible for a third on copies and an absent signer (K48)
 
 `9b2e6f3` writes nothing outside the data directory, so a copy of the last state and a copy of an earlier one differ in nothing that a node can check.

@@ -9,3 +9,5 @@ Found by an independent, model-run test of the backups.
 **Fix.** The marker beside the key needs none. Only the migration of an older directory still compares them.
 
 **Test.** `crates/nilvara-storage/tests/disk_identity.rs`.
+
+**Cost.** `key_state_directory` must be writable and persistent.

@@ -11,4 +11,6 @@ running node whose marker was deleted writes a new one.
 
 **Test.** `a_running_store_keeps_its_trust_beside_a_second_process_and_without_its_marker`.
 
+**Cost.** Not measured.
+
 **Remains.** The first node stays trusted although it lacks what the second signed meanwhile. A key that runs twice is faulty weight anyway.

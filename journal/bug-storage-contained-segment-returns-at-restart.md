@@ -9,3 +9,5 @@ Found while writing the missing test of `f136f48`. It predates that commit, and 
 **Fix.** Publishing the longer one last caused [a regression](bug-storage-restart-hides-shorter-replacement.md). A read now tries both.
 
 **Test.** `a_segment_replaces_exactly_the_segments_that_it_contains`.
+
+**Cost.** A read of damaged blocks tries each overlapping segment.

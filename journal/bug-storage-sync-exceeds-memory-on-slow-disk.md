@@ -12,3 +12,5 @@ beyond five times the response's length are only hashed, and decoded again once 
 Test: `the_download_waits_for_a_blocked_disk_once_its_blocks_fill_the_memory_limit`. The second change has no test of its memory use.
 
 The original test then peaked at 406 MiB (real, one run). Fewer large blocks are fetched at once. A valid block that is full of no-ops, as `c5a38ba` allowed, still takes its decoded size.
+
+**Cost.** Not measured.
