@@ -8,4 +8,4 @@ Found by an independent, model-run test of real nodes. The node stayed ready and
 
 **Test.** `an_empty_segment_is_requested_without_a_read`.
 
-**Cost.** A few small reads per segment at start-up, not measured. Damage beyond the start of a file, including a later truncation, is still found only by a read.
+**Cost.** A few small reads per segment at start-up, not measured. A [later truncation](bug-storage-truncated-segment-never-fetched.md) was still found only by a read.

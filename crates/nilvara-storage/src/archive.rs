@@ -68,13 +68,25 @@ impl StoreReader {
         segments.sort_by_key(|segment| (segment.number, Reverse(segment.first_height)));
         // A restored log can end below a segment, whose blocks cannot be read or indexed then.
         for segment in segments.into_iter().filter(|segment| segment.number <= self.get_stored_height()) {
-            match self.publish_archived_segment(segment) {
-                Err(error) if error.is_damage() => {}
+            match self.check_archived_length(segment).and_then(|()| self.publish_archived_segment(segment)) {
+                Err(error) if error.is_damage() => {
+                    tracing::warn!(%error, "a damaged archive segment counts as missing")
+                }
                 result => result?,
             }
         }
         self.history.extend_contiguous_heights();
         Ok(())
+    }
+
+    /// Fails if the file of `segment` is missing, or ends before the finalization that is its last record.
+    fn check_archived_length(&self, segment: SegmentId) -> Result<()> {
+        let files = &self.history.archive_files;
+        let result = files.read_entry(segment, segment.number).and_then(|entry| {
+            entry.map_or(Ok(()), |entry| files.open_segment(segment)?.check_record_end(entry.finalization.extent))
+        });
+        files.close_segment(segment);
+        result
     }
 
     fn publish_archived_segment(&self, segment: SegmentId) -> Result<()> {

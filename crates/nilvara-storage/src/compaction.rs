@@ -15,7 +15,7 @@ use crate::{
     error::PathContext,
     log::FinalizationRecord,
     record::{Extent, RecordFile, RecordKind, read_value_file, write_value_file},
-    segment::{FIRST_RECORD_OFFSET, LOG_EXTENSION, Location, SegmentId, write_segment},
+    segment::{FIRST_RECORD_OFFSET, LOG_EXTENSION, Location, SegmentId, check_segment_length, write_segment},
     segment_reader::{RecordKey, SegmentReader, append_record_table},
     worker::{Worker, WriteFailure},
 };
@@ -164,6 +164,8 @@ impl SegmentRewriter {
             return Ok(());
         }
         let (file, old_bytes) = (&source.file, source.file.read_length()?);
+        // The new watermark would hide a truncation at the end of a record.
+        check_segment_length(file)?;
         let plan = self.plan_compaction(segment, file)?;
         if plan.payload_length > old_bytes.saturating_sub(plan.estimated_length) * MAX_PAYLOAD_BYTES_PER_SAVED_BYTE {
             return Ok(());

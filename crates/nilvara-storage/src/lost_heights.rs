@@ -1,10 +1,11 @@
-//! The heights of the log segments that start-up has found missing or unreadable. They are requested until they are readable.
+//! The heights of the log segments that start-up has found missing, truncated or unreadable. They are requested until
+//! they are readable.
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 use itertools::Itertools;
 
-use crate::StoreReader;
+use crate::{StoreReader, segment::check_segment_length};
 
 /// The requests for a gap between two passes over the lost ranges, which no peer may hold.
 const GAP_REQUEST_COUNT: usize = 8;
@@ -26,7 +27,10 @@ impl StoreReader {
         let segments = history.view.read().segments.clone();
         for (segment, next_segment) in segments.into_iter().tuple_windows() {
             let files = &history.log_files;
-            let result = files.open_segment(segment).and_then(|_| files.read_entry(segment, segment.first_height));
+            let result = files
+                .open_segment(segment)
+                .and_then(|reader| check_segment_length(&reader.file))
+                .and_then(|()| files.read_entry(segment, segment.first_height));
             files.close_segment(segment);
             if result.is_ok() {
                 continue;
@@ -74,7 +78,8 @@ impl StoreReader {
         self.repair_queue.lock().iter().any(has_height) && self.is_block_lost(height)
     }
 
-    /// Returns whether a log segment of `height` cannot be opened, and the archive lacks the block. Requests no repair.
+    /// Returns whether a log segment of `height` cannot be opened or ends before its records, and the archive lacks the block.
+    /// Requests no repair.
     pub fn is_block_lost(&self, height: u64) -> bool {
         let history = &self.history;
         let is_archived = history.view.read().find_archived_segment(height).is_some();
@@ -83,7 +88,11 @@ impl StoreReader {
                 .find_log_entry(height)?
                 .into_iter()
                 .flat_map(|entry| [entry.block.location, entry.finalization]);
-            locations.try_for_each(|location| history.log_files.open_segment(location.segment).map(drop))
+            locations.try_for_each(|location| {
+                let result = history.log_files.open_segment(location.segment)?.check_record_end(location.extent);
+                // The operator may replace the file.
+                result.inspect_err(|_| history.log_files.close_segment(location.segment))
+            })
         };
         !is_archived && open_segments().is_err()
     }

@@ -146,6 +146,15 @@ impl RecordFile {
         Ok(self.file.metadata().with_path(&self.path)?.len())
     }
 
+    pub fn check_min_length(&self, min_length: u64) -> Result<()> {
+        match self.read_length()? {
+            length if length < min_length => {
+                Err(self.create_corruption_error(length, format!("the file ends before offset {min_length}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the kind and the content's extent of the record at `offset`.
     pub fn read_header(&self, offset: u64) -> Result<(RecordKind, Extent)> {
         let header = Extent { offset, length: HEADER_BYTES };

@@ -73,9 +73,8 @@ pub struct ScannedSegment {
 impl ScannedSegment {
     pub fn from_file(directory: &Path, id: SegmentId) -> Result<Self> {
         let file = RecordFile::open_writable(&id.get_path(directory, LOG_EXTENSION))?;
-        let read_slot = |offset| file.decode_extent(Extent { offset, length: WATERMARK_BYTES });
-        let (watermark, slot_index) = select_watermark(SLOT_OFFSETS.map(read_slot))?
-            .ok_or_else(|| file.create_corruption_error(0, "neither watermark slot is valid"))?;
+        let (watermark, slot_index) =
+            read_watermark(&file)?.ok_or_else(|| file.create_corruption_error(0, "neither watermark slot is valid"))?;
         let (mut records, mut group) = (Vec::new(), Vec::new());
         let (mut offset, mut committed_length) = (FIRST_RECORD_OFFSET, FIRST_RECORD_OFFSET);
         loop {
@@ -111,6 +110,15 @@ impl ScannedSegment {
         writer.sync_watermark()?;
         Ok(writer)
     }
+}
+
+fn read_watermark(file: &RecordFile) -> Result<Option<(Watermark, usize)>> {
+    select_watermark(SLOT_OFFSETS.map(|offset| file.decode_extent(Extent { offset, length: WATERMARK_BYTES })))
+}
+
+/// Fails if the log segment `file` is shorter than its watermark.
+pub fn check_segment_length(file: &RecordFile) -> Result<()> {
+    read_watermark(file)?.map_or(Ok(()), |(watermark, _)| file.check_min_length(watermark.synced_length))
 }
 
 /// Returns the highest valid watermark, and the index of its slot.

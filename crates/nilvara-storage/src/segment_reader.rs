@@ -56,6 +56,11 @@ impl SegmentReader {
         self.table.is_some()
     }
 
+    /// Fails if the file ends before the record that the log wrote at `extent`. The table follows all moved records.
+    pub fn check_record_end(&self, extent: Extent) -> Result<()> {
+        self.file.check_min_length(self.table.unwrap_or(extent).get_end_offset())
+    }
+
     /// Returns the first entry of `table` whose key is at least `min_key`.
     fn search_table(&self, table: Extent, min_key: RecordKey) -> Result<Option<(RecordKey, Extent)>> {
         let (mut indexes, mut found) = (0..table.length / TABLE_ENTRY_BYTES, None);

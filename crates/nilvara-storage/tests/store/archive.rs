@@ -358,6 +358,37 @@ fn an_empty_segment_is_requested_without_a_read() {
 }
 
 #[test]
+fn a_truncated_segment_is_requested_without_a_read() {
+    for eighths in [4, 6, 7] {
+        let fixture = Fixture::new(45, 6, SMALL_FILES);
+        fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();
+        let path = &fixture.list_files("log", "log")[1];
+        let bytes = fs::read(path).unwrap();
+        fs::write(path, &bytes[..8192 + (bytes.len() - 8192) * eighths / 8]).unwrap();
+        let (store, _) = fixture.open_store().unwrap();
+        let reader = store.create_reader();
+        assert!((1..=3).contains(&(0..60).filter_map(|_| fetch_missing_range(&fixture, &reader)).count()));
+        assert_complete(&fixture, &reader, 45);
+    }
+}
+
+#[test]
+fn a_truncated_or_missing_archive_segment_is_requested_without_a_read() {
+    let fixture = Fixture::new(60, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.install_snapshot(&mut store, 60, 3).unwrap();
+    assert_eq!((0..60).filter_map(|_| fetch_missing_range(&fixture, &store.create_reader())).count(), 3);
+    drop(store);
+    let paths = fixture.list_files("archive", "log");
+    let bytes = fs::read(&paths[0]).unwrap();
+    fs::write(&paths[0], &bytes[..bytes.len() / 2]).and_then(|()| fs::remove_file(&paths[1])).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    assert_eq!(Vec::from_iter((0..60).filter_map(|_| fetch_missing_range(&fixture, &reader))), [21..=40, 1..=20]);
+    assert_complete(&fixture, &reader, 60);
+}
+
+#[test]
 fn a_missing_segment_that_no_peer_holds_does_not_stop_the_backfill() {
     let fixture = Fixture::new(60, 6, SMALL_FILES);
     let (mut store, _) = fixture.open_store().unwrap();

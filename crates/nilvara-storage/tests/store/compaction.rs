@@ -99,6 +99,18 @@ fn restore_files<'a>(images: impl IntoIterator<Item = (&'a PathBuf, &'a Vec<u8>)
 }
 
 #[test]
+fn a_truncated_compacted_segment_is_requested_without_a_read() {
+    let fixture = create_uncompacted_store(70);
+    wait_for_compaction(&fixture, &mut reopen_store(&fixture, 70));
+    let (path, image) = read_segments(&fixture).into_iter().nth(1).unwrap();
+    fs::write(path, &image[..image.len() - 100]).unwrap();
+    let store = reopen_store(&fixture, 70);
+    let reader = store.create_reader();
+    assert!((1..=3).contains(&(0..60).filter_map(|_| fetch_missing_range(&fixture, &reader)).count()));
+    check_heights(&fixture, &reader, 1..=70);
+}
+
+#[test]
 fn old_heights_lose_only_signatures_and_recent_heights_nothing() {
     let fixture = create_uncompacted_store(70);
     let (old_images, mut store) = (read_segments(&fixture), reopen_store(&fixture, 70));
