@@ -22,6 +22,3 @@ which takes a faulty reporter. It now refuses them.
 Both remain open (`a_retirement_by_c5a38ba_on_a_backup_gives_no_last_block_after_it_began_another_segment` and
 `a_retirement_by_c5a38ba_after_it_stored_a_signing_state_on_a_backup_gives_no_last_block`): the last segment then has the same sequence numbers as a copy of the
 latest log, which would stay `syncing` if it counted as incomplete. Reading earlier segments, or the signing state's own trust flag, was not tried.
-
-**Open.** A log counts as complete after `create --allow-lost-finality` (`a_backup_stays_incomplete_after_create_with_allow_lost_finality`). Leaving the block unknown was considered
-and not built: that option is for the case in which too few trusted disks remain, so every old node could then stay `syncing`, and serve no statement, permanently.

@@ -6,9 +6,12 @@ Found by an independent, model-run test of successor networks.
 
 **Cause.** `create` refused every key that had run on a successor.
 
-**Fix.** If that successor has the derived last block, and there is no other finality risk, `create` completes the old node and writes `outcomes.csv` and
+**Fix.** [`create --existing-genesis`](bug-successor-repeated-create.md) completes the old node and writes `outcomes.csv` and
 `adopted.blocks`. It writes nothing that can start a network: the network id differs between releases, so that would be a second successor.
 
-**Tests.** `only_a_started_successor_without_another_risk_is_a_repetition`.
+**Tests.** `test_repeated_create_needs_the_existing_genesis_and_the_same_reports`.
 
 **Cost.** The operator must repeat `create` once, because the files of a complete copy do not distinguish it from a backup.
+
+**Remains.** Until then the node is `syncing` (`test_node_that_retires_in_a_complete_copy_answers`). Only reports of a third of the weight bound what it may have
+reported final, and retired peers send none over the network. That would be a new message, and was not built.

@@ -14,4 +14,6 @@ cursor was final on every node. It now uses a height that is not.
 
 **Cost.** One status request to each node before the error.
 
-**Remains.** A follower that reaches only the retired node, while that node is cut off, sees exactly what it would see after a real replacement.
+**Remains.** A follower that reaches only the retired node, while that node is cut off, sees exactly what it would see after a real replacement
+(`follower_of_a_resumed_network_outlasts_a_partition_that_leaves_only_a_retired_node`). Two rules were considered and not built. If every listed node had to confirm
+the error, a lost node would hide each real replacement. If only a node whose key has run on the successor sent it, the loss of `key-state` would.

@@ -82,3 +82,28 @@ def test_create_that_fails_to_record_the_predecessor_writes_no_configuration(tmp
         record_path.rmdir()
         assert json.loads(run_create(0, "repeated"))["network_id"] == expected["network_id"]
         assert (tmp_path / "repeated/node.toml").exists()
+
+
+def test_repeated_create_needs_the_existing_genesis_and_the_same_reports(tmp_path: Path) -> None:
+    with run_devnet(tmp_path) as devnet:
+        wait_for_height(devnet, 0, 2)
+        for index, node in enumerate(devnet.nodes):
+            stop_process(node["pid"])
+            retire_node(node, tmp_path / f"{index}.report")
+        first, reports = tmp_path / "first", sorted(tmp_path.glob("*.report"))
+        create_successor(devnet.nodes[0], first)
+        # Opening the successor's directory records its start.
+        retire_node({"config_file": first / "node.toml"}, first / "next.report")
+
+        def run_create(name: str, *arguments: str | Path, expected_exit_code: int = 0) -> list[str]:
+            options = ["--config", devnet.nodes[0]["config_file"], "--output-directory", tmp_path / name]
+            run_command("successor", "create", *options, *arguments, expected_exit_code=expected_exit_code)
+            return sorted(path.name for path in tmp_path.glob(f"{name}/*"))
+
+        existing = ["--existing-genesis", first / "genesis.json"]
+        for arguments in [reports, [*reports, "--allow-lost-finality"], [*existing, *reports[1:]]]:
+            assert run_create("refused", *arguments, expected_exit_code=1) == []
+        for name, flags in [("repeated", []), ("repeated-with-flag", ["--allow-lost-finality"])]:
+            assert run_create(name, *existing, *flags, *reports) == ["adopted.blocks", "outcomes.csv"]
+            assert (tmp_path / name / "adopted.blocks").read_bytes() == (first / "adopted.blocks").read_bytes()
+        assert "node.toml" in run_create("second", "--abandon-successor", *reports)

@@ -232,10 +232,6 @@ impl KeyState {
         Ok(None)
     }
 
-    pub fn has_run_on_successor(&self, name: &str) -> Result<bool> {
-        Ok(self.read_other_successors()?.iter().any(|(_, record)| record.name.as_deref() == Some(name)))
-    }
-
     fn get_refutation_path(&self, successor_path: &Path) -> PathBuf {
         let name = successor_path.parent().and_then(Path::file_name).expect("the file is in a key's directory");
         self.directory.join(name).with_extension(REFUTATION_EXTENSION)

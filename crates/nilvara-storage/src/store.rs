@@ -268,11 +268,6 @@ impl Store {
         states.find_map(|(_, state)| state.find_successor_name(genesis, timestamp_ms).transpose()).transpose()
     }
 
-    /// Returns whether the key has run on the successor network `name`.
-    pub fn has_run_on_successor(&self, name: &str) -> Result<bool> {
-        self.signers.key_states[0].1.has_run_on_successor(name)
-    }
-
     /// Returns the hash of the last block of the last appended finalization.
     pub fn get_last_hash(&self) -> Hash {
         self.log.state.stored_hash

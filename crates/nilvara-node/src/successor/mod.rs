@@ -49,6 +49,21 @@ pub struct Successor {
     pub weightless_reporters: Vec<PublicKey>,
     /// Why a block that some node has reported final may be missing.
     pub finality_risks: Vec<String>,
+    /// The name of a successor of the same network on which the key has already run.
+    pub started_successor_name: Option<String>,
+}
+
+impl Successor {
+    /// Checks that the reports are those of `existing`. Its network id differs if another release has created it.
+    pub fn check_same_reports(&self, existing: &Genesis) -> Result<()> {
+        let (name, expected) = (&self.genesis.name, &existing.name);
+        ensure!(name == expected, "the reports lead to the network {name:?}, expected {expected:?}");
+        for Signer { key, .. } in &existing.founders {
+            let has_report = self.genesis.founders.iter().any(|founder| founder.key == *key);
+            ensure!(has_report, "the report of the founder {key} is missing, so outcomes.csv could lack rows");
+        }
+        Ok(())
+    }
 }
 
 /// The verified blocks of a report that extend this node's stored block.
@@ -199,25 +214,12 @@ impl StoppedNode {
             weight_share,
             weightless_reporters,
             finality_risks,
+            started_successor_name: self.store.find_successor_name(&self.genesis)?,
         })
-    }
-
-    /// Returns whether the key has run on a successor with the last block of `successor`, and that is its only finality risk.
-    pub fn is_repetition(&self, successor: &Successor) -> Result<bool> {
-        Ok(successor.finality_risks.len() == 1
-            && self.store.find_successor_name(&self.genesis)?.is_some()
-            && self.store.has_run_on_successor(&successor.genesis.name)?)
     }
 
     fn list_finality_risks(&self, reports: &[RetirementReport], tables: &[SignerTable]) -> Result<Vec<String>> {
         let mut risks = Vec::new();
-        if let Some(name) = self.store.find_successor_name(&self.genesis)? {
-            risks.push(format!(
-                "this key has run on the successor {name:?}, but --config names its predecessor {:?}; to replace the \
-                 successor, retire and create with its node.toml",
-                self.genesis.name
-            ));
-        }
         if self.recovered.conflict.is_some() || reports.iter().any(|report| report.is_halted) {
             risks.push("a survivor has halted on conflicting certificates, and only one history can continue".into());
         }

@@ -37,6 +37,10 @@ impl StoppedNode {
             }
         }
         self.store.append_reported_block(reader.get_stored_height(), self.store.get_last_hash())?;
-        Ok(self.store.record_last_block()?)
+        // With a finality risk, a backup can still lack blocks that its node had reported final before the restore.
+        if successor.finality_risks.is_empty() || self.store.get_retirement_height().is_some() {
+            self.store.record_last_block()?;
+        }
+        Ok(self.store.commit()?)
     }
 }

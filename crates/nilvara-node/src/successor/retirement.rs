@@ -47,7 +47,10 @@ impl StoppedNode {
                 next_table: next_checkpoint.map(|checkpoint| checkpoint.table),
             })
         };
-        let blocks = self.read_blocks_above(self.recovered.stored_height.saturating_sub(RECENT_HEIGHT_COUNT))?;
+        // Survivors that are behind can fetch final blocks from peers. Only the report may have a later one.
+        let min_height = self.recovered.stored_height.saturating_sub(RECENT_HEIGHT_COUNT);
+        let lost_height = (min_height + 1..=self.recovered.final_block.0).rfind(|height| reader.is_block_lost(*height));
+        let blocks = self.read_blocks_above(lost_height.unwrap_or(min_height))?;
         blocks.chunk_by(|left, right| get_epoch(left) == get_epoch(right)).map(build_range).collect()
     }
 

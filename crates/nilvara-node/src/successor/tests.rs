@@ -262,7 +262,11 @@ fn a_halt_of_any_reporter_is_a_risk() {
 fn a_network_is_not_continued_again_once_the_key_has_run_on_its_successor() {
     let (mut node, _, directory) = open_tentative_node(2, 1);
     let successor = derive_own_successor(&mut node);
-    assert_eq!(derive_own_successor(&mut node).finality_risks, [""; 0]);
+    let derive_refusals = |node: &mut StoppedNode| {
+        let successor = derive_own_successor(node);
+        (successor.finality_risks, successor.started_successor_name)
+    };
+    assert_eq!(derive_refusals(&mut node), (Vec::new(), None));
 
     let mut config = node.build_successor_config(&[]).unwrap();
     (config.genesis_file, config.data_directory) = (directory.path().join("next.json"), directory.path().join("next"));
@@ -270,31 +274,28 @@ fn a_network_is_not_continued_again_once_the_key_has_run_on_its_successor() {
     initialize_signing_state(&config.data_directory, &node.key.public_key()).unwrap();
     let mut next_node = StoppedNode::open(config.clone()).unwrap();
     assert!(next_node.recovered.is_disk_trusted);
-    assert!(derive_own_successor(&mut node).finality_risks[0].contains("this key has run on the successor"));
-    assert_eq!(derive_own_successor(&mut next_node).finality_risks, [""; 0]);
+    assert_eq!(derive_refusals(&mut node), (Vec::new(), Some(successor.genesis.name)));
+    assert_eq!(derive_refusals(&mut next_node), (Vec::new(), None));
 
-    // What a repeated `create` with `--allow-lost-finality` writes.
+    // What a repeated `create` with `--abandon-successor` writes.
     config.data_directory = directory.path().join("repeated");
     initialize_signing_state(&config.data_directory, &node.key.public_key()).unwrap();
     assert!(!StoppedNode::open(config).unwrap().recovered.is_disk_trusted);
 }
 
 #[test]
-fn only_a_started_successor_without_another_risk_is_a_repetition() {
+fn a_repetition_needs_the_last_block_and_every_founder_of_the_existing_successor() {
     let fixture = create_fixture();
-    let (node, directory) = open_node(&fixture, 1);
-    let successors = [(2, true), (2, false), (1, true)].map(|(height, is_disk_trusted)| {
-        let report = RetirementReport { is_disk_trusted, ..create_report(&fixture, height..=height) };
-        move |node: &StoppedNode| node.derive_successor(std::slice::from_ref(&report)).unwrap()
-    });
-    let list_repetitions = || successors.each_ref().map(|derive| node.is_repetition(&derive(&node)).unwrap());
-    assert_eq!(list_repetitions(), [false; 3]);
-    let (successor, mut config) = (successors[0](&node), node.build_successor_config(&[]).unwrap());
-    (config.genesis_file, config.data_directory) = (directory.path().join("next.json"), directory.path().join("next"));
-    write_genesis(&config.genesis_file, &successor.genesis, &successor.balances).unwrap();
-    std::fs::create_dir(&config.data_directory).unwrap();
-    StoppedNode::open(config).unwrap();
-    assert_eq!(list_repetitions(), [true, false, false]);
+    let (node, _directory) = open_node(&fixture, 1);
+    let [shorter, successor] =
+        [1..=1, 2..=2].map(|heights| node.derive_successor(&[create_report(&fixture, heights)]).unwrap());
+    // Another release derives other parameters.
+    let mut existing = successor.genesis.clone();
+    existing.parameters.initial_vote_work += 1;
+    successor.check_same_reports(&existing).unwrap();
+    assert!(shorter.check_same_reports(&existing).unwrap_err().to_string().contains("lead to the network"));
+    existing.founders.push(Signer { key: PublicKey([7; 32]), weight: 1 });
+    assert!(successor.check_same_reports(&existing).unwrap_err().to_string().contains("is missing"));
 }
 
 #[test]
@@ -427,15 +428,14 @@ fn an_old_node_keeps_the_adopted_heights_of_every_successor() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_backup_stays_incomplete_after_create_with_allow_lost_finality() {
     let (mut backup, _directory) = open_node(&create_fixture(), 1);
     let (config, reports) = (backup.config.clone(), [backup.retire_key().unwrap()]);
     let successor = backup.derive_successor(&reports).unwrap();
     assert!(!successor.finality_risks.is_empty() && backup.store.get_retirement_height().is_none());
     backup.finalize_adopted_blocks(&successor, &reports).unwrap();
-    let height = StoppedNode::open(config).unwrap().store.get_retirement_height();
-    assert_eq!(height, None, "known issue: otherwise no node may ever serve the old history");
+    let node = StoppedNode::open(config).unwrap();
+    assert_eq!((node.store.get_retirement_height(), node.recovered.final_block.0), (None, 1));
 }
 
 #[test]
@@ -492,4 +492,29 @@ fn a_proof_against_a_successor_genesis_does_not_exclude_a_successor_without_the_
         (Some(block.hash()), block.header().payload.transactions_root)
     );
     assert_eq!(shorter.genesis.find_predecessor_hash(), Some(block.parent()));
+}
+
+#[test]
+fn a_report_omits_a_missing_segment_only_if_its_blocks_are_reported_final() {
+    let fixture = create_fixture();
+    for (lost_height, expected) in [(2, Some(vec![3, 4])), (4, None)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = write_config(&fixture, directory.path());
+        config.storage.segment_bytes = Some(0);
+        let mut store = StoppedNode::open(config.clone()).unwrap().store;
+        for (height, executed) in &fixture.blocks {
+            let blocks = [(executed.clone(), BlockRisk { vote_risk: None, signer_risk: 0.0 })];
+            let table = fixture.genesis.build_signer_table();
+            store.append_finalization(&blocks, &fixture.proofs[height], Some(&table)).unwrap();
+            store.append_reported_block(height - 1, executed.block.parent()).and_then(|()| store.commit()).unwrap();
+        }
+        drop(store);
+        let name = format!("log/{:010}-{lost_height:012}.log", lost_height - 1);
+        std::fs::remove_file(directory.path().join(name)).unwrap();
+        let report = StoppedNode::open(config).and_then(|mut node| node.retire_key());
+        let list_heights = |report: RetirementReport| {
+            Vec::from_iter(report.ranges.iter().flat_map(|range| &range.blocks).map(|executed| executed.block.height()))
+        };
+        assert_eq!(report.map(list_heights).ok(), expected);
+    }
 }

@@ -5,9 +5,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nilvara_backoffice::{AdoptedBlocks, ChecksummedFile, PredecessorHistory, format_outcomes};
-use nilvara_config::{NodeConfig, write_genesis};
+use nilvara_config::{NodeConfig, read_genesis, write_genesis};
 use nilvara_node::{RetirementReport, StoppedNode, Successor};
 use nilvara_storage::initialize_signing_state;
 use serde_json::json;
@@ -68,11 +68,18 @@ struct CreateArguments {
     /// The directory to create, with the new genesis, configuration and data directory.
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
-    /// Accepts reports with under a third of the weight, a halted network, and one whose earlier successor this key has
-    /// run on. Off because final transfers may then be missing. Use it only if no further report can be had, or to
-    /// abandon that successor. See journal/successor-network.md.
+    /// Accepts reports with under a third of the weight, and a halted network. Off because final transfers may then be
+    /// missing. Use it only if no further report can be had. See journal/successor-network.md.
     #[arg(long)]
     allow_lost_finality: bool,
+    /// Accepts a network on whose successor this key has already run. Off because the new network lacks every transfer of
+    /// that successor. Use it only if all operators abandon that one. See journal/bug-successor-repeated-create.md.
+    #[arg(long)]
+    abandon_successor: bool,
+    /// The genesis of the successor that these reports have already founded. Completes the old node, writes only
+    /// outcomes.csv and adopted.blocks, and creates no network.
+    #[arg(long = "existing-genesis", value_name = "FILE", conflicts_with = "abandon_successor")]
+    existing_genesis_file: Option<PathBuf>,
     /// The report of every survivor. Their keys become the founders.
     #[arg(required = true, value_name = "REPORT")]
     report_files: Vec<PathBuf>,
@@ -124,8 +131,17 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         .collect::<Result<_>>()?;
     let node = StoppedNode::open(NodeConfig::read(&arguments.config)?)?;
     let successor = node.derive_successor(&reports)?;
-    if !arguments.allow_lost_finality && node.is_repetition(&successor)? {
+    if let Some(path) = &arguments.existing_genesis_file {
+        successor.check_same_reports(&read_genesis(path)?).with_context(|| path.display().to_string())?;
         return complete_old_node(&arguments.output_directory, node, &successor, &reports, output);
+    }
+    if let Some(name) = successor.started_successor_name.as_ref().filter(|_| !arguments.abandon_successor) {
+        bail!(
+            "this key has run on the successor {name:?}, but --config names its predecessor {:?}; to replace the \
+             successor, retire and create with its node.toml; to complete the old node, pass its genesis.json as \
+             --existing-genesis; to discard its transfers, see --abandon-successor",
+            node.genesis.name
+        );
     }
     let Successor { genesis, last_header, weight_share, weightless_reporters, finality_risks, .. } = &successor;
     let share_text = format!("{:.1}% of the signer weight", weight_share * 100.0);
@@ -139,7 +155,7 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         .with_context(|| format!("cannot create {}", directory.display()))?;
 
     let (network_id, last_hash) = (genesis.compute_network_id(), last_header.compute_hash());
-    let outcome_count: usize = successor.adopted_blocks.iter().map(|executed| executed.payload.len()).sum();
+    let outcome_count = count_outcomes(&successor);
     let result = json!({
         "network_id": network_id,
         "last_height": last_header.height,
@@ -163,6 +179,10 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
     output.print_result(&result, &format_fields(&fields))
 }
 
+fn count_outcomes(successor: &Successor) -> usize {
+    successor.adopted_blocks.iter().map(|executed| executed.payload.len()).sum()
+}
+
 /// Writes no genesis, configuration or data directory, with which the key could start a second history of `successor`.
 fn complete_old_node(
     directory: &Path,
@@ -175,15 +195,12 @@ fn complete_old_node(
         .with_context(|| format!("cannot create {}", directory.display()))?;
     node.finalize_adopted_blocks(successor, reports)?;
     let (last_height, last_hash) = (successor.last_header.height, successor.last_header.compute_hash());
-    let explanation = format!(
-        "none, because this key has run on the successor {:?}; to replace it, retire and create with its node.toml",
-        successor.genesis.name
-    );
+    let outcome_count = count_outcomes(successor);
     output.print_result(
-        &json!({ "last_height": last_height, "last_hash": last_hash }),
+        &json!({ "last_height": last_height, "last_hash": last_hash, "outcome_count": outcome_count }),
         &format_fields(&[
-            ("New network", explanation),
             ("Last old block", format!("height {last_height} ({last_hash})")),
+            ("Transactions in outcomes.csv", outcome_count.to_string()),
             ("Written", "the old node's last blocks, outcomes.csv and adopted.blocks".into()),
         ]),
     )
