@@ -47,6 +47,15 @@ async fn cancelling_a_lost_attempt_does_not_deny_the_payment_of_a_lower_slot() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn cancelling_an_unsent_id_succeeds_although_its_shared_lane_has_an_unrelated_payment() {
+    let (node, original) = (TestNode::start(), sign_keyed_payment(5).await);
+    node.finalize_transactions(&[sign_variant(&node, &sign_keyed_payment(6).await, 0, Some(7))]);
+    let unsent = sign_variant(&node, &original, 1, original.body().nonce);
+    assert!(cancel_id(&node, unsent.id()).await.expect("known issue"));
+}
+
+#[tokio::test]
 async fn repeated_cancellation_does_not_deny_a_later_attempt() {
     let (node, first) = (TestNode::start(), sign_keyed_payment(5).await);
     assert!(cancel_id(&node, first.id()).await.unwrap());

@@ -44,6 +44,17 @@ async fn cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict() 
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
+async fn cancelling_an_unsent_id_succeeds_after_a_gap_filler_has_taken_its_slot() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let client = create_client(&[&node]);
+    let [earlier, later] = [0, 1].map(|sequence| node.sign_transfer(0, sequence, create_transfer(1, 5)));
+    assert!(node.finalize_until(client.cancel_transaction(&key, later.id(), WAIT)).await.unwrap().is_cancelled);
+    let result = client.cancel_transaction(&key, earlier.id(), WAIT).await;
+    assert!(result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
 async fn cancelling_an_unsent_transfer_does_not_deny_the_row_that_has_paid_it() {
     let (node, key) = (TestNode::start(), derive_account_key(0));
     let client = create_client(&[&node]);

@@ -1,12 +1,14 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
 
+use nilvara_types::Parameters;
+
 use crate::{
     cluster::Cluster,
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
-        configure_rate_after_restore, create_parameters, get_attacker_share, is_finalizing,
+        add_joiner, configure_rate_after_restore, create_parameters, get_attacker_share, is_finalizing,
         restore_node_after_departure, resumes_after_handover, resumes_on_stale_reports, run_epochs, start_cluster,
-        start_small_cluster,
+        start_cluster_with_outage, start_small_cluster,
     },
 };
 
@@ -58,6 +60,52 @@ fn finality_resumes_by_itself_after_a_signer_has_left_a_network_far_below_its_re
     cluster.run_seconds(25.0);
     assert_eq!(cluster.get_status(0).withheld_reason, None, "the operator's setting must end it");
     assert_eq!(cluster.get_status(1).withheld_reason, None, "known issue: it takes consensus.reference_hash_rate");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_joiner_finalizes_by_itself_after_a_signer_has_left_a_network_far_below_its_reference_rate() {
+    let mut cluster = start_small_cluster();
+    cluster.nodes[3].is_paused = true;
+    run_epochs(&mut cluster, 4);
+    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
+    cluster.restart_node(0, None);
+    cluster.nodes[0].votes_per_step = 9;
+    cluster.options.reference_hash_rate = None;
+    let index = add_joiner(&mut cluster);
+    cluster.run_seconds(25.0);
+    assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
+    assert!(is_finalizing(&mut cluster, index), "known issue: it takes consensus.reference_hash_rate");
+}
+
+/// All peers of node 0 together mine less than the attacker's share of the genesis rate.
+#[test]
+#[should_panic(expected = "known issue")]
+fn too_low_a_configured_rate_finalizes_no_history_that_the_attacker_can_mine() {
+    let mut cluster = Cluster::with_parameters(4, Parameters { initial_vote_work: 4, ..create_parameters() });
+    cluster.run_seconds(20.0);
+    assert_eq!(cluster.get_status(0).final_height, 0, "no block may be final without the setting");
+    cluster.options.reference_hash_rate = Some(512.0);
+    cluster.restart_node(0, None);
+    cluster.run_seconds(30.0);
+    assert_eq!(cluster.get_status(0).final_height, 0, "known issue: the setting decides what the node waits for");
+}
+
+/// The honest reporters, nodes 3 and 4, have under a third of the weight.
+#[test]
+#[should_panic(expected = "known issue")]
+fn too_low_a_configured_rate_resumes_no_restored_node_on_too_few_reports() {
+    let mut cluster = start_cluster_with_outage();
+    cluster.nodes[5].is_paused = true;
+    let [is_signing_by_default, is_signing] = [None, Some(44.0 * 8.0)].map(|rate| {
+        cluster.options.reference_hash_rate = rate;
+        cluster.restart_node(2, Some(cluster.nodes[2].disk.clone()));
+        cluster.nodes[2].votes_per_step = 7;
+        cluster.run_seconds(15.0);
+        cluster.get_status(2).signing.is_signing
+    });
+    assert!(!is_signing_by_default, "the reports must not suffice without the setting");
+    assert!(!is_signing, "known issue: the setting lowers the threshold of rule R2");
 }
 
 #[test]

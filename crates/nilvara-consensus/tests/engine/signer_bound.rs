@@ -39,7 +39,7 @@ pub fn get_attacker_share(cluster: &Cluster) -> f64 {
 }
 
 /// Returns a cluster that has lacked 31% of the hash rate for two windows, with nodes 6 and 7 paused.
-fn start_cluster_with_outage() -> Cluster {
+pub fn start_cluster_with_outage() -> Cluster {
     let mut cluster = start_cluster();
     cluster.nodes[2..6].iter_mut().for_each(|node| node.votes_per_step = 7);
     cluster.nodes[6..].iter_mut().for_each(|node| node.is_paused = true);
@@ -265,7 +265,7 @@ fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snap
 }
 
 /// Starts an observer from the latest snapshot of node 1, and returns its index.
-fn add_joiner(cluster: &mut Cluster) -> usize {
+pub fn add_joiner(cluster: &mut Cluster) -> usize {
     let mut disk = cluster.nodes[1].disk.clone();
     (disk.snapshot, disk.signing_state, disk.final_block) = (cluster.nodes[1].latest_snapshot.clone(), None, None);
     let mut joiner = cluster.create_node(SecretKey::derive_insecure("observer", 0), disk, true);

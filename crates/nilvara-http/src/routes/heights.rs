@@ -321,6 +321,26 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_closed_boundary_stays_if_clocks_are_wrong_from_the_first_block() {
+        let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from(height <= 20) * 30 * 86_400_000);
+        let find = |last_height| find_boundary(1..=last_height, 900 * INTERVAL_MS, &read_timestamp).unwrap().unwrap();
+        assert!(find(20).closing_height.is_none() || find(20) == find(1_000), "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn clocks_that_are_ahead_in_the_last_minutes_do_not_end_a_period_early() {
+        assert_eq!(find_height_900(880..=900, 240_000), 900, "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_quarter_of_the_leaders_cannot_reopen_a_period_after_an_outage() {
+        assert_eq!(count_violations(ClockFault::DelayingAttacker, true)[0], 0, "known issue");
+    }
+
+    #[test]
     fn a_run_of_false_timestamps_does_not_affect_much_later_periods() {
         for false_timestamp_ms in [0, u64::MAX] {
             let read_timestamp =

@@ -268,6 +268,33 @@ fn a_store_without_an_old_segment_and_its_heights_file_opens_for_repair() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_pruned_store_without_its_pruning_file_opens_for_repair() {
+    let fixture = Fixture::new(30, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=30).unwrap();
+    let (reader, first_path) = (store.create_reader(), fixture.list_files("log", "log").remove(0));
+    for height in [20, 25] {
+        store.write_snapshot(fixture.create_metadata(height), create_chunks(height).into_iter()).unwrap();
+        wait_until(|| reader.get_snapshot(height).is_some());
+    }
+    store.prune_below(20).unwrap();
+    wait_until(|| !first_path.exists());
+    drop((store, reader));
+    fs::remove_file(fixture.path().join("log/pruned")).unwrap();
+    assert!(fixture.open_store().is_ok(), "known issue: the pruned segments look lost");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_store_with_damage_in_its_newest_block_opens_for_repair() {
+    let CommitImages { fixture, path, first, mut second } = CommitImages::new(1);
+    second[first.len()] ^= 1;
+    fs::write(path, second).unwrap();
+    assert!(fixture.open_store().is_ok(), "known issue: a damaged last segment needs an operator");
+}
+
+#[test]
 fn heights_files_do_not_replace_the_newest_segments() {
     let fixture = Fixture::new(12, 6, SMALL_FILES);
     fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();

@@ -116,6 +116,12 @@ fn honest_signers_are_a_quorum_beside_a_silent_quarter_if_another_quarter_is_bel
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn the_table_is_updated_if_a_third_of_the_work_is_below_the_floor() {
+    assert!(build_table_with_small_keys(0.25, 34).is_some(), "known issue");
+}
+
+#[test]
 fn the_vacant_weight_is_limited_even_if_the_risk_is_low() {
     assert!(build_table_with_small_keys(0.15, 55).is_some());
     assert_eq!(build_table_with_small_keys(0.15, 60), None);
