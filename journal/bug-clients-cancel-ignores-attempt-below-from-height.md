@@ -8,4 +8,4 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 
 **Fix.** Both SDKs use that bound only after `history_unavailable`. Beside a pruned and an unreachable node, that costs the failover timeout.
 
-**Test.** `cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target`.
+**Test.** `cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target`, in both SDKs.

@@ -8,6 +8,6 @@ Found on real processes by an independent, model-run test of the [fix for the pa
 
 **Fix.** Both SDKs skip a transfer to its own sender whose reference starts with `guard `.
 
-**Test.** `follower_of_the_sender_delivers_no_padding`, for Rust only.
+**Test.** `follower_of_the_sender_delivers_no_padding`, in both SDKs.
 
 **Cost.** They also skip a user's own transfer of that form. Statements still list both directions.

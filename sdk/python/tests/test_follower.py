@@ -84,6 +84,21 @@ def test_retired_node_does_not_end_a_follower_of_a_live_network(
     assert Client(devnet.urls).follow_payments(recipient, cursor).receive_event(timeout=180).outcome.id == ids[0]
 
 
+def test_follower_of_the_sender_delivers_no_padding(devnet: Devnet) -> None:
+    client = devnet.client
+    payer, sender = (Wallet(client, key, 124) for key in devnet.keys[1:3])
+    follower, reference = client.follow_payments(sender.address, client.get_latest_cursor()), "guard 0123456789abcdef"
+    # Only the first transfer has both the sender and the reference of a padding.
+    transfers = [Transfer(sender.address, "USD", 1, text) for text in (reference, "own")]
+    [own] = sender.settle_transactions(sender.sign_transfers(transfers, transfers_per_transaction=2))
+    other = payer.send_transfer(transfers[0])
+    references = {}
+    while other.id not in references:
+        event = follower.receive_event(timeout=180)
+        references[event.outcome.id] = [transfer.reference for transfer in event.transfers]
+    assert (references[own.id], references[other.id]) == (["own"], [reference])
+
+
 @pytest.mark.parametrize("exception", [KeyboardInterrupt, KeyError])
 def test_exception_after_a_read_skips_no_payment(
     devnet: Devnet,

@@ -14,6 +14,10 @@ import urllib3
 
 from devnet import Devnet, create_address, run_command
 from nilvara import Account, Client, InvalidInputError, RejectedError, RequestError, Transfer, UnresolvedError, Wallet
+from nilvara._guard import Guard
+from nilvara._payment_key import hash_idempotency_key
+from nilvara._shared_lane import fetch_lane_head
+from nilvara.transaction import sign_transaction
 
 
 @contextmanager
@@ -134,6 +138,20 @@ def test_cancellation_needs_no_history_below_the_read_height_of_its_target(devne
         first_height = 1_000_000
         with pytest.raises(UnresolvedError, match="never moves funds, but no node stores"):
             account.cancel_transaction(target_id, key)
+
+
+def test_cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target(devnet: Devnet) -> None:
+    client, key, transfer = Client(devnet.urls[0]), devnet.keys[1], Transfer(create_address(), "USD", 1)
+    paid = Wallet(client, key).send_transfer(transfer, idempotency_key="skipped attempt")
+    lane, nonce = hash_idempotency_key("skipped attempt")
+    head = fetch_lane_head(client.pool, key.address, lane)
+    # A signer with a `from_height` above `paid` writes this guard. The amount makes the ledger reject the target.
+    overdraft = Transfer(transfer.recipient, "USD", 2**57).to_operation(client.genesis)
+    operations = [overdraft, Guard(head.final_height, []).to_operation()]
+    target = sign_transaction(client.genesis, key, lane, head.next_sequence, 2**60, operations, nonce)
+    assert Wallet(client, key).settle_transactions([target])[0].reason == "insufficient_funds"
+    with run_proxy(devnet, lambda _, document: document) as url, pytest.raises(UnresolvedError, match=paid.id):
+        Account(Client(url), key.address).cancel_transaction(target.id, key)
 
 
 def test_cancellation_scans_each_lock_if_the_node_refuses_a_list(devnet: Devnet) -> None:
