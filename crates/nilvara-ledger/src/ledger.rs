@@ -195,16 +195,15 @@ impl Ledger {
         self.mempool.write().unsent_time = unsent_time;
     }
 
-    /// Returns up to `max_count` transactions of local clients that arrived by `arrived_by` and that no validated block
-    /// contains: the executable ones, and then the others, each oldest first.
+    /// Returns up to `max_count` transactions of local clients that arrived by `arrived_by`, and that no validated block
+    /// contains or that a discarded block contained: the executable ones, and then the others, each oldest first.
     pub fn list_local_waiting(&self, arrived_by: Duration, max_count: usize) -> Vec<Transaction> {
-        let mempool = &self.mempool.read();
-        let transactions = [true, false].into_iter().flat_map(|is_executable| {
-            mempool.list_waiting(arrived_by).filter(move |transaction| {
-                mempool.is_local(transaction.id()) && mempool.counts_as_executable(transaction.id()) == is_executable
-            })
-        });
-        transactions.take(max_count).cloned().collect()
+        self.mempool.read().list_local_waiting(arrived_by).take(max_count).cloned().collect()
+    }
+
+    /// Counts the transactions that [`Self::list_local_waiting`] would return for any origin and arrival time.
+    pub fn count_regossip_candidates(&self) -> usize {
+        self.mempool.read().count_regossip_candidates()
     }
 
     /// Evicts transactions that follow a sequence gap or an unpayable fee: after `stale_timeout`, or without a timeout if

@@ -91,6 +91,8 @@ struct Entry {
     origin: Option<Origin>,
     /// Whether it followed no gap and its fee was covered, on arrival or when its gap was filled.
     was_executable: bool,
+    /// Whether a block that contained it was discarded.
+    has_discarded_block: bool,
     blocks: SmallVec<[BlockReference; 3]>,
 }
 
@@ -461,6 +463,7 @@ impl Mempool {
             return self.remove_transaction(id);
         }
         entry.blocks.retain(|reference| reference.1 != *block);
+        entry.has_discarded_block = true;
         if entry.blocks.is_empty() {
             self.indexes.add_waiting(index, entry);
         }
@@ -532,6 +535,25 @@ impl Mempool {
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
         self.indexes.waiting.list_until(arrived_by).map(|(_, index)| &self.entries[index].transaction)
+    }
+
+    /// Yields the entries that peers may lack. A block that its leader alone can rebuild tends to lose, and that leader puts
+    /// the same transactions into its next block at once. So after one discarded block, an inclusion no longer counts.
+    fn list_regossip_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.list_values().filter(|entry| entry.blocks.is_empty() || entry.has_discarded_block)
+    }
+
+    pub fn count_regossip_candidates(&self) -> usize {
+        self.list_regossip_entries().count()
+    }
+
+    /// See [`crate::Ledger::list_local_waiting`].
+    pub fn list_local_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
+        let last_arrival = Arrival::last_at(arrived_by);
+        let is_overdue = |entry: &&Entry| entry.origin == Some(Origin::Local) && entry.arrival <= last_arrival;
+        let mut entries = Vec::from_iter(self.list_regossip_entries().filter(is_overdue));
+        entries.sort_by_cached_key(|entry| (!entry.was_executable, entry.arrival));
+        entries.into_iter().map(|entry| &entry.transaction)
     }
 
     /// Returns the arrival of the oldest waiting transaction that counts as executable.
@@ -689,6 +711,7 @@ impl Mempool {
             arrival,
             origin,
             was_executable,
+            has_discarded_block: false,
             blocks: block.into_iter().collect(),
         };
         let slot = get_slot(transaction.id());

@@ -363,8 +363,8 @@ impl LedgerWorker {
             return;
         };
         let mut waiting = self.ledger.list_local_waiting(arrived_by, MAX_REGOSSIP_COUNT);
-        waiting.truncate(compute_regossip_count(waiting.len(), self.context.ledger.get_mempool_usage().waiting_count));
         if !waiting.is_empty() {
+            waiting.truncate(compute_regossip_count(waiting.len(), self.ledger.count_regossip_candidates()));
             self.network.publish_transactions(waiting, None);
         }
     }

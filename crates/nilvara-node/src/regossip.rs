@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nilvara_types::PendingReason;
 
-/// The interval at which a client's transaction that no block contains is gossiped again.
+/// The interval at which a client's transaction that peers may lack is gossiped again.
 pub const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
 /// The limit per interval for all nodes together, since each announcement crosses every link.
 pub const MAX_REGOSSIP_COUNT: usize = 16_384;

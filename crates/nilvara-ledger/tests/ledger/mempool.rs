@@ -233,6 +233,25 @@ fn reorganization_keeps_admitted_transactions_and_drops_the_others() {
 }
 
 #[test]
+fn a_transaction_of_a_discarded_block_is_gossiped_again_while_the_next_block_contains_it() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let transactions = [0, 1, 2, 3].map(|sequence| create_noop(0, sequence));
+    chain.ledger.admit_transactions(&transactions[..1], Origin::Peer, START);
+    chain.admit_one(&transactions[1]).unwrap();
+    chain.propose_block(WHOLE_MEMPOOL);
+    chain.settle_all(&[]);
+    chain.admit_one(&transactions[2]).unwrap();
+    let (block, payload) = chain.propose_block(WHOLE_MEMPOOL);
+    assert_eq!(*payload.transactions, transactions[..3]);
+    chain.admit_one(&transactions[3]).unwrap();
+    assert_eq!(chain.ledger.list_local_waiting(SECOND, 10), [create_noop(0, 1), create_noop(0, 3)]);
+    assert_eq!(chain.ledger.count_regossip_candidates(), 3);
+
+    chain.finalize_block(&block);
+    assert_eq!(chain.ledger.list_local_waiting(SECOND, 10), transactions[3..]);
+}
+
+#[test]
 fn selection_takes_the_transactions_of_a_rival_block() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let transactions = [0, 1].map(|sequence| create_noop(0, sequence));
