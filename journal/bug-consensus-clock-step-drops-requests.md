@@ -15,4 +15,4 @@ Found on real nodes by an independent, model-run test of restarts.
 **Cost.** None. Replays have the same rate, and take the same one token.
 
 **Remains.** A second restart below the highest timestamp, or a retry of a lost request, waits for the full bucket: `a_node_resumes_at_once_after_two_backward_clock_steps`. A correct clock has a bucket of its own.
-Peers that need the signer can also take 32 s to measure its new offset, which stopped finality for 36 s in one real run.
+Peers that need the signer now [measure its new offset](bug-consensus-restart-with-slow-clock-stalls-quorum.md) at once.

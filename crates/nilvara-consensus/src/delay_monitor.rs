@@ -36,6 +36,8 @@ struct Sample {
     delay: Duration,
     /// The consecutive late heartbeats without a round trip, during which the signer signed and the monitor was timely.
     late_count: u8,
+    /// Whether `instance` has been late from its first heartbeat on, and has answered no request of this node.
+    is_unmeasured: bool,
     is_trusted: bool,
     is_signing: bool,
     is_lagging: bool,
@@ -55,6 +57,8 @@ pub(crate) struct Weights {
     pub timely: u128,
     /// Is timely only with its `presumed_offset_ms`.
     pub presumed_timely: u128,
+    /// Is present, and has had neither a timely heartbeat nor a round trip since it started.
+    pub unmeasured: u128,
     /// Is timely, and says that it signs.
     pub signing: u128,
     /// Is timely, and says that it signs and lags.
@@ -160,6 +164,9 @@ impl DelayMonitor {
             presumed_offset_ms: confirmed_delay_ms - delay_ms,
             delay,
             late_count: (late_count + 1) * u8::from(is_sole_cause && round_trip.is_none() && delay > delay_bound),
+            is_unmeasured: previous.is_none_or(|sample| sample.is_unmeasured)
+                && round_trip.is_none()
+                && delay > delay_bound,
             is_trusted,
             is_signing,
             is_lagging,
@@ -246,6 +253,7 @@ impl DelayMonitor {
             weights.present_lagging += weight * u128::from(self.has_lagged(now, &sample));
             weights.timely += weight * u128::from(self.is_timely(&sample));
             weights.presumed_timely += weight * u128::from(self.is_presumed_timely(&sample));
+            weights.unmeasured += weight * u128::from(sample.is_unmeasured);
             let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);
             weights.signing += signing_weight;
             weights.lagging += signing_weight * u128::from(sample.is_lagging);
@@ -271,6 +279,12 @@ impl DelayMonitor {
     pub fn is_quorum_presumed(&self) -> bool {
         let Weights { total, timely, presumed_timely, .. } = self.weights;
         is_quorum(timely, total) && !is_quorum(timely - presumed_timely, total)
+    }
+
+    /// Returns whether a quorum may be timely once the clock offsets of the signers that have just started are known.
+    pub fn is_quorum_unmeasured(&self) -> bool {
+        let Weights { total, timely, unmeasured, .. } = self.weights;
+        !is_quorum(timely, total) && is_quorum(timely + unmeasured, total)
     }
 
     /// Returns the delay within which a quorum reaches this node, or `None` if no quorum is present.

@@ -278,6 +278,26 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_small_signer_is_answered_after_a_backward_clock_step() {
+        let mut reporter = Reporter::new(Timing::new(&Profile::Fast.to_parameters()));
+        let (key, signature) = (PublicKey([1; 32]), Signature([0; 64]));
+        // The signer starts twice with a clock 200 s ahead, and then with one 200 s behind.
+        let admissions = [(0, 200), (10, 200), (20, -200)].map(|(seconds, offset_seconds)| {
+            let now = Now { monotonic: Duration::from_secs(seconds), wall_ms: 1_000_000 + 1_000 * seconds };
+            let timestamp_ms = now.wall_ms.saturating_add_signed(1_000 * offset_seconds);
+            let request = ReportRequest { key, timestamp_ms, nonce: seconds, signature };
+            let is_admitted = reporter.record_request(now, PeerId(0), &request, 1.0 / 10_000.0);
+            for delay_seconds in [0, 5] {
+                reporter.poll_heartbeat(Duration::from_secs(seconds + delay_seconds), [false; 2]);
+            }
+            is_admitted
+        });
+        assert_eq!(admissions[..2], [true; 2]);
+        assert!(admissions[2], "known issue: a link pays for no request that may be a replay");
+    }
+
+    #[test]
     fn a_request_without_weight_spreads_although_another_peer_floods_the_first_node() {
         let mut reporters = [(); 2].map(|()| Reporter::new(Timing::new(&Profile::Fast.to_parameters())));
         let now = Now { monotonic: Duration::ZERO, wall_ms: 0 };

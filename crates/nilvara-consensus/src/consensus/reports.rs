@@ -93,7 +93,8 @@ impl Consensus {
 
     /// Rule R1. A node also asks while heartbeats seem late, since a round trip reveals a wrong clock. Unless blocks are
     /// being prepared meanwhile, congestion is the likelier cause, and it asks rarely or once that has eased. It also asks
-    /// while its quorum depends on presumed clock offsets, since a round trip reveals that they are delays.
+    /// while its quorum depends on presumed clock offsets, since a round trip reveals that they are delays, or on
+    /// signers that have been late since their start.
     pub(super) fn request_reports(&mut self) {
         let (now, table) = (self.now.monotonic, &self.pool.checkpoint().table);
         let tip_age = now - self.tree.tip().get_prepare_time().expect("the tip is prepared");
@@ -102,6 +103,7 @@ impl Consensus {
         let excess_delay = is_delay_exceeded.then(|| self.monitor.measure_quorum_delay(now, table)).flatten();
         let has_delay_fallen = self.report_collector.record_excess_delay(excess_delay);
         let suspects_clock = self.monitor.is_quorum_presumed()
+            || self.monitor.is_quorum_unmeasured()
             || (is_delay_exceeded && (tip_age < self.timing.delay_bound / 2 || is_rare || has_delay_fallen));
         let is_needed = (suspects_clock || !self.signing.is_resumed()) && !self.is_syncing && self.repair.has_peers();
         let is_trusted = |key: &PublicKey| *key == self.key || self.monitor.is_trusted(now, key);

@@ -325,3 +325,21 @@ fn a_node_resumes_at_once_after_two_backward_clock_steps() {
     }
     assert!(cluster.get_status(0).signing.is_signing, "known issue: peers drop the report request as a replay");
 }
+
+#[test]
+fn finality_resumes_within_20_seconds_after_a_needed_signer_has_restarted_with_a_slow_clock() {
+    for downtime_seconds in [3.0, 15.0] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        cluster.nodes[3].is_paused = true;
+        cluster.run_seconds(15.0);
+        cluster.nodes[0].is_paused = true;
+        cluster.run_seconds(downtime_seconds);
+        let tip_height = cluster.get_status(1).tip_height;
+        cluster.nodes[0].clock_offset_ms = -200_000;
+        cluster.restart_node(0, None);
+        cluster.run_seconds(20.0);
+        let status = cluster.get_status(1);
+        assert!(status.final_height > tip_height, "downtime_seconds {downtime_seconds}: {status:?}");
+    }
+}
