@@ -12,4 +12,4 @@
 
 **Cost.** Its first form also lowered the rate above the checkpoint, which the linked entry corrects.
 
-**Limit.** The node must have the checkpoint during the replay. Afterwards it needs `consensus.reference_hash_rate`, or a new replay.
+A checkpoint that is set later takes effect [at the restart](bug-consensus-waiting-joiner-ignores-new-checkpoint.md).

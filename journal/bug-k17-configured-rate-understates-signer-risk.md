@@ -23,6 +23,3 @@ Clients with default settings are unaffected. Nodes relay the commits for the hi
 ## What remains
 
 - The setting still decides `final` and rule R2. A restored signer that resumes on too few reports can contradict its forgotten signatures, which no figure shows.
-- An unrelated key in the same data directory has its own signing state, and states the table's figure for the blocks from sync
-  (`an_unrelated_key_keeps_the_unbounded_height_of_the_data_directory` is expected to fail). The height belongs in a record of the directory, which was not built.
-  Taking the lowest height of all keys is no substitute: nothing removes that of a key which no longer runs.

@@ -85,6 +85,8 @@ pub struct EngineSetup {
     pub trusted_height: u64,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
     pub final_block: Option<(u64, Hash)>,
+    /// The value of the last [`Effect::SetUnboundedHeight`] in this data directory, under any key.
+    pub unbounded_height: Option<u64>,
     /// The bytes of the last [`Effect::Persist`], if the disk has any.
     pub signing_state: Option<Vec<u8>>,
     /// Whether the disk passes the identity check that a copy fails, or the key has never signed under these rules.
@@ -98,15 +100,15 @@ impl EngineSetup {
     /// Adds what the stored proofs say about the epochs that `snapshot` skips. All other fields must be set.
     pub fn with_epoch_proofs(mut self, read_proof: impl Fn(u64) -> Option<EpochProof>) -> Self {
         let height = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height());
-        let epochs = list_unmeasured_epochs(&self.genesis.parameters, self.signing_state.as_deref(), height);
-        self.skipped_boundaries = Some(AmbiguousBoundaries::from_proofs(&self, epochs.end, &read_proof));
+        let end_epoch = height / self.genesis.parameters.epoch_length;
+        self.skipped_boundaries = Some(AmbiguousBoundaries::from_proofs(&self, end_epoch, &read_proof));
         let read_header = |epoch| read_proof(epoch)?.finality.headers.into_iter().next();
         if let Some(boundary) = self.options.trusted_boundary.filter(|_| self.final_block.is_none()) {
-            let mut headers =
-                (epochs.end..).map_while(read_header).chain((0..epochs.end).rev().filter_map(read_header));
+            let mut headers = (end_epoch..).map_while(read_header).chain((0..end_epoch).rev().filter_map(read_header));
             self.trusted_height =
                 headers.find(|header| header.compute_hash() == boundary).map_or(0, |header| header.height);
         }
+        let epochs = list_unmeasured_epochs(&self, height);
         self.boundary_headers = epochs.map(|epoch| read_header(epoch).unwrap_or_default()).collect();
         self
     }
@@ -124,6 +126,7 @@ impl EngineSetup {
             boundary_headers: Vec::new(),
             trusted_height: 0,
             final_block: None,
+            unbounded_height: None,
             signing_state: None,
             is_disk_trusted: true,
             is_key_in_use: false,

@@ -260,7 +260,10 @@ impl ConsensusWorker {
             Effect::RiskLowered { height, vote_risk } => {
                 context.send_to_storage(StorageTask::LowerRisk { height, vote_risk })
             }
-            Effect::SetUnboundedHeight(height) => context.send_to_storage(StorageTask::SetUnboundedHeight(height)),
+            Effect::SetUnboundedHeight(height) => {
+                setup.unbounded_height = height;
+                context.send_to_storage(StorageTask::SetUnboundedHeight(height));
+            }
             Effect::CheckOldCertificate(certificate) => context.check_old_certificate(certificate),
             Effect::Halt(conflict) => self.record_conflict(conflict),
             Effect::Broadcast { .. }

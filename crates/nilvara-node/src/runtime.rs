@@ -97,6 +97,10 @@ pub(crate) fn build_engine_setup(
     let configured_keys = previous_key.iter().chain([&key]).map(SecretKey::public_key);
     let setup = EngineSetup {
         final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
+        // Without a record, only the signing state can have the height.
+        unbounded_height: recovered
+            .unbounded_height
+            .unwrap_or_else(|| recovered.signing_state.as_deref().and_then(nilvara_consensus::decode_unbounded_height)),
         options: EngineOptions {
             reference_hash_rate: config.consensus.reference_hash_rate,
             trusted_boundary: config.consensus.checkpoint,
@@ -206,8 +210,7 @@ pub fn run_node(
         network.set_action_hook(hook);
     }
 
-    let unbounded_height = recovered.signing_state.as_deref().and_then(nilvara_consensus::decode_unbounded_height);
-    context.finality.send_modify(|state| state.first_unbounded_height = unbounded_height);
+    context.finality.send_modify(|state| state.first_unbounded_height = setup.unbounded_height);
     let conflict = recovered.conflict.map(|(evidence, height)| Conflict { evidence, height });
     let launcher = EngineLauncher { create_engine, setup, conflict };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);

@@ -130,6 +130,7 @@ impl StorageWorker {
                 self.context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
             }
             StorageTask::SetUnboundedHeight(height) => {
+                self.store.append_unbounded_height(height)?;
                 self.store.commit()?;
                 self.context.finality.send_modify(|state| state.first_unbounded_height = height);
             }

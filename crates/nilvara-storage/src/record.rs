@@ -48,6 +48,7 @@ pub enum RecordKind {
     RecordTable,
     Signing,
     UnsignedState,
+    UnboundedHeight,
 }
 
 #[cfg(test)]

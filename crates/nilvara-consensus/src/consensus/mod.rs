@@ -33,7 +33,7 @@ use nilvara_types::{
 
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state, decode_unbounded_height};
 pub(crate) use self::vote_basis::list_unmeasured_epochs;
-use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
+use self::{proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
@@ -129,6 +129,7 @@ pub struct Consensus {
 
 impl Consensus {
     pub fn new(setup: EngineSetup, now: Now) -> Result<Self, SetupError> {
+        let vote_basis = vote_basis::find_vote_basis(&setup);
         let EngineSetup {
             genesis,
             keyring,
@@ -139,6 +140,7 @@ impl Consensus {
             boundary_headers,
             trusted_height,
             final_block,
+            unbounded_height,
             signing_state,
             is_disk_trusted,
             is_key_in_use,
@@ -154,7 +156,6 @@ impl Consensus {
         };
         let checkpoint = state.build_checkpoint(&genesis);
         let (stored_state, signing_evidence) = decode_signing_state(signing_state.as_deref())?;
-        let vote_basis = signing_state.as_deref().and_then(|bytes| split_vote_basis(bytes).0);
         let mut signing = SigningRules::new(stored_state, is_disk_trusted);
         signing.enter_epoch(checkpoint.epoch, checkpoint.epoch * checkpoint.epoch_length);
         let (epoch, height) = (block.height().saturating_sub(1) / checkpoint.epoch_length, block.height());
@@ -164,6 +165,7 @@ impl Consensus {
         let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
         let is_basis_new = vote_basis.is_none();
         let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height));
+        vote_basis.first_unbounded_height = unbounded_height;
         vote_basis.apply_setting(options.reference_hash_rate);
         let median_rate = first_block.state.get_reference_hash_rate(&genesis);
         let stored_rate = vote_basis.reference_hash_rate;

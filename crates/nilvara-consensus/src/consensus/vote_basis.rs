@@ -8,7 +8,7 @@ use nilvara_types::{Genesis, Parameters, SignerTable};
 
 use super::{Consensus, attesting::split_vote_basis};
 use crate::{
-    Effect, Now,
+    Effect, EngineSetup, Now,
     signer_bound::{InclusionHistory, MAX_HISTORY_WINDOWS},
     vote_bound::VoteRequirement,
 };
@@ -59,10 +59,16 @@ fn compute_max_height(genesis: &Genesis, now: Now) -> u64 {
     now.wall_ms.saturating_sub(genesis.timestamp_ms) / genesis.parameters.block_interval_ms
 }
 
-/// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates `signing_state` lacks, together
-/// with the epoch before them.
-pub(crate) fn list_unmeasured_epochs(parameters: &Parameters, signing_state: Option<&[u8]>, height: u64) -> Range<u64> {
-    let basis = signing_state.and_then(|bytes| split_vote_basis(bytes).0).unwrap_or_default();
+/// Returns the stored basis, unless the node has no final block and its checkpoint is above the basis. The node then
+/// starts like a new one, since the stored rates do not say when they last rose, and so how far they may fall.
+pub(super) fn find_vote_basis(setup: &EngineSetup) -> Option<VoteBasis> {
+    split_vote_basis(setup.signing_state.as_deref()?).0.filter(|basis| basis.decay_height >= setup.trusted_height)
+}
+
+/// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates the basis of `setup` lacks,
+/// together with the epoch before them.
+pub(crate) fn list_unmeasured_epochs(setup: &EngineSetup, height: u64) -> Range<u64> {
+    let (parameters, basis) = (&setup.genesis.parameters, find_vote_basis(setup).unwrap_or_default());
     let end_epoch = height / parameters.epoch_length;
     let oldest_epoch = end_epoch.saturating_sub(MAX_HISTORY_WINDOWS * parameters.window_epochs);
     basis.inclusion.next_epoch().saturating_sub(1).max(oldest_epoch)..end_epoch

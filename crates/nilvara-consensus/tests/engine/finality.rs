@@ -558,3 +558,36 @@ fn a_waiting_joiner_keeps_its_reference_rate_above_its_checkpoint() {
     assert!(statuses.iter().all(|status| status.committed_height > start_height + 30 * 20), "{statuses:?}");
     assert_eq!(statuses.map(|status| status.final_height), [0; 4]);
 }
+
+#[test]
+fn a_waiting_joiner_finalizes_after_a_restart_with_a_recent_checkpoint() {
+    let parameters = Parameters {
+        initial_vote_work: 4,
+        epoch_length: 10,
+        window_epochs: 2,
+        snapshot_interval: 10,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    cluster.options.reference_hash_rate = Some(512.0);
+    cluster.restart_node(0, None);
+    cluster.options.reference_hash_rate = None;
+    cluster.run_seconds(30.0);
+    assert_eq!(join_from_snapshot(&mut cluster), 0);
+    cluster.run_seconds(700.0);
+    let proofs = cluster.nodes[0].disk.epoch_proofs.clone();
+    let [first_hash, last_hash] = [proofs.first_key_value(), proofs.last_key_value()]
+        .map(|entry| entry.unwrap().1.finality.headers[0].compute_hash());
+    for (trusted_boundary, is_final_expected) in [(None, false), (Some(first_hash), false), (Some(last_hash), true)] {
+        let node = &cluster.nodes[0];
+        let (snapshot, Disk { stored_blocks, epoch_proofs, .. }) = (node.latest_snapshot.clone(), node.disk.clone());
+        let disk = &mut cluster.nodes[4].disk;
+        (disk.snapshot, disk.stored_blocks, disk.epoch_proofs) = (snapshot, stored_blocks, epoch_proofs);
+        cluster.options.trusted_boundary = trusted_boundary;
+        cluster.restart_node(4, None);
+        cluster.nodes[4].votes_per_step = 0;
+        cluster.run_seconds(60.0);
+        let status = cluster.get_status(4);
+        assert_eq!(status.final_height > 0, is_final_expected, "{status:?}");
+    }
+}

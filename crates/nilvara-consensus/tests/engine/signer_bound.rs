@@ -268,6 +268,7 @@ fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snap
 pub fn add_joiner(cluster: &mut Cluster) -> usize {
     let mut disk = cluster.nodes[1].disk.clone();
     (disk.snapshot, disk.signing_state, disk.final_block) = (cluster.nodes[1].latest_snapshot.clone(), None, None);
+    disk.unbounded_height = None;
     let mut joiner = cluster.create_node(SecretKey::derive_insecure("observer", 0), disk, true);
     joiner.votes_per_step = 0;
     cluster.nodes.push(joiner);
@@ -490,7 +491,6 @@ fn a_configured_reference_rate_lowers_no_signer_risk_at_a_joiner_or_after_its_re
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_unrelated_key_keeps_the_unbounded_height_of_the_data_directory() {
     let mut cluster = start_small_cluster();
     cluster.nodes[3].is_paused = true;
@@ -498,12 +498,16 @@ fn an_unrelated_key_keeps_the_unbounded_height_of_the_data_directory() {
     cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
     let index = add_joiner(&mut cluster);
     cluster.restart_node(0, None);
+    cluster.nodes[0].votes_per_step = 9;
     run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
     cluster.run_seconds(8.0);
     assert_eq!(get_unbounded_height(&cluster, index), Some(1));
     let node = &mut cluster.nodes[index];
     (node.key, node.disk.signing_state) = (SecretKey::derive_insecure("unrelated", 0), None);
     cluster.restart_node(index, None);
+    cluster.nodes[index].votes_per_step = 0;
     run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
-    assert_eq!(get_unbounded_height(&cluster, index), Some(1), "known issue: the height is stored per key");
+    cluster.run_seconds(8.0);
+    assert!(is_finalizing(&mut cluster, index));
+    assert_eq!(get_unbounded_height(&cluster, index), Some(1));
 }

@@ -134,6 +134,7 @@ impl Cluster {
             signing_state: disk.signing_state.clone(),
             seed: self.random.random(),
             final_block: disk.final_block,
+            unbounded_height: disk.signing_state.as_deref().and_then(nilvara_consensus::decode_unbounded_height),
             is_disk_trusted: disk.is_trusted,
             is_key_in_use: false,
             options: EngineOptions { variant: self.options.variant, ..Default::default() },
