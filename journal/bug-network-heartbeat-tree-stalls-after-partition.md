@@ -23,7 +23,7 @@ and formerly a round trip more. A peer that always announces first and never ans
 `a_peer_that_announces_first_and_withholds_does_not_become_the_parent` passes with and without it.
 
 With real processes, finality resumed 40 to 42 s after the heal in three of three runs (100, 100 and 1,000 transfers/s), and not within 160 s in one run without the fix.
-A run whose delay rose 30 s after the heal also recovered. All four had one further stall of 23 to 26 s, whose cause was not traced. A control without
+A run whose delay rose 30 s after the heal also recovered. All four had one further stall of 23 to 26 s, which has [another cause](bug-consensus-steady-delay-repeats-stall.md). A control without
 a partition and without the fix had stalls of 25 and 26 s.
 
 **Cost.** No wire change. In the simulator (`propagation`, 100 nodes, one seed), heartbeats take 8 kB/s per node at 2% loss, and 7 kB/s while a quarter withholds,

@@ -29,6 +29,18 @@ With the fix, the usual p99 of about 3 s returned only after 45 to 60 s. It was 
 In three simultaneous pairs, 5 s settled 2 to 9% less than 7 s (six nodes: 2,710/s at `221ebcd`, 2,850/s at `4a90aa5`). Repeated runs differ about as much.
 A return to 7 s was tried and dropped: origins then recover too slowly from a low bandwidth, and `loss_and_low_bandwidth_cost_time_until_they_end` fails.
 
+**Later runs.** The same real setup with release builds, one run per seed of the load, at a load average of 55 to 80: `8316ec6` recovered in 30, 10, 25, 20 and 40 s.
+`c5a38ba` took 20 and 40 s with the seeds of the 10 and the 25 s. So neither exceeded the limit there, and the seed matters as much as the version.
+
+**The second cause.** With clients that never change their node, the simulated recovery takes 97 s. Most nodes count as congested for over 20 s after the overload, and the
+busiest one has a backlog of up to 59 s while others have emptied their queues. Limits rise and fall by factors, so unequal ones do not converge. Three changes were tried and dropped:
+
+| Change to the allowance | Simulated recovery (s) |
+|---|---|
+| The limit also rises by 10 bytes a second | 84 |
+| It is at least 1/128 of the queue | 96 |
+| It does not decay below 1/64 of the queue | 92 |
+
 **Tests.** `the_queues_drain_soon_after_an_overload_with_large_requests`: 12 simulated seconds instead of 33, with 7 s. The expected failure is
 `the_clients_of_the_busiest_nodes_recover_within_45_seconds_of_an_overload`, whose clients never change their node.
 

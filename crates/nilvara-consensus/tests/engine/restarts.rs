@@ -278,6 +278,22 @@ fn finality_is_withheld_if_the_nodes_exceed_the_delay_bound_one_after_another() 
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_steady_delay_within_the_bound_causes_no_repeated_stall() {
+    let mut cluster = Cluster::new(5);
+    cluster.run_seconds(8.0);
+    cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(1_250));
+    cluster.run_seconds(45.0);
+    let heights = Vec::from_iter((0..240).map(|_| {
+        cluster.run_seconds(1.0);
+        cluster.get_status(0).final_height
+    }));
+    let stall_seconds = heights.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap();
+    assert!(stall_seconds < 40, "a stall of {stall_seconds} s");
+    assert!(stall_seconds < 15, "known issue: a stall of {stall_seconds} s");
+}
+
+#[test]
 fn a_quorum_that_needs_a_signer_with_a_slow_clock_is_never_suspended() {
     let mut cluster = Cluster::new(4);
     cluster.run_seconds(8.0);
