@@ -5,7 +5,7 @@ use nilvara_api::{
     ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, SigningView, TentativeBlockView,
 };
 use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus};
-use nilvara_types::PendingReason;
+use nilvara_types::{BackfillState, PendingReason};
 
 use super::SharedContext;
 use crate::{
@@ -35,6 +35,11 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
         // Other nodes cannot resume on its reports yet, so a rolling restore must wait.
         None if consensus.signing.own_weight_share > 0.0 && !consensus.signing.is_disk_trusted => {
             Err(HttpError::new(ErrorCode::NotReady, "the node has signer weight and its disk is not trusted yet"))
+        }
+        // A rolling disk replacement would otherwise erase the last copy of those blocks.
+        None if status.first_stored_height > 1 && context.backend.get_backfill_state() == BackfillState::Fetching => {
+            let message = format!("the node is fetching the blocks below height {}", status.first_stored_height);
+            Err(HttpError::new(ErrorCode::NotReady, message))
         }
         None => Ok(Json(status)),
     }

@@ -63,6 +63,22 @@ async fn a_signer_is_not_ready_until_its_disk_is_trusted() {
 }
 
 #[tokio::test]
+async fn a_node_is_not_ready_while_it_fetches_old_blocks() {
+    use nilvara_types::BackfillState::{Complete, Fetching, NoSource};
+    let ((archive, _), (joiner, _)) = (start_node(), start_node());
+    for _ in 0..EPOCH_LENGTH {
+        archive.finalize_mempool();
+    }
+    joiner.install_snapshot(&archive);
+    for (node, state, expected) in
+        [(&joiner, Fetching, 503), (&joiner, NoSource, 200), (&joiner, Complete, 200), (&archive, Fetching, 200)]
+    {
+        node.set_backfill_state(state);
+        assert_eq!(get_json(node, "/v1/ready").await.0, expected, "{state:?}");
+    }
+}
+
+#[tokio::test]
 async fn account_has_exact_balances_and_shows_sequence_gaps() {
     let (node, client) = start_node();
     let transactions = [0, 2, 3].map(|sequence| node.sign_transfer(0, sequence, create_transfer(8, (1 << 53) + 1)));
