@@ -24,6 +24,32 @@ if os.fork():
 response = client.pool.nodes[0]._send_request("status", None)
 print(response.connection.sock.getsockname()[1])
 """
+# Forks while another thread reads the record of a killed process, and prints the child's wait status.
+FORK_DURING_READ_SCRIPT = """
+import io, os, pathlib, signal, sys, threading
+# Registered first, so that it ends a child that deadlocks in the SDK's handlers.
+os.register_at_fork(after_in_child=lambda: signal.alarm(20))
+from nilvara._journal import PaymentJournal
+is_reading, has_forked = threading.Event(), threading.Event()
+class SlowFile(io.FileIO):
+    def readall(self):
+        is_reading.set()
+        has_forked.wait()
+        return super().readall()
+    read = readall
+def open_slow_file(path, mode, buffering=-1):
+    return io.BufferedRandom(SlowFile(path, mode)) if buffering else SlowFile(path, mode)
+directory = pathlib.Path(sys.argv[1], "returned-v1")
+directory.mkdir()
+(directory / "returned-0").write_text("record")
+pathlib.Path.open = open_slow_file
+threading.Thread(target=list, args=[PaymentJournal(sys.argv[1], None)._open_abandoned_records("")]).start()
+is_reading.wait()
+if not os.fork():
+    os._exit(0)
+has_forked.set()
+print(os.wait()[1])
+"""
 PROCESS_SCRIPT = """
 import multiprocessing, sys
 from nilvara import Client, SecretKey, Transfer, Wallet
@@ -101,6 +127,10 @@ def run_script(script: str, *arguments: str) -> str:
 def test_forked_process_opens_its_own_connection(devnet: Devnet) -> None:
     child_port, parent_port = run_script(FORK_SCRIPT, devnet.urls[0]).split()
     assert child_port != parent_port
+
+
+def test_fork_during_the_read_of_a_record_does_not_deadlock_the_child(tmp_path: Path) -> None:
+    assert run_script(FORK_DURING_READ_SCRIPT, str(tmp_path)) == "0\n"
 
 
 def test_worker_thread_outlives_the_main_thread(devnet: Devnet) -> None:

@@ -385,7 +385,8 @@ class PaymentJournal:
         """Yields the path and an in-memory copy of each record of a killed process. Needs the directory's lock."""
         for path in list_records(self._directory, prefix):
             content = None
-            with suppress(FileNotFoundError), path.open("r+b") as file:
+            # A buffered file has a lock, for which `close` would wait forever in a child that is forked during the read.
+            with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
                 register_fork_handler(file, lambda inherited: inherited.close())
                 # The owner removes a record before it releases the lock.
                 content = file.read() if _try_lock(file, is_blocking=False) and path.exists() else None
