@@ -17,3 +17,6 @@ cursor was final on every node. It now uses a height that is not.
 **Remains.** A follower that reaches only the retired node, while that node is cut off, sees exactly what it would see after a real replacement
 (`follower_of_a_resumed_network_outlasts_a_partition_that_leaves_only_a_retired_node`). Two rules were considered and not built. If every listed node had to confirm
 the error, a lost node would hide each real replacement. If only a node whose key has run on the successor sent it, the loss of `key-state` would.
+
+**Checked.** If the only node with the height has pruned it, both followers fail with `history_unavailable`: `follower_fails_if_only_a_pruned_node_has_finalized_the_block`,
+`test_pruned_block_is_an_error_if_the_other_node_is_retired`. By reading, they keep reconnecting while a further node is unreachable or behind, because it may deliver the block.

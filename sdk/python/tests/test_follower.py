@@ -4,7 +4,7 @@ import io
 import json
 import re
 from collections.abc import Iterator
-from itertools import repeat
+from itertools import cycle, repeat
 from typing import Any
 
 import pytest
@@ -97,6 +97,27 @@ def test_follower_of_the_sender_delivers_no_padding(devnet: Devnet) -> None:
         event = follower.receive_event(timeout=180)
         references[event.outcome.id] = [transfer.reference for transfer in event.transfers]
     assert (references[own.id], references[other.id]) == (["own"], [reference])
+
+
+def test_pruned_block_is_an_error_if_the_other_node_is_retired(
+    devnet: Devnet, payments: tuple[str, str, list[str]], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    recipient, cursor, _ = payments
+    pruned_body = json.dumps({"error": {"code": "history_unavailable", "message": "pruned", "retryable": False}})
+    refuse_streams(monkeypatch, cycle([(410, REPLACED_BODY), (410, pruned_body)]))
+    with pytest.raises(RequestError, match="pruned"):
+        Client([devnet.urls[0]] * 2, failover_timeout=1).follow_payments(recipient, cursor).receive_event(timeout=60)
+
+
+def test_follower_skips_only_the_padding_of_a_row(devnet: Devnet) -> None:
+    wallet, other_address = Wallet(devnet.client, devnet.keys[1], 121), create_address()
+    cursor, padding = devnet.client.get_latest_cursor(), Transfer(wallet.address, "USD", "0.01", "guard 1")
+    payment, own_transfer = padding._replace(recipient=other_address), padding._replace(reference="INV-1")
+    transactions = wallet.sign_transfers([padding]) + wallet.sign_transfers([padding, payment, own_transfer], 3)
+    wallet.settle_transactions(transactions)
+    event = devnet.client.follow_payments([wallet.address, other_address], cursor).receive_event(timeout=180)
+    received = [(transfer.recipient, transfer.reference) for transfer in event.transfers]
+    assert received == [(other_address, "guard 1"), (wallet.address, "INV-1")]
 
 
 @pytest.mark.parametrize("exception", [KeyboardInterrupt, KeyError])

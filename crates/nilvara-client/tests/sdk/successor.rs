@@ -116,6 +116,20 @@ async fn follower_of_a_resumed_network_outlasts_a_partition_that_leaves_only_a_r
 }
 
 #[tokio::test]
+async fn follower_fails_if_only_a_pruned_node_has_finalized_the_block() {
+    let [retired_node, pruned_node, archive] = [(); 3].map(|()| TestNode::start());
+    for _ in 0..EPOCH_LENGTH {
+        archive.finalize_mempool();
+    }
+    pruned_node.install_snapshot(&archive);
+    retired_node.set_adopted_heights(1..3);
+    let client = create_client(&[&retired_node, &pruned_node]).with_failover_timeout(std::time::Duration::from_secs(1));
+    let mut follower = client.follow_events(&[derive_address(1)], archive.create_cursor(1, 0));
+    let error = tokio::time::timeout(WAIT.timeout, follower.receive_payment()).await.unwrap().unwrap_err();
+    assert_eq!(error.get_code(), Some(nilvara_api::ErrorCode::HistoryUnavailable));
+}
+
+#[tokio::test]
 async fn syncing_node_opens_a_stream_at_an_adopted_height() {
     let node = TestNode::start();
     node.set_adopted_heights(1..3);
