@@ -6,6 +6,6 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 
 **Cause.** The scan began above `read_height`, but the signer had read only from `from_height`.
 
-**Fix.** Both SDKs use that bound only after `history_unavailable`. Beside a pruned and an unreachable node, that costs the failover timeout.
+**Fix.** Neither SDK uses that bound. Using it only after `history_unavailable` [still missed attempts](bug-clients-cancel-misses-pruned-attempt.md).
 
 **Test.** `cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target`, in both SDKs.

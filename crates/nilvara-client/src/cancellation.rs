@@ -64,7 +64,7 @@ pub enum CancellationError {
     )]
     StaleLane(TransactionId),
     #[error(
-        "transaction {0} never moves funds, but the timeout has passed during the search for a row that has made its \
+        "transaction {0} never moves funds, but the timeout has passed during the search for another attempt of its \
          payment; repeat the cancellation with a longer timeout"
     )]
     SearchTimeout(TransactionId),
@@ -194,6 +194,8 @@ impl Client {
         let current_height = self.find_current_height(&body.sender).await?;
         // On a retired network, an old cancellation can hold the slot of a payment of the successor.
         let is_computed = target.is_some() || (has_won && current_height.is_some());
+        let get_remaining_time = || options.timeout.saturating_sub(start_time.elapsed()).max(MIN_PREPARATION_TIMEOUT);
+        let options = WaitOptions { timeout: get_remaining_time().min(options.timeout), ..options };
         let outcome = self.wait_for_ids(&[*id], is_computed, options).await?.remove(0);
         let has_lost_shared_slot =
             is_shared_lane && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id());
@@ -217,20 +219,21 @@ impl Client {
             if transfers.is_empty() && outcome.conflicting_id.is_none() {
                 (transfers, read_height) = self.fetch_transfers(id).await?;
             }
-            if is_shared_lane {
-                let attempt = target.as_ref().map(Attempt::from_transaction);
-                self.check_other_attempts(body, id, attempt, read_height, get_min_height()?)
-                    .await
-                    .map_err(convert_error)?;
-            }
             transfers.retain(|transfer| !transfer.reference.is_empty());
-            if !transfers.is_empty() {
-                let search = self.find_other_row(&body.sender, id, &transfers, read_height, get_min_height()?);
-                let duration = options.timeout.saturating_sub(start_time.elapsed()).max(MIN_PREPARATION_TIMEOUT);
-                let result = timeout(duration, search).await.map_err(|_| CancellationError::SearchTimeout(*id))?;
-                if let Some(other_id) = result.map_err(convert_error)? {
-                    return Err(CancellationError::OtherAttempt { id: *id, other_id: other_id.into() }.into());
+            let search = async {
+                if is_shared_lane {
+                    let attempt = target.as_ref().map(Attempt::from_transaction);
+                    self.check_other_attempts(body, id, attempt, get_min_height()?).await?;
                 }
+                if transfers.is_empty() {
+                    return Ok(None);
+                }
+                self.find_other_row(&body.sender, id, &transfers, read_height, get_min_height()?).await
+            };
+            let result =
+                timeout(get_remaining_time(), search).await.map_err(|_| CancellationError::SearchTimeout(*id))?;
+            if let Some(other_id) = result.map_err(convert_error)? {
+                return Err(CancellationError::OtherAttempt { id: *id, other_id: other_id.into() }.into());
             }
         }
         Ok(Cancellation::from_target(outcome))
@@ -339,13 +342,13 @@ impl Client {
     }
 
     /// Fails unless the shared lane of `cancellation`, at `min_height` or above, has no final or pending transaction that
-    /// can be an attempt of a payment of the rejected `id`. Only blocks up to `read_height` may be pruned.
+    /// can be an attempt of a payment of the rejected `id`. The target's `read_height` does not bound the search, because
+    /// its signer has not read the blocks below its `from_height`.
     async fn check_other_attempts(
         &self,
         cancellation: &TransactionBody,
         id: &TransactionId,
         mut target: Option<Attempt>,
-        read_height: u64,
         min_height: u64,
     ) -> Result<(), Error> {
         let TransactionBody { sender, lane, .. } = cancellation;
@@ -355,7 +358,7 @@ impl Client {
         }
         let mut attempts: Vec<_> =
             head.pending_transactions.iter().map(|encoded| Attempt::from_transaction(&encoded.0)).collect();
-        let mut add_attempt = |event: Event| {
+        let add_attempt = |event: Event| {
             let attempt = Attempt::new(event.id, event.nonce, self.list_transfers(&event));
             if event.id == *id {
                 target = Some(attempt);
@@ -365,15 +368,22 @@ impl Client {
         };
         // The signer of `id` has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
         let first_sequence = id.sequence.saturating_sub(MAX_HEAD_LENGTH as u64 - 1);
-        let sequences = first_sequence..head.next_sequence;
-        match self.scan_lane(sender, *lane, sequences.clone(), 0, &mut add_attempt).await {
-            Err(error) if read_height > 0 && error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
-                self.scan_lane(sender, *lane, sequences, read_height.saturating_add(1), add_attempt).await?
-            }
-            result => result?,
+        self.scan_lane(sender, *lane, first_sequence..head.next_sequence, 0, add_attempt).await?;
+        let mut other_id = attempts
+            .iter()
+            .find(|attempt| attempt.may_share_payment(id.sequence, target.as_ref()))
+            .map(|other| other.id);
+        // An idempotency key can have paid in any slot below the signer's `from_height`.
+        if let (None, Some(Attempt { nonce: Some(nonce), .. })) = (other_id, target) {
+            let inspect_event = |event: Event| {
+                if event.status == Status::Final && event.nonce == Some(nonce) && !event.transfers.is_empty() {
+                    other_id = Some(event.id);
+                }
+            };
+            self.scan_lane(sender, *lane, 0..first_sequence, 0, inspect_event).await?;
         }
-        match attempts.iter().find(|attempt| attempt.may_share_payment(id.sequence, target.as_ref())) {
-            Some(other) => Err(CancellationError::OtherAttempt { id: *id, other_id: other.id.into() }.into()),
+        match other_id {
+            Some(other_id) => Err(CancellationError::OtherAttempt { id: *id, other_id: other_id.into() }.into()),
             None => Ok(()),
         }
     }

@@ -16,7 +16,7 @@ from devnet import Devnet, create_address, run_command
 from nilvara import Account, Client, InvalidInputError, RejectedError, RequestError, Transfer, UnresolvedError, Wallet
 from nilvara._guard import Guard
 from nilvara._payment_key import hash_idempotency_key
-from nilvara._shared_lane import fetch_lane_head
+from nilvara._shared_lane import MAX_HEAD_LENGTH, fetch_lane_head
 from nilvara.transaction import sign_transaction
 
 
@@ -123,21 +123,36 @@ def test_search_waits_for_a_lagging_archive_node(devnet: Devnet) -> None:
         assert (refusal.value.code, refusal.value.is_retryable) == ("history_unavailable", False)
 
 
-def test_cancellation_needs_no_history_below_the_read_height_of_its_target(devnet: Devnet) -> None:
+@pytest.mark.parametrize(("is_retryable", "message"), [(False, "no node stores"), (True, "the timeout has passed")])
+def test_cancellation_is_unknown_if_a_slot_below_the_read_height_is_pruned(
+    devnet: Devnet, is_retryable: bool, message: str
+) -> None:
+    """The refusal is retryable beside an unreachable node."""
     send_payment(devnet)
-    key, target_id, first_height = devnet.keys[1], send_rejected_payment(devnet, "pruned lane"), 2
+    key, target_id = devnet.keys[1], send_rejected_payment(devnet, f"pruned lane {is_retryable}")
 
     def refuse_old_slots(path: str, document: Any) -> Any:
         from_heights = parse_qs(urlsplit(path).query).get("from_height")
-        is_pruned = from_heights and int(from_heights[0]) < first_height
-        return create_refusal("history_unavailable") if is_pruned else document
+        refusal = {"error": {"code": "history_unavailable", "message": "pruned", "retryable": is_retryable}}
+        return refusal if from_heights and int(from_heights[0]) < 2 else document
 
-    with run_proxy(devnet, refuse_old_slots) as url:
-        account = Account(Client(url), key.address)
-        assert account.cancel_transaction(target_id, key).is_cancelled
-        first_height = 1_000_000
-        with pytest.raises(UnresolvedError, match="never moves funds, but no node stores"):
-            account.cancel_transaction(target_id, key)
+    with run_proxy(devnet, refuse_old_slots) as url, pytest.raises(UnresolvedError, match=f"funds, but {message}"):
+        Account(Client(url, failover_timeout=60), key.address).cancel_transaction(target_id, key, timeout=5)
+
+
+def test_cancellation_reports_an_attempt_at_the_start_of_a_long_lane(devnet: Devnet) -> None:
+    client, key, transfer = Client(devnet.urls[0]), devnet.keys[1], Transfer(create_address(), "USD", 1)
+    wallet, (lane, nonce) = Wallet(client, key), hash_idempotency_key("long lane")
+    paid_id = wallet.send_transfer(transfer, idempotency_key="long lane").id
+    first_sequence = fetch_lane_head(client.pool, key.address, lane).next_sequence
+    operations = [transfer._replace(amount=2**57).to_operation(client.genesis)]
+    transactions = [
+        sign_transaction(client.genesis, key, lane, sequence, 2**64 - 1, operations, other_nonce)
+        for sequence, other_nonce in enumerate([7] * MAX_HEAD_LENGTH + [nonce], first_sequence)
+    ]
+    wallet.settle_transactions(transactions)
+    with run_proxy(devnet, lambda _, document: document) as url, pytest.raises(UnresolvedError, match=paid_id):
+        Account(Client(url), key.address).cancel_transaction(transactions[-1].id, key)
 
 
 def test_cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target(devnet: Devnet) -> None:

@@ -1,9 +1,10 @@
 //! A cancellation succeeds only if no other attempt can have made the target's payment.
 
-use std::slice::from_ref;
+use std::{slice::from_ref, time::Duration};
 
 use nilvara_client::{
-    CancellationError, Deduplication, Error, IdempotencyKey, PaymentKey,
+    CancellationError, Deduplication, Error, IdempotencyKey, PaymentKey, WaitOptions,
+    api::MAX_HEAD_LENGTH,
     types::{Guard, Operation, PendingReason, Transaction, TransactionBody, TransactionId, Transfer},
 };
 use nilvara_http::test_node::*;
@@ -184,22 +185,51 @@ async fn cancelling_a_full_batch_finds_a_keyed_row_by_any_of_its_locks() {
     assert_other_attempt(cancel_id(&node, batch[0].id()).await, &row);
 }
 
-#[tokio::test]
-async fn cancellation_needs_no_history_below_the_read_height_of_its_target() {
-    let ([pruned, archive], original) = ([(); 2].map(|()| TestNode::start()), sign_keyed_payment(5).await);
-    archive.finalize_transactions(&[sign_variant(&archive, &original, 0, Some(7))]);
+/// Returns a node that has pruned a keyed payment, and a repetition with `from_height` that the node has rejected.
+async fn reject_repetition_of_pruned_payment() -> (TestNode, Transaction) {
+    let ([pruned, archive], amount) = ([(); 2].map(|()| TestNode::start()), OPENING_BALANCE / 2 + 1);
+    archive.finalize_transactions(&[sign_keyed_payment(amount).await]);
     for _ in 1..EPOCH_LENGTH {
         archive.finalize_mempool();
     }
     pruned.install_snapshot(&archive);
-    let wallet = open_wallet(&create_client(&[&archive])).await;
-    let transfer = Transfer { reference: String::new(), ..create_transfer(1, OPENING_BALANCE + 1) };
-    let target = get_unresolved(wallet.send_transfer_once(transfer, "a", NO_WAIT).await);
+    let wallet = open_wallet(&create_client(&[&pruned])).await.wallet.with_from_height(EPOCH_LENGTH + 1);
+    let target = get_unresolved(wallet.send_transfer_once(create_transfer(1, amount), "a", NO_WAIT).await);
     pruned.finalize_transactions(from_ref(&target));
-    assert!(cancel_id(&pruned, target.id()).await.unwrap());
-    // Without the target's content, the pruned slot can be an attempt of its payment.
-    let error = cancel_id(&pruned, sign_variant(&pruned, &original, 2, Some(7)).id()).await.unwrap_err();
-    assert!(error.to_string().contains("never moves funds, but no node stores"), "{error}");
+    (pruned, target)
+}
+
+#[tokio::test]
+async fn cancellation_does_not_deny_a_pruned_attempt_below_the_read_height_of_its_target() {
+    let (pruned, target) = reject_repetition_of_pruned_payment().await;
+    for target in [target.clone(), sign_variant(&pruned, &target, 2, Some(7))] {
+        let error = cancel_id(&pruned, target.id()).await.unwrap_err();
+        assert!(error.to_string().contains("never moves funds, but no node stores"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn search_for_other_attempts_ends_at_the_timeout_beside_an_unreachable_node() {
+    let ((pruned, target), unreachable) = (reject_repetition_of_pruned_payment().await, TestNode::start());
+    unreachable.stop_server();
+    let client = create_client(&[&pruned, &unreachable]).with_failover_timeout(WAIT.timeout);
+    let (key, options) = (derive_account_key(0), WaitOptions { timeout: Duration::from_secs(5), ..WAIT });
+    let result = client.cancel_transaction(&key, target.id(), options).await;
+    assert!(matches!(result, Err(Error::Cancellation(CancellationError::SearchTimeout(_)))), "{result:?}");
+}
+
+#[tokio::test]
+async fn cancellation_reports_an_attempt_at_the_start_of_a_long_lane() {
+    let (node, paid) = (TestNode::start(), sign_keyed_payment(OPENING_BALANCE / 2 + 1).await);
+    let sign_attempt = |sequence, nonce| {
+        let operations = paid.body().operations[..1].to_vec();
+        let body = TransactionBody { sequence, nonce, operations, ..paid.body().clone() };
+        body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
+    };
+    let target = sign_attempt(MAX_HEAD_LENGTH as u64, paid.body().nonce);
+    let others = (1..MAX_HEAD_LENGTH as u64).map(|sequence| sign_attempt(sequence, Some(7)));
+    node.finalize_transactions(&Vec::from_iter([paid.clone()].into_iter().chain(others).chain([target.clone()])));
+    assert_other_attempt(cancel_id(&node, target.id()).await, &paid);
 }
 
 #[tokio::test]

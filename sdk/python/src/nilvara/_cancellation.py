@@ -10,7 +10,7 @@ from ._encoding import Json, decode_hex
 from ._history import scan_history, scan_lane
 from ._lane_index import hash_row
 from ._lanes import fetch_account
-from ._nodes import NodePool
+from ._nodes import RETRY_DEADLINE, NodePool
 from ._payment_key import SHARED_LANES, compute_lock, list_amount_locks, list_reference_lanes, list_row_lanes
 from ._shared_lane import MAX_HEAD_LENGTH, LaneHead, fetch_lane_head
 from .client import Client
@@ -65,13 +65,12 @@ def check_other_attempts(
     cancellation: Transaction,
     outcome: TransactionStatus,
     target: Attempt | None,
-    read_height: int,
     current_height: int | None,
 ) -> None:
     """Raises `UnresolvedError` if a final or pending transaction can be an attempt of a payment of `outcome.id`.
 
-    Only blocks up to the target's `read_height` may be pruned. `current_height` is the final height of a node whose
-    finality advances, if there is one.
+    The target's `read_height` does not bound the search, because its signer has not read the blocks below its
+    `from_height`. `current_height` is the final height of a node whose finality advances, if there is one.
     """
     lane, sequence = cancellation.lane, cancellation.sequence
     head = fetch_lane_head(pool, address, lane)
@@ -80,14 +79,8 @@ def check_other_attempts(
     attempts = list_pending_attempts(head, pool.genesis)
     # The target's signer has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
     first_sequence = max(0, sequence - (MAX_HEAD_LENGTH - 1))
-    sequences = range(first_sequence, head.next_sequence)
-    try:
-        events = list(scan_lane(pool, address, lane, sequences, 0))
-    except RequestError as error:
-        if not read_height or error.code != "history_unavailable":
-            raise
-        events = list(scan_lane(pool, address, lane, sequences, read_height + 1))
-    for event in events:
+    for event in scan_lane(pool, address, lane, range(first_sequence, head.next_sequence), 0):
+        _check_deadline(outcome)
         attempt = Attempt.from_event(event)
         if attempt.id == outcome.id:
             target = attempt
@@ -95,6 +88,12 @@ def check_other_attempts(
             attempts.append(attempt)
     if other := next((attempt for attempt in attempts if attempt.may_share_payment(sequence, target)), None):
         raise _create_attempt_error(outcome, other.id)
+    # An idempotency key can have paid in any slot below the signer's `from_height`.
+    if target and target.nonce is not None:
+        for event in scan_lane(pool, address, lane, range(first_sequence), 0):
+            _check_deadline(outcome)
+            if event["status"] == "final" and Attempt.from_event(event).may_share_payment(sequence, target):
+                raise _create_attempt_error(outcome, event["id"])
 
 
 def decode_transfers(transaction: Transaction, genesis: Genesis) -> TargetContent:
@@ -126,7 +125,6 @@ def check_paying_rows(
     outcome: TransactionStatus,
     content: TargetContent,
     current_height: int | None,
-    deadline: float,
 ) -> None:
     """Raises `UnresolvedError` if a final or pending row of `nilvara pay` pays a transfer of `outcome.id`.
 
@@ -140,17 +138,9 @@ def check_paying_rows(
         if row_id != outcome.id and not rows.isdisjoint(map(hash_row, terms)):
             raise _create_attempt_error(outcome, row_id)
 
-    def check_deadline() -> None:
-        if time.monotonic() > deadline:
-            message = (
-                f"transaction {outcome.id} never moves funds, but the timeout has passed during the search for a row "
-                "that has made its payment; repeat the cancellation with a longer timeout"
-            )
-            raise UnresolvedError(message, [outcome], [])
-
     views = (view for account in pool.fetch_from_all(f"accounts/{address}") for view in account["lanes"])
     for lane in {view["lane"] for view in views if view["pending_sequences"] and view["lane"] in SHARED_LANES}:
-        check_deadline()
+        _check_deadline(outcome)
         for text in fetch_lane_head(pool, address, lane).pending_encodings:
             other, terms = decode_attempt(text, pool.genesis)
             # Only the guard of a row has an owner.
@@ -162,26 +152,29 @@ def check_paying_rows(
         raise _create_stale_error(outcome)
     row_lanes = {lane for transfer in transfers for lane in list_row_lanes(transfer)}
     for view in (view for view in account["lanes"] if view["lane"] in row_lanes):
-        check_deadline()
+        _check_deadline(outcome)
         for event in scan_lane(pool, address, view["lane"], range(view["next_sequence"]), content.read_height + 1):
             if event["status"] == "final" and event["nonce"] is None:
                 check_row(event["id"], list_terms(event["transfers"]))
     # A row with an idempotency key is in that key's lane, so only its locks locate it.
     locks = {compute_lock(lane, is_exclusive=True) for transfer in transfers for lane in list_reference_lanes(transfer)}
     locks.update(lock for transfer in transfers for lock in list_amount_locks(transfer, pool.genesis))
-    check_deadline()
+    _check_deadline(outcome)
     for event in scan_history(pool, address, content.read_height + 1, account["height"], sorted(locks)):
         if event["status"] == "final":
             check_row(event["id"], list_terms(event["transfers"]))
-        check_deadline()
+        _check_deadline(outcome)
 
 
 @contextmanager
-def convert_history_errors(outcome: TransactionStatus) -> Iterator[None]:
-    """Raises `UnresolvedError` if no node stores the history that a search for other attempts needs."""
+def limit_search(outcome: TransactionStatus, deadline: float) -> Iterator[None]:
+    """Raises `UnresolvedError` if a search for other attempts passes `deadline`, or no node stores its history."""
+    token = RETRY_DEADLINE.set(deadline)
     try:
         yield
     except RequestError as error:
+        if error.is_retryable and error.code != "halted":
+            _check_deadline(outcome)
         if error.code != "history_unavailable" or error.is_retryable:
             raise
         message = (
@@ -189,6 +182,17 @@ def convert_history_errors(outcome: TransactionStatus) -> Iterator[None]:
             "attempt has made its payment; repeat the cancellation with a node that stores them"
         )
         raise UnresolvedError(message, [outcome], []) from error
+    finally:
+        RETRY_DEADLINE.reset(token)
+
+
+def _check_deadline(outcome: TransactionStatus) -> None:
+    if time.monotonic() >= RETRY_DEADLINE.get():
+        message = (
+            f"transaction {outcome.id} never moves funds, but the timeout has passed during the search for another "
+            "attempt of its payment; repeat the cancellation with a longer timeout"
+        )
+        raise UnresolvedError(message, [outcome], [])
 
 
 def _create_stale_error(outcome: TransactionStatus) -> UnresolvedError:

@@ -26,6 +26,8 @@ T = TypeVar("T")
 CONNECT_TIMEOUT = 3.0
 # Also three times the keep-alive interval of a stream.
 REQUEST_TIMEOUT = 15.0
+# The timeout of a request shrinks to this as `RETRY_DEADLINE` approaches.
+MIN_REQUEST_TIMEOUT = 5.0
 # How long a request to all nodes waits for the slowest one.
 FAN_OUT_TIMEOUT = 1.0
 # A node that has exceeded FAN_OUT_TIMEOUT gets SILENT_NODE_TIMEOUT instead, for SILENCE_DURATION.
@@ -304,7 +306,8 @@ class NodePool:
                 if node not in errors:
                     return self._call_with_short_timeout(node, call)
                 if errors[node].code is None:
-                    return call(node, REQUEST_TIMEOUT)
+                    remaining_time = RETRY_DEADLINE.get() - time.monotonic()
+                    return call(node, min(REQUEST_TIMEOUT, max(remaining_time, MIN_REQUEST_TIMEOUT)))
             except RequestError as error:
                 errors[node] = error
             self.switch_node(node)

@@ -13,9 +13,9 @@ from ._cancellation import (
     Attempt,
     check_other_attempts,
     check_paying_rows,
-    convert_history_errors,
     decode_transfers,
     fetch_transfers,
+    limit_search,
 )
 from ._encoding import MAX_U64, Reader
 from ._journal import PaymentJournal
@@ -172,7 +172,7 @@ class Account:
 
         Like a `Wallet`, also sends a no-op for each lower sequence number that no node holds.
         """
-        start_time = time.monotonic()
+        deadline = time.monotonic() + timeout
         cancellation = self.prepare_cancellation(transaction_id).add_signature(key).to_transaction()
         lane, end_sequence = cancellation.lane, cancellation.sequence
         next_sequence, gaps = get_lane_state(self._pool, self.address, lane)
@@ -191,6 +191,7 @@ class Account:
         current_height = self._find_current_height()
         # On a retired network, an old cancellation can hold the slot of a payment of the successor.
         is_computed = target is not None or (has_won and current_height is not None)
+        timeout = min(timeout, max(deadline - time.monotonic(), MIN_PREPARATION_TIMEOUT))
         outcome = self._wait_for_outcome(transaction_id, timeout, is_computed)
         has_lost_shared_slot = lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id)
         if has_lost_shared_slot or outcome.reason == "guard_conflict":
@@ -204,14 +205,11 @@ class Account:
             return Cancellation(False, outcome)
         if not content.transfers and not outcome.conflicting_id:
             content = fetch_transfers(self._client, transaction_id)
-        with convert_history_errors(outcome):
+        with limit_search(outcome, max(deadline, time.monotonic() + MIN_PREPARATION_TIMEOUT)):
             if lane in SHARED_LANES:
                 attempt = Attempt.from_transaction(*decode_attempt(target.to_hex(), self._genesis)) if target else None
-                check_other_attempts(
-                    self._pool, self.address, cancellation, outcome, attempt, content.read_height, current_height
-                )
-            deadline = max(start_time + timeout, time.monotonic() + MIN_PREPARATION_TIMEOUT)
-            check_paying_rows(self._pool, self.address, outcome, content, current_height, deadline)
+                check_other_attempts(self._pool, self.address, cancellation, outcome, attempt, current_height)
+            check_paying_rows(self._pool, self.address, outcome, content, current_height)
         return Cancellation(True, outcome)
 
     def _find_current_height(self) -> int | None:
