@@ -6,7 +6,7 @@ Found on real processes by an independent, model-run test of the [fix for the pa
 
 **Cause.** Followers selected transfers only by their recipient.
 
-**Fix.** Both SDKs skip a transfer to its own sender whose reference starts with `guard `.
+**Fix.** Both SDKs skip a transfer to its own sender that has [the form of padding](bug-clients-follower-skips-own-guard-payment.md).
 
 **Test.** `follower_of_the_sender_delivers_no_padding`, in both SDKs.
 

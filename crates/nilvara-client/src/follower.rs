@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
-use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status};
+use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status, TransferView};
 use nilvara_types::PublicKey;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -38,6 +38,14 @@ async fn confirm_replacement(client: Client, height: u64, error: RequestError) -
         Ok(statuses) if statuses.iter().all(|status| status.final_height < height) => Err(error),
         _ => Ok(()),
     }
+}
+
+/// `pay` adds such a transfer only to raise a guard's lock limit.
+fn is_padding(transfer: &TransferView) -> bool {
+    let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    transfer.sender == transfer.recipient
+        && transfer.amount == 1
+        && transfer.reference.strip_prefix("guard ").is_some_and(is_hash)
 }
 
 impl Client {
@@ -87,10 +95,7 @@ impl EventFollower {
         loop {
             let mut event = self.receive_event().await?;
             event.transfers.retain(|transfer| self.accounts.is_empty() || self.accounts.contains(&transfer.recipient));
-            // `pay` adds such a transfer only to raise a guard's lock limit.
-            event
-                .transfers
-                .retain(|transfer| transfer.sender != transfer.recipient || !transfer.reference.starts_with("guard "));
+            event.transfers.retain(|transfer| !is_padding(transfer));
             if event.status == Status::Final && !event.transfers.is_empty() {
                 return Ok(event);
             }

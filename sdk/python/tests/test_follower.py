@@ -111,13 +111,20 @@ def test_pruned_block_is_an_error_if_the_other_node_is_retired(
 
 def test_follower_skips_only_the_padding_of_a_row(devnet: Devnet) -> None:
     wallet, other_address = Wallet(devnet.client, devnet.keys[1], 121), create_address()
-    cursor, padding = devnet.client.get_latest_cursor(), Transfer(wallet.address, "USD", "0.01", "guard 1")
-    payment, own_transfer = padding._replace(recipient=other_address), padding._replace(reference="INV-1")
-    transactions = wallet.sign_transfers([padding]) + wallet.sign_transfers([padding, payment, own_transfer], 3)
+    cursor, padding = (
+        devnet.client.get_latest_cursor(),
+        Transfer(wallet.address, "USD", "0.01", "guard 0123456789abcdef"),
+    )
+    payments = [
+        padding._replace(recipient=other_address),
+        padding._replace(reference="guard duty"),
+        padding._replace(amount=600),
+    ]
+    transactions = wallet.sign_transfers([padding]) + wallet.sign_transfers([padding, *payments], 4)
     wallet.settle_transactions(transactions)
     event = devnet.client.follow_payments([wallet.address, other_address], cursor).receive_event(timeout=180)
     received = [(transfer.recipient, transfer.reference) for transfer in event.transfers]
-    assert received == [(other_address, "guard 1"), (wallet.address, "INV-1")]
+    assert received == [(payment.recipient, payment.reference) for payment in payments]
 
 
 @pytest.mark.parametrize("exception", [KeyboardInterrupt, KeyError])

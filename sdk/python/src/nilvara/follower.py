@@ -1,6 +1,7 @@
 """Follows the outcomes of accounts across disconnections and nodes."""
 
 import math
+import re
 import time
 from collections.abc import Generator, Sequence
 from typing import Self
@@ -11,6 +12,7 @@ from ._fork import register_fork_handler
 from ._nodes import REQUEST_TIMEOUT, Node, NodePool
 from .errors import InvalidInputError, RequestError
 from .status import Event
+from .transaction import Leg
 
 RECONNECT_DELAY = 0.2
 # How long every node must refuse before a follower fails, unless the failover timeout is shorter. A proxy that is being
@@ -138,8 +140,13 @@ class EventFollower:
         if not self._is_incoming_only:
             return event
         transfers = [transfer for transfer in event.transfers if transfer.recipient in self._addresses]
-        # `pay` adds such a transfer only to raise a guard's lock limit.
-        transfers = [
-            item for item in transfers if item.sender != item.recipient or not item.reference.startswith("guard ")
-        ]
+        transfers = [transfer for transfer in transfers if not self._is_padding(transfer)]
         return event._replace(transfers=transfers) if transfers and event.outcome.is_final else None
+
+    def _is_padding(self, transfer: Leg) -> bool:
+        """`pay` adds such a transfer only to raise a guard's lock limit."""
+        return (
+            transfer.sender == transfer.recipient
+            and re.fullmatch("guard [0-9a-f]{16}", transfer.reference) is not None
+            and transfer.amount == self._pool.genesis.get_currency(transfer.asset).to_major_units(1)
+        )
