@@ -1,4 +1,5 @@
-//! Recognizes two references as one text, of which a wrong encoding has damaged one copy.
+//! Recognizes two references as one text, of which a wrong encoding has damaged one copy, or a spreadsheet has
+//! reformatted its date.
 
 use std::hash::BuildHasher;
 
@@ -8,8 +9,10 @@ use nilvara_client::normalize_reference;
 use nilvara_types::Transfer;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::reference::parse_localized_date;
+
 /// The encodings in which spreadsheets save and open CSV files.
-static ENCODINGS: [&Encoding; 16] = {
+static ENCODINGS: [&Encoding; 20] = {
     use encoding_rs::*;
     [
         UTF_8,
@@ -24,6 +27,10 @@ static ENCODINGS: [&Encoding; 16] = {
         WINDOWS_1256,
         WINDOWS_1257,
         WINDOWS_1258,
+        ISO_8859_2,
+        ISO_8859_7,
+        ISO_8859_15,
+        IBM866,
         SHIFT_JIS,
         GBK,
         BIG5,
@@ -31,13 +38,38 @@ static ENCODINGS: [&Encoding; 16] = {
     ]
 };
 
+/// The characters of the bytes from 0x80 in the DOS code pages that `encoding_rs` lacks. A space stands for an invisible
+/// or undefined one.
+const DOS_CODE_PAGES: [&str; 6] = [
+    // 437
+    "ÇüéâäàåçêëèïîìÄÅÉæÆôöòûùÿÖÜ¢£¥₧ƒáíóúñÑªº¿⌐¬½¼¡«»░▒▓│┤╡╢╖╕╣║╗╝╜╛┐\
+     └┴┬├─┼╞╟╚╔╩╦╠═╬╧╨╤╥╙╘╒╓╫╪┘┌█▄▌▐▀αßΓπΣσµτΦΘΩδ∞φε∩≡±≥≤⌠⌡÷≈°∙·√ⁿ²■ ",
+    // 737
+    "ΑΒΓΔΕΖΗΘΙΚΛΜΝΞΟΠΡΣΤΥΦΧΨΩαβγδεζηθικλμνξοπρσςτυφχψ░▒▓│┤╡╢╖╕╣║╗╝╜╛┐\
+     └┴┬├─┼╞╟╚╔╩╦╠═╬╧╨╤╥╙╘╒╓╫╪┘┌█▄▌▐▀ωάέήϊίόύϋώΆΈΉΊΌΎΏ±≥≤ΪΫ÷≈°∙·√ⁿ²■ ",
+    // 775
+    "ĆüéāäģåćłēŖŗīŹÄÅÉæÆōöĢ¢ŚśÖÜø£Ø×¤ĀĪóŻżź”¦©®¬½¼Ł«»░▒▓│┤ĄČĘĖ╣║╗╝ĮŠ┐\
+     └┴┬├─┼ŲŪ╚╔╩╦╠═╬Žąčęėįšųūž┘┌█▄▌▐▀ÓßŌŃõÕµńĶķĻļņĒŅ’ ±“¾¶§÷„°∙·¹³²■ ",
+    // 850
+    "ÇüéâäàåçêëèïîìÄÅÉæÆôöòûùÿÖÜø£Ø×ƒáíóúñÑªº¿®¬½¼¡«»░▒▓│┤ÁÂÀ©╣║╗╝¢¥┐\
+     └┴┬├─┼ãÃ╚╔╩╦╠═╬¤ðÐÊËÈıÍÎÏ┘┌█▄¦Ì▀ÓßÔÒõÕµþÞÚÛÙýÝ¯´ ±‗¾¶§÷¸°¨·¹³²■ ",
+    // 852
+    "ÇüéâäůćçłëŐőîŹÄĆÉĹĺôöĽľŚśÖÜŤťŁ×čáíóúĄąŽžĘę¬źČş«»░▒▓│┤ÁÂĚŞ╣║╗╝Żż┐\
+     └┴┬├─┼Ăă╚╔╩╦╠═╬¤đĐĎËďŇÍÎě┘┌█▄ŢŮ▀ÓßÔŃńňŠšŔÚŕŰýÝţ´ ˝˛ˇ˘§÷¸°¨˙űŘř■ ",
+    // 857
+    "ÇüéâäàåçêëèïîıÄÅÉæÆôöòûùİÖÜø£ØŞşáíóúñÑĞğ¿®¬½¼¡«»░▒▓│┤ÁÂÀ©╣║╗╝¢¥┐\
+     └┴┬├─┼ãÃ╚╔╩╦╠═╬¤ºªÊËÈ ÍÎÏ┘┌█▄¦Ì▀ÓßÔÒõÕµ ×ÚÛÙìÿ¯´ ± ¾¶§÷¸°¨·¹³²■ ",
+];
+
 #[derive(Hash)]
 enum Fingerprint {
-    /// The bytes in one of `ENCODINGS`. Decoding them with another gives the damaged copy.
+    /// The bytes in one of `ENCODINGS` or `DOS_CODE_PAGES`. Decoding them with another gives the damaged copy.
     Bytes(Vec<u8>),
     /// The ASCII characters of a Latin text, or of a text in which the others may have been replaced or dropped.
     /// Also a text with its letters outside Windows-1252 replaced by their base letters.
     Ascii { text: String, is_intact: bool },
+    /// See [`parse_localized_date`].
+    Date((usize, Vec<u16>)),
 }
 
 /// Finds the payment with the recipient, asset and amount of a transfer, and another encoding of its reference.
@@ -69,6 +101,7 @@ impl DamageIndex {
         // Without this condition, all references in a non-Latin script would share one fingerprint.
         let mut fingerprints =
             Vec::from_iter((!text.is_empty()).then_some(Fingerprint::Ascii { text, is_intact: is_intact != is_query }));
+        fingerprints.extend(parse_localized_date(&composed).map(Fingerprint::Date));
         if !reference.is_ascii() {
             let folded: String = composed.chars().map(fold_letter).collect();
             let is_intact = folded != composed;
@@ -77,8 +110,9 @@ impl DamageIndex {
             let encodings = ENCODINGS.iter().map(|encoding| encoding.encode(&composed));
             let encodings = encodings.filter(|(_, _, is_unmappable)| !is_unmappable).map(|(bytes, _, _)| bytes);
             let decomposed = String::from_iter(reference.nfd()).into_bytes().into();
-            fingerprints
-                .extend(encodings.chain([decomposed]).map(|bytes| Fingerprint::Bytes(bytes.to_ascii_lowercase())));
+            let dos_encodings = DOS_CODE_PAGES.iter().filter_map(|page| encode_dos(&composed, page).map(Into::into));
+            let encodings = encodings.chain(dos_encodings).chain([decomposed]);
+            fingerprints.extend(encodings.map(|bytes| Fingerprint::Bytes(trim_bytes(&bytes).to_ascii_lowercase())));
         }
         let mut hashes: Vec<_> = fingerprints
             .iter()
@@ -87,6 +121,23 @@ impl DamageIndex {
         hashes.sort_unstable();
         hashes.dedup();
         hashes
+    }
+}
+
+fn encode_dos(text: &str, code_page: &str) -> Option<Vec<u8>> {
+    let encode_character = |character: char| match character.is_ascii() {
+        true => Some(character as u8),
+        false => code_page.chars().position(|other| other == character).map(|index| 0x80 + index as u8),
+    };
+    text.chars().map(encode_character).collect()
+}
+
+/// The byte 0xA0 is a letter in DOS code pages, and a no-break space, which the table reader trims, in Windows ones.
+fn trim_bytes(bytes: &[u8]) -> &[u8] {
+    let is_visible = |byte: &u8| !matches!(byte, b' ' | 0xa0);
+    match (bytes.iter().position(is_visible), bytes.iter().rposition(is_visible)) {
+        (Some(first_index), Some(last_index)) => &bytes[first_index..=last_index],
+        _ => bytes,
     }
 }
 
@@ -140,7 +191,12 @@ mod tests {
         let cases = [
             ("März", &["M√§rz", "MÃ¤rz", "M‰rz", "MŠrz", "MĂ¤rz", "M├ñrz", "MaÃàrz", "M?rz", "M\u{fffd}rz", "Mrz"][..]),
             ("счёт 7", &["СЃС‡С‘С‚ 7", "ñ÷¸ò 7"]),
-            ("červen", &["èerven"]),
+            ("červen", &["èerven", "Ÿerven"]),
+            ("Miete März", &["Miete M„rz"]),
+            ("Café 7", &["Caf‚ 7"]),
+            ("año Bogotá", &["a¤o Bogot"]),
+            ("Opłata, część 2", &["Op³ata, czê¶æ 2"]),
+            ("аванс 7", &["ў\u{a0}\u{ad}б 7"]),
             ("请求", &["ÇëÇó", "璇锋眰"]),
         ];
         for (original, copies) in cases {

@@ -17,7 +17,8 @@ use serde::Serialize;
 
 use crate::{
     encoding_damage::DamageIndex,
-    reference::{ReferenceFormat, check_idempotency_key, check_reference},
+    payment_matching::{RowErrors, format_row_errors},
+    reference::{ReferenceFormat, check_idempotency_key, check_reference, is_protected_key},
 };
 
 const MAX_PAYMENT_COUNT: usize = 2_000_000;
@@ -89,6 +90,10 @@ pub struct PaymentFile {
     pub(crate) truncated_indexes: HashMap<PaymentKey, Vec<usize>>,
     pub(crate) key_indexes: HashMap<IdempotencyKey, usize>,
     pub(crate) damage_index: DamageIndex,
+    /// The index of each payment that is valid only if it has settled, and the cause.
+    ambiguities: Vec<(usize, &'static str)>,
+    /// Of the latest amount with one or two decimals.
+    decimal_mark: Option<char>,
     /// By their text. Validating an address costs more than the rest of a row.
     recipients: HashMap<String, PublicKey>,
     /// Indexed by asset.
@@ -174,7 +179,9 @@ impl PaymentFile {
         }
         if let Some(&earlier_index) = self.damage_index.find_payments(&transfer).first() {
             let row_number = self.payments[earlier_index].row_number;
-            return Err(format!("row {row_number} differs only in the text encoding of reference {reference:?}"));
+            return Err(format!(
+                "row {row_number} differs only in the text encoding or date format of reference {reference:?}"
+            ));
         }
         let (lane, nonce) = if row.get_text("idempotency_key").is_empty() {
             (PaymentKey::from_transfer(&transfer).compute_lane(), None)
@@ -189,6 +196,7 @@ impl PaymentFile {
             }
             (idempotency_key.lane, Some(idempotency_key.nonce))
         };
+        self.record_ambiguities(row, index);
         if let Some(truncated) = key.truncate_digits() {
             self.truncated_indexes.entry(truncated).or_default().push(index);
         }
@@ -205,6 +213,42 @@ impl PaymentFile {
             has_unterminated_asset: row.may_be_truncated("asset"),
             has_quoted_reference: may_have_edited_reference(row),
         });
+        Ok(())
+    }
+
+    /// Earlier releases have paid such rows, so they are refused only while they are unpaid.
+    fn record_ambiguities(&mut self, row: &TableRow, index: usize) {
+        if is_protected_key(row.get_text("idempotency_key")) {
+            let cause = "idempotency_key starts with an apostrophe or a quotation mark, so another program may send this \
+                         payment under the key without it; write only the key, with no space before a quoted cell";
+            self.ambiguities.push((index, cause));
+        }
+        let amount = row.get_text("amount").trim_start_matches(|character: char| !character.is_ascii_digit());
+        let Some(mark_index) = amount.rfind(['.', ',']) else { return };
+        let (whole, mark, fraction) =
+            (&amount[..mark_index], amount[mark_index..].chars().next(), &amount[mark_index + 1..]);
+        if fraction.bytes().take_while(u8::is_ascii_digit).count() >= 3 {
+            return;
+        }
+        // An export with decimal commas has another separator.
+        let may_be_group =
+            !row.is_comma_separated() && whole.len() <= 3 && !whole.starts_with('0') && is_number(fraction);
+        if may_be_group && mark != self.decimal_mark && row.may_be_truncated("amount") {
+            let cause = "the file ends in the amount, which may be truncated inside a thousands group; if it is complete, \
+                         add a line break";
+            self.ambiguities.push((index, cause));
+        }
+        self.decimal_mark = mark;
+    }
+
+    /// Refuses the unpaid rows with a cell that has two readings.
+    pub(crate) fn check_ambiguities(&self) -> Result<()> {
+        let rows = self.ambiguities.iter().map(|&(index, cause)| (&self.payments[index], cause));
+        let errors: RowErrors = rows
+            .filter(|(row, _)| row.result.status == PaymentStatus::Unpaid)
+            .map(|(row, cause)| (row.row_number, cause.into()))
+            .collect();
+        ensure!(errors.is_empty(), "{} unpaid rows are ambiguous:{}", errors.len(), format_row_errors(&errors));
         Ok(())
     }
 

@@ -115,7 +115,7 @@ impl PaymentFile {
                 }
             }
         }
-        let difference = "in another text encoding; remove the row";
+        let difference = "in another text encoding or date format; remove the row";
         matches.extend(self.damage_index.find_payments(transfer).into_iter().map(|index| (index, Some(difference))));
         matches
     }

@@ -141,6 +141,7 @@ impl PaymentRun {
                 run.mark_recorded_cancellations(predecessors)?;
             }
             run.file.check_last_asset(run.client.genesis())?;
+            run.file.check_ambiguities()?;
             run.check_balances(&account)?;
             run.check_reserves(&account).await?;
         }

@@ -8,6 +8,21 @@ use nilvara_types::MAX_REFERENCE_BYTES;
 use crate::encoding_damage::is_encoding_damaged;
 
 const MONTH_NAMES: &str = "january february march april may june july august september october november december";
+/// The twelve months of each language. A slash separates the forms of one month that are no prefix of each other.
+const LOCALIZED_MONTH_NAMES: [&str; 12] = [
+    "januar/jänner februar märz/mrz april mai juni juli august september oktober november dezember",
+    "januari februari maart/mrt april mei juni juli augustus september oktober november december",
+    "januari februari mars/marts april maj juni juli augusti september oktober november desember",
+    "janvier février mars avril mai juin juillet août septembre octobre novembre décembre",
+    "enero febrero marzo abril mayo junio julio agosto septiembre octubre noviembre diciembre",
+    "janeiro fevereiro março abril maio junho julho agosto setembro outubro novembro dezembro",
+    "gennaio febbraio marzo aprile maggio giugno luglio agosto settembre ottobre novembre dicembre",
+    "styczeń luty marzec kwiecień maj czerwiec lipiec sierpień wrzesień październik listopad grudzień",
+    "ocak şubat mart nisan mayıs haziran temmuz ağustos eylül ekim kasım aralık",
+    "januari februari maret april mei juni juli agustus/agt september oktober november desember",
+    "январь февраль март апрель май июнь июль август сентябрь октябрь ноябрь декабрь",
+    "января февраля марта апреля мая июня июля августа сентября октября ноября декабря",
+];
 const FORMULA_ERRORS: [&str; 7] = ["#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
 
 /// Refuses the forms that a spreadsheet produces from an idempotency key, since the row would get another key.
@@ -23,6 +38,11 @@ pub(crate) fn check_idempotency_key(key: &str, is_quoted: bool) -> Result<(), St
         ));
     }
     Ok(())
+}
+
+/// Matches a key cell that an exporter may have protected, as `="00123"` or `'00123`.
+pub(crate) fn is_protected_key(key: &str) -> bool {
+    key.starts_with('\'') || key.trim_start_matches(['=', ' ']).starts_with('"')
 }
 
 /// Matches a formula that computes with text, and the value of a formula that has failed.
@@ -67,6 +87,7 @@ impl ReferenceFormat {
     pub(crate) fn format_reference(self, reference: &str) -> Cow<'_, str> {
         let is_text = reference.chars().next().is_none_or(char::is_alphabetic)
             && !is_date(reference)
+            && parse_localized_date(reference).is_none()
             && !["true", "false"].iter().any(|word| reference.trim().eq_ignore_ascii_case(word));
         if is_text || matches!(self, Self::Raw) { reference.into() } else { format!("'{reference}").into() }
     }
@@ -90,6 +111,21 @@ fn is_date(text: &str) -> bool {
         && !is_serial_number
         && parts.clone().any(is_digits)
         && parts.all(|part| if is_digits(part) { part.len() <= 4 } else { is_month(part) })
+}
+
+/// Returns the month index of a date such as `Oktober 2027` or `01. Okt`, and the last two digits of its day and year.
+pub(crate) fn parse_localized_date(text: &str) -> Option<(usize, Vec<u16>)> {
+    let (mut word, mut numbers) = (None, Vec::new());
+    for part in text.split(|character: char| !character.is_alphanumeric()).filter(|part| !["", "de"].contains(part)) {
+        match (part.parse::<u16>(), part.len()) {
+            (Ok(number), 1 | 2) | (Ok(number @ 1900..2100), 4) => numbers.push(number % 100),
+            (Err(_), _) if word.is_none() => word = Some(part),
+            _ => return None,
+        }
+    }
+    let word = word.filter(|word| word.chars().count() >= 3 && (1..=2).contains(&numbers.len()))?.to_lowercase();
+    let is_match = |forms: &str| forms.split('/').any(|form| form.starts_with(&word));
+    Some((LOCALIZED_MONTH_NAMES.iter().find_map(|names| names.split(' ').position(is_match))?, numbers))
 }
 
 fn starts_with_ignoring_case(text: &str, prefix: &str) -> bool {
@@ -124,7 +160,9 @@ mod tests {
 
     #[test]
     fn output_references_stay_text() {
-        for reference in ["=1+1", "+1", "-1", "@A1", "\t=1", " =1", "007", "1E5", "May-27", "TRUE", "'a", "＝1"] {
+        for reference in
+            ["=1+1", "+1", "-1", "@A1", "\t=1", " =1", "007", "1E5", "May-27", "Okt 27", "TRUE", "'a", "＝1"]
+        {
             assert_eq!(ReferenceFormat::Spreadsheet.format_reference(reference), format!("'{reference}"));
             assert_eq!(ReferenceFormat::Raw.format_reference(reference), reference);
         }

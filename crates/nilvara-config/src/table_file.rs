@@ -83,6 +83,10 @@ impl TableRow<'_> {
         self.header.find_index(column).and_then(|index| self.reader.record.get(index)).unwrap_or_default().trim()
     }
 
+    pub fn is_comma_separated(&self) -> bool {
+        self.header.separator == b','
+    }
+
     pub fn is_quoted(&self, column: &str) -> bool {
         let are_quoted = self.reader.check_quotes(usize::MAX).unwrap_or_default();
         self.header.find_index(column).is_some_and(|index| are_quoted.get(index) == Some(&true))

@@ -54,3 +54,12 @@ async fn complete_file_without_a_last_line_break_does_not_block_a_number_of_the_
     assert_eq!(pay_rows(&node, &format!("{recipient},USD,1.00,00012")).await, [1, 0, 0]);
     assert!(prepare_run(&[&node], &format!("{recipient},USD,1.00,00125\n")).await.is_ok(), "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn comma_separated_file_that_ends_inside_a_thousands_group_is_refused() {
+    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+    let complete = format!("recipient,reference,asset,amount\n{},INV-1,USD,1.250.000", derive_address(FIRST_RECIPIENT));
+    fs::write(&file, complete.strip_suffix("0.000").unwrap()).unwrap();
+    assert!(prepare_file(&node, file.path(), &Predecessors::default()).await.is_err(), "known issue");
+}

@@ -296,3 +296,92 @@ async fn follower_of_the_sender_delivers_no_padding() {
     let mut follower = create_client(&[&node]).follow_events(&[derive_address(0)], node.create_cursor(1, 0));
     assert_eq!(follower.receive_payment().await.unwrap().id, *payment.id());
 }
+
+#[tokio::test]
+async fn idempotency_key_with_two_readings_is_refused_unless_its_row_is_paid() {
+    for key in [r#"="00123""#, r#""order-8""#, "'00124"] {
+        let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+        let row = format!("{},USD,1,INV-1, {key}\n", derive_address(FIRST_RECIPIENT));
+        std::fs::write(&file, format!("recipient,asset,amount,reference,idempotency_key\n{row}")).unwrap();
+        let prepare_file = async || reruns::prepare_file(&node, file.path(), &Predecessors::default()).await;
+        assert!(prepare_file().await.is_err_and(|error| error.to_string().contains("row 2: idempotency_key")), "{key}");
+        let wallet = Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
+        let transfer = Transfer { reference: "INV-1".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+        node.finalize_until(wallet.send_transfer_once(transfer, key, WaitOptions::default())).await.unwrap();
+        assert_eq!(settle_run(&node, &mut prepare_file().await.unwrap()).await, [0, 1, 0], "{key}");
+    }
+}
+
+#[tokio::test]
+async fn date_in_another_format_is_not_paid_again() {
+    let format_row = |reference: &str| format!("{},USD,1,{reference}\n", derive_address(FIRST_RECIPIENT));
+    for references in [
+        ["Oktober 2027", "Okt 27"],
+        ["Mrz 27", "MÄRZ 2027"],
+        ["janvier 2027", "janv.-27"],
+        ["enero de 2027", "ene-27"],
+        ["1 Oktober", "01. Okt"],
+        ["октябрь 2027", "окт.27"],
+    ] {
+        let (node, [first, second]) = (TestNode::start(), references.map(format_row));
+        let concurrent_run = prepare_run(&[&node], &second).await.unwrap();
+        assert_eq!(pay_rows(&node, &first).await, [1, 0, 0]);
+        assert!(get_error(&node, &second).await.contains(references[0]));
+        node.finalize_transactions(&concurrent_run.sign_round().await.unwrap().0);
+        assert_eq!(pay_rows(&node, &first).await, [0, 1, 0]);
+        assert_paid_once(&node, 1).await;
+    }
+    let references = ["Okt 2027", "Okt 2028", "Dez 2027", "Miete Okt 27", "OUT-0127", "INV-27", "INV-2027"];
+    assert_eq!(pay_rows(&TestNode::start(), &references.map(format_row).concat()).await, [7, 0, 0]);
+}
+
+/// Signs one row with each pair of a key and `includes_other_lanes`, and returns how many of the transactions settle.
+async fn count_settled_copies(copies: [(&str, bool); 2]) -> u64 {
+    let (node, file, mut rounds) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap(), Vec::new());
+    for (key, includes_other_lanes) in copies {
+        let row = format!("{},USD,0.01,INV-1,{key}\n", derive_address(FIRST_RECIPIENT));
+        std::fs::write(&file, format!("recipient,asset,amount,reference,idempotency_key\n{row}")).unwrap();
+        let payments = PaymentFile::read(file.path(), Default::default(), node.genesis()).unwrap();
+        let (client, scope) = (create_client(&[&node]), HistoryScope { includes_other_lanes, ..create_scope() });
+        let run = PaymentRun::prepare(client, derive_account_key(0), payments, scope, &Predecessors::default()).await;
+        rounds.push(run.unwrap().sign_round().await.unwrap().0);
+    }
+    for transactions in rounds {
+        node.finalize_transactions(&transactions);
+    }
+    known_issues::get_dollar_balance(&node, FIRST_RECIPIENT).await
+}
+
+#[tokio::test]
+async fn open_rows_that_differ_only_in_their_idempotency_key_settle_once() {
+    for [first_key, second_key] in [["a", ""], ["", "a"], ["a", "b"]] {
+        for includes_other_lanes in [false, true] {
+            let copies = [(first_key, includes_other_lanes), (second_key, includes_other_lanes)];
+            assert_eq!(count_settled_copies(copies).await, 1, "{copies:?}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn open_keyed_row_excludes_its_copy_without_the_key_that_ignores_other_transfers() {
+    assert_eq!(count_settled_copies([("a", true), ("", false)]).await, 1, "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn date_in_an_unlisted_language_is_not_paid_again_in_its_short_form() {
+    let (node, recipient) = (start_node_with_previous_release_row("říjen 2027"), derive_address(FIRST_RECIPIENT));
+    assert!(prepare_run(&[&node], &format!("{recipient},USD,1,X.27\n")).await.is_err(), "known issue");
+}
+
+#[tokio::test]
+async fn follower_delivers_a_transfer_to_its_sender_that_only_resembles_padding() {
+    for (amount, reference) in [(1, "guard duty"), (600, "guard 0123456789abcdef")] {
+        let node = TestNode::start();
+        let payment = node.sign_transfer(0, 0, Transfer { reference: reference.into(), ..create_transfer(0, amount) });
+        node.finalize_transactions(&[payment.clone(), node.sign_transfer(1, 0, create_transfer(0, 5))]);
+        let mut follower = create_client(&[&node]).follow_events(&[derive_address(0)], node.create_cursor(1, 0));
+        assert_eq!(follower.receive_payment().await.unwrap().id, *payment.id());
+    }
+}

@@ -92,3 +92,23 @@ async fn truncated_row_is_recognized_without_the_other_rows_of_its_file_and_at_t
         assert!(get_error(&node, &format!("{start},{complete}\n")).await.contains("may be truncated"));
     }
 }
+
+#[tokio::test]
+async fn last_amount_that_can_end_inside_a_thousands_group_needs_a_line_break() {
+    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+    let prepare_amounts = async |amounts: &[&str]| {
+        let format_row = |(index, amount)| format!("\n{};INV-{index};USD;{amount}", derive_address(FIRST_RECIPIENT));
+        let rows = String::from_iter(amounts.iter().enumerate().map(format_row));
+        std::fs::write(&file, format!("recipient;reference;asset;amount{rows}")).unwrap();
+        reruns::prepare_file(&node, file.path(), &Predecessors::default()).await
+    };
+    for amounts in [&["12.50"][..], &["1,25"], &["$1,25"], &["7,00", "12.50"], &["7", "12.50"]] {
+        let run = prepare_amounts(amounts).await;
+        assert!(run.is_err_and(|error| error.to_string().contains("may be truncated")), "{amounts:?}");
+    }
+    for amounts in [&["0.50"][..], &["1000.00"], &["1,000.00"], &["12.50 USD"], &["7.00", "7", "12.50"]] {
+        assert!(prepare_amounts(amounts).await.is_ok(), "{amounts:?}");
+    }
+    assert_eq!(settle_run(&node, &mut prepare_amounts(&["12.50\n"]).await.unwrap()).await, [1, 0, 0]);
+    assert!(prepare_amounts(&["12.50"]).await.is_ok(), "a paid row sends nothing");
+}
