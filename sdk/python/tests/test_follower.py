@@ -89,7 +89,7 @@ def test_follower_of_the_sender_delivers_no_padding(devnet: Devnet) -> None:
     payer, sender = (Wallet(client, key, 124) for key in devnet.keys[1:3])
     follower, reference = client.follow_payments(sender.address, client.get_latest_cursor()), "guard 0123456789abcdef"
     # Only the first transfer has both the sender and the reference of a padding.
-    transfers = [Transfer(sender.address, "USD", 1, text) for text in (reference, "own")]
+    transfers = [Transfer(sender.address, "USD", "0.01", text) for text in (reference, "own")]
     [own] = sender.settle_transactions(sender.sign_transfers(transfers, transfers_per_transaction=2))
     other = payer.send_transfer(transfers[0])
     references = {}

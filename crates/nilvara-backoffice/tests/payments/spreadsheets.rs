@@ -385,3 +385,21 @@ async fn follower_delivers_a_transfer_to_its_sender_that_only_resembles_padding(
         assert_eq!(follower.receive_payment().await.unwrap().id, *payment.id());
     }
 }
+
+#[tokio::test]
+async fn file_that_was_saved_with_another_separator_pays_no_row_again() {
+    for (separator, padding) in [(";", ","), (",", ";;")] {
+        let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+        let prepare_lines = async |header_end: &str, row_end: &str| {
+            let row = format!("{},USD,1,INV-1", derive_address(FIRST_RECIPIENT));
+            let [header, row] = ["recipient,asset,amount,reference", &row].map(|line| line.replace(',', separator));
+            std::fs::write(&file, format!("{header}{header_end}\n{row}{row_end}\n")).unwrap();
+            reruns::prepare_file(&node, file.path(), &Predecessors::default()).await
+        };
+        assert_eq!(settle_run(&node, &mut prepare_lines("", "").await.unwrap()).await, [1, 0, 0]);
+        let run = prepare_lines(padding, padding).await;
+        assert!(run.is_err_and(|error| error.to_string().contains("another separator")), "{padding}");
+        assert_eq!(settle_run(&node, &mut prepare_lines(padding, "").await.unwrap()).await, [0, 1, 0]);
+        assert!(prepare_lines(&format!("{separator}note{padding}"), &format!("2{separator}{padding}")).await.is_ok());
+    }
+}
