@@ -385,7 +385,7 @@ class PaymentJournal:
         """Yields the path and an in-memory copy of each record of a killed process. Needs the directory's lock."""
         for path in list_records(self._directory, prefix):
             content = None
-            # A buffered file has a lock, for which `close` would wait forever in a child that is forked during the read.
+            # A buffered file has a lock, for which `close` would wait forever in a child forked during the read.
             with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
                 register_fork_handler(file, lambda inherited: inherited.close())
                 # The owner removes a record before it releases the lock.
