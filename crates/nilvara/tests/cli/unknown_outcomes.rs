@@ -56,6 +56,9 @@ async fn exchange_show_reports_withheld_finality() {
     node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
     let result = run_on_node(&directory, &node, "exchange show offer.json").await.parse_json(0);
     assert_eq!(result["withheld_reason"], "insufficient_signers");
+    let text =
+        crate::run_command(directory.path(), &format!("exchange show offer.json --node {}", node.url())).await.stdout;
+    assert!(text.contains("withheld (insufficient_signers)"), "{text}");
 }
 
 /// Returns another reference with the lock of `INV-1`.
