@@ -16,11 +16,11 @@ use crate::{
     error::PathContext,
     history::History,
     index::Index,
+    index_merge_policy::list_merge_ranges,
     index_run::{Entry, Run, RunHeader},
     worker::{Worker, WriteFailure},
 };
 
-const MERGE_WIDTH: usize = 8;
 /// Limits the arrays that a look-up searches, and the blocks that recovery reads again.
 const MAX_UNFLUSHED_BLOCKS: usize = 256;
 const MAX_QUEUED_BLOCKS: usize = 16;
@@ -149,26 +149,20 @@ impl Index {
         Ok(())
     }
 
-    /// Deletes the runs below `first_height`, and merges until no level has [`MERGE_WIDTH`] consecutive runs whose merge
-    /// fits on the disk.
+    /// Deletes the runs below `first_height`, and performs every merge that fits on the disk.
     fn compact_runs(&self, first_height: u64, options: &StoreOptions) -> Result<()> {
         let runs = self.get_view().runs.clone();
         self.replace_runs(&runs[..runs.partition_point(|run| run.header.last_height < first_height)], Vec::new())?;
         drop(runs);
         loop {
             let usable_bytes = read_available_bytes(&self.directory)?.saturating_sub(options.reserved_bytes);
-            let is_mergeable = |runs: &&[Arc<Run>]| {
-                let headers = runs.iter().map(|run| run.header);
-                headers
-                    .clone()
-                    .map(|header| header.level)
-                    .all_equal_value()
-                    .is_ok_and(|level| level < options.max_index_level)
-                    && headers.tuple_windows().all(|(lower, upper)| lower.last_height + 1 == upper.first_height)
-                    && sum_run_bytes(runs) < usable_bytes
-            };
             let runs = self.get_view().runs.clone();
-            let Some(inputs) = runs.windows(MERGE_WIDTH).find(is_mergeable) else { return Ok(()) };
+            let headers = runs.iter().map(|run| run.header).collect_vec();
+            // Only the archive's index allows gaps, and the backfill extends it downward.
+            let ranges = list_merge_ranges(&headers, options.max_index_level, self.allows_gaps);
+            let inputs =
+                ranges.into_iter().map(|range| &runs[range]).find(|inputs| sum_run_bytes(inputs) < usable_bytes);
+            let Some(inputs) = inputs else { return Ok(()) };
             self.merging_bytes.store(sum_run_bytes(inputs), Ordering::SeqCst);
             let result = self
                 .merge_runs(inputs, options.reserved_bytes)

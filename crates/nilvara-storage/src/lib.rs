@@ -17,6 +17,7 @@ mod history;
 mod identity;
 mod index;
 mod index_maintenance;
+mod index_merge_policy;
 mod index_run;
 mod lineage;
 mod log;
