@@ -149,7 +149,7 @@ impl Index {
         Ok(())
     }
 
-    /// Deletes the runs below `first_height`, and performs every merge that fits on the disk.
+    /// Deletes the runs below `first_height`, and performs every merge of intact runs that fits on the disk.
     fn compact_runs(&self, first_height: u64, options: &StoreOptions) -> Result<()> {
         let runs = self.get_view().runs.clone();
         self.replace_runs(&runs[..runs.partition_point(|run| run.header.last_height < first_height)], Vec::new())?;
@@ -160,8 +160,9 @@ impl Index {
             let headers = runs.iter().map(|run| run.header).collect_vec();
             // Only the archive's index allows gaps, and the backfill extends it downward.
             let ranges = list_merge_ranges(&headers, options.max_index_level, self.allows_gaps);
-            let inputs =
-                ranges.into_iter().map(|range| &runs[range]).find(|inputs| sum_run_bytes(inputs) < usable_bytes);
+            let inputs = ranges.into_iter().map(|range| &runs[range]).find(|inputs| {
+                sum_run_bytes(inputs) < usable_bytes && !inputs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed))
+            });
             let Some(inputs) = inputs else { return Ok(()) };
             self.merging_bytes.store(sum_run_bytes(inputs), Ordering::SeqCst);
             let result = self
@@ -211,14 +212,22 @@ impl Index {
 }
 
 fn maintain_indexes(StoreReader { history, index, archive_index, options, .. }: &StoreReader) -> Result<()> {
+    // The next block repeats a failed step, by when the damaged run or block may have been replaced.
+    let postpone_failure = |result: Result<()>| match result {
+        Err(error) if error.is_out_of_space() || error.is_damage() => {
+            tracing::warn!(%error, "postponed the maintenance of the index");
+            Ok(())
+        }
+        result => result,
+    };
     let first_height = history.view.read().get_first_height();
-    index.repair_runs(history, |height| history.list_log_heights(height), options)?;
+    postpone_failure(index.repair_runs(history, |height| history.list_log_heights(height), options))?;
     if archive_index.get_view().runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) {
         let _guard = archive_index.coverage_lock.lock();
-        archive_index.repair_runs(history, |height| height.., options)?;
+        postpone_failure(archive_index.repair_runs(history, |height| height.., options))?;
     }
-    index.compact_runs(first_height, options)?;
-    archive_index.compact_runs(first_height, options)
+    postpone_failure(index.compact_runs(first_height, options))?;
+    postpone_failure(archive_index.compact_runs(first_height, options))
 }
 
 /// Adds blocks to the log's [`Index`], and owns the threads of both indexes.
@@ -233,11 +242,6 @@ impl IndexWriter {
         let merger =
             Worker::spawn("index-merge", 1, options, failure.clone(), move |()| match maintain_indexes(&merged) {
                 Err(_) if merged.index.require_open().is_err() => Ok(()),
-                // The next block repeats the work, by when the damaged run or block may have been replaced.
-                Err(error) if error.is_out_of_space() || error.is_damage() => {
-                    tracing::warn!(%error, "postponed the maintenance of the index");
-                    Ok(())
-                }
                 result => result,
             });
         merger.replace_job(());

@@ -136,6 +136,24 @@ fn an_index_run_with_a_damaged_page_is_rebuilt_while_the_store_runs() {
 }
 
 #[test]
+fn an_index_run_that_cannot_be_rebuilt_does_not_stop_other_merges() {
+    let fixture = Fixture::new(70, 200, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=5).unwrap();
+    flip_bit(&fixture.list_files("index", "run")[1]);
+    flip_bit(&fixture.list_files("log", "log")[1]);
+    let (mut store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    assert!(reader.read_executed_block(2).is_err());
+    // These look-ups read every page of the run, which marks it as damaged before the first merge.
+    let ids = fixture.get_block(2).payload.iter().map(|transaction| transaction.id());
+    assert!(ids.filter(|id| reader.find_transaction(&id.lane_key, id.sequence).is_err()).count() > 0);
+    fixture.commit_heights(&mut store, 6..=66).unwrap();
+    let is_merged = |path: &std::path::PathBuf| path.ends_with("000000000003-000000000066.run");
+    wait_until(|| fixture.list_files("index", "run").iter().any(is_merged));
+    fixture.assert_held(&reader, 3..=66);
+}
+
+#[test]
 fn a_disk_short_of_space_is_pruned_to_its_snapshot_and_not_refilled() {
     let mut fixture = Fixture::new(80, 6, SMALL_FILES);
     let (mut store, _) = fixture.open_store().unwrap();
