@@ -196,3 +196,34 @@ The tenfold miner that leaves after a minute still stalls finality for 23.7 s. T
 | A tenfold fall of the hash rate on `one-block` or `k51` | The work is within 25% after 1,827 s |
 | A hundredfold fall on `fast` | After 293 s |
 | Three quarters of the votes have a clock at a tenth of its speed | The work reaches 9.3 times the ideal one within 60 heights |
+
+## Attempts after 8316ec6
+
+The stall of the tenfold miner (K40) is [fixed](bug-k40-tenfold-miner-stalls-its-own-node.md). The other attempts failed, and are not in the code.
+
+### Chosen delays (K38, K39)
+
+The longest stall in the selected draw above, against a limit of 60 s:
+
+| Change in backoff | `leader-suppression` | `forced-backoff` |
+|---|---|---|
+| None | 128.2 s | 84.2 s |
+| Ranks due at `2.5Δ · log6(5 + i)` | 114.4 s | 79.6 s |
+| At `2.5Δ · log16(15 + i)` | 130.3 s | 78.2 s |
+| Eight fallback blocks instead of two | 121.4 s | 84.2 s |
+
+With every delay at `Δ` a height takes over 6 s, and the liveness proof needs rank 1 to wait `2.5Δ`. So six heights of the attacker take about 66 s at any spacing (computed).
+A fix must keep it from leading them, and demoting a key does nothing against 100 keys.
+
+### Retargeting (K41)
+
+In the model of `chain/tests/retarget.rs`:
+
+| Change of rule C6 | Tenfold fall on `one-block`, `k51` (limit 600 s) | Hundredfold fall on `fast` (limit 65 s) | Other tests |
+|---|---|---|---|
+| None | 1,827 s, 1,826 s | 293 s | Pass |
+| A step down of up to 16-fold | 1,776 s, 1,757 s | 276 s | Pass |
+| Also keep intervals of up to 200 times the median | 1,273 s, 1,214 s | 156 s | An outage lowers the work to 0.7, and false timestamps exceed their limit |
+
+The four settling heights alone take 600 s after a tenfold fall on the slow profiles (computed), and they are what keeps one leader from choosing the times.
+A majority's false timestamps raised the work over ninefold in each variant. Every node validates `vote_work`, so any of these changes also needs a new block version.

@@ -13,8 +13,8 @@ use crate::{BlockTree, TreeBlock};
 #[derive(Clone, Copy, Debug)]
 struct Anchor {
     time: Duration,
-    /// The larger `vote_work` of the stored block and the tip at `time`. The bound holds for any unit, but votes of over
-    /// 2.4 units are too few to establish it.
+    /// The largest of `own_vote_work` and the `vote_work` of the stored block and the tip at `time`. The bound holds for any
+    /// unit, but votes of over 2.4 units are too few to establish it.
     unit: Work,
 }
 
@@ -69,9 +69,13 @@ pub(crate) struct VoteRiskTracker {
     /// The work of the votes since `rate_time`.
     recent_work: f64,
     recent_own_work: f64,
+    /// The part that this engine has mined. Anybody can mine the rest of `recent_own_work`.
+    pub recent_mined_work: f64,
     rate_time: Duration,
     hash_rate: f64,
     own_hash_rate: f64,
+    /// The `vote_work` at which this node alone would mine the target vote rate. Rule C6 rises to at least this.
+    own_vote_work: f64,
     /// `hash_rate` without its initial value, and the largest that it has been.
     observed_hash_rate: f64,
     peak_hash_rate: f64,
@@ -90,7 +94,9 @@ impl VoteRiskTracker {
             last_vote_time: now,
             recent_work: 0.0,
             recent_own_work: 0.0,
+            recent_mined_work: 0.0,
             own_hash_rate: 0.0,
+            own_vote_work: 0.0,
             rate_time: now,
             hash_rate,
             observed_hash_rate: 0.0,
@@ -101,6 +107,7 @@ impl VoteRiskTracker {
     /// Records a vote's hash or a prepare's nonce that this engine has just made on a block of `height`.
     pub fn record_anchor(&mut self, now: Duration, tree: &BlockTree, height: u64, value: Hash) {
         let unit = tree.stored().block.header().vote_work.max(tree.tip().block.header().vote_work);
+        let unit = unit.max(self.own_vote_work as Work);
         self.anchors.insert(value, (height, Anchor { time: now, unit }));
     }
 
@@ -184,8 +191,8 @@ impl VoteRiskTracker {
         self.recent_own_work += if is_own { work as f64 } else { 0.0 };
     }
 
-    /// Folds the recent votes into a moving average over about `window`.
-    pub fn update_hash_rate(&mut self, now: Duration, window: Duration) {
+    /// Folds the recent votes into a moving average over about `window`, or a block interval for `own_vote_work`.
+    pub fn update_hash_rate(&mut self, now: Duration, window: Duration, parameters: &Parameters) {
         let elapsed = now - std::mem::replace(&mut self.rate_time, now);
         let work = std::mem::take(&mut self.recent_work);
         let own_work = std::mem::take(&mut self.recent_own_work);
@@ -194,6 +201,9 @@ impl VoteRiskTracker {
         {
             *rate = (*rate * window.as_secs_f64() + work) / (window + elapsed).as_secs_f64();
         }
+        let interval_count = elapsed.div_duration_f64(Duration::from_millis(parameters.block_interval_ms));
+        let added_vote_work = std::mem::take(&mut self.recent_mined_work) / f64::from(parameters.votes_per_block);
+        self.own_vote_work = (self.own_vote_work + added_vote_work) / (1.0 + interval_count);
         self.peak_hash_rate = self.peak_hash_rate.max(self.observed_hash_rate);
     }
 

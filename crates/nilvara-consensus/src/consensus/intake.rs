@@ -71,6 +71,7 @@ impl Consensus {
         if let Some(parent) = self.tree.find_block(&vote.parent()) {
             self.vote_bound.record_anchor(self.now.monotonic, &self.tree, parent.height(), vote.hash());
             self.vote_bound.last_vote_time = self.now.monotonic;
+            self.vote_bound.recent_mined_work += parent.block.header().vote_work as f64;
             self.receive_vote(LOCAL_PEER, vote);
         }
     }

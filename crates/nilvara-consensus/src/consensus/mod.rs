@@ -377,7 +377,7 @@ impl Consensus {
         if was_paused || was_cut_off {
             self.start_hold();
         }
-        self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout);
+        self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout, &self.genesis.parameters);
         self.raise_configured_rate();
         self.update_vote_risks();
         self.prune_state();

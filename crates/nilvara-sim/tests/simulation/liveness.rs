@@ -102,13 +102,12 @@ fn the_work_stops_rising_once_a_tenfold_miner_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_tenfold_miner_that_leaves_after_a_minute_stalls_for_under_20_seconds() {
     let faults = ["30s miner 0 10x", "90s miner 0 0x"];
     let mut options = create_options(LivenessAttack::ReportReordering, 100, 190, &faults);
     (options.node_count, options.delay_mode, options.parameters.initial_vote_work) = (13, DelayMode::Ordinary, 8);
     let stall_seconds = run_within_limits(&options).longest_stall_seconds;
-    assert!(stall_seconds < 20.0, "known issue: a stall of {stall_seconds} s");
+    assert!(stall_seconds < 20.0, "a stall of {stall_seconds} s");
 }
 
 /// Returns the longest stall under chosen delays. In this seed's leader draw, the attacker leads the heights 4 to 9.
