@@ -23,6 +23,8 @@ pub struct ConsensusStatus {
     pub reference_vote_rate: f64,
     /// Whether finality is withheld for lack of hash rate, also if `withheld_reason` has an earlier cause.
     pub is_hash_rate_low: bool,
+    /// Whether no certificate can make a block final, because a key with two thirds counts as the attacker's (rule F1).
+    pub has_dominant_key: bool,
     /// Whether leaders are ranked by rule L5.
     pub is_in_backoff: bool,
     /// The validated blocks above the stored ones, by ascending height.

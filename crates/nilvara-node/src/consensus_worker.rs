@@ -370,6 +370,13 @@ impl ConsensusWorker {
                  node, first set a recent consensus.checkpoint"
             );
         }
+        if status.has_dominant_key && !previous.has_dominant_key {
+            tracing::warn!(
+                largest_key_share = status.signing.largest_key_share,
+                "one key has two thirds of the weight and could fork alone, so no block becomes final; lower its \
+                 hash_rate or raise the others', and wait until the signer window has followed"
+            );
+        }
         if let (Some(required_share), None) =
             (status.signing.required_report_share, previous.signing.required_report_share)
         {

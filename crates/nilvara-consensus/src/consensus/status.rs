@@ -40,6 +40,8 @@ impl Consensus {
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
             reference_vote_rate: self.get_vote_hash_rates().finality / vote_work as f64,
             is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
+            has_dominant_key: self.is_active()
+                && self.table().compute_largest_share().min(self.signer_bound().finality.attacker_share) >= 2.0 / 3.0,
             is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),

@@ -130,6 +130,19 @@ fn a_key_with_a_third_of_the_hash_rate_counts_as_the_attackers() {
     assert!(cluster.nodes[2].disk.stored_blocks.iter().all(|(_, risk)| risk.signer_risk <= 1e-9));
 }
 
+#[test]
+fn the_status_names_a_key_with_two_thirds_only_if_it_stops_finality() {
+    for (weights, expected) in [([1, 1, 1, 1], true), ([7, 1, 1, 1], false)] {
+        let mut cluster = Cluster::with_weights(&weights, create_parameters());
+        cluster.nodes.iter_mut().zip([48, 6, 6, 6]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+        run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+        restart_from_snapshot(&mut cluster, 1, None);
+        assert_eq!(cluster.get_status(1).has_dominant_key, expected, "weights {weights:?}");
+        cluster.run_seconds(8.0);
+        assert_eq!(is_finalizing(&mut cluster, 0), !expected, "weights {weights:?}");
+    }
+}
+
 /// Returns four miners with 56% of the genesis rate, of which only node 0 is a founder.
 pub fn start_small_cluster() -> Cluster {
     let mut cluster = Cluster::with_parameters(1, create_parameters());
