@@ -17,4 +17,6 @@ The longest stall in six simulated seeds of `report-reordering --rate 100 --dela
 | Before | 11.6 s | 19.6 s | 26.2 s | 23.6 s |
 | After | 11.5 s | 16.4 s | 18.3 s | 11.3 s |
 
+63 runs of the attack campaign met every limit: `miner` in full, and one seed of `restart`, both partitions and both slow profiles.
+
 **Cost.** None measured. The miner's node still finalizes about 10 s after its peers while it has nine tenths of the hash rate.

@@ -8,6 +8,6 @@ Found on real nodes by an independent, model-run test of the operator's tools.
 
 **Fix.** The changelog has the step, and the node logs the key's share with the remedy. The stall itself stays until the weight has moved.
 
-**Test.** `the_status_names_a_key_with_two_thirds_only_if_it_stops_finality`.
+**Test.** `the_status_names_a_key_with_two_thirds_only_if_it_stops_finality`. On real nodes, all five logged the cause (one run).
 
 **Cost.** None.
