@@ -10,5 +10,5 @@ Found by an independent, model-run test of real nodes on 25 Mbit/s links.
 
 **Test.** `a_node_is_not_ready_while_it_fetches_old_blocks`.
 
-**Cost.** A load balancer omits a joiner for its whole backfill. The node signs and answers meanwhile. If every peer has pruned the blocks, a peer that falsely
-claims them keeps the node unready until `storage.retained_heights` excludes them. A node that is connected to no holder is ready.
+**Cost.** A load balancer omits a joiner for its whole backfill. The node signs and answers meanwhile. A node that is connected to no holder is ready, and so is one
+whose [downloads keep failing](bug-sync-joiner-unready-behind-damaged-archive-node.md).

@@ -138,7 +138,7 @@ impl Context {
     pub fn create_history_error(&self, subject: &str) -> HttpError {
         let first_height = self.backend.store().get_first_contiguous_height();
         let may_arrive = match self.backend.get_backfill_state() {
-            BackfillState::Fetching => true,
+            BackfillState::Fetching | BackfillState::Failing => true,
             // The peers that hold them may be cut off.
             BackfillState::NoSource => self.get_withheld_reason().is_some(),
             BackfillState::Complete => self.get_withheld_reason() == Some(Reason::Syncing),

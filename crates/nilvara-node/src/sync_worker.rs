@@ -6,7 +6,7 @@ use crossbeam_channel::Receiver;
 use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
 use nilvara_network::Network;
 use nilvara_storage::ArchiveWriter;
-use nilvara_types::CommittedBatch;
+use nilvara_types::{BackfillState, CommittedBatch};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -44,7 +44,11 @@ impl SyncWorker {
             deadline =
                 self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
             effects.drain(..).for_each(|effect| self.start_effect(effect));
-            *context.backfill_state.write() = self.synchronizer.get_backfill_state();
+            let backfill_state = self.synchronizer.get_backfill_state();
+            let previous_state = std::mem::replace(&mut *context.backfill_state.write(), backfill_state);
+            if backfill_state == BackfillState::Failing && previous_state != backfill_state {
+                tracing::warn!("no peer delivers the old blocks that it claims; /v1/ready no longer waits for them");
+            }
             if now >= log_time
                 && let Some(SyncProgress { height, proven_height, missing_chunk_count, has_unproven_ancestry }) =
                     self.synchronizer.get_progress()

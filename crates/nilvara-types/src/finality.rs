@@ -83,6 +83,8 @@ pub enum BackfillState {
     /// A peer offers some, or the node has not searched yet.
     #[default]
     Fetching,
+    /// A peer offers some, but the latest downloads have all failed.
+    Failing,
     /// The node lacks blocks that it would keep, and no connected peer offers them.
     NoSource,
     /// The node has every block that it would keep.

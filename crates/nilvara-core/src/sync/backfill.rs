@@ -21,6 +21,8 @@ use super::{
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The consecutive failed downloads after which the state is [`BackfillState::Failing`].
+const MAX_FAILURE_COUNT: usize = 20;
 /// The ranges that peers prune next, which do not share the link with the download of the headers.
 const URGENT_RANGE_COUNT: usize = 4;
 /// Each is an open file.
@@ -66,6 +68,7 @@ impl Backfill {
                 // A repair says nothing about the blocks below the first height, and may never succeed.
                 (Some(heights), _) if *heights.start() >= history.get_first_height() => self.state,
                 (_, None) => BackfillState::NoSource,
+                _ if self.failure_count >= MAX_FAILURE_COUNT => BackfillState::Failing,
                 _ => BackfillState::Fetching,
             };
             // After a failure the newest heights go first, so that a false claim cannot stop the backfill.

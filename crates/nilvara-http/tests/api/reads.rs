@@ -64,15 +64,19 @@ async fn a_signer_is_not_ready_until_its_disk_is_trusted() {
 
 #[tokio::test]
 async fn a_node_is_not_ready_while_it_fetches_old_blocks() {
-    use nilvara_types::BackfillState::{Complete, Fetching, NoSource};
+    use nilvara_types::BackfillState::{Complete, Failing, Fetching, NoSource};
     let ((archive, _), (joiner, _)) = (start_node(), start_node());
     for _ in 0..EPOCH_LENGTH {
         archive.finalize_mempool();
     }
     joiner.install_snapshot(&archive);
-    for (node, state, expected) in
-        [(&joiner, Fetching, 503), (&joiner, NoSource, 200), (&joiner, Complete, 200), (&archive, Fetching, 200)]
-    {
+    for (node, state, expected) in [
+        (&joiner, Fetching, 503),
+        (&joiner, Failing, 200),
+        (&joiner, NoSource, 200),
+        (&joiner, Complete, 200),
+        (&archive, Fetching, 200),
+    ] {
         node.set_backfill_state(state);
         assert_eq!(get_json(node, "/v1/ready").await.0, expected, "{state:?}");
     }

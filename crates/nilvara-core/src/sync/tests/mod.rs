@@ -349,6 +349,40 @@ fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
     assert_eq!(driver.synchronizer.get_backfill_state(), nilvara_types::BackfillState::NoSource);
 }
 
+#[test]
+fn the_backfill_state_is_failing_while_a_peer_withholds_the_blocks_that_it_claims() {
+    use nilvara_types::BackfillState::{Complete, Failing};
+    let complete = TestHistory { fetches_old_blocks: true, ..TestHistory::new(50, 16, 1) }.with_blocks(120, None);
+    let mut pruned = complete.clone();
+    pruned.prune_below(101);
+    let is_damaged = std::cell::Cell::new(true);
+    let peer: Peer = Box::new(|request| {
+        let is_lost = is_damaged.get() && matches!(request.item, Item::Block { height } if height < 101);
+        (ROUND_TRIP, read_response(if is_lost { &pruned } else { &complete }, request))
+    });
+    let mut driver = Driver::new(pruned.clone(), vec![peer], |_| ());
+    assert!(!driver.run_until(10, |driver| driver.synchronizer.get_backfill_state() == Failing));
+    assert!(driver.run_until(300, |driver| driver.synchronizer.get_backfill_state() == Failing));
+    is_damaged.set(false);
+    assert!(driver.run_until(600, |driver| driver.synchronizer.get_backfill_state() == Complete));
+    assert_eq!(driver.history.get_first_height(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_catches_up_with_peers_that_have_pruned_over_10000_heights_of_its_epoch() {
+    let empty = TestHistory::new(10_400, 16, 1);
+    let mut source = empty.clone().with_blocks(10_450, None);
+    source.prune_below(10_420);
+    let [late, early] = [1_000, 20].map(|height| {
+        let mut driver =
+            Driver::new(empty.clone().with_blocks(height, None), vec![create_honest_peer(&source)], |_| ());
+        driver.run_until(60, |driver| driver.history.get_stored_height() == 10_450)
+    });
+    assert!(late);
+    assert!(early, "known issue: no peer serves over 10,000 pruned headers");
+}
+
 /// Returns a complete history of 30 blocks, and a copy that has lost the blocks 5 to 14.
 fn build_repair_pair() -> (TestHistory, TestHistory) {
     let source = TestHistory::new(20, 16, 1).with_blocks(30, None);
