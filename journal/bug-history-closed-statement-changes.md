@@ -49,6 +49,7 @@ Four real nodes had wrong clocks for 20 s, starting 140 s before a period's end 
 **Cost.** After an outage of over a minute in its last 15 minutes, a period stays open for up to 14 minutes. The next day's statement meanwhile lists its rows as open.
 
 **What remains.** A run of over 14 minutes passes for an outage: `a_closed_boundary_stays_if_clocks_are_wrong_for_half_an_hour` is expected to fail. The first block's time is trusted, since a genesis can be much older.
+`c5a38ba` stored no boundary, and its bisection could close another: `the_upgrade_keeps_a_boundary_that_c5a38ba_has_closed_under_wrong_clocks` is expected to fail.
 
 ## Failed attempts
 

@@ -328,6 +328,36 @@ mod tests {
         assert!(find(20).closing_height.is_none() || find(20) == find(1_000), "known issue");
     }
 
+    /// Returns the last height before `timestamp_ms` by the bisection of `c5a38ba`. It was closed below `final_height`.
+    fn find_c5a38ba_height(final_height: u64, timestamp_ms: u64, read_timestamp: &impl Fn(u64) -> Result<u64>) -> u64 {
+        let mut heights = 1..final_height + 1;
+        while !heights.is_empty() {
+            let height = heights.start.midpoint(heights.end);
+            let radius = MEDIAN_RADIUS.min(height - 1).min(final_height - height);
+            let timestamps = (height - radius..=height + radius).map(|height| read_timestamp(height).unwrap());
+            let is_early = compute_median(&Vec::from_iter(timestamps)) < timestamp_ms;
+            heights = if is_early { height + 1..heights.end } else { heights.start..height };
+        }
+        heights.start - 1
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn the_upgrade_keeps_a_boundary_that_c5a38ba_has_closed_under_wrong_clocks() {
+        let (final_height, timestamp_ms) = (1_000, 900 * INTERVAL_MS);
+        let find_heights = |offset_ms: u64| {
+            let read_timestamp =
+                |height| Ok(height * INTERVAL_MS + u64::from((870..=880).contains(&height)) * offset_ms);
+            let boundary = find_boundary(1..=final_height, timestamp_ms, &read_timestamp).unwrap().unwrap();
+            let release_height = find_c5a38ba_height(final_height, timestamp_ms, &read_timestamp);
+            assert!(boundary.closing_height.is_some() && release_height < final_height);
+            (boundary.height, release_height)
+        };
+        assert_eq!(find_heights(0), (899, 899));
+        let (height, release_height) = find_heights(600_000);
+        assert_eq!(height, release_height, "known issue");
+    }
+
     #[test]
     #[should_panic(expected = "known issue")]
     fn clocks_that_are_ahead_in_the_last_minutes_do_not_end_a_period_early() {
