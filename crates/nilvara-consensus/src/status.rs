@@ -23,8 +23,6 @@ pub struct ConsensusStatus {
     pub reference_vote_rate: f64,
     /// Whether finality is withheld for lack of hash rate, also if `withheld_reason` has an earlier cause.
     pub is_hash_rate_low: bool,
-    /// Whether no certificate can make a block final, because a key with two thirds counts as the attacker's (rule F1).
-    pub has_dominant_key: bool,
     /// Whether leaders are ranked by rule L5.
     pub is_in_backoff: bool,
     /// The validated blocks above the stored ones, by ascending height.
@@ -76,6 +74,8 @@ pub struct SigningStatus {
     pub last_signed_height: Option<u64>,
     /// The share of the weight whose heartbeats are timely and say that it signs.
     pub participating_weight_share: f64,
+    /// The threshold of rule F1, while finality has stalled and `participating_weight_share` does not exceed it.
+    pub required_commit_share: Option<f64>,
     /// The other signers with their shares, largest first.
     pub missing_signers: Vec<(PublicKey, f64)>,
     /// The share of the weight that reaches this node later than the delay bound.
@@ -102,6 +102,7 @@ impl Default for SigningStatus {
             is_handover_pending: false,
             last_signed_height: None,
             participating_weight_share: 0.0,
+            required_commit_share: None,
             missing_signers: Vec::new(),
             late_weight_share: 0.0,
             measured_delay: None,

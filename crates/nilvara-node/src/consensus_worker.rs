@@ -370,11 +370,16 @@ impl ConsensusWorker {
                  node, first set a recent consensus.checkpoint"
             );
         }
-        if status.has_dominant_key && !previous.has_dominant_key {
+        if let (Some(required_share), None) =
+            (status.signing.required_commit_share, previous.signing.required_commit_share)
+        {
             tracing::warn!(
+                required_share,
+                participating_weight_share = status.signing.participating_weight_share,
                 largest_key_share = status.signing.largest_key_share,
-                "one key has two thirds of the weight and could fork alone, so no block becomes final; lower its \
-                 hash_rate or raise the others', and wait until the signer window has followed"
+                "this node requires commits of more weight than participates, so no block becomes final here; start \
+                 the missing signers; a key with a third of the weight or more raises required_share until its \
+                 hash_rate is lowered and the signer window has followed"
             );
         }
         if let (Some(required_share), None) =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nilvara_risk::{IncludedAttackerBound, VoteBound};
-use nilvara_types::{PendingReason, is_quorum};
+use nilvara_types::{PendingReason, Signer, is_quorum};
 
 use super::Consensus;
 use crate::{
@@ -40,8 +40,6 @@ impl Consensus {
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
             reference_vote_rate: self.get_vote_hash_rates().finality / vote_work as f64,
             is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
-            has_dominant_key: self.is_active()
-                && self.table().compute_largest_share().min(self.signer_bound().finality.attacker_share) >= 2.0 / 3.0,
             is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),
@@ -104,14 +102,25 @@ impl Consensus {
         })
     }
 
+    /// Returns the share that rule F1 requires of `signers`, if finality has stalled and their `signing_share` is too low.
+    fn find_unmet_commit_share(&self, now: Duration, signers: &[&Signer], signing_share: f64) -> Option<f64> {
+        // After a start, the heartbeats of some signers are still in transit.
+        if !self.is_active() || self.is_advancing(now) || now < self.start.monotonic + self.timing.withheld_timeout {
+            return None;
+        }
+        let keys = Vec::from_iter(signers.iter().map(|signer| signer.key));
+        let required_share = self.get_required_commit_share(self.epoch(), &keys).finality.max(2.0 / 3.0);
+        (signing_share <= required_share).then_some(required_share)
+    }
+
     fn build_signing_status(&self, now: Duration) -> SigningStatus {
         let (table, weights) = (self.table(), self.monitor.weights());
         let total_weight = table.compute_total_weight();
         let to_share = |weight: u128| weight as f64 / total_weight as f64;
         let signers = table.signers.iter().filter(|signer| signer.key != nilvara_types::VACANT_KEY);
-        let (signing, mut missing): (Vec<&nilvara_types::Signer>, Vec<_>) =
-            signers.partition(|signer| self.is_signing(&signer.key));
+        let (signing, mut missing): (Vec<&Signer>, Vec<_>) = signers.partition(|signer| self.is_signing(&signer.key));
         missing.sort_by_key(|signer| std::cmp::Reverse(signer.weight));
+        let participating_weight_share = to_share(signing.iter().map(|signer| u128::from(signer.weight)).sum());
         let is_risk_bounded = self.resume_position.is_some() && self.signer_bound().risk.attacker_share < 1.0 / 3.0;
         let own_keys = self.options.retired_keys.iter().chain([&self.key]);
         SigningStatus {
@@ -130,7 +139,8 @@ impl Consensus {
             is_key_duplicated: self.is_key_in_use
                 || self.duplicate_key_time.is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
             last_signed_height: self.last_signed_height,
-            participating_weight_share: to_share(signing.iter().map(|signer| u128::from(signer.weight)).sum()),
+            participating_weight_share,
+            required_commit_share: self.find_unmet_commit_share(now, &signing, participating_weight_share),
             missing_signers: missing.iter().map(|signer| (signer.key, to_share(signer.weight.into()))).collect(),
             late_weight_share: to_share(weights.present - weights.timely),
             measured_delay: self.monitor.measure_quorum_delay(now, table),

@@ -7,8 +7,8 @@ use crate::{
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
         add_joiner, configure_rate_after_restore, create_parameters, get_attacker_share, is_finalizing,
-        restore_node_after_departure, resumes_after_handover, resumes_on_stale_reports, run_epochs, start_cluster,
-        start_cluster_with_outage, start_small_cluster,
+        restore_node_after_departure, resumes_after_handover, resumes_on_stale_reports, return_node_by_snapshot,
+        run_epochs, start_cluster, start_cluster_with_outage, start_small_cluster,
     },
 };
 
@@ -193,4 +193,11 @@ fn one_key_below_a_third_hides_no_final_block_of_the_same_epoch_from_a_restored_
 #[should_panic(expected = "known issue")]
 fn a_restored_node_resumes_after_a_reporters_handover() {
     assert!(resumes_after_handover(1), "known issue: the reporter's new key counts as a new miner");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_that_returns_by_a_snapshot_finalizes_with_the_signers_that_its_peers_need() {
+    let mut cluster = return_node_by_snapshot();
+    assert!(is_finalizing(&mut cluster, 4), "known issue: it cannot exclude a rival of the skipped boundaries");
 }

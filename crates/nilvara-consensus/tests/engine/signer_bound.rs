@@ -137,10 +137,49 @@ fn the_status_names_a_key_with_two_thirds_only_if_it_stops_finality() {
         cluster.nodes.iter_mut().zip([48, 6, 6, 6]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
         run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
         restart_from_snapshot(&mut cluster, 1, None);
-        assert_eq!(cluster.get_status(1).has_dominant_key, expected, "weights {weights:?}");
         cluster.run_seconds(8.0);
         assert_eq!(is_finalizing(&mut cluster, 0), !expected, "weights {weights:?}");
+        let signing = cluster.get_status(1).signing;
+        assert_eq!(signing.required_commit_share.map(|share| share > 1.0), expected.then_some(true), "{signing:?}");
     }
+}
+
+/// Returns five equal founders, of which node 3 is cut off, and node 4 has returned by a snapshot after most of a window.
+pub fn return_node_by_snapshot() -> Cluster {
+    let mut cluster = Cluster::with_parameters(5, Parameters { window_epochs: 8, ..create_parameters() });
+    run_epochs(&mut cluster, 1);
+    cluster.nodes[4].is_paused = true;
+    run_epochs(&mut cluster, 7);
+    cluster.nodes[3].side = 1;
+    run_epochs(&mut cluster, 1);
+    // The snapshot must include the boundary that only three nodes have committed.
+    cluster.run_seconds(12.0);
+    let (snapshot, peer_disk) = (cluster.nodes[0].latest_snapshot.clone(), cluster.nodes[0].disk.clone());
+    let disk = &mut cluster.nodes[4].disk;
+    (disk.snapshot, disk.stored_blocks, disk.epoch_proofs) =
+        (snapshot, peer_disk.stored_blocks, peer_disk.epoch_proofs);
+    disk.certificate = None;
+    cluster.restart_node(4, None);
+    cluster.run_seconds(12.0);
+    assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
+    cluster
+}
+
+#[test]
+fn a_syncing_node_states_the_commit_share_that_the_participating_weight_misses() {
+    let mut cluster = return_node_by_snapshot();
+    let ConsensusStatus { withheld_reason, signing, .. } = cluster.get_status(4);
+    assert_eq!(withheld_reason, Some(PendingReason::Syncing));
+    assert!(signing.participating_weight_share > 0.7, "{signing:?}");
+    assert!(signing.required_commit_share > Some(signing.participating_weight_share), "{signing:?}");
+    assert_eq!(cluster.get_status(0).signing.required_commit_share, None);
+    cluster.nodes[3].side = 0;
+    cluster.nodes[3].disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    cluster.nodes[3].disk.certificate = None;
+    cluster.restart_node(3, None);
+    cluster.run_seconds(20.0);
+    assert!(is_finalizing(&mut cluster, 4), "{:?}", cluster.get_status(4));
+    assert_eq!(cluster.get_status(4).signing.required_commit_share, None);
 }
 
 /// Returns four miners with 56% of the genesis rate, of which only node 0 is a founder.
