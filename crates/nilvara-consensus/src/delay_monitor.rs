@@ -292,8 +292,13 @@ impl DelayMonitor {
         self.measure_delay(now, table, |weight| is_quorum(weight, self.weights.total))
     }
 
+    /// Returns the delay within which over half of the weight reaches this node, or `None` if less is present.
+    pub fn measure_median_delay(&self, now: Duration, table: &SignerTable) -> Option<Duration> {
+        self.measure_delay(now, table, |weight| 2 * weight > self.weights.total)
+    }
+
     /// Returns the delay within which a sufficient weight reaches this node.
-    pub fn measure_delay(
+    fn measure_delay(
         &self,
         now: Duration,
         table: &SignerTable,

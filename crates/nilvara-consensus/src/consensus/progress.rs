@@ -138,7 +138,11 @@ impl Consensus {
         {
             let winner = round.leaders().iter().find(|(key, _)| *key == tip.block.header().leader);
             let rank = winner.map_or(usize::MAX, |(_, rank)| *rank);
-            self.backoff.record_height(&self.timing, self.now.monotonic - start_time, rank);
+            // A minority cannot raise the median delay. Clock offsets can, but not the two delays that a round takes.
+            let (now, table) = (self.now.monotonic, &self.pool.checkpoint().table);
+            let median_delay = self.monitor.measure_median_delay(now, table).unwrap_or_default();
+            let link_delay = median_delay.min(now.saturating_sub(round.start_time) / 2);
+            self.backoff.record_height(&self.timing, now - start_time, rank, link_delay);
         }
         let unvalidated = rivals.iter().filter(|block| !block.is_validated() && !self.is_certified(&block.block));
         // A block from the disk may have this node's prepare, so it stays until its height is committed (rule S3).

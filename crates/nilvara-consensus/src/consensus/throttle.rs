@@ -59,12 +59,11 @@ impl Consensus {
         let has_lagging_signers = weights.present_lagging > 0;
         let needs_them = has_lagging_signers && !is_quorum(weights.present - weights.present_lagging, weights.total);
         // A longer path, or an overload of most links, would keep every height slow at any limit.
-        let is_majority = |weight| 2 * weight > weights.total;
-        let measure_median_delay = || self.monitor.measure_delay(now, &self.pool.checkpoint().table, is_majority);
+        let measure_median_delay = || self.monitor.measure_median_delay(now, &self.pool.checkpoint().table);
         // A wait during the absence of a quorum, or of a prompt signer, does not measure the links.
         if !is_quorum(weights.present, weights.total)
             || weights.returned > 0
-            || is_majority(weights.present_lagging)
+            || 2 * weights.present_lagging > weights.total
             || has_lagging_signers && measure_median_delay().is_none_or(|delay| delay > delay_bound / 3)
         {
             *throttle = Throttle::default();

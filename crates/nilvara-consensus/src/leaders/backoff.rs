@@ -52,12 +52,14 @@ impl Backoff {
     }
 
     /// Records a height that took `duration`, and the rank that won it. Missing leaders rarely let a high rank win,
-    /// whereas chosen delays usually do.
-    pub fn record_height(&mut self, timing: &Timing, duration: Duration, rank: usize) {
+    /// whereas chosen delays usually do. In backoff rank 0 wins at any delay within the bound, so after a stall its win
+    /// raises the score while `link_delay` exceeds the due time of rank 1 outside backoff.
+    pub fn record_height(&mut self, timing: &Timing, duration: Duration, rank: usize, link_delay: Duration) {
         self.remaining_fallback_heights = self.remaining_fallback_heights.saturating_sub(1);
         let increment =
             if duration > timing.slow_height_duration { MAX_INCREMENT } else { rank.min(MAX_INCREMENT) } as u32;
         self.score = match increment {
+            0 if self.score > MAX_HEIGHT_SCORE && link_delay > timing.rank_step => (self.score + 1).min(STALL_SCORE),
             0 => self.score.saturating_sub(1),
             _ => (self.score + increment).min(MAX_HEIGHT_SCORE).max(self.score),
         };
@@ -75,7 +77,9 @@ mod tests {
         let timing = Timing::new(&Profile::Fast.to_parameters());
         for (lost_height_count, was_quorum_absent, expected) in [(0, true, false), (0, false, true), (3, true, true)] {
             let mut backoff = Backoff::default();
-            (0..lost_height_count).for_each(|_| backoff.record_height(&timing, Duration::ZERO, MAX_INCREMENT));
+            for _ in 0..lost_height_count {
+                backoff.record_height(&timing, Duration::ZERO, MAX_INCREMENT, Duration::ZERO);
+            }
             for is_quorum_absent in [was_quorum_absent, false] {
                 backoff.record_committed_age(&timing, 2 * timing.backoff_timeout, is_quorum_absent);
                 assert!(backoff.is_active());

@@ -278,7 +278,6 @@ fn finality_is_withheld_if_the_nodes_exceed_the_delay_bound_one_after_another() 
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_steady_delay_within_the_bound_causes_no_repeated_stall() {
     let mut cluster = Cluster::new(5);
     cluster.run_seconds(8.0);
@@ -289,8 +288,27 @@ fn a_steady_delay_within_the_bound_causes_no_repeated_stall() {
         cluster.get_status(0).final_height
     }));
     let stall_seconds = heights.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap();
-    assert!(stall_seconds < 40, "a stall of {stall_seconds} s");
-    assert!(stall_seconds < 15, "known issue: a stall of {stall_seconds} s");
+    assert!(stall_seconds < 15, "a stall of {stall_seconds} s");
+}
+
+#[test]
+fn backoff_ends_on_fast_links_despite_a_late_quarter_or_a_clock_offset() {
+    for (late_node_delay_ms, clock_offset_ms) in [(1_250, 0), (0, -1_250)] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(1_250));
+        cluster.run_seconds(45.0);
+        assert!(cluster.get_status(0).is_in_backoff);
+        cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::ZERO);
+        // Node 0 measures no round trip after these restarts, so it takes `clock_offset_ms` for delay.
+        for index in 1..4 {
+            cluster.nodes[index].clock_offset_ms = clock_offset_ms;
+            cluster.restart_node(index, None);
+        }
+        cluster.nodes[3].send_delay = Duration::from_millis(late_node_delay_ms);
+        cluster.run_seconds(60.0);
+        assert!(!cluster.get_status(0).is_in_backoff, "clock_offset_ms {clock_offset_ms}");
+    }
 }
 
 #[test]
