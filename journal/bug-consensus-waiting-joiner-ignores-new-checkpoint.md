@@ -7,6 +7,7 @@ A lead of an independent, model-run test, reproduced on simulated engines.
 **Cause.** The engine kept its stored reference rate. That falls only at replayed boundaries up to the checkpoint, and the engine's snapshot was already above those.
 
 **Fix.** A node without a final block discards its stored rates if its checkpoint is above them, and derives them as a new node does. Its signing limits stay.
+The first form [lowered the rates too far](bug-consensus-stale-checkpoint-discards-reference-rate.md) with a stale checkpoint.
 
 **Rejected.** Lowering the stored rate by the windows up to the checkpoint. It may have risen in one of the last of them, and would fall too far.
 

@@ -33,7 +33,7 @@ use nilvara_types::{
 
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state, decode_unbounded_height};
 pub(crate) use self::vote_basis::list_unmeasured_epochs;
-use self::{proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
+use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
@@ -170,14 +170,18 @@ impl Consensus {
         let median_rate = first_block.state.get_reference_hash_rate(&genesis);
         let stored_rate = vote_basis.reference_hash_rate;
         let references = list_past_references(&genesis.parameters, &boundary_headers, stored_rate.max(median_rate));
+        let snapshot_rate = references.last().copied().unwrap_or(0.0);
+        if is_basis_new && let Some(previous) = signing_state.as_deref().and_then(|bytes| split_vote_basis(bytes).0) {
+            vote_basis.inherit_hash_rates(&genesis.parameters, &previous, trusted_height, snapshot_rate);
+        }
         vote_basis.inclusion.add_skipped_epochs(
             &genesis,
             &first_block.state,
             &boundary_headers,
-            PerReference { finality: stored_rate, risk: vote_basis.unconfigured_hash_rate },
+            PerReference { finality: vote_basis.reference_hash_rate, risk: vote_basis.unconfigured_hash_rate },
             &references,
         );
-        vote_basis.raise_hash_rates(references.last().copied().unwrap_or(0.0));
+        vote_basis.raise_hash_rates(snapshot_rate);
         let boundaries =
             skipped_boundaries.unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length));
         let mut ambiguous_boundaries = PerReference { finality: boundaries.clone(), risk: boundaries };

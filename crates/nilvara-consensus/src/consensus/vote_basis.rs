@@ -60,7 +60,7 @@ fn compute_max_height(genesis: &Genesis, now: Now) -> u64 {
 }
 
 /// Returns the stored basis, unless the node has no final block and its checkpoint is above the basis. The node then
-/// starts like a new one, since the stored rates do not say when they last rose, and so how far they may fall.
+/// starts like a new one, except for [`VoteBasis::inherit_hash_rates`].
 pub(super) fn find_vote_basis(setup: &EngineSetup) -> Option<VoteBasis> {
     split_vote_basis(setup.signing_state.as_deref()?).0.filter(|basis| basis.decay_height >= setup.trusted_height)
 }
@@ -86,6 +86,24 @@ impl VoteBasis {
             unconfigured_hash_rate: reference_hash_rate,
             ..Self::default()
         }
+    }
+
+    /// Raises the rates of a new basis so that those of `previous` fall by no epoch above `trusted_height`.
+    /// `snapshot_rate` is the reference hash rate that the boundaries up to `self.height` imply.
+    pub fn inherit_hash_rates(
+        &mut self,
+        parameters: &Parameters,
+        previous: &Self,
+        trusted_height: u64,
+        snapshot_rate: f64,
+    ) {
+        let (height, previous_rate) = (trusted_height.min(self.height), previous.unconfigured_hash_rate);
+        let decayed_rate = previous_rate * compute_decay(parameters, height.saturating_sub(previous.decay_height));
+        // `decayed_rate` is too low if the rate rose after `previous.decay_height`. No boundary since `height`
+        // implies more than `peak_rate`.
+        let peak_rate = snapshot_rate / compute_decay(parameters, self.height - height);
+        self.raise_hash_rates(decayed_rate.max(peak_rate).min(previous_rate));
+        self.decay_height = height.max(previous.decay_height);
     }
 
     /// Raises both stored hash rates to at least `min_rate`.

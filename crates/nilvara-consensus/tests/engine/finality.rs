@@ -591,3 +591,60 @@ fn a_waiting_joiner_finalizes_after_a_restart_with_a_recent_checkpoint() {
         assert_eq!(status.final_height > 0, is_final_expected, "{status:?}");
     }
 }
+
+#[test]
+fn a_stale_checkpoint_lowers_a_stored_reference_rate_only_by_the_epochs_that_it_covers() {
+    let parameters = Parameters {
+        initial_vote_work: 1,
+        epoch_length: 10,
+        window_epochs: 2,
+        snapshot_interval: 10,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    cluster.options.reference_hash_rate = Some(512.0);
+    // The hash rate rises to 4 times the genesis rate, many windows above the joiner's first height, and falls back.
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 16);
+    cluster.run_seconds(300.0);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 64);
+    cluster.run_seconds(60.0);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 16);
+    cluster.run_seconds(20.0);
+    cluster.restart_node(0, None);
+    cluster.run_seconds(40.0);
+    cluster.options.reference_hash_rate = None;
+    let restart_joiner = |cluster: &mut Cluster, trusted_boundary| {
+        let node = &cluster.nodes[0];
+        let (snapshot, Disk { stored_blocks, epoch_proofs, .. }) = (node.latest_snapshot.clone(), node.disk.clone());
+        let disk = &mut cluster.nodes[4].disk;
+        (disk.snapshot, disk.stored_blocks, disk.epoch_proofs) = (snapshot, stored_blocks, epoch_proofs);
+        cluster.options.trusted_boundary = trusted_boundary;
+        cluster.restart_node(4, None);
+        cluster.nodes[4].votes_per_step = 0;
+        cluster.run_seconds(60.0);
+        cluster.get_status(4)
+    };
+    let get_last_boundary = |cluster: &Cluster| {
+        cluster.nodes[0].disk.epoch_proofs.values().next_back().map(|proof| proof.finality.headers[0].compute_hash())
+    };
+    let key = nilvara_types::SecretKey::derive_insecure("joiner", 4);
+    let mut disk = Disk::default();
+    disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    let mut joiner = cluster.create_node(key, disk, false);
+    joiner.votes_per_step = 0;
+    cluster.nodes.push(joiner);
+    cluster.connect_nodes();
+    cluster.run_seconds(20.0);
+    let stale_boundary = get_last_boundary(&cluster);
+    cluster.run_seconds(700.0);
+    let stored_rate = cluster.get_status(4).reference_vote_rate;
+    for _ in 0..2 {
+        let status = restart_joiner(&mut cluster, stale_boundary);
+        assert_eq!(status.final_height, 0, "{status:?}");
+        // The checkpoint is only a few windows above the peak, whose `vote_work` of 4 counts as 3.5.
+        assert!(status.reference_vote_rate > 0.9 * 3.5 / 4.0 * stored_rate, "{stored_rate} {status:?}");
+    }
+    let recent_boundary = get_last_boundary(&cluster);
+    let status = restart_joiner(&mut cluster, recent_boundary);
+    assert!(status.final_height > 0, "{status:?}");
+}
