@@ -8,8 +8,8 @@ Beside an unreachable node, `--timeout 8s` took 20 s. A test written for this fi
 **Cause.** The search took the target's `read_height` and the 15 slots before it as all that its signer could have missed. A signer with `from_height` has not read the older
 slots, and a pruned node forces that option. Only the search for rows had a deadline, and the wait for the target started the timeout again.
 
-**Fix.** The lane search ignores `read_height`, and reads the whole lane for a target with a nonce. A pruned slot makes the result unknown. The waits and both searches share one
-deadline, with at least 5 s for the searches. Python also shortens a request to a silent node near that deadline.
+**Fix.** The lane search ignores `read_height`, and reads the whole lane for a target with a nonce. A pruned slot makes the result unknown. The waits and both searches share
+[one deadline](bug-pay-cancel-exceeds-timeout.md). Python also shortens a request to a silent node near that deadline.
 
 **Tried.** On paper, reading every stored slot and trusting `read_height` only for the pruned ones. The payment can be in exactly those.
 

@@ -15,6 +15,9 @@ use crate::{
     PaymentJournal, PaymentKey, WaitOptions, compute_amount_lock, draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
 };
 
+/// How long a cancellation may exceed its timeout, so that a wait that has timed out can report its own error.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(1500);
+
 /// The permanent result of a cancellation or a withdrawal.
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
 pub struct Cancellation {
@@ -68,6 +71,8 @@ pub enum CancellationError {
          payment; repeat the cancellation with a longer timeout"
     )]
     SearchTimeout(TransactionId),
+    #[error("the timeout has passed during a request about transaction {0}; repeat the cancellation")]
+    RequestTimeout(TransactionId),
     #[error(
         "transaction {0} never moves funds, but no node stores the blocks that show whether another attempt has made \
          its payment; repeat the cancellation with a node that stores them"
@@ -167,7 +172,20 @@ impl Client {
         id: &TransactionId,
         options: WaitOptions,
     ) -> Result<Cancellation, Error> {
-        let start_time = Instant::now();
+        let (start_time, duration) = (Instant::now(), options.timeout.max(MIN_PREPARATION_TIMEOUT));
+        let cancellation = self.run_cancellation(key, id, options, || duration.saturating_sub(start_time.elapsed()));
+        let result = timeout(duration.saturating_add(TIMEOUT_MARGIN), cancellation).await;
+        result.map_err(|_| CancellationError::RequestTimeout(*id))?
+    }
+
+    async fn run_cancellation(
+        &self,
+        key: &SecretKey,
+        id: &TransactionId,
+        options: WaitOptions,
+        get_remaining_time: impl Fn() -> Duration,
+    ) -> Result<Cancellation, Error> {
+        let get_wait_options = || WaitOptions { timeout: get_remaining_time().min(options.timeout), ..options };
         let cancellation = self.prepare_cancellation(key.address(), id).await?.sign_alone(key)?;
         let body = cancellation.body();
         let gaps = self.get_lane_state(&body.sender, body.lane).await?.list_gaps_below(id.sequence);
@@ -188,15 +206,14 @@ impl Client {
             }
             None => self.fetch_transfers(id).await?,
         };
-        let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
+        let has_won =
+            self.settle_transactions(&transactions, get_wait_options(), |_| {}).await?[0].status == Status::Final;
         // Fails for a mistyped id whose original has reached a node during the wait.
         self.get_transaction(id).await?;
         let current_height = self.find_current_height(&body.sender).await?;
         // On a retired network, an old cancellation can hold the slot of a payment of the successor.
         let is_computed = target.is_some() || (has_won && current_height.is_some());
-        let get_remaining_time = || options.timeout.saturating_sub(start_time.elapsed()).max(MIN_PREPARATION_TIMEOUT);
-        let options = WaitOptions { timeout: get_remaining_time().min(options.timeout), ..options };
-        let outcome = self.wait_for_ids(&[*id], is_computed, options).await?.remove(0);
+        let outcome = self.wait_for_ids(&[*id], is_computed, get_wait_options()).await?.remove(0);
         let has_lost_shared_slot =
             is_shared_lane && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id());
         if has_lost_shared_slot || outcome.reason == Some(Reason::GuardConflict) {
@@ -373,10 +390,11 @@ impl Client {
             .iter()
             .find(|attempt| attempt.may_share_payment(id.sequence, target.as_ref()))
             .map(|other| other.id);
-        // An idempotency key can have paid in any slot below the signer's `from_height`.
-        if let (None, Some(Attempt { nonce: Some(nonce), .. })) = (other_id, target) {
+        // An idempotency key or a row can have paid in any slot below the signer's `from_height`.
+        if other_id.is_none() && target.as_ref().is_some_and(|target| !target.rows.is_empty()) {
             let inspect_event = |event: Event| {
-                if event.status == Status::Final && event.nonce == Some(nonce) && !event.transfers.is_empty() {
+                let attempt = Attempt::new(event.id, event.nonce, self.list_transfers(&event));
+                if event.status == Status::Final && attempt.may_share_payment(id.sequence, target.as_ref()) {
                     other_id = Some(event.id);
                 }
             };

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -127,28 +128,43 @@ def test_search_waits_for_a_lagging_archive_node(devnet: Devnet) -> None:
 def test_cancellation_is_unknown_if_a_slot_below_the_read_height_is_pruned(
     devnet: Devnet, is_retryable: bool, message: str
 ) -> None:
-    """The refusal is retryable beside an unreachable node."""
+    """The refusal is retryable beside an unreachable node. It ends after 30 s, so longer retries would succeed."""
     send_payment(devnet)
     key, target_id = devnet.keys[1], send_rejected_payment(devnet, f"pruned lane {is_retryable}")
+    recovery_time = time.monotonic() + 30
 
     def refuse_old_slots(path: str, document: Any) -> Any:
         from_heights = parse_qs(urlsplit(path).query).get("from_height")
         refusal = {"error": {"code": "history_unavailable", "message": "pruned", "retryable": is_retryable}}
-        return refusal if from_heights and int(from_heights[0]) < 2 else document
+        return refusal if from_heights and int(from_heights[0]) < 2 and time.monotonic() < recovery_time else document
 
     with run_proxy(devnet, refuse_old_slots) as url, pytest.raises(UnresolvedError, match=f"funds, but {message}"):
         Account(Client(url, failover_timeout=60), key.address).cancel_transaction(target_id, key, timeout=5)
 
 
-def test_cancellation_reports_an_attempt_at_the_start_of_a_long_lane(devnet: Devnet) -> None:
+def test_cancellation_retries_no_request_before_its_waits_after_the_timeout(devnet: Devnet) -> None:
+    key, target_id = devnet.keys[1], send_rejected_payment(devnet, "syncing node")
+    recovery_time = time.monotonic() + 30
+
+    def report_syncing(path: str, document: Any) -> Any:
+        is_syncing = "/accounts/" in path and time.monotonic() < recovery_time
+        return create_refusal("syncing") if is_syncing else document
+
+    with run_proxy(devnet, report_syncing) as url, pytest.raises(RequestError, match="syncing"):
+        Account(Client(url, failover_timeout=60), key.address).cancel_transaction(target_id, key, timeout=5)
+
+
+@pytest.mark.parametrize("has_nonce", [True, False])
+def test_cancellation_reports_an_attempt_at_the_start_of_a_long_lane(devnet: Devnet, has_nonce: bool) -> None:
     client, key, transfer = Client(devnet.urls[0]), devnet.keys[1], Transfer(create_address(), "USD", 1)
-    wallet, (lane, nonce) = Wallet(client, key), hash_idempotency_key("long lane")
-    paid_id = wallet.send_transfer(transfer, idempotency_key="long lane").id
+    idempotency_key = f"long lane {has_nonce}"
+    wallet, (lane, nonce) = Wallet(client, key), hash_idempotency_key(idempotency_key)
+    paid_id = wallet.send_transfer(transfer, idempotency_key=idempotency_key).id
     first_sequence = fetch_lane_head(client.pool, key.address, lane).next_sequence
     operations = [transfer._replace(amount=2**57).to_operation(client.genesis)]
     transactions = [
         sign_transaction(client.genesis, key, lane, sequence, 2**64 - 1, operations, other_nonce)
-        for sequence, other_nonce in enumerate([7] * MAX_HEAD_LENGTH + [nonce], first_sequence)
+        for sequence, other_nonce in enumerate([7] * MAX_HEAD_LENGTH + [nonce if has_nonce else None], first_sequence)
     ]
     wallet.settle_transactions(transactions)
     with run_proxy(devnet, lambda _, document: document) as url, pytest.raises(UnresolvedError, match=paid_id):

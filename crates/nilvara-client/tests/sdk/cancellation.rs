@@ -3,7 +3,7 @@
 use std::{slice::from_ref, time::Duration};
 
 use nilvara_client::{
-    CancellationError, Deduplication, Error, IdempotencyKey, PaymentKey, WaitOptions,
+    CancellationError, Client, Deduplication, Error, IdempotencyKey, PaymentKey, WaitOptions,
     api::MAX_HEAD_LENGTH,
     types::{Guard, Operation, PendingReason, Transaction, TransactionBody, TransactionId, Transfer},
 };
@@ -195,6 +195,7 @@ async fn reject_repetition_of_pruned_payment() -> (TestNode, Transaction) {
     pruned.install_snapshot(&archive);
     let wallet = open_wallet(&create_client(&[&pruned])).await.wallet.with_from_height(EPOCH_LENGTH + 1);
     let target = get_unresolved(wallet.send_transfer_once(create_transfer(1, amount), "a", NO_WAIT).await);
+    assert_eq!(target.body().find_guard().unwrap().read_height, EPOCH_LENGTH);
     pruned.finalize_transactions(from_ref(&target));
     (pruned, target)
 }
@@ -219,17 +220,30 @@ async fn search_for_other_attempts_ends_at_the_timeout_beside_an_unreachable_nod
 }
 
 #[tokio::test]
+async fn cancellation_ends_at_the_timeout_if_its_only_node_is_silent() {
+    let (node, listener) = (TestNode::start(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let client = Client::new([format!("http://{}", listener.local_addr().unwrap())], node.genesis().clone()).unwrap();
+    let target = node.sign_transfer(0, 0, create_transfer(1, 5));
+    let result = client.cancel_transaction(&derive_account_key(0), target.id(), NO_WAIT).await;
+    assert!(matches!(result, Err(Error::Cancellation(CancellationError::RequestTimeout(_)))), "{result:?}");
+}
+
+#[tokio::test]
 async fn cancellation_reports_an_attempt_at_the_start_of_a_long_lane() {
-    let (node, paid) = (TestNode::start(), sign_keyed_payment(OPENING_BALANCE / 2 + 1).await);
-    let sign_attempt = |sequence, nonce| {
-        let operations = paid.body().operations[..1].to_vec();
-        let body = TransactionBody { sequence, nonce, operations, ..paid.body().clone() };
-        body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
-    };
-    let target = sign_attempt(MAX_HEAD_LENGTH as u64, paid.body().nonce);
-    let others = (1..MAX_HEAD_LENGTH as u64).map(|sequence| sign_attempt(sequence, Some(7)));
-    node.finalize_transactions(&Vec::from_iter([paid.clone()].into_iter().chain(others).chain([target.clone()])));
-    assert_other_attempt(cancel_id(&node, target.id()).await, &paid);
+    let keyed = sign_keyed_payment(OPENING_BALANCE / 2 + 1).await;
+    for nonce in [keyed.body().nonce, None] {
+        let node = TestNode::start();
+        let sign_attempt = |sequence, nonce, operation: &Operation| {
+            let body = TransactionBody { sequence, nonce, operations: vec![operation.clone()], ..keyed.body().clone() };
+            body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
+        };
+        let [paid, target] =
+            [0, MAX_HEAD_LENGTH as u64].map(|sequence| sign_attempt(sequence, nonce, &keyed.body().operations[0]));
+        let unrelated = Operation::Transfer(create_transfer(2, 1));
+        let others = (1..MAX_HEAD_LENGTH as u64).map(|sequence| sign_attempt(sequence, Some(7), &unrelated));
+        node.finalize_transactions(&Vec::from_iter([paid.clone()].into_iter().chain(others).chain([target.clone()])));
+        assert_other_attempt(cancel_id(&node, target.id()).await, &paid);
+    }
 }
 
 #[tokio::test]

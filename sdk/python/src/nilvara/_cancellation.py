@@ -88,8 +88,8 @@ def check_other_attempts(
             attempts.append(attempt)
     if other := next((attempt for attempt in attempts if attempt.may_share_payment(sequence, target)), None):
         raise _create_attempt_error(outcome, other.id)
-    # An idempotency key can have paid in any slot below the signer's `from_height`.
-    if target and target.nonce is not None:
+    # An idempotency key or a row can have paid in any slot below the signer's `from_height`.
+    if target and target.terms:
         for event in scan_lane(pool, address, lane, range(first_sequence), 0):
             _check_deadline(outcome)
             if event["status"] == "final" and Attempt.from_event(event).may_share_payment(sequence, target):
@@ -167,9 +167,8 @@ def check_paying_rows(
 
 
 @contextmanager
-def limit_search(outcome: TransactionStatus, deadline: float) -> Iterator[None]:
-    """Raises `UnresolvedError` if a search for other attempts passes `deadline`, or no node stores its history."""
-    token = RETRY_DEADLINE.set(deadline)
+def convert_search_errors(outcome: TransactionStatus) -> Iterator[None]:
+    """Raises `UnresolvedError` if a search for other attempts times out, or no node stores its history."""
     try:
         yield
     except RequestError as error:
@@ -182,8 +181,6 @@ def limit_search(outcome: TransactionStatus, deadline: float) -> Iterator[None]:
             "attempt has made its payment; repeat the cancellation with a node that stores them"
         )
         raise UnresolvedError(message, [outcome], []) from error
-    finally:
-        RETRY_DEADLINE.reset(token)
 
 
 def _check_deadline(outcome: TransactionStatus) -> None:

@@ -248,7 +248,7 @@ class NodePool:
 
         If the only nodes that respond are syncing, retries for `failover_timeout`.
         """
-        deadline = time.monotonic() + self.failover_timeout
+        deadline = min(time.monotonic() + self.failover_timeout, RETRY_DEADLINE.get())
         while True:
             try:
                 answers = self._fetch_from_all_once(path, query)

@@ -13,9 +13,9 @@ from ._cancellation import (
     Attempt,
     check_other_attempts,
     check_paying_rows,
+    convert_search_errors,
     decode_transfers,
     fetch_transfers,
-    limit_search,
 )
 from ._encoding import MAX_U64, Reader
 from ._journal import PaymentJournal
@@ -27,6 +27,7 @@ from ._lanes import (
     select_draft_lane,
     select_policy_slot,
 )
+from ._nodes import RETRY_DEADLINE
 from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
 from ._payment_key import SHARED_LANES, list_guard_operations
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, MIN_PREPARATION_TIMEOUT, Settlement
@@ -172,7 +173,16 @@ class Account:
 
         Like a `Wallet`, also sends a no-op for each lower sequence number that no node holds.
         """
-        deadline = time.monotonic() + timeout
+        token = RETRY_DEADLINE.set(time.monotonic() + max(timeout, MIN_PREPARATION_TIMEOUT))
+        try:
+            return self._run_cancellation(transaction_id, key, timeout)
+        finally:
+            RETRY_DEADLINE.reset(token)
+
+    def _run_cancellation(self, transaction_id: str, key: SecretKey, timeout: float) -> Cancellation:
+        def get_wait_timeout() -> float:
+            return min(timeout, max(RETRY_DEADLINE.get() - time.monotonic(), 0))
+
         cancellation = self.prepare_cancellation(transaction_id).add_signature(key).to_transaction()
         lane, end_sequence = cancellation.lane, cancellation.sequence
         next_sequence, gaps = get_lane_state(self._pool, self.address, lane)
@@ -185,14 +195,13 @@ class Account:
         # The nodes discard the target's content once it has lost its slot.
         target = self._find_target(transaction_id, lane)
         content = decode_transfers(target, self._genesis) if target else fetch_transfers(self._client, transaction_id)
-        has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
+        has_won = self._settle_transactions([cancellation, *fillers], get_wait_timeout(), max_risk=1.0)[0].is_final
         # Fails for a mistyped id whose original has reached a node during the wait.
         self._client.get_transaction(transaction_id)
         current_height = self._find_current_height()
         # On a retired network, an old cancellation can hold the slot of a payment of the successor.
         is_computed = target is not None or (has_won and current_height is not None)
-        timeout = min(timeout, max(deadline - time.monotonic(), MIN_PREPARATION_TIMEOUT))
-        outcome = self._wait_for_outcome(transaction_id, timeout, is_computed)
+        outcome = self._wait_for_outcome(transaction_id, get_wait_timeout(), is_computed)
         has_lost_shared_slot = lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id)
         if has_lost_shared_slot or outcome.reason == "guard_conflict":
             message = (
@@ -205,7 +214,7 @@ class Account:
             return Cancellation(False, outcome)
         if not content.transfers and not outcome.conflicting_id:
             content = fetch_transfers(self._client, transaction_id)
-        with limit_search(outcome, max(deadline, time.monotonic() + MIN_PREPARATION_TIMEOUT)):
+        with convert_search_errors(outcome):
             if lane in SHARED_LANES:
                 attempt = Attempt.from_transaction(*decode_attempt(target.to_hex(), self._genesis)) if target else None
                 check_other_attempts(self._pool, self.address, cancellation, outcome, attempt, current_height)

@@ -1,0 +1,11 @@
+# `cancel --timeout 8s` took 17 s beside a silent node
+
+Found on real processes by an independent, model-run test of the clients.
+
+**Cause.** Only the waits and the searches had a deadline.
+
+**Fix.** One deadline, of at least 5 s, covers the call. Rust abandons a request 1.5 s after it. Python ends its retries there, and a last request to a silent node gets 5 s.
+
+**Tests.** `cancellation_ends_at_the_timeout_if_its_only_node_is_silent` and `test_cancellation_retries_no_request_before_its_waits_after_the_timeout`.
+
+**Cost.** The searches get no extra time after a long wait, so more calls with a short timeout must be repeated.
