@@ -6,7 +6,7 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cause.** The index of damaged copies lacked those encodings.
 
-**Fix.** It has DOS code pages 437, 737, 775, 850, 852, 857 and 866, and ISO 8859-2, -7 and -15. It ignores the byte 0xA0 at either end, which the table reader trims.
+**Fix.** It has DOS code pages 437, 737, 775, 850, 852, 857 and 866, and ISO 8859-2, -7 and -15. A match of a DOS page with another encoding ignores the byte 0xA0 at either end, which the table reader trims.
 
 **Test.** `damaged_copies_match_their_original_in_both_directions`.
 

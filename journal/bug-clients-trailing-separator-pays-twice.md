@@ -6,9 +6,10 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cause.** Column names are compared without punctuation, so the header cell `reference,` matched.
 
-**Fix.** If the name of a used column ends in a comma or a semicolon, every unpaid row is refused. Paid rows stay valid, because correcting a padded file that an earlier
-release has paid would pay it again.
+**Fix.** A row is refused if a paid one with its recipient, asset and amount differs only in trailing commas or semicolons. A row that ends in one takes its amount lock exclusively.
+
+**Tried.** Refusing every unpaid row under such a header. [Its advice paid rows twice](bug-pay-padded-header-advice-pays-twice.md).
 
 **Test.** `file_that_was_saved_with_another_separator_pays_no_row_again`.
 
-**Cost.** New rows under such a header need a clean file.
+**Cost.** A new row of such a file is paid with the separator in its reference.

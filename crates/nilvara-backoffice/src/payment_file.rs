@@ -18,7 +18,7 @@ use serde::Serialize;
 use crate::{
     encoding_damage::DamageIndex,
     payment_matching::{RowErrors, format_row_errors},
-    reference::{ReferenceFormat, check_idempotency_key, check_reference, is_protected_key},
+    reference::{ReferenceFormat, check_idempotency_key, check_reference, is_protected_key, trim_separators},
 };
 
 const MAX_PAYMENT_COUNT: usize = 2_000_000;
@@ -88,6 +88,8 @@ pub struct PaymentFile {
     pub(crate) indexes: HashMap<PaymentKey, Vec<usize>>,
     /// By the key that a spreadsheet makes of their long number.
     pub(crate) truncated_indexes: HashMap<PaymentKey, Vec<usize>>,
+    /// By the key of a reference without its [trailing separators](trim_separators), if it has any.
+    pub(crate) trimmed_indexes: HashMap<PaymentKey, Vec<usize>>,
     pub(crate) key_indexes: HashMap<IdempotencyKey, usize>,
     pub(crate) damage_index: DamageIndex,
     /// The index of each payment that is valid only if it has settled, and the cause.
@@ -200,6 +202,9 @@ impl PaymentFile {
         if let Some(truncated) = key.truncate_digits() {
             self.truncated_indexes.entry(truncated).or_default().push(index);
         }
+        if let Some(trimmed) = trim_separators(reference) {
+            self.trimmed_indexes.entry(PaymentKey::new(transfer.recipient, trimmed)).or_default().push(index);
+        }
         self.indexes.entry(key).or_default().push(index);
         self.damage_index.insert_payment(&transfer, index);
         let is_unterminated = row.may_be_truncated("reference");
@@ -218,11 +223,6 @@ impl PaymentFile {
 
     /// Earlier releases have paid such rows, so they are refused only while they are unpaid.
     fn record_ambiguities(&mut self, row: &TableRow, index: usize) {
-        if row.has_padded_header() {
-            let cause = "the header ends in another separator, so a spreadsheet that splits at that one has changed the \
-                         last cells; use the original file";
-            self.ambiguities.push((index, cause));
-        }
         if is_protected_key(row.get_text("idempotency_key")) {
             let cause = "idempotency_key starts with an apostrophe or a quotation mark, so another program may send this \
                          payment under the key without it; write only the key, with no space before a quoted cell";

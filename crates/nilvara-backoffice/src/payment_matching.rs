@@ -8,7 +8,10 @@ use nilvara_client::{IdempotencyKey, PaymentKey};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{Asset, ISSUED_DECIMALS, LaneKey, Transfer};
 
-use crate::{PaymentFile, PaymentResult, PaymentStatus, PredecessorHistory, sent_history::SettledTransaction};
+use crate::{
+    PaymentFile, PaymentResult, PaymentStatus, PredecessorHistory, reference::trim_separators,
+    sent_history::SettledTransaction,
+};
 
 /// By row number, the payments that resemble a settled transfer without being equal to it.
 pub(crate) type RowErrors = BTreeMap<usize, String>;
@@ -105,15 +108,22 @@ impl PaymentFile {
         }
         // A transfer that is itself a row of the file is no copy of another.
         if matches.iter().all(|(_, difference)| difference.is_some()) {
+            let mut add_copies = |indexes: Option<&Vec<usize>>, difference| {
+                for &index in indexes.into_iter().flatten() {
+                    let row = &self.payments[index].transfer;
+                    if (&row.asset, row.amount) == (&transfer.asset, transfer.amount) {
+                        matches.push((index, Some(difference)));
+                    }
+                }
+            };
             let difference =
                 "with other last digits, which a spreadsheet drops; restore them, list both payments in the file";
             let copies = key.truncate_digits().and_then(|truncated| self.indexes.get(&truncated));
-            for &index in copies.or(self.truncated_indexes.get(&key)).into_iter().flatten() {
-                let row = &self.payments[index].transfer;
-                if (&row.asset, row.amount) == (&transfer.asset, transfer.amount) {
-                    matches.push((index, Some(difference)));
-                }
-            }
+            add_copies(copies.or(self.truncated_indexes.get(&key)), difference);
+            let difference = "with other trailing separators, which a spreadsheet appends; remove the row";
+            let trimmed = trim_separators(&transfer.reference).map(|text| PaymentKey::new(transfer.recipient, text));
+            add_copies(trimmed.as_ref().and_then(|trimmed| self.indexes.get(trimmed)), difference);
+            add_copies(self.trimmed_indexes.get(trimmed.as_ref().unwrap_or(&key)), difference);
         }
         let difference = "in another text encoding or date format; remove the row";
         matches.extend(self.damage_index.find_payments(transfer).into_iter().map(|index| (index, Some(difference))));

@@ -9,19 +9,21 @@ use crate::encoding_damage::is_encoding_damaged;
 
 const MONTH_NAMES: &str = "january february march april may june july august september october november december";
 /// The twelve months of each language. A slash separates the forms of one month that are no prefix of each other.
-const LOCALIZED_MONTH_NAMES: [&str; 12] = [
+/// Turkish `ı` is written as `i`, because both have the capital `I`.
+const LOCALIZED_MONTH_NAMES: [&str; 11] = [
     "januar/jänner februar märz/mrz april mai juni juli august september oktober november dezember",
     "januari februari maart/mrt april mei juni juli augustus september oktober november december",
     "januari februari mars/marts april maj juni juli augusti september oktober november desember",
     "janvier février mars avril mai juin juillet août septembre octobre novembre décembre",
-    "enero febrero marzo abril mayo junio julio agosto septiembre octubre noviembre diciembre",
+    "enero febrero marzo abril mayo junio julio agosto septiembre/setiembre octubre noviembre diciembre",
     "janeiro fevereiro março abril maio junho julho agosto setembro outubro novembro dezembro",
     "gennaio febbraio marzo aprile maggio giugno luglio agosto settembre ottobre novembre dicembre",
-    "styczeń luty marzec kwiecień maj czerwiec lipiec sierpień wrzesień październik listopad grudzień",
-    "ocak şubat mart nisan mayıs haziran temmuz ağustos eylül ekim kasım aralık",
+    "styczeń/stycznia luty/lutego marzec/marca kwiecień/kwietnia maja czerwiec/czerwca lipiec/lipca sierpień/sierpnia \
+     wrzesień/września października listopada grudzień/grudnia",
+    "ocak şubat mart nisan mayis haziran temmuz ağustos eylül ekim kasim aralik",
     "januari februari maret april mei juni juli agustus/agt september oktober november desember",
-    "январь февраль март апрель май июнь июль август сентябрь октябрь ноябрь декабрь",
-    "января февраля марта апреля мая июня июля августа сентября октября ноября декабря",
+    "январь/января февраль/февраля марта апрель/апреля май/мая июнь/июня июль/июля августа сентябрь/сентября \
+     октябрь/октября ноябрь/ноября декабрь/декабря",
 ];
 const FORMULA_ERRORS: [&str; 7] = ["#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
 
@@ -87,7 +89,7 @@ impl ReferenceFormat {
     pub(crate) fn format_reference(self, reference: &str) -> Cow<'_, str> {
         let is_text = reference.chars().next().is_none_or(char::is_alphabetic)
             && !is_date(reference)
-            && parse_localized_date(reference).is_none()
+            && parse_localized_dates(reference).is_empty()
             && !["true", "false"].iter().any(|word| reference.trim().eq_ignore_ascii_case(word));
         if is_text || matches!(self, Self::Raw) { reference.into() } else { format!("'{reference}").into() }
     }
@@ -113,19 +115,53 @@ fn is_date(text: &str) -> bool {
         && parts.all(|part| if is_digits(part) { part.len() <= 4 } else { is_month(part) })
 }
 
-/// Returns the month index of a date such as `Oktober 2027` or `01. Okt`, and the last two digits of its day and year.
-pub(crate) fn parse_localized_date(text: &str) -> Option<(usize, Vec<u16>)> {
-    let (mut word, mut numbers) = (None, Vec::new());
-    for part in text.split(|character: char| !character.is_alphanumeric()).filter(|part| !["", "de"].contains(part)) {
-        match (part.parse::<u16>(), part.len()) {
-            (Ok(number), 1 | 2) | (Ok(number @ 1900..2100), 4) => numbers.push(number % 100),
-            (Err(_), _) if word.is_none() => word = Some(part),
-            _ => return None,
-        }
-    }
-    let word = word.filter(|word| word.chars().count() >= 3 && (1..=2).contains(&numbers.len()))?.to_lowercase();
+/// A date such as `Oktober 2027` or `01. Okt`.
+#[derive(Hash)]
+pub(crate) struct LocalizedDate {
+    language_index: usize,
+    month_index: usize,
+    /// The last two digits of the day and the year.
+    numbers: Vec<u16>,
+}
+
+/// Returns one date for each language in which `text` is one.
+pub(crate) fn parse_localized_dates(text: &str) -> Vec<LocalizedDate> {
+    let Some((word, numbers)) = split_date(text) else { return Vec::new() };
     let is_match = |forms: &str| forms.split('/').any(|form| form.starts_with(&word));
-    Some((LOCALIZED_MONTH_NAMES.iter().find_map(|names| names.split(' ').position(is_match))?, numbers))
+    let find_date = |(language_index, names): (usize, &&str)| {
+        Some(LocalizedDate {
+            language_index,
+            month_index: names.split(' ').position(is_match)?,
+            numbers: numbers.clone(),
+        })
+    };
+    LOCALIZED_MONTH_NAMES.iter().enumerate().filter_map(find_date).collect()
+}
+
+/// Returns the lower-case word and the numbers of a `text` that has the form of a date.
+fn split_date(text: &str) -> Option<(String, Vec<u16>)> {
+    let text = text.replace(['İ', 'ı'], "i").to_lowercase().replace(" de ", " ");
+    let text = ["г.", " г", " года", "r."]
+        .iter()
+        .find_map(|suffix| {
+            text.strip_suffix(suffix).filter(|start| start.trim_end().ends_with(|last: char| last.is_ascii_digit()))
+        })
+        .unwrap_or(&text);
+    let mut words = text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
+    let word = words.next().filter(|word| word.chars().count() >= 3 && words.next().is_none())?;
+    let parse_number = |digits: &str| match (digits.parse::<u16>(), digits.len()) {
+        (Ok(number), 1 | 2) | (Ok(number @ 1900..2100), 4) => Some(number % 100),
+        _ => None,
+    };
+    let parts = text.split(|character: char| !character.is_numeric()).filter(|digits| !digits.is_empty());
+    let numbers: Vec<_> = parts.map(parse_number).collect::<Option<_>>()?;
+    (1..=2).contains(&numbers.len()).then(|| (word.into(), numbers))
+}
+
+/// Returns `reference` without its trailing commas and semicolons, if it has any. A spreadsheet that splits a file at
+/// another separator appends that one to the shorter rows.
+pub(crate) fn trim_separators(reference: &str) -> Option<&str> {
+    reference.ends_with([',', ';']).then(|| reference.trim_end_matches([',', ';', ' ']))
 }
 
 fn starts_with_ignoring_case(text: &str, prefix: &str) -> bool {

@@ -128,7 +128,7 @@ def test_search_waits_for_a_lagging_archive_node(devnet: Devnet) -> None:
 def test_cancellation_is_unknown_if_a_slot_below_the_read_height_is_pruned(
     devnet: Devnet, is_retryable: bool, message: str
 ) -> None:
-    """The refusal is retryable beside an unreachable node. It ends after 30 s, so longer retries would succeed."""
+    """The refusal is retryable beside an unreachable node. It ends at `recovery_time`, before the failover timeout."""
     send_payment(devnet)
     key, target_id = devnet.keys[1], send_rejected_payment(devnet, f"pruned lane {is_retryable}")
     recovery_time = time.monotonic() + 30
@@ -140,6 +140,7 @@ def test_cancellation_is_unknown_if_a_slot_below_the_read_height_is_pruned(
 
     with run_proxy(devnet, refuse_old_slots) as url, pytest.raises(UnresolvedError, match=f"funds, but {message}"):
         Account(Client(url, failover_timeout=60), key.address).cancel_transaction(target_id, key, timeout=5)
+    assert time.monotonic() < recovery_time, "the retries have continued after the timeout"
 
 
 def test_cancellation_retries_no_request_before_its_waits_after_the_timeout(devnet: Devnet) -> None:

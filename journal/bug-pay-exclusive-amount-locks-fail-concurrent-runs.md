@@ -1,0 +1,13 @@
+# Unrelated concurrent runs with keys or dates ended with exit code 3
+
+Found on real processes by an independent, model-run test of the clients.
+
+**Symptom.** Of 24 runs with `--ignore-other-transfers`, 7 to 17 failed, after about 11,000 rejected transactions with a fee each.
+
+**Cause.** Those rows took one of only 64 amount locks exclusively, so about one run won each round.
+
+**Fix.** They take it shared again. A [repeated run](bug-clients-rekeyed-row-pays-twice.md) awaits the pending rows instead.
+
+**Test.** `unrelated_concurrent_rows_with_keys_or_dates_do_not_conflict`.
+
+**Cost.** Two runs that start together can pay one row under two keys, or in two date formats, as in `c5a38ba`.
