@@ -31,7 +31,10 @@ impl StoreReader {
         drop(view);
         let has_space = || {
             let available_bytes = read_available_bytes(&self.history.archive_files.directory).unwrap_or(0);
+            // Pruning frees space in large steps, which a node that has pruned must not refill.
             available_bytes / 2 > options.min_free_bytes.max(options.reserved_bytes)
+                || available_bytes.saturating_sub(options.min_free_bytes) / 2 > options.reserved_bytes
+                    && !self.has_pruned_headers()
         };
         let damaged_height = self.history.damaged_heights.lock().pop_last();
         // The repair of lost blocks reads them itself, and would otherwise always precede the gap.
