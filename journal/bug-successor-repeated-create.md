@@ -17,3 +17,7 @@ started before a late report arrived could then not join the others.
 **Tests.** `test_repeated_create_needs_the_existing_genesis_and_the_same_reports` and `a_repetition_needs_the_last_block_and_every_founder_of_the_existing_successor`.
 
 **Cost.** Two options. The genesis does not show a reporter without weight, so the omission of its report is not detected.
+
+**What `--existing-genesis` accepts.** It first skipped the check for finality risks, which a review found. It now needs `--allow-lost-finality` like any `create`.
+It does accept a key without a recorded start on the successor. That key may run a plain `create`, which makes the same changes to the old node, and
+writes a network as well. A refusal would send an operator whose `key-state` lacks the record to that command, and so to a second successor. The process test covers both cases.

@@ -9,6 +9,6 @@ Suspected in an independent, model-run test of storage faults, and reproduced in
 **Fix.** The report starts above the highest lost block that the node has reported final. `create` checks `final_height` and `final_hash`, so the omission
 cannot shorten a successor. A lost block above `final_height` remains an error.
 
-**Test.** `a_report_omits_a_missing_segment_only_if_its_blocks_are_reported_final`.
+**Test.** `a_report_omits_a_missing_or_damaged_segment_only_if_its_blocks_are_reported_final`.
 
 **Cost.** A survivor below that block must catch up from peers first.

@@ -92,8 +92,6 @@ def test_repeated_create_needs_the_existing_genesis_and_the_same_reports(tmp_pat
             retire_node(node, tmp_path / f"{index}.report")
         first, reports = tmp_path / "first", sorted(tmp_path.glob("*.report"))
         create_successor(devnet.nodes[0], first)
-        # Opening the successor's directory records its start.
-        retire_node({"config_file": first / "node.toml"}, first / "next.report")
 
         def run_create(name: str, *arguments: str | Path, expected_exit_code: int = 0) -> list[str]:
             options = ["--config", devnet.nodes[0]["config_file"], "--output-directory", tmp_path / name]
@@ -101,9 +99,19 @@ def test_repeated_create_needs_the_existing_genesis_and_the_same_reports(tmp_pat
             return sorted(path.name for path in tmp_path.glob(f"{name}/*"))
 
         existing = ["--existing-genesis", first / "genesis.json"]
+        assert run_create("before-start", *existing, *reports) == ["adopted.blocks", "outcomes.csv"]
+        # Opening the successor's directory records its start.
+        retire_node({"config_file": first / "node.toml"}, first / "next.report")
         for arguments in [reports, [*reports, "--allow-lost-finality"], [*existing, *reports[1:]]]:
             assert run_create("refused", *arguments, expected_exit_code=1) == []
         for name, flags in [("repeated", []), ("repeated-with-flag", ["--allow-lost-finality"])]:
             assert run_create(name, *existing, *flags, *reports) == ["adopted.blocks", "outcomes.csv"]
             assert (tmp_path / name / "adopted.blocks").read_bytes() == (first / "adopted.blocks").read_bytes()
-        assert "node.toml" in run_create("second", "--abandon-successor", *reports)
+        assert run_create("refused", "--abandon-successor", *reports, expected_exit_code=1) == []
+        assert "node.toml" in run_create("second", "--abandon-successor", *reports[:-1])
+
+        # One report has under a third of the weight.
+        assert "node.toml" in run_create("minority", "--abandon-successor", "--allow-lost-finality", reports[0])
+        minority = ["--existing-genesis", tmp_path / "minority/genesis.json", reports[0]]
+        assert run_create("refused", *minority, expected_exit_code=1) == []
+        assert run_create("accepted", *minority, "--allow-lost-finality") == ["adopted.blocks", "outcomes.csv"]

@@ -232,6 +232,11 @@ impl KeyState {
         Ok(None)
     }
 
+    pub fn has_run_on_successor(&self, key: &PublicKey, network_id: NetworkId) -> Result<bool> {
+        let path = Self::open_unlocked(self.get_root(), key, network_id)?.directory.join(SUCCESSOR_FILE);
+        path.try_exists().with_path(&path)
+    }
+
     fn get_refutation_path(&self, successor_path: &Path) -> PathBuf {
         let name = successor_path.parent().and_then(Path::file_name).expect("the file is in a key's directory");
         self.directory.join(name).with_extension(REFUTATION_EXTENSION)

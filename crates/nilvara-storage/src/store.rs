@@ -269,6 +269,12 @@ impl Store {
         states.find_map(|(_, state)| state.find_successor_name(genesis, timestamp_ms).transpose()).transpose()
     }
 
+    /// Returns whether the key has run on the successor network `genesis`.
+    pub fn has_run_on_successor(&self, genesis: &Genesis) -> Result<bool> {
+        let (key, state) = &self.signers.key_states[0];
+        state.has_run_on_successor(key, genesis.compute_network_id())
+    }
+
     /// Returns the hash of the last block of the last appended finalization.
     pub fn get_last_hash(&self) -> Hash {
         self.log.state.stored_hash

@@ -55,7 +55,7 @@ pub struct Successor {
 
 impl Successor {
     /// Checks that the reports are those of `existing`. Its network id differs if another release has created it.
-    pub fn check_same_reports(&self, existing: &Genesis) -> Result<()> {
+    fn check_same_reports(&self, existing: &Genesis) -> Result<()> {
         let (name, expected) = (&self.genesis.name, &existing.name);
         ensure!(name == expected, "the reports lead to the network {name:?}, expected {expected:?}");
         for Signer { key, .. } in &existing.founders {
@@ -109,8 +109,15 @@ impl StoppedNode {
     /// Returns the stored blocks above `height`, as far down as the store holds them without a gap.
     fn read_blocks_above(&self, height: u64) -> Result<Vec<ExecutedBlock>> {
         let (reader, mut blocks) = (self.store.create_reader(), Vec::new());
-        for height in (height..self.recovered.stored_height).rev() {
-            let Some((executed, _)) = reader.read_executed_block(height + 1)?.into_option() else { break };
+        for height in (height + 1..=self.recovered.stored_height).rev() {
+            let lookup = reader.read_executed_block(height).with_context(|| {
+                format!(
+                    "cannot read the block at height {height}; restore its file, or run this node and a peer with \
+                     their old configurations until this node serves /v1/blocks/{height}/raw, and repeat \
+                     this command"
+                )
+            })?;
+            let Some((executed, _)) = lookup.into_option() else { break };
             blocks.push(executed);
         }
         blocks.reverse();
@@ -165,11 +172,39 @@ impl StoppedNode {
 
     /// Returns the same successor on every node, for the same `reports` in any order.
     pub fn derive_successor(&self, reports: &[RetirementReport]) -> Result<Successor> {
+        self.derive_successor_with_heights(reports, None)
+    }
+
+    /// Derives the successor `existing` again. A repeated `retire` can report a higher final height, so the adopted blocks
+    /// include those that an earlier `create` has recorded.
+    pub fn derive_existing_successor(&self, reports: &[RetirementReport], existing: &Genesis) -> Result<Successor> {
+        let successor = self.derive_successor_with_heights(reports, self.store.read_adopted_heights()?.next())?;
+        successor.check_same_reports(existing)?;
+        Ok(successor)
+    }
+
+    /// Fails if the key has run on the network of `successor`, on which a new data directory would be untrusted.
+    pub fn check_new_network(&self, successor: &Successor) -> Result<()> {
+        ensure!(
+            !self.store.has_run_on_successor(&successor.genesis)?,
+            "these reports lead to the network {}, on which this key has already run, so it cannot start again from its \
+             genesis; continue it with its node.toml, or create another network from another set of founders",
+            successor.genesis.compute_network_id()
+        );
+        Ok(())
+    }
+
+    fn derive_successor_with_heights(
+        &self,
+        reports: &[RetirementReport],
+        first_adopted_height: Option<u64>,
+    ) -> Result<Successor> {
         let mut last_header =
             self.read_header(self.recovered.stored_height)?.context("the store lacks its last block")?;
         let branch = self.select_branch(reports, &last_header)?;
         let final_heights = reports.iter().map(|report| report.final_height);
         let (min_height, max_height) = (final_heights.clone().min().unwrap_or(0), final_heights.max().unwrap_or(0));
+        let min_height = first_adopted_height.map_or(min_height, |height| min_height.min(height.saturating_sub(1)));
         let listed_height = min_height.max(max_height.saturating_sub(RECENT_HEIGHT_COUNT));
         let mut adopted_blocks = self.read_blocks_above(listed_height)?;
         ensure!(

@@ -49,7 +49,10 @@ impl StoppedNode {
         };
         // Survivors that are behind can fetch final blocks from peers. Only the report may have a later one.
         let min_height = self.recovered.stored_height.saturating_sub(RECENT_HEIGHT_COUNT);
-        let lost_height = (min_height + 1..=self.recovered.final_block.0).rfind(|height| reader.is_block_lost(*height));
+        let lost_height = (min_height + 1..=self.recovered.final_block.0).rfind(|height| {
+            reader.read_executed_block(*height).is_err()
+                || parameters.is_epoch_boundary(*height) && reader.read_finality_proof(*height).is_err()
+        });
         let blocks = self.read_blocks_above(lost_height.unwrap_or(min_height))?;
         blocks.chunk_by(|left, right| get_epoch(left) == get_epoch(right)).map(build_range).collect()
     }

@@ -495,9 +495,11 @@ fn a_proof_against_a_successor_genesis_does_not_exclude_a_successor_without_the_
 }
 
 #[test]
-fn a_report_omits_a_missing_segment_only_if_its_blocks_are_reported_final() {
+fn a_report_omits_a_missing_or_damaged_segment_only_if_its_blocks_are_reported_final() {
     let fixture = create_fixture();
-    for (lost_height, expected) in [(2, Some(vec![3, 4])), (4, None)] {
+    for (lost_height, is_missing, expected) in
+        [(2, true, Some(vec![3, 4])), (4, true, None), (2, false, Some(vec![3, 4])), (4, false, None)]
+    {
         let directory = tempfile::tempdir().unwrap();
         let mut config = write_config(&fixture, directory.path());
         config.storage.segment_bytes = Some(0);
@@ -510,11 +512,51 @@ fn a_report_omits_a_missing_segment_only_if_its_blocks_are_reported_final() {
         }
         drop(store);
         let name = format!("log/{:010}-{lost_height:012}.log", lost_height - 1);
-        std::fs::remove_file(directory.path().join(name)).unwrap();
-        let report = StoppedNode::open(config).and_then(|mut node| node.retire_key());
+        let path = directory.path().join(name);
+        if is_missing {
+            std::fs::remove_file(path).unwrap();
+        } else {
+            let (mut bytes, header) =
+                (std::fs::read(&path).unwrap(), encode(fixture.blocks[&lost_height].block.header()));
+            let offset = bytes.windows(header.len()).position(|window| window == header).unwrap();
+            bytes[offset..offset + header.len()].fill(0);
+            std::fs::write(path, bytes).unwrap();
+        }
+        let report = StoppedNode::open(config.clone()).and_then(|mut node| node.retire_key());
+        if expected.is_some() {
+            let refusal = format_refusal(&StoppedNode::open(config).unwrap(), create_report(&fixture, 1..=1));
+            assert!(refusal.starts_with("cannot read the block at height 2; restore its file"), "{refusal}");
+        }
         let list_heights = |report: RetirementReport| {
             Vec::from_iter(report.ranges.iter().flat_map(|range| &range.blocks).map(|executed| executed.block.height()))
         };
         assert_eq!(report.map(list_heights).ok(), expected);
     }
+}
+
+/// Returns the number of adopted blocks of a repetition whose report has a higher final height than the original one.
+fn count_blocks_after_renewed_report(has_recorded_heights: bool) -> usize {
+    let fixture = create_fixture();
+    let (mut node, _directory) = open_node(&fixture, 2);
+    let (config, reports) = (node.config.clone(), [create_report(&fixture, 3..=3)]);
+    let successor = node.derive_successor(&reports).unwrap();
+    assert_eq!(successor.adopted_blocks.len(), 3);
+    if has_recorded_heights {
+        node.finalize_adopted_blocks(&successor, &reports).unwrap();
+        node = StoppedNode::open(config).unwrap();
+    }
+    let renewed =
+        RetirementReport { final_height: 2, final_hash: fixture.blocks[&2].block.hash(), ..reports[0].clone() };
+    node.derive_existing_successor(&[renewed], &successor.genesis).unwrap().adopted_blocks.len()
+}
+
+#[test]
+fn a_repetition_with_renewed_reports_lists_the_recorded_adopted_blocks() {
+    assert_eq!(count_blocks_after_renewed_report(true), 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_repetition_with_renewed_reports_lists_the_blocks_that_c5a38ba_adopted() {
+    assert_eq!(count_blocks_after_renewed_report(false), 3, "known issue: c5a38ba records no adopted heights");
 }

@@ -130,11 +130,12 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         .map(|path| read_report(path).with_context(|| path.display().to_string()))
         .collect::<Result<_>>()?;
     let node = StoppedNode::open(NodeConfig::read(&arguments.config)?)?;
-    let successor = node.derive_successor(&reports)?;
     if let Some(path) = &arguments.existing_genesis_file {
-        successor.check_same_reports(&read_genesis(path)?).with_context(|| path.display().to_string())?;
+        let successor = node.derive_existing_successor(&reports, &read_genesis(path)?)?;
+        check_finality_risks(&successor, arguments)?;
         return complete_old_node(&arguments.output_directory, node, &successor, &reports, output);
     }
+    let successor = node.derive_successor(&reports)?;
     if let Some(name) = successor.started_successor_name.as_ref().filter(|_| !arguments.abandon_successor) {
         bail!(
             "this key has run on the successor {name:?}, but --config names its predecessor {:?}; to replace the \
@@ -143,13 +144,10 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
             node.genesis.name
         );
     }
-    let Successor { genesis, last_header, weight_share, weightless_reporters, finality_risks, .. } = &successor;
+    node.check_new_network(&successor)?;
+    check_finality_risks(&successor, arguments)?;
+    let Successor { genesis, last_header, weight_share, weightless_reporters, .. } = &successor;
     let share_text = format!("{:.1}% of the signer weight", weight_share * 100.0);
-    ensure!(
-        finality_risks.is_empty() || arguments.allow_lost_finality,
-        "final transfers may be missing from the successor: {}; see --allow-lost-finality",
-        finality_risks.join("; ")
-    );
     let directory = &arguments.output_directory;
     let config = write_successor(directory, &node, &successor, &reports)
         .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -177,6 +175,15 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
     // Last, so that no successor can start whose predecessor is not recorded.
     config.write(&directory.join("node.toml"))?;
     output.print_result(&result, &format_fields(&fields))
+}
+
+fn check_finality_risks(successor: &Successor, arguments: &CreateArguments) -> Result<()> {
+    ensure!(
+        successor.finality_risks.is_empty() || arguments.allow_lost_finality,
+        "final transfers may be missing from the successor: {}; see --allow-lost-finality",
+        successor.finality_risks.join("; ")
+    );
+    Ok(())
 }
 
 fn count_outcomes(successor: &Successor) -> usize {
