@@ -18,7 +18,9 @@ use serde::Serialize;
 use crate::{
     encoding_damage::DamageIndex,
     payment_matching::{RowErrors, format_row_errors},
-    reference::{ReferenceFormat, check_idempotency_key, check_reference, is_protected_key, trim_separators},
+    reference::{
+        ReferenceFormat, check_idempotency_key, check_reference, is_protected_key, is_timestamp, trim_separators,
+    },
 };
 
 const MAX_PAYMENT_COUNT: usize = 2_000_000;
@@ -226,6 +228,11 @@ impl PaymentFile {
         if is_protected_key(row.get_text("idempotency_key")) {
             let cause = "idempotency_key starts with an apostrophe or a quotation mark, so another program may send this \
                          payment under the key without it; write only the key, with no space before a quoted cell";
+            self.ambiguities.push((index, cause));
+        }
+        if is_timestamp(row.get_text("reference")) {
+            let cause = "reference is a timestamp, which a spreadsheet rewrites; if `nilvara statement` lists this payment \
+                         in another format, remove the row, and otherwise add a prefix such as INV- to this row only";
             self.ambiguities.push((index, cause));
         }
         let amount = row.get_text("amount").trim_start_matches(|character: char| !character.is_ascii_digit());

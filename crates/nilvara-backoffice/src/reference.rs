@@ -115,6 +115,15 @@ fn is_date(text: &str) -> bool {
         && parts.all(|part| if is_digits(part) { part.len() <= 4 } else { is_month(part) })
 }
 
+/// Matches the times that [`is_date`] misses: `2027-01-05T10:30` and `1/5/2027 10:30 AM`.
+pub(crate) fn is_timestamp(text: &str) -> bool {
+    text.starts_with(|first: char| first.is_ascii_digit()) && text.contains(':') && {
+        let text = text.to_ascii_uppercase();
+        let without_suffix = text.strip_suffix("AM").or(text.strip_suffix("PM"));
+        without_suffix.is_some_and(is_date) || (text.matches('-').count() == 2 && is_date(&text.replacen('T', " ", 1)))
+    }
+}
+
 /// A date such as `Oktober 2027` or `01. Okt`.
 #[derive(Hash)]
 pub(crate) struct LocalizedDate {

@@ -409,10 +409,49 @@ async fn date_in_an_unlisted_language_is_not_paid_again_in_its_short_form() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn timestamp_is_not_paid_again_in_another_format() {
-    let (node, recipient) = (start_node_with_previous_release_row("2027-01-05T10:30"), derive_address(FIRST_RECIPIENT));
-    assert!(prepare_run(&[&node], &format!("{recipient},USD,1,2027-01-05T10:30:00\n")).await.is_err(), "known issue");
+    let format_row = |reference| format!("{},USD,1,{reference}\n", derive_address(FIRST_RECIPIENT));
+    for [paid, saved] in [
+        ["2027-01-05T10:30", "2027-01-05T10:30:00"],
+        ["1/5/2027 10:30 AM", "01/05/27 10:30 AM"],
+        ["9pm", "09:00:00 PM"],
+    ] {
+        let node = start_node_with_previous_release_row(paid);
+        assert!(get_error(&node, &format_row(saved)).await.contains("is a timestamp"), "{saved}");
+        assert_eq!(pay_rows(&node, &format_row(paid)).await, [0, 1, 0]);
+    }
+    let references = ["INV-2027-01-05T10:30", "2027-01-05T10:30:00Z", "12T3:4", "T1:2", "10:30 team", "1 AM"];
+    assert_eq!(pay_rows(&TestNode::start(), &references.map(format_row).concat()).await, [6, 0, 0]);
+}
+
+/// Returns whether a row with `reference` is refused after a payment that differs only in having `paid_reference`.
+async fn is_refused_after(paid_reference: &str, reference: &str) -> bool {
+    let (node, recipient) = (start_node_with_previous_release_row(paid_reference), derive_address(FIRST_RECIPIENT));
+    prepare_run(&[&node], &format!("{recipient},USD,1,{reference}\n")).await.is_err()
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn date_is_not_paid_again_with_an_unlisted_abbreviation() {
+    assert!(is_refused_after("Agustus 2027", "Ags-27").await, "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn date_is_not_paid_again_as_its_serial_number() {
+    assert!(is_refused_after("Oktober 2027", "46661").await, "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn digits_with_a_space_are_not_paid_again_without_it() {
+    assert!(is_refused_after("12345 678", "12345678").await, "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn codes_that_resemble_one_date_are_both_paid() {
+    assert!(!is_refused_after("OUT-1", "OUT-01").await, "known issue");
 }
 
 #[tokio::test]

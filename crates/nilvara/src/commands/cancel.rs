@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use nilvara_client::{Cancellation, Client};
+use anyhow::{Context, Result, ensure};
+use nilvara_client::{Cancellation, Client, MIN_PREPARATION_TIMEOUT};
 use nilvara_config::read_key_file;
 use nilvara_types::TransactionId;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
@@ -52,8 +53,11 @@ pub struct Arguments {
 pub async fn run(Arguments { id, key_file, predecessor, wait, nodes, output }: Arguments) -> Result<()> {
     let cancel_transaction = async {
         let key = read_key_file(&key_file)?;
-        let client = predecessor.configure_client(nodes.connect_client().await?);
-        Ok(client.cancel_transaction(&key, &id, wait.to_options()).await?)
+        let (start_time, mut options) = (Instant::now(), wait.to_options());
+        let connection = timeout(options.timeout.max(MIN_PREPARATION_TIMEOUT), nodes.connect_client()).await;
+        let client = connection.context("no node has responded within --timeout; check --node or --devnet")??;
+        options.timeout = options.timeout.saturating_sub(start_time.elapsed());
+        Ok(predecessor.configure_client(client).cancel_transaction(&key, &id, options).await?)
     };
     report_cancellation(output, cancel_transaction.await)
 }

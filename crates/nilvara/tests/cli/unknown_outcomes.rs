@@ -20,6 +20,16 @@ async fn refusal_of_a_keyed_transfer_is_an_unknown_outcome() {
 }
 
 #[tokio::test]
+async fn cancel_ends_at_the_timeout_if_no_node_responds_to_its_first_request() {
+    let (directory, listener) = (create_key_directory(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (target, address) = (TestNode::start().sign_transfer(0, 0, create_transfer(1, 5)), listener.local_addr());
+    let arguments = format!("cancel {} --key 0.key --timeout 1s --node http://{}", target.id(), address.unwrap());
+    let output = run_command(directory.path(), &arguments).await;
+    assert_eq!(output.exit_code, 3);
+    assert!(output.stderr.contains("within --timeout"), "{}", output.stderr);
+}
+
+#[tokio::test]
 async fn retry_that_cannot_read_its_key_file_has_an_unknown_outcome() {
     let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
     for (text, replacement, exit_code) in [("0.key", "missing.key", 3), ("--amount 1", "--amount x", 1)] {
