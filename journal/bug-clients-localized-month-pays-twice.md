@@ -10,6 +10,7 @@ A timestamp with `T`, `AM` or `PM` is refused while its row is unpaid, so a file
 **Tried.** Refusing every unpaid row with such a date. That also refused `OUT-12`, `GEN-7`, and the references `März 0` to `März 49` of an existing test.
 
 **Tests.** `date_in_another_format_is_not_paid_again` and `timestamp_is_not_paid_again_in_another_format`.
+The second fails without the refusal.
 
 **Cost.** `OUT-2027` and `OUT-27` count as copies if their recipient, asset and amount are equal. So do `OUT-1` and `OUT-01`: `codes_that_resemble_one_date_are_both_paid` is expected to fail.
 New rows with a bare timestamp need a prefix.

@@ -11,6 +11,7 @@ Found on real processes by an independent, model-run test of the clients.
 **Tried.** An exclusive amount lock for keyed rows. [Unrelated runs then failed](bug-pay-exclusive-amount-locks-fail-concurrent-runs.md).
 
 **Test.** `run_that_ignores_other_transfers_awaits_its_pending_row_with_another_key`.
+It fails without the fix.
 
 **Cost.** Such a run starts later on an account with pending rows or keyed transfers.
 

@@ -9,5 +9,6 @@ Found on real processes by an independent, model-run test of the clients.
 **Fix.** It does so for every target whose transfers are known.
 
 **Test.** `cancellation_reports_an_attempt_at_the_start_of_a_long_lane`, and its counterpart in `test_history.py`.
+Without the fix, the Rust test gets a successful cancellation.
 
 **Cost.** `cancel` of a row reads its lane, and ends as unknown if every node has pruned a slot of it.

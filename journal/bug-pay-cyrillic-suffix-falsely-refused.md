@@ -8,6 +8,7 @@ and months matched across languages (`OUT-01`, `OTT-01`).
 **Fix.** The bytes of a DOS page match only those of another kind of encoding: Windows-1252, or others if a byte is in 0x80 to 0xBF. Dates match only within one language.
 
 **Test.** `texts_that_differ_in_one_letter_or_in_their_language_do_not_match`.
+Without the fix, it fails at `счет 15`.
 
 **Cost.** A DOS copy goes unnoticed if all its letters outside ASCII are from 0xC0, and it is read in another encoding than Windows-1252.
 

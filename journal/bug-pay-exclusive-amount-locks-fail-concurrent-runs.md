@@ -9,5 +9,6 @@ Found on real processes by an independent, model-run test of the clients.
 **Fix.** They take it shared again. A [repeated run](bug-clients-rekeyed-row-pays-twice.md) awaits the pending rows instead.
 
 **Test.** `unrelated_concurrent_rows_with_keys_or_dates_do_not_conflict`.
+Without the fix, 1 of its 4 rows settles.
 
 **Cost.** Two runs that start together can pay one row under two keys, or in two date formats, as in `c5a38ba`.

@@ -9,5 +9,6 @@ Found on real processes by an independent, model-run test of the clients.
 **Fix.** It reads them.
 
 **Test.** `dates_match_their_short_form_in_both_directions`.
+Without the fix, it fails at `ENERO DE 2027`.
 
 **Cost.** `OUT01` and `OUT-01` count as copies if their recipient, asset and amount are equal.

@@ -9,5 +9,6 @@ Found on real processes by an independent, model-run test of the clients.
 **Fix.** That check is removed. References are compared without trailing commas and semicolons, in both directions.
 
 **Test.** `row_with_trailing_separators_is_paid_once`.
+Without the fix, it fails at `INV-1` after a paid `INV-1,`.
 
 **Cost.** One more index entry for each such row.
