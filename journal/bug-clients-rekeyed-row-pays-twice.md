@@ -1,4 +1,4 @@
-# A row paid twice if its key changed while it was open (partly open)
+# A row paid twice if its key changed while it was open (open)
 
 Found on real processes by an independent, model-run test of the clients.
 
@@ -6,14 +6,9 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cause.** A key selects the row's lane, and with that option a row takes only a shared lock on its amount.
 
-**Fix.** With that option too, a run first awaits the pending transactions of the bulk lanes.
-
 **Tried.** An exclusive amount lock for keyed rows. [Unrelated runs then failed](bug-pay-exclusive-amount-locks-fail-concurrent-runs.md).
+Awaiting all pending transactions of the bulk lanes. [One stuck transfer then stopped every run](bug-pay-stuck-transfer-blocks-runs.md). Both are undone.
+Awaiting only those that resemble a row was not tried.
 
-**Test.** `run_that_ignores_other_transfers_awaits_its_pending_row_with_another_key`.
-It fails without the fix.
-
-**Cost.** Such a run starts later on an account with pending rows or keyed transfers.
-
-**Remains.** Two runs that both start before either transaction reaches their nodes. `concurrent_rows_with_different_keys_that_ignore_other_transfers_settle_once` and
+**Tests.** `run_that_ignores_other_transfers_awaits_its_pending_row_with_another_key`, `concurrent_rows_with_different_keys_that_ignore_other_transfers_settle_once` and
 `open_keyed_row_excludes_its_copy_without_the_key_that_ignores_other_transfers` are expected to fail.

@@ -1,4 +1,4 @@
-# A file that was saved with another separator paid twice
+# A file that was saved with another separator paid twice (partly open)
 
 Found on real processes by an independent, model-run test of the clients.
 
@@ -6,10 +6,12 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cause.** Column names are compared without punctuation, so the header cell `reference,` matched.
 
-**Fix.** A row is refused if a paid one with its recipient, asset and amount differs only in trailing commas or semicolons. A row that ends in one takes its amount lock exclusively.
+**Fix.** A row is refused if a paid one with its recipient, asset and amount differs only in trailing commas or semicolons. So is every unpaid row under such a header.
 
-**Tried.** Refusing every unpaid row under such a header. [Its advice paid rows twice](bug-pay-padded-header-advice-pays-twice.md).
+**Tried.** The check of the header alone, whose [advice paid rows twice](bug-pay-padded-header-advice-pays-twice.md), and the comparison alone, which [paid a wrong amount](bug-pay-padded-file-pays-wrong-amount.md).
 
 **Test.** `file_that_was_saved_with_another_separator_pays_no_row_again`.
 
-**Cost.** A new row of such a file is paid with the separator in its reference.
+**Cost.** New rows need the original file.
+
+**Remains.** `concurrent_rows_that_differ_in_a_trailing_separator_settle_once` is expected to fail, because [an exclusive lock](bug-pay-exclusive-amount-locks-fail-concurrent-runs.md) made unrelated runs fail.

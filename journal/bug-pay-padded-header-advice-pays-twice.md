@@ -6,7 +6,7 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cause.** [The check of the header](bug-clients-trailing-separator-pays-twice.md) did not compare references.
 
-**Fix.** That check is removed. References are compared without trailing commas and semicolons, in both directions.
+**Fix.** References are also compared without trailing commas and semicolons, in both directions.
 
 **Test.** `row_with_trailing_separators_is_paid_once`.
 Without the fix, it fails at `INV-1` after a paid `INV-1,`.

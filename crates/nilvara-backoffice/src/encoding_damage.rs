@@ -9,7 +9,7 @@ use nilvara_client::normalize_reference;
 use nilvara_types::Transfer;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::reference::{LocalizedDate, parse_localized_dates, trim_separators};
+use crate::reference::{LocalizedDate, parse_localized_dates};
 
 /// The encodings in which spreadsheets save and open CSV files.
 static ENCODINGS: [&Encoding; 19] = {
@@ -100,7 +100,6 @@ impl DamageIndex {
     /// An intact text matches a damaged one, so a query inverts `is_intact`.
     fn list_hashes(&self, transfer: &Transfer, is_query: bool) -> Vec<u64> {
         let Transfer { recipient, asset, amount, reference } = transfer;
-        let reference = trim_separators(reference).unwrap_or(reference);
         let composed: String = reference.nfc().collect();
         let is_intact = !composed.is_ascii() && composed.chars().all(is_latin);
         let text =
@@ -116,6 +115,7 @@ impl DamageIndex {
                 .push(Fingerprint::Ascii { text: normalize_reference(&folded), is_intact: is_intact != is_query });
             let decomposed = String::from_iter(reference.nfd());
             fingerprints.push(Fingerprint::Bytes(decomposed.as_bytes().to_ascii_lowercase()));
+            fingerprints.push(Fingerprint::Bytes(trim_bytes(composed.as_bytes()).to_ascii_lowercase()));
             for encoding in ENCODINGS {
                 let Some(bytes) = encode_text(&composed, encoding) else { continue };
                 if may_be_confused_with_dos(encoding, &bytes) {
@@ -221,7 +221,7 @@ mod tests {
             ("červen", &["èerven", "Ÿerven"]),
             ("Miete März", &["Miete M„rz"]),
             ("Straße 7", &["Straáe 7"]),
-            ("März 7", &["M„rz 7,"]),
+            ("Счет 15 ВР", &["РЎС‡РµС‚ 15 Р’Р"]),
             ("Café 7", &["Caf‚ 7"]),
             ("año Bogotá", &["a¤o Bogot"]),
             ("Opłata, część 2", &["Op³ata, czê¶æ 2"]),
@@ -246,8 +246,14 @@ mod tests {
 
     #[test]
     fn texts_that_differ_in_one_letter_or_in_their_language_do_not_match() {
-        let letters =
-            [("счет 15", "счет 15а"), ("Иванов", "Иванова"), ("б-1052", "с-1052"), ("5δ", "5λ"), ("5Δ", "5Β")];
+        let letters = [
+            ("счет 15", "счет 15а"),
+            ("Иванов", "Иванова"),
+            ("б-1052", "с-1052"),
+            ("5δ", "5λ"),
+            ("5Δ", "5Β"),
+            ("Café 7", "Café 7,"),
+        ];
         let codes = [("OUT-01", "OTT-01"), ("GEN-01", "ENE-01"), ("AGO-01", "AGT-01"), ("OUT-01", "DE-OUT-01")];
         for (left, right) in letters.into_iter().chain(codes) {
             assert!(!is_match(left, right) && !is_match(right, left), "{left}");
@@ -258,6 +264,18 @@ mod tests {
     #[should_panic(expected = "known issue")]
     fn names_with_equal_bytes_in_two_encodings_do_not_match() {
         assert!(!is_match("Mägi", "Mõgi"), "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn dos_text_matches_its_copy_in_another_dos_code_page() {
+        assert!(is_match("Køb 7", "K¢b 7"), "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn dos_text_matches_its_copy_of_letters_in_a_windows_code_page() {
+        assert!(is_match("тур 7", "вга 7"), "known issue");
     }
 
     #[test]

@@ -225,6 +225,11 @@ impl PaymentFile {
 
     /// Earlier releases have paid such rows, so they are refused only while they are unpaid.
     fn record_ambiguities(&mut self, row: &TableRow, index: usize) {
+        if row.has_padded_header() {
+            let cause = "the header ends in another separator, so a spreadsheet that splits at that one has changed the \
+                         last cells; use the original file";
+            self.ambiguities.push((index, cause));
+        }
         if is_protected_key(row.get_text("idempotency_key")) {
             let cause = "idempotency_key starts with an apostrophe or a quotation mark, so another program may send this \
                          payment under the key without it; write only the key, with no space before a quoted cell";

@@ -55,7 +55,7 @@ pub struct HistoryScope {
     /// With `includes_other_lanes`, first waits for a new final block and then for the network's delay bound, so that
     /// the transfers which other nodes have accepted arrive. Default true. A run that will send nothing can omit it.
     pub awaits_propagation: bool,
-    /// How long to wait for that block and for pending transfers. Default 5 minutes.
+    /// With `includes_other_lanes`, how long to wait for that block and for pending transfers. Default 5 minutes.
     pub pending_timeout: Duration,
 }
 
@@ -67,13 +67,6 @@ impl Default for HistoryScope {
             awaits_propagation: true,
             pending_timeout: WaitOptions::default().timeout,
         }
-    }
-}
-
-impl HistoryScope {
-    /// Returns the lanes whose pending transactions a run awaits. An idempotency key can move a row to any bulk lane.
-    fn get_lanes(&self) -> std::ops::Range<u16> {
-        (if self.includes_other_lanes { 0 } else { FIRST_BULK_LANE })..FIRST_EXCHANGE_LANE
     }
 }
 
@@ -120,12 +113,12 @@ impl PaymentRun {
         let mut errors = RowErrors::new();
         predecessors.histories.iter().for_each(|history| run.file.record_predecessor(history, &mut errors));
         let mut cancellation_times = run.read_history(&account, errors).await?;
-        if run.file.count_payments(PaymentStatus::Unpaid) > 0 {
+        if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
             let mut poller = AccountPoller::new(&run.client, account.address, account.height, scope.pending_timeout);
-            if scope.includes_other_lanes && scope.awaits_propagation {
+            if scope.awaits_propagation {
                 poller.wait_for_propagation().await?;
             }
-            account = poller.wait_for_pending_transfers(scope.get_lanes()).await?;
+            account = poller.wait_for_pending_transfers(..FIRST_EXCHANGE_LANE).await?;
             run.read_new_history(&account).await?;
         }
         if run.file.count_payments(PaymentStatus::Unpaid) > 0 {
@@ -200,6 +193,7 @@ impl PaymentRun {
     /// A rejected transaction does not show that its rows are unpaid, because a concurrent run may have signed them again.
     /// Reads the history after the pending transactions, and repeats that while rejected rows settle.
     async fn confirm_rejections(&mut self, get_timeout: impl Fn() -> Duration) -> Result<()> {
+        let first_lane = if self.scope.includes_other_lanes { 0 } else { FIRST_BULK_LANE };
         let mut previous_count = usize::MAX;
         while (1..previous_count).contains(&self.file.count_payments(PaymentStatus::Rejected)) {
             previous_count = self.file.count_payments(PaymentStatus::Rejected);
@@ -207,7 +201,7 @@ impl PaymentRun {
             let min_height = rows.filter_map(|row| row.result.height).fold(self.read_height, u64::max);
             let mut poller = AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout());
             poller.wait_for_block_above_tips().await?;
-            let account = poller.wait_for_pending_transfers(self.scope.get_lanes()).await?;
+            let account = poller.wait_for_pending_transfers(first_lane..FIRST_EXCHANGE_LANE).await?;
             self.read_new_history(&account).await?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use nilvara_client::{FIRST_BULK_LANE, PaymentKey};
 use nilvara_types::{Amount, Asset, Lock, MAX_LOCKS_PER_TRANSFER, PublicKey, Transfer};
 
-use crate::{Payment, reference::trim_separators, row_journal::hash_row};
+use crate::{Payment, row_journal::hash_row};
 
 /// In minor units.
 const PADDING_AMOUNT: Amount = 1;
@@ -20,10 +20,7 @@ pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_
     let mut locks = BTreeSet::new();
     for row in rows {
         let keys = PaymentKey::list_versions(&row.transfer);
-        let may_differ = row.is_unterminated
-            || row.has_quoted_reference
-            || keys.len() > 1
-            || trim_separators(&row.transfer.reference).is_some();
+        let may_differ = row.is_unterminated || row.has_quoted_reference || keys.len() > 1;
         locks.insert(compute_amount_lock(&row.transfer, may_differ));
         locks.extend(keys.iter().filter(|_| locks_references).map(|key| key.compute_lock(true)));
     }

@@ -87,6 +87,12 @@ impl TableRow<'_> {
         self.header.separator == b','
     }
 
+    /// Returns whether a used column's name ends in another separator. A spreadsheet that splits at that one appends it to
+    /// the shorter rows.
+    pub fn has_padded_header(&self) -> bool {
+        self.header.columns.iter().any(|&(_, index)| self.header.record[index].trim_end().ends_with([',', ';']))
+    }
+
     pub fn is_quoted(&self, column: &str) -> bool {
         let are_quoted = self.reader.check_quotes(usize::MAX).unwrap_or_default();
         self.header.find_index(column).is_some_and(|index| are_quoted.get(index) == Some(&true))
