@@ -181,7 +181,7 @@ impl Consensus {
             PerReference { finality: vote_basis.reference_hash_rate, risk: vote_basis.unconfigured_hash_rate },
             &references,
         );
-        vote_basis.raise_hash_rates(snapshot_rate);
+        vote_basis.record_hash_rate(&genesis.parameters, height, snapshot_rate);
         let boundaries =
             skipped_boundaries.unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length));
         let mut ambiguous_boundaries = PerReference { finality: boundaries.clone(), risk: boundaries };

@@ -112,6 +112,14 @@ impl VoteBasis {
         self.unconfigured_hash_rate = self.unconfigured_hash_rate.max(min_rate);
     }
 
+    /// Raises the rates to `rate`, which the chain had at `height`, and limits their decay to that of `rate`.
+    pub fn record_hash_rate(&mut self, parameters: &Parameters, height: u64, rate: f64) {
+        self.raise_hash_rates(rate);
+        // An unknown boundary header gives a negative `rate`.
+        let height_count = (rate.max(0.0) / self.unconfigured_hash_rate).ln() / compute_decay(parameters, 1).ln();
+        self.decay_height = self.decay_height.max(height.saturating_sub(height_count as u64));
+    }
+
     /// Takes the `reference_hash_rate` of the engine's options. An unchanged one keeps the rate that has outgrown it.
     pub fn apply_setting(&mut self, setting: Option<f64>) {
         let unchanged_rate = self.configured_rate.filter(|rate| Some(rate.setting) == setting);
@@ -170,7 +178,7 @@ impl Consensus {
     /// A higher rate only makes both bounds more cautious, so it needs no final block.
     pub(super) fn raise_reference_rate(&mut self) {
         let chain_rate = self.tree.committed().state.get_reference_hash_rate(&self.genesis);
-        self.vote_basis.raise_hash_rates(chain_rate);
+        self.vote_basis.record_hash_rate(&self.genesis.parameters, self.tree.committed().height(), chain_rate);
     }
 
     pub(super) fn raise_configured_rate(&mut self) {

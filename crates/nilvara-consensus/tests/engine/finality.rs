@@ -648,3 +648,34 @@ fn a_stale_checkpoint_lowers_a_stored_reference_rate_only_by_the_epochs_that_it_
     let status = restart_joiner(&mut cluster, recent_boundary);
     assert!(status.final_height > 0, "{status:?}");
 }
+
+#[test]
+fn a_returning_node_lowers_a_recent_peak_rate_only_by_the_epochs_since_that_peak() {
+    let parameters = Parameters {
+        initial_vote_work: 1,
+        epoch_length: 10,
+        window_epochs: 2,
+        snapshot_interval: 10,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_weights(&[10, 10, 10, 10, 1], parameters);
+    let run_with_votes = |cluster: &mut Cluster, vote_count, seconds| {
+        cluster.nodes[..4].iter_mut().for_each(|node| node.votes_per_step = vote_count);
+        cluster.run_seconds(seconds);
+    };
+    cluster.nodes[4].votes_per_step = 2;
+    run_with_votes(&mut cluster, 16, 20.0);
+    cluster.nodes[4].is_paused = true;
+    run_with_votes(&mut cluster, 16, 300.0);
+    run_with_votes(&mut cluster, 64, 60.0);
+    run_with_votes(&mut cluster, 48, 20.0);
+    let peak_height = cluster.get_status(0).final_height;
+    cluster.nodes[4].is_paused = false;
+    cluster.nodes[4].disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    cluster.restart_node(4, None);
+    cluster.nodes[4].votes_per_step = 2;
+    cluster.run_seconds(40.0);
+    let [online, returned] = [0, 4].map(|index| cluster.get_status(index));
+    assert!(returned.final_height > peak_height, "{returned:?}");
+    assert!(returned.reference_vote_rate > 0.95 * online.reference_vote_rate, "{returned:?} {online:?}");
+}
