@@ -377,9 +377,10 @@ impl ConsensusWorker {
                 required_share,
                 participating_weight_share = status.signing.participating_weight_share,
                 largest_key_share = status.signing.largest_key_share,
-                "this node requires commits of more weight than participates, so no block becomes final here; start \
-                 the missing signers; a key with a third of the weight or more raises required_share until its \
-                 hash_rate is lowered and the signer window has followed"
+                "this node requires commits of more weight than participates, and its finality has stalled; the \
+                 missing_signers of /v1/consensus are stopped, not signing or later than the delay bound, so check \
+                 those nodes and the network delay; a key with a third of the weight or more raises required_share \
+                 until its hash_rate is lowered and the signer window has followed"
             );
         }
         if let (Some(required_share), None) =

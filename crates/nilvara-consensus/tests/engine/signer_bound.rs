@@ -141,6 +141,12 @@ fn the_status_names_a_key_with_two_thirds_only_if_it_stops_finality() {
         assert_eq!(is_finalizing(&mut cluster, 0), !expected, "weights {weights:?}");
         let signing = cluster.get_status(1).signing;
         assert_eq!(signing.required_commit_share.map(|share| share > 1.0), expected.then_some(true), "{signing:?}");
+        // Without votes both networks stall, although all of their weight participates.
+        cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 0);
+        cluster.run_seconds(30.0);
+        let ConsensusStatus { withheld_reason, signing, .. } = cluster.get_status(1);
+        assert!(withheld_reason.is_some() && signing.participating_weight_share > 0.99, "{signing:?}");
+        assert_eq!(signing.required_commit_share.map(|share| share > 1.0), expected.then_some(true), "{signing:?}");
     }
 }
 

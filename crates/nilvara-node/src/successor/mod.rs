@@ -98,7 +98,10 @@ impl StoppedNode {
     fn read_header(&self, height: u64) -> Result<Option<BlockHeader>> {
         Ok(match height {
             0 => Some(self.genesis.build_block().header().clone()),
-            _ => self.store.create_reader().read_header(height)?.into_option(),
+            _ => {
+                let lookup = self.store.create_reader().read_header(height);
+                lookup.with_context(|| format_repair_advice(height))?.into_option()
+            }
         })
     }
 
@@ -110,13 +113,7 @@ impl StoppedNode {
     fn read_blocks_above(&self, height: u64) -> Result<Vec<ExecutedBlock>> {
         let (reader, mut blocks) = (self.store.create_reader(), Vec::new());
         for height in (height + 1..=self.recovered.stored_height).rev() {
-            let lookup = reader.read_executed_block(height).with_context(|| {
-                format!(
-                    "cannot read the block at height {height}; restore its file, or run this node and a peer with \
-                     their old configurations until this node serves /v1/blocks/{height}/raw, and repeat \
-                     this command"
-                )
-            })?;
+            let lookup = reader.read_executed_block(height).with_context(|| format_repair_advice(height))?;
             let Some((executed, _)) = lookup.into_option() else { break };
             blocks.push(executed);
         }
@@ -348,6 +345,13 @@ impl StoppedNode {
         works.sort_unstable();
         works[(works.len() - 1) / 2]
     }
+}
+
+fn format_repair_advice(height: u64) -> String {
+    format!(
+        "cannot read the block at height {height}; restore its file, or run this node and a peer with their old \
+         configurations until this node serves /v1/blocks/{height}/raw, and repeat this command"
+    )
 }
 
 /// The name contains the last block's hash, so the network id is new and no old signature is valid under it.

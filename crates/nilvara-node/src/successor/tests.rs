@@ -524,8 +524,13 @@ fn a_report_omits_a_missing_or_damaged_segment_only_if_its_blocks_are_reported_f
         }
         let report = StoppedNode::open(config.clone()).and_then(|mut node| node.retire_key());
         if expected.is_some() {
-            let refusal = format_refusal(&StoppedNode::open(config).unwrap(), create_report(&fixture, 1..=1));
-            assert!(refusal.starts_with("cannot read the block at height 2; restore its file"), "{refusal}");
+            let (node, report) = (StoppedNode::open(config).unwrap(), create_report(&fixture, 1..=1));
+            let advice = "cannot read the block at height 2; restore its file";
+            let refusal = format_refusal(&node, report.clone());
+            assert!(refusal.starts_with(advice), "{refusal}");
+            let final_hash = fixture.blocks[&2].block.hash();
+            let refusal = format_refusal(&node, RetirementReport { final_height: 2, final_hash, ..report });
+            assert_eq!(refusal.matches(advice).count(), 1, "{refusal}");
         }
         let list_heights = |report: RetirementReport| {
             Vec::from_iter(report.ranges.iter().flat_map(|range| &range.blocks).map(|executed| executed.block.height()))
