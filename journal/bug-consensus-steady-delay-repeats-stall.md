@@ -23,7 +23,7 @@ The link delay is the smaller of two measurements:
 - The heartbeat delay of the median weight. A minority cannot raise it above that of an honest signer.
 - Half of the time from the round's start to its certificate, which takes a block and a prepare. Clock offsets, which heartbeats take for delay, do not change it.
 
-So the rule starts no backoff, and an attacker that does not control the honest links cannot use it to prolong one. The one stall after a rise of the delay remains.
+So the rule starts no backoff, and an attacker that does not control the honest links cannot use it to prolong one. The [one stall after a rise of the delay](bug-consensus-delay-increase-stalls-once.md) remains, and a [restart repeats it](bug-consensus-restart-under-delay-repeats-stall.md).
 
 Five real nodes at 100 transfers/s, release builds, one run each, on a busy 32-core VM:
 

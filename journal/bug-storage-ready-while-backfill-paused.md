@@ -14,3 +14,4 @@ Found by an independent, model-run test of real nodes.
 
 **Remains.** Within those 512 MiB the node is ready without the blocks (`a_node_within_twice_reserved_bytes_of_its_limit_fetches_old_blocks_that_fit`). Failing readiness during
 the pause was rejected: every node whose disk is smaller than the history would be unready permanently, and with equal disks all at once.
+[Pruning by age](bug-storage-retention-pauses-backfill.md) still restores the larger margin.

@@ -277,18 +277,51 @@ fn finality_is_withheld_if_the_nodes_exceed_the_delay_bound_one_after_another() 
     }
 }
 
-#[test]
-fn a_steady_delay_within_the_bound_causes_no_repeated_stall() {
+/// Returns five nodes whose delay has just risen to 1.25 s.
+fn start_cluster_with_delay() -> Cluster {
     let mut cluster = Cluster::new(5);
     cluster.run_seconds(8.0);
     cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(1_250));
-    cluster.run_seconds(45.0);
-    let heights = Vec::from_iter((0..240).map(|_| {
+    cluster
+}
+
+/// Runs `cluster` for `seconds`, and returns the longest stall of node 0's finality in seconds.
+fn measure_longest_stall(cluster: &mut Cluster, seconds: usize) -> usize {
+    let heights = Vec::from_iter((0..seconds).map(|_| {
         cluster.run_seconds(1.0);
         cluster.get_status(0).final_height
     }));
-    let stall_seconds = heights.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap();
+    heights.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap()
+}
+
+#[test]
+fn a_steady_delay_within_the_bound_causes_no_repeated_stall() {
+    let mut cluster = start_cluster_with_delay();
+    cluster.run_seconds(45.0);
+    let stall_seconds = measure_longest_stall(&mut cluster, 240);
     assert!(stall_seconds < 15, "a stall of {stall_seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_delay_increase_within_the_bound_causes_no_stall() {
+    let stall_seconds = measure_longest_stall(&mut start_cluster_with_delay(), 45);
+    assert!(stall_seconds < 35, "a stall of {stall_seconds} s");
+    assert!(stall_seconds < 15, "known issue: a stall of {stall_seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_restart_of_required_signers_during_a_steady_delay_causes_no_repeated_stall() {
+    let mut cluster = start_cluster_with_delay();
+    cluster.run_seconds(45.0);
+    for index in [3, 4] {
+        cluster.restart_node(index, None);
+        cluster.nodes[index].send_delay = Duration::from_millis(1_250);
+    }
+    let stall_seconds = measure_longest_stall(&mut cluster, 70);
+    assert!(stall_seconds < 60, "a stall of {stall_seconds} s");
+    assert!(stall_seconds < 15, "known issue: a stall of {stall_seconds} s");
 }
 
 #[test]

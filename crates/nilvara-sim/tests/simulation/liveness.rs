@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use nilvara_sim::{DelayMode, Report, SimulationOptions, Variant, attack::liveness::LivenessAttack, run_simulation};
+use nilvara_sim::{
+    AttackerOptions, DelayMode, Report, SimulationOptions, Variant,
+    attack::{AttackKind, liveness::LivenessAttack},
+    run_simulation,
+};
 use nilvara_types::Profile;
 
 fn create_options(attack: LivenessAttack, key_count: usize, seconds: u64, faults: &[&str]) -> SimulationOptions {
@@ -189,4 +193,22 @@ fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds()
     let seconds = run_within_limits(&options).longest_recovery_seconds;
     assert!(seconds < 40.0, "a recovery of {seconds} s");
     assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+}
+
+/// Of the seeds 1 to 16, only this one exceeds the limit.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_delay_near_the_bound_beside_a_withholding_attacker_keeps_the_p99_within_a_minute() {
+    let options = SimulationOptions {
+        attacker: Some(AttackerOptions::new(AttackKind::Withhold, 0.25)),
+        attacker_key_count: 16,
+        max_duration: Duration::from_secs(200),
+        delay_mode: DelayMode::Ordinary,
+        transfer_rate: 100,
+        faults: ["10s delay 1800ms", "140s heal"].map(|fault| fault.parse().unwrap()).into(),
+        ..SimulationOptions::new(Profile::Fast, 12, u64::MAX, 11)
+    };
+    let seconds = run_within_limits(&options).latencies.compute_quantile(0.99);
+    assert!(seconds < 120.0, "a p99 of {seconds} s");
+    assert!(seconds <= 60.0, "known issue: a p99 of {seconds} s");
 }

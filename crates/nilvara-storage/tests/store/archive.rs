@@ -479,3 +479,19 @@ fn a_node_within_twice_reserved_bytes_of_its_limit_fetches_old_blocks_that_fit()
     let is_requested = is_backfill_requested(false, |options, bytes| options.reserved_bytes = bytes);
     assert!(is_requested, "known issue: the paused backfill counts as complete, so the node is ready");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_that_has_pruned_only_by_age_fetches_its_retained_heights() {
+    let mut fixture = Fixture::new(80, 6, SMALL_FILES);
+    fixture.options.retained_heights = Some(40);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=20).unwrap();
+    fixture.install_snapshot(&mut store, 60, 3).and_then(|()| fixture.commit_heights(&mut store, 61..=80)).unwrap();
+    store.prune_history().unwrap();
+    assert!(store.create_reader().take_missing_heights().is_some());
+    drop(store);
+    fixture.options.min_free_bytes = nilvara_storage::read_available_bytes(&std::env::temp_dir()).unwrap() / 10 * 6;
+    let missing_heights = fixture.open_store().unwrap().0.create_reader().take_missing_heights();
+    assert!(missing_heights.is_some(), "known issue: pruning by age counts as pruning for space");
+}
