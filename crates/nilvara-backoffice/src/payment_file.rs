@@ -227,7 +227,8 @@ impl PaymentFile {
     fn record_ambiguities(&mut self, row: &TableRow, index: usize) {
         if row.has_padded_header() {
             let cause = "the header ends in another separator, so a spreadsheet that splits at that one has changed the \
-                         last cells; use the original file";
+                         last cells; once the transactions of earlier runs have settled or expired, copy only the rows \
+                         that this error still lists from the original file";
             self.ambiguities.push((index, cause));
         }
         if is_protected_key(row.get_text("idempotency_key")) {
@@ -237,7 +238,7 @@ impl PaymentFile {
         }
         if is_timestamp(row.get_text("reference")) {
             let cause = "reference is a timestamp, which a spreadsheet rewrites; if `nilvara statement` lists this payment \
-                         in another format, remove the row, and otherwise add a prefix such as INV- to this row only";
+                         in another format, remove the row, and otherwise put an apostrophe before the reference";
             self.ambiguities.push((index, cause));
         }
         let amount = row.get_text("amount").trim_start_matches(|character: char| !character.is_ascii_digit());

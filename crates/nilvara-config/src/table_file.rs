@@ -87,10 +87,10 @@ impl TableRow<'_> {
         self.header.separator == b','
     }
 
-    /// Returns whether a used column's name ends in another separator. A spreadsheet that splits at that one appends it to
+    /// Returns whether a column's name ends in another separator. A spreadsheet that splits at that one appends it to
     /// the shorter rows.
     pub fn has_padded_header(&self) -> bool {
-        self.header.columns.iter().any(|&(_, index)| self.header.record[index].trim_end().ends_with([',', ';']))
+        self.header.record.iter().any(|name| name.trim_end().ends_with([',', ';']))
     }
 
     pub fn is_quoted(&self, column: &str) -> bool {

@@ -465,6 +465,27 @@ async fn digits_with_a_space_are_not_paid_again_without_it() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
+async fn timestamp_that_starts_with_a_month_is_not_paid_again_in_another_format() {
+    assert!(is_refused_after("January 5 2027 10:30 AM", "Jan 5 2027 10:30 AM").await, "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn row_with_a_damaged_encoding_and_a_trailing_separator_is_not_paid_again() {
+    assert!(is_refused_after("März 7", "M„rz 7;").await, "known issue");
+}
+
+#[tokio::test]
+async fn the_advice_for_a_timestamp_keeps_the_identity_of_its_row() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    let format_row = |prefix| format!("{recipient},USD,1,{prefix}2027-01-05T10:30\n");
+    assert!(get_error(&node, &format_row("")).await.contains("put an apostrophe before"));
+    assert_eq!(pay_rows(&node, &format_row("'")).await, [1, 0, 0]);
+    assert_eq!(pay_rows(&node, &format_row("")).await, [0, 1, 0]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
 async fn codes_that_resemble_one_date_are_both_paid() {
     assert!(!is_refused_after("OUT-1", "OUT-01").await, "known issue");
 }
@@ -494,7 +515,10 @@ async fn file_that_was_saved_with_another_separator_pays_no_row_again() {
         let run = prepare_lines(padding, padding).await;
         assert!(run.is_err_and(|error| error.to_string().contains("trailing separators")), "{padding}");
         assert_eq!(settle_run(&node, &mut prepare_lines(padding, "").await.unwrap()).await, [0, 1, 0]);
-        assert!(prepare_lines(&format!("{separator}note{padding}"), &format!("2{separator}{padding}")).await.is_ok());
+        let row_end = format!("2{separator}{padding}");
+        assert!(prepare_lines(&format!("{separator}note"), &row_end).await.is_ok());
+        let run = prepare_lines(&format!("{separator}note{padding}"), &row_end).await;
+        assert!(run.is_err_and(|error| error.to_string().contains("another separator")), "{padding}");
     }
 }
 
@@ -527,7 +551,9 @@ async fn concurrent_rows_that_differ_in_a_trailing_separator_settle_once() {
 async fn unpaid_amount_under_a_padded_header_is_refused() {
     let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
     let row = format!("{};INV-1;USD;100,5\n", derive_address(FIRST_RECIPIENT));
-    std::fs::write(&file, format!("recipient;reference;asset;amount,\n{row}")).unwrap();
-    let run = reruns::prepare_file(&node, file.path(), &Predecessors::default()).await;
-    assert!(run.is_err_and(|error| error.to_string().contains("another separator")));
+    for last_names in ["amount,", "amount;note,"] {
+        std::fs::write(&file, format!("recipient;reference;asset;{last_names}\n{row}")).unwrap();
+        let run = reruns::prepare_file(&node, file.path(), &Predecessors::default()).await;
+        assert!(run.is_err_and(|error| error.to_string().contains("another separator")));
+    }
 }
