@@ -228,7 +228,7 @@ impl PaymentFile {
         if row.has_padded_header() {
             let cause = "the header ends in another separator, so a spreadsheet that splits at that one has changed the \
                          last cells; once the transactions of earlier runs have settled or expired, copy only the rows \
-                         that this error still lists from the original file";
+                         that this error still lists from the original file; if this is the original, rename that column";
             self.ambiguities.push((index, cause));
         }
         if is_protected_key(row.get_text("idempotency_key")) {
