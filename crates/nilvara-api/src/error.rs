@@ -22,6 +22,9 @@ pub enum ErrorCode {
     UnauthorizedSigner,
     /// The node holds too many pending transactions with this sequence number. Any of them may still become final.
     SequenceInUse,
+    /// No later block can contain the batch: its `checked_height` is too old, or its ids have outcomes above that height.
+    /// Look the ids up again.
+    OutdatedBatch,
     ForbiddenHost,
     NotFound,
     MethodNotAllowed,
@@ -49,6 +52,7 @@ impl ErrorCode {
             | Self::InvalidCursor
             | Self::InvalidSignature
             | Self::InvalidTransaction
+            | Self::OutdatedBatch
             | Self::UnauthorizedSigner => 400,
             Self::UnfundedFee | Self::StateFull => 402,
             Self::ForbiddenHost => 403,

@@ -53,6 +53,8 @@ macro_rules! define_reason {
             OfferConsumed,
             GuardConflict,
             StateFull,
+            /// Another transaction has given the payment id an outcome, so this one skipped it.
+            Duplicate,
         }
 
         impl From<PendingReason> for Reason {
@@ -79,6 +81,7 @@ impl From<RejectionReason> for Reason {
             RejectionReason::OfferConsumed => Self::OfferConsumed,
             RejectionReason::GuardConflict => Self::GuardConflict,
             RejectionReason::StateFull => Self::StateFull,
+            RejectionReason::Duplicate => Self::Duplicate,
         }
     }
 }

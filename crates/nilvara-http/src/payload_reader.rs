@@ -86,7 +86,7 @@ impl<'a> PayloadReader<'a> {
         for index in 0..self.summary.transaction_count {
             let (transaction, rejection) = self.read_transaction(index)?;
             digest.leaves.push(transaction.witness_hash());
-            digest.rejections.0.extend(rejection.map(|reason| (index, reason)));
+            digest.rejections.0.extend(rejection.map(|reason| nilvara_types::Rejection::new(index, reason)));
         }
         Ok(self.context.digest_cache.lock().get_or_insert(self.summary.height, || digest.into()).clone())
     }

@@ -3,8 +3,8 @@
 use std::borrow::Borrow;
 
 use nilvara_types::{
-    Amount, Asset, AssetId, Genesis, InvalidKey, Operation, PublicKey, RejectionReason, Rejections, Transaction,
-    TransactionBody,
+    Amount, Asset, AssetId, Genesis, InvalidKey, Operation, PublicKey, Rejection, RejectionReason, Rejections,
+    Transaction, TransactionBody,
 };
 
 use crate::{
@@ -234,7 +234,7 @@ impl<'a> Executor<'a> {
                 return Ok(Execution::Deferred { debtor });
             }
             self.writer.roll_back(before_operations);
-            self.rejections.0.push((self.transaction_count, reason));
+            self.rejections.0.push(Rejection::new(self.transaction_count, reason));
             return Ok(Execution::Included { is_settled: false });
         }
         Ok(Execution::Included { is_settled: true })

@@ -86,7 +86,9 @@ pub(crate) struct Payload {
 impl Payload {
     /// Encodes `id`, so that a header identifies its payload in the message model too.
     fn list_rejections(&self) -> Rejections {
-        Rejections(Vec::from_iter((self.id > 0).then_some((self.id, RejectionReason::Expired))))
+        Rejections(Vec::from_iter(
+            (self.id > 0).then_some(nilvara_types::Rejection::new(self.id, RejectionReason::Expired)),
+        ))
     }
 
     pub fn compute_check_time(&self) -> Duration {

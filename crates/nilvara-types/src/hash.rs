@@ -51,6 +51,14 @@ pub enum Domain {
     OfferWithdrawal = 52,
     IdempotencyKey = 42,
     PaymentJournal = 43,
+    Batch = 60,
+    BatchSender = 61,
+    BatchFeePayer = 62,
+    PaymentContent = 63,
+    OutcomeChain = 64,
+    /// The id of a row of a payment file that has no idempotency key.
+    PaymentRow = 65,
+    BatchTaker = 66,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

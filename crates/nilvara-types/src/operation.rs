@@ -101,7 +101,7 @@ impl Operation {
     }
 }
 
-fn decode_reference(reader: &mut impl io::Read) -> io::Result<String> {
+pub(crate) fn decode_reference(reader: &mut impl io::Read) -> io::Result<String> {
     let mut bytes = vec![0; decode_length(reader, MAX_REFERENCE_BYTES, TransactionFormatError::ReferenceLength)?];
     reader.read_exact(&mut bytes)?;
     String::from_utf8(bytes).map_err(convert_error)

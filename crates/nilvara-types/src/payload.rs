@@ -1,11 +1,11 @@
 //! The transactions of a block, their results, and the header's commitment to both.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, Transaction, hash::Hash, merkle};
+use crate::{Batch, Domain, Outcome, Payment, Transaction, hash::Hash, merkle};
 
 /// The transactions of one block, in execution order.
 pub type Payload = Arc<Vec<Transaction>>;
@@ -36,19 +36,76 @@ pub enum RejectionReason {
     GuardConflict,
     /// A new account, balance or signing policy would exceed the ledger's capacity.
     StateFull,
+    /// The payment was skipped, because its id has an outcome above the batch's `checked_height`. This is not an outcome.
+    Duplicate,
 }
 
-/// The rejected transactions of one block as (index, reason), by ascending index. All others settled.
+/// A rejected plain transaction, or a rejected or skipped payment of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rejection {
+    /// Less than [`MAX_BLOCK_TRANSACTION_COUNT`].
+    pub transaction_index: u32,
+    /// 0 for a plain transaction.
+    pub payment_index: u8,
+    pub reason: RejectionReason,
+}
+
+/// The encoding of a [`Rejection`] has three bytes for `transaction_index`.
+pub const MAX_BLOCK_TRANSACTION_COUNT: u32 = 1 << 24;
+
+impl Rejection {
+    /// Returns the rejection of a plain transaction.
+    pub fn new(transaction_index: u32, reason: RejectionReason) -> Self {
+        Self { transaction_index, payment_index: 0, reason }
+    }
+}
+
+impl BorshSerialize for Rejection {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.transaction_index | u32::from(self.payment_index) << 24, self.reason), writer)
+    }
+}
+
+impl BorshDeserialize for Rejection {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (indexes, reason) = <(u32, RejectionReason)>::deserialize_reader(reader)?;
+        Ok(Self {
+            transaction_index: indexes % MAX_BLOCK_TRANSACTION_COUNT,
+            payment_index: (indexes >> 24) as u8,
+            reason,
+        })
+    }
+}
+
+/// The rejections of one block, by ascending transaction and payment index. Everything else took effect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Rejections(pub Vec<(u32, RejectionReason)>);
+pub struct Rejections(pub Vec<Rejection>);
 
 impl Rejections {
     pub fn compute_hash(&self) -> Hash {
         Hash::compute(Domain::Rejections, self)
     }
 
+    /// Returns the result of a plain transaction.
     pub fn find_reason(&self, transaction_index: u32) -> Option<RejectionReason> {
-        self.0.binary_search_by_key(&transaction_index, |entry| entry.0).ok().map(|index| self.0[index].1)
+        self.find_payment_reason(transaction_index, 0)
+    }
+
+    pub fn find_payment_reason(&self, transaction_index: u32, payment_index: u8) -> Option<RejectionReason> {
+        let key = (transaction_index, payment_index);
+        let index = self.0.binary_search_by_key(&key, |entry| (entry.transaction_index, entry.payment_index)).ok()?;
+        Some(self.0[index].reason)
+    }
+
+    /// Returns each payment of the batch at `transaction_index` with its outcome, which is `None` if it was skipped.
+    pub fn list_outcomes<'a>(
+        &'a self,
+        transaction_index: u32,
+        batch: &'a Batch,
+    ) -> impl Iterator<Item = (&'a Payment, Option<Outcome>)> {
+        batch.payments.iter().zip(0..=u8::MAX).map(move |(payment, payment_index)| {
+            (payment, Outcome::from_result(&payment.action, self.find_payment_reason(transaction_index, payment_index)))
+        })
     }
 }
 

@@ -41,6 +41,22 @@ pub struct TransactionId {
     pub digest: Hash,
 }
 
+impl TransactionId {
+    /// A batch competes for no slot, so its digest takes the position of the lane, and its checked height that of the sequence.
+    pub(crate) fn from_batch(checked_height: u64, digest: Hash) -> Self {
+        Self {
+            lane_key: LaneKey(*digest.0.first_chunk().expect("a hash has 32 bytes")),
+            sequence: checked_height,
+            digest,
+        }
+    }
+
+    /// Returns whether this is the id of a [`Batch`](crate::Batch).
+    pub fn is_batch(&self) -> bool {
+        self.digest.0.starts_with(&self.lane_key.0)
+    }
+}
+
 impl fmt::Display for TransactionId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&hex::encode(encode(self)))

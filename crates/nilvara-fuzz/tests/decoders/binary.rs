@@ -80,7 +80,7 @@ fn mutated_epoch_proofs_never_verify() {
 #[test]
 fn executed_blocks_have_one_encoding() {
     let block = Arc::new(read_genesis_vector().build_block());
-    let rejections = Rejections(vec![(1, RejectionReason::Expired)]);
+    let rejections = Rejections(vec![nilvara_types::Rejection::new(1, RejectionReason::Expired)]);
     fuzz_type(&[ExecutedBlock { block, payload: list_transactions().into(), rejections }], |_| true);
 }
 

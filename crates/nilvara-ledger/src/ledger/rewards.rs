@@ -34,7 +34,7 @@ impl Ledger {
 /// Returns whether one of `accounts` is the sender or the maker of a rejected transaction.
 fn has_rejected_payer(payload: &ExecutedPayload, accounts: &[PublicKey]) -> bool {
     let accounts = HashSet::from_iter(accounts);
-    payload.rejections.0.iter().map(|&(index, _)| payload.transactions[index as usize].body()).any(|body| {
+    payload.rejections.0.iter().map(|entry| payload.transactions[entry.transaction_index as usize].body()).any(|body| {
         accounts.contains(&body.sender)
             || body.find_exchange().is_some_and(|exchange| accounts.contains(&exchange.terms.maker))
     })

@@ -176,7 +176,7 @@ impl Chain {
     pub fn settle_all(&mut self, transactions: &[Transaction]) -> Vec<(u32, RejectionReason)> {
         let executed = self.append_final(&[], Selection::Given(transactions));
         assert_eq!(*executed.transactions, transactions);
-        executed.rejections.0.clone()
+        executed.rejections.0.iter().map(|entry| (entry.transaction_index, entry.reason)).collect()
     }
 
     /// Checks a child of the final block with `version`, whose header states that all of `transactions` settle.

@@ -64,7 +64,10 @@ fn overdraft_is_rejected_after_the_funding_timeout_and_pays_one_fee() {
     let mut chain = create_setup().create_chain();
     admit_at(&mut chain, 1_000, &[create_payment(0, 0, 1, 101)]);
     assert_eq!(*append_block(&mut chain, 3_999, u64::MAX).transactions, []);
-    assert_eq!(append_block(&mut chain, 4_000, u64::MAX).rejections.0, [(0, InsufficientFunds)]);
+    assert_eq!(
+        append_block(&mut chain, 4_000, u64::MAX).rejections.0,
+        [nilvara_types::Rejection::new(0, InsufficientFunds)]
+    );
     assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 1_000_000 - FEE), (USD, 100)]);
 }
 
@@ -76,7 +79,7 @@ fn overdraft_delays_a_funded_payment_of_its_lane_for_half_a_second() {
     assert_eq!(*append_block(&mut chain, 499, u64::MAX).transactions, []);
     let executed = append_block(&mut chain, 500, u64::MAX);
     assert_eq!(*executed.transactions, payments);
-    assert_eq!(executed.rejections.0, [(0, InsufficientFunds), (1, InsufficientFunds)]);
+    assert_eq!(executed.rejections.0, [0, 1].map(|index| nilvara_types::Rejection::new(index, InsufficientFunds)));
 }
 
 #[test]
@@ -89,7 +92,9 @@ fn backlog_neither_expires_a_dependent_payment_nor_starves_a_rejection() {
     let mut rejected = Vec::new();
     while chain.ledger.reader().get_mempool_usage().pending_count > 50 {
         let executed = append_block(&mut chain, 60_000, 700);
-        rejected.extend(executed.rejections.0.iter().map(|entry| executed.transactions[entry.0 as usize].clone()));
+        rejected.extend(
+            executed.rejections.0.iter().map(|entry| executed.transactions[entry.transaction_index as usize].clone()),
+        );
     }
     assert_eq!(rejected, [overdraft]);
     assert_eq!(chain.get_account(2).balances[1], (USD, 100));

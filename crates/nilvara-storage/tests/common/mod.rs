@@ -85,7 +85,13 @@ pub fn create_block(parent: &Block, transaction_count: u32) -> ExecutedBlock {
     ExecutedBlock {
         block: Arc::new(Block::new(header, body, Signature([1; 64])).unwrap()),
         payload: Arc::new((0..transaction_count).map(create_transaction).collect()),
-        rejections: Rejections((1..transaction_count).step_by(3).zip(reasons).collect()),
+        rejections: Rejections(
+            (1..transaction_count)
+                .step_by(3)
+                .zip(reasons)
+                .map(|(index, reason)| nilvara_types::Rejection::new(index, reason))
+                .collect(),
+        ),
     }
 }
 

@@ -1,0 +1,150 @@
+//! Look-ups of an account's payments, by id and by reference.
+
+use std::fmt;
+
+use nilvara_types::{Amount, ContentHash, Outcome, PaymentId, PublicKey, RejectionReason, TransactionId};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+use utoipa::ToSchema;
+
+use crate::{Position, Reason, Risk, risk::serialize_optional_risk};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentState {
+    /// The node's index of the account is incomplete, so the payment may have settled. Sign nothing, and ask another node.
+    Unknown,
+    /// The id has no outcome up to `checked_height`, and the node holds no attempt.
+    NotFound,
+    /// The id is neither settled nor cancelled at `checked_height`, and the node holds an attempt that may settle.
+    Pending,
+    /// Settled. Permanent.
+    Final,
+    /// No attempt will settle. Permanent.
+    Cancelled,
+    /// The attempt `transaction_id` has failed, and voids those signed before it. A later one may settle.
+    Rejected,
+    /// Like `rejected`, because of a deadline or a close.
+    Expired,
+}
+
+impl From<Outcome> for PaymentState {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Settled => Self::Final,
+            Outcome::Cancelled => Self::Cancelled,
+            Outcome::Rejected(RejectionReason::Expired) => Self::Expired,
+            Outcome::Rejected(_) => Self::Rejected,
+        }
+    }
+}
+
+impl fmt::Display for PaymentState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The first settlement or cancellation of an id. Without one, its latest outcome above the request's `after_height`, or else a
+/// pending attempt, or else its latest outcome.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentStatus {
+    #[schema(value_type = String)]
+    pub payment_id: PaymentId,
+    pub status: PaymentState,
+    /// Set if `status` is `unknown`, `pending`, `rejected` or `expired`.
+    pub reason: Option<Reason>,
+    /// The transaction of the outcome, or the pending one.
+    #[schema(value_type = Option<String>)]
+    pub transaction_id: Option<TransactionId>,
+    /// The hash of that transaction's action for this id.
+    #[schema(value_type = Option<String>)]
+    pub content_hash: Option<ContentHash>,
+    /// Set for an outcome.
+    pub position: Option<Position>,
+    /// The payment's index in the transaction at `position`.
+    pub payment_index: Option<u8>,
+    /// Set for an outcome.
+    #[serde(flatten, serialize_with = "serialize_optional_risk")]
+    #[schema(value_type = crate::risk::OptionalRisk)]
+    pub risk: Option<Risk>,
+    /// Present if the request had `max_risk`: whether this is an outcome with both bounds established and at most that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub meets_max_risk: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentLookupRequest {
+    /// Up to 4,096.
+    #[schema(value_type = Vec<String>)]
+    pub ids: Vec<PaymentId>,
+    /// A request with `wait` ends once each id is settled or cancelled, or has an outcome above this height. Pass the
+    /// `checked_height` of the attempt. Default 0.
+    #[serde(default)]
+    pub after_height: u64,
+    /// Accepts an index that lacks the outcomes below this height, so **a payment from there can be made again**.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_height: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PaymentList {
+    /// The final height at which all `results` hold. A new attempt signs it.
+    pub checked_height: u64,
+    /// The ledger time of that block, in milliseconds since the Unix epoch.
+    pub ledger_time_ms: u64,
+    /// Null while finality advances. Otherwise other nodes may have later outcomes.
+    pub withheld_reason: Option<Reason>,
+    /// One result per id, in the order of the request.
+    pub results: Vec<PaymentStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReferenceQuery {
+    #[schema(value_type = String)]
+    pub recipient: PublicKey,
+    /// The currency code, or `CODE:ISSUER` for an issued currency.
+    pub asset: String,
+    /// Compared without regard to letter case, spacing, typographic variants, quotation marks and leading zeros.
+    pub reference: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReferenceLookupRequest {
+    /// Up to 4,096.
+    pub queries: Vec<ReferenceQuery>,
+    /// Ignores the transfers below this height, and accepts an index that lacks them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_height: Option<u64>,
+}
+
+/// A settled or pending transfer of the account.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReferenceMatch {
+    /// Null for a plain transaction.
+    #[schema(value_type = Option<String>)]
+    pub payment_id: Option<PaymentId>,
+    #[schema(value_type = String)]
+    pub transaction_id: TransactionId,
+    /// In minor units.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    /// Null while the transfer is pending.
+    pub position: Option<Position>,
+}
+
+/// A node whose index of the account is incomplete answers with the error `history_unavailable` instead.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReferenceList {
+    /// The final height at which all `results` hold.
+    pub checked_height: u64,
+    /// Null while finality advances. Otherwise other nodes may have later transfers.
+    pub withheld_reason: Option<Reason>,
+    /// The matches of each query, oldest first, in the order of the request.
+    pub results: Vec<Vec<ReferenceMatch>>,
+}

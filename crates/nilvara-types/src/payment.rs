@@ -1,0 +1,219 @@
+//! Payments with ids, and their outcomes. `docs/payments.md` states the rules.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+
+use crate::{
+    Amount, Asset, Domain, Hash, MAX_REFERENCE_BYTES, ParseError, PublicKey, RejectionReason, SigningPolicy,
+    TransactionFormatError, Transfer, operation::decode_reference,
+};
+
+/// `W`: the number of blocks for which the ledger remembers an outcome. Block validity depends on it, so it never changes.
+pub const PAYMENT_WINDOW_HEIGHTS: u64 = 256;
+pub const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
+pub const MAX_RETENTION_SECONDS: u32 = 366 * SECONDS_PER_DAY;
+const SECONDS_PER_DAY: u32 = 86_400;
+/// The fee of a [`Retention`] for each started day, in operation fees.
+const RETENTION_FEE_UNITS_PER_DAY: u64 = 100;
+
+macro_rules! define_short_hash {
+    ($(#[$attribute:meta])* $name:ident, $description:literal) => {
+        $(#[$attribute])*
+        #[derive(
+            Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, SerializeDisplay, DeserializeFromStr,
+        )]
+        pub struct $name(pub [u8; 16]);
+
+        impl From<Hash> for $name {
+            fn from(hash: Hash) -> Self {
+                Self(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseError;
+
+            fn from_str(text: &str) -> Result<Self, ParseError> {
+                let expected = concat!($description, " (32 hexadecimal digits)");
+                hex::decode_to_array(text).map(Self).map_err(|error| ParseError::new(expected, error))
+            }
+        }
+    };
+}
+
+define_short_hash!(
+    /// Names one payment of one sender.
+    PaymentId,
+    "payment id"
+);
+
+define_short_hash!(
+    /// Shows whether two attempts with one [`PaymentId`] have the same [`Action`].
+    ContentHash,
+    "content hash"
+);
+
+impl PaymentId {
+    /// Returns the last 8 bytes of the key's hash, followed by the first 8. Transactions before version 4 have the former as
+    /// their nonce and 10 bits of the latter in their lane, so an index can find their payments by this id.
+    ///
+    /// Accepts only ASCII, which no editor or encoding rewrites.
+    pub fn from_idempotency_key(key: &str) -> Result<Self, ParseError> {
+        let is_printable = key.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+        if !(is_printable && key.trim() == key && (1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&key.len())) {
+            let cause = format!(
+                "expected 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable ASCII characters, with no space at either end"
+            );
+            return Err(ParseError::new("idempotency key", cause));
+        }
+        let mut hash = Hash::compute_raw(Domain::IdempotencyKey, key.as_bytes());
+        hash.0.rotate_right(8);
+        Ok(hash.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    pub id: PaymentId,
+    /// A block with a later ledger time records `expired`, unless the action is [`Action::Cancel`].
+    pub deadline_ms: Option<u64>,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    Transfer(Transfer),
+    /// The only payment of a batch whose sender is the maker and whose fee payer is the taker.
+    Exchange(Box<Trade>),
+    /// Replaces the keys that control the sender. The only payment of its batch.
+    SetPolicy(SigningPolicy),
+    /// Claims the id for good.
+    Cancel,
+    /// Records `expired`, which voids every attempt that was signed before it.
+    Close,
+    Retain(Retention),
+}
+
+/// The two legs of an exchange. Neither funds the other.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Trade {
+    /// The asset that the maker pays to the taker.
+    pub maker_asset: Asset,
+    pub maker_amount: Amount,
+    pub taker: PublicKey,
+    /// The asset that the taker pays to the maker.
+    pub taker_asset: Asset,
+    pub taker_amount: Amount,
+    #[borsh(deserialize_with = "decode_reference")]
+    pub reference: String,
+}
+
+/// Makes the ledger remember the outcomes of one id beyond [`PAYMENT_WINDOW_HEIGHTS`], so that a long-lived batch with that
+/// id stays valid. More memory never lets an id settle twice, so any account may pay for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Retention {
+    pub account: PublicKey,
+    pub id: PaymentId,
+    /// In ledger time, from the block that includes it.
+    pub duration_seconds: u32,
+}
+
+impl Action {
+    pub fn compute_content_hash(&self) -> ContentHash {
+        Hash::compute(Domain::PaymentContent, self).into()
+    }
+
+    /// Returns the action's part of the minimum fee, in operation fees.
+    pub fn count_fee_units(&self) -> u64 {
+        match self {
+            Self::Retain(retention) => {
+                RETENTION_FEE_UNITS_PER_DAY * u64::from(retention.duration_seconds.div_ceil(SECONDS_PER_DAY))
+            }
+            _ => 1,
+        }
+    }
+
+    pub fn check_format(&self) -> Result<(), TransactionFormatError> {
+        match self {
+            Self::Transfer(transfer) => check_leg(&transfer.reference, transfer.amount),
+            Self::Exchange(trade) => check_leg(&trade.reference, trade.maker_amount.min(trade.taker_amount)),
+            Self::SetPolicy(policy) => policy.check_format(),
+            Self::Retain(Retention { duration_seconds, .. })
+                if !(1..=MAX_RETENTION_SECONDS).contains(duration_seconds) =>
+            {
+                Err(TransactionFormatError::RetentionDuration(*duration_seconds))
+            }
+            Self::Cancel | Self::Close | Self::Retain(_) => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn check_leg(reference: &str, amount: Amount) -> Result<(), TransactionFormatError> {
+    if reference.len() > MAX_REFERENCE_BYTES {
+        return Err(TransactionFormatError::ReferenceLength(reference.len()));
+    }
+    if amount == 0 { Err(TransactionFormatError::ZeroAmount) } else { Ok(()) }
+}
+
+/// What a block records for a payment id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    Settled,
+    Cancelled,
+    /// A later attempt may settle.
+    Rejected(RejectionReason),
+}
+
+impl Outcome {
+    /// Returns `None` for a skipped payment. `rejection` is the payment's entry in the block's
+    /// [`Rejections`](crate::Rejections).
+    pub fn from_result(action: &Action, rejection: Option<RejectionReason>) -> Option<Self> {
+        match (rejection, action) {
+            (Some(RejectionReason::Duplicate), _) => None,
+            (Some(reason), _) => Some(Self::Rejected(reason)),
+            (None, Action::Cancel) => Some(Self::Cancelled),
+            (None, _) => Some(Self::Settled),
+        }
+    }
+
+    /// Returns whether no client signs the id again.
+    pub fn is_terminal(self) -> bool {
+        matches!(self, Self::Settled | Self::Cancelled)
+    }
+}
+
+/// One link of an account's hash chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutcomeRecord {
+    pub id: PaymentId,
+    pub height: u64,
+    pub outcome: Outcome,
+    pub content_hash: ContentHash,
+}
+
+/// Commits to all outcomes of one account's payments, so that an index of them can be checked for completeness.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutcomeChain {
+    pub count: u64,
+    pub hash: Hash,
+}
+
+impl OutcomeChain {
+    pub fn append_record(&mut self, record: &OutcomeRecord) {
+        *self = Self { count: self.count + 1, hash: Hash::compute(Domain::OutcomeChain, &(self.hash, record)) };
+    }
+}
