@@ -49,7 +49,7 @@ impl Keyring for SecretKey {
 #[derive(Clone, Debug)]
 pub struct ChainSnapshot {
     pub block: Arc<Block>,
-    /// In a block of the current version, `chain_state_hash` commits to these bytes.
+    /// From block version 3 on, `chain_state_hash` commits to these bytes.
     pub chain_state: Vec<u8>,
 }
 
@@ -244,6 +244,8 @@ pub struct PayloadRequest {
     pub request_id: u64,
     pub parent: Hash,
     pub height: u64,
+    /// The ledger time that the block will have.
+    pub timestamp_ms: u64,
     pub rewarded_miners: Vec<PublicKey>,
     pub content: PayloadContent,
 }

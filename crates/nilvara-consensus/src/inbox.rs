@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use nilvara_types::{ConsensusMessage, PeerId};
+use nilvara_types::{ChainOperation, ConsensusMessage, PeerId};
 
 use crate::LOCAL_PEER;
 
@@ -39,6 +39,8 @@ fn count_items(message: &ConsensusMessage) -> usize {
         ConsensusMessage::Block(block) => {
             let body = block.body();
             let signature_count: usize = body.certificates.iter().map(|certificate| certificate.signatures.len()).sum();
+            let signature_count =
+                signature_count + body.operations.iter().map(ChainOperation::count_signatures).sum::<usize>();
             body.votes.len() + body.late_votes.len() + body.uncle_headers.len() + signature_count
         }
         _ => 0,

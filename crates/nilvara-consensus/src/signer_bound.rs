@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::{
     EPOCH_WEIGHT, MAX_WORK_ERROR, REFERENCE_DECAY_WINDOWS, SecurityBits, WorkHistory, compute_moved_share,
 };
-use nilvara_types::{BLOCK_VERSION, BlockHeader, Genesis, Parameters, SignerTable};
+use nilvara_types::{BlockHeader, Genesis, MIN_ENGINE_BLOCK_VERSION, Parameters, SignerTable};
 
 use crate::chain::{ChainState, compute_median};
 
@@ -220,7 +220,7 @@ fn find_boundary_time(boundaries: &[BlockHeader], age: usize) -> Option<u64> {
     let index = boundaries.len().checked_sub(age + 1)?;
     let radius = TIMESTAMP_RADIUS.min(index).min(age);
     let timestamps = boundaries[index - radius..=index + radius].iter().map(|header| header.timestamp_ms);
-    (!(1..BLOCK_VERSION).contains(&boundaries[index].version)).then(|| compute_median(timestamps))
+    (!(1..MIN_ENGINE_BLOCK_VERSION).contains(&boundaries[index].version)).then(|| compute_median(timestamps))
 }
 
 /// Returns the reference hash rate after each of `boundaries`. `known_rate` is the highest rate that the node

@@ -70,7 +70,7 @@ impl VoteExpiry {
     /// Records that signing resumes. The node has not seen its downtime, so it compares the chain's timestamps with `wall_ms`.
     pub fn record_resumption(&mut self, wall_ms: u64, tree: &BlockTree) {
         let blocks = tree.list_ancestors(tree.tip().hash()).take(TIMESTAMP_COUNT);
-        let age_ms = compute_median(blocks.map(|block| block.block.header().timestamp_ms.abs_diff(wall_ms)));
+        let age_ms = compute_median(blocks.map(|block| block.block.compute_vote_time_ms().abs_diff(wall_ms)));
         self.record_stall(tree.tip().height(), Duration::from_millis(age_ms) > self.timing.vote_expiry_timeout);
     }
 

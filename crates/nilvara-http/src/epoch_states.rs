@@ -22,7 +22,7 @@ fn list_snapshot_heights(context: &Context, epoch: u64) -> impl Iterator<Item = 
 
 fn read_snapshot_state(store: &StoreReader, height: u64) -> Option<Vec<u8>> {
     let metadata = store.get_snapshot(height)?.read_metadata().ok()?;
-    (metadata.block.header().version == nilvara_types::BLOCK_VERSION).then_some(metadata.chain_state)
+    (metadata.block.header().version >= nilvara_types::MIN_ENGINE_BLOCK_VERSION).then_some(metadata.chain_state)
 }
 
 /// Returns whether the snapshot height `height` is the last one whose children are in their epoch.

@@ -8,7 +8,7 @@ use nilvara_consensus::{
     chain::{ChainState, check_transition},
 };
 use nilvara_storage::StoreReader;
-use nilvara_types::{BLOCK_VERSION, Block, ExecutedBlock, Genesis, SignerTable};
+use nilvara_types::{Block, ExecutedBlock, Genesis, MIN_ENGINE_BLOCK_VERSION, SignerTable};
 
 use crate::{
     engine_launcher::has_current_rules,
@@ -31,7 +31,7 @@ pub fn compute_next_table(
     let stored_heights = snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) + 1..first_height;
     let stored_blocks = stored_heights.map(|height| read_stored_block(genesis, store, height));
     let mut blocks = stored_blocks.chain(branch.iter().map(|executed| Ok(executed.block.clone())));
-    let table = if boundary.version < BLOCK_VERSION {
+    let table = if boundary.version < MIN_ENGINE_BLOCK_VERSION {
         let mut weights = LegacyWeights::new(genesis, snapshot.as_ref())?;
         blocks.try_for_each(|block| weights.add_block(&*block?))?;
         weights.into_table()
@@ -57,7 +57,7 @@ fn replay_blocks(
     if !has_current_rules(genesis, snapshot.as_ref()) {
         let mut base = snapshot.map_or_else(|| genesis.build_block().into(), |snapshot| snapshot.block);
         while let Some(block) =
-            blocks.next_if(|next| next.as_ref().is_ok_and(|next| next.header().version < BLOCK_VERSION))
+            blocks.next_if(|next| next.as_ref().is_ok_and(|next| next.header().version < MIN_ENGINE_BLOCK_VERSION))
         {
             base = block?;
         }

@@ -1,13 +1,15 @@
 //! Creates an engine and brings it to the stored block: at start-up, after an installed snapshot, or after an upgrade.
 
 use nilvara_consensus::{ChainSnapshot, Conflict, Engine, EngineSetup, Input, Now};
-use nilvara_types::{BLOCK_VERSION, Genesis};
+use nilvara_types::{Genesis, MIN_ENGINE_BLOCK_VERSION};
 
 use crate::{EngineFactory, context::Context, stored_history::read_stored_block};
 
 /// Returns whether the engine's rules apply from `snapshot` on, or from the genesis block if it is `None`.
 pub fn has_current_rules(genesis: &Genesis, snapshot: Option<&ChainSnapshot>) -> bool {
-    snapshot.map_or(genesis.version1_parameters.is_none(), |snapshot| snapshot.block.header().version == BLOCK_VERSION)
+    snapshot.map_or(genesis.version1_parameters.is_none(), |snapshot| {
+        snapshot.block.header().version >= MIN_ENGINE_BLOCK_VERSION
+    })
 }
 
 /// What each engine inherits from the previous one, or from the disk.

@@ -183,7 +183,7 @@ impl LedgerWorker {
     }
 
     fn answer_payload_request(&mut self, request: PayloadRequest) {
-        let PayloadRequest { request_id, parent, height, rewarded_miners, content } = request;
+        let PayloadRequest { request_id, parent, height, timestamp_ms: _, rewarded_miners, content } = request;
         let built = (self.early_payload.take())
             .filter(|early| early.parent == parent && early.content == content && self.get_time() < early.expiry_time)
             .and_then(|early| self.ledger.add_rewards(early.built, &rewarded_miners))

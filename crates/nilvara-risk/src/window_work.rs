@@ -1,7 +1,7 @@
 //! The work that a signer window has included, read from an encoded chain state. The Python SDK's `_window_work.py` mirrors it.
 
-/// The `STATE_VERSION` of `nilvara-consensus` whose layout this module reads.
-const STATE_VERSION: u128 = 4;
+/// The state versions of `nilvara-consensus` whose layout this module reads.
+const STATE_VERSIONS: [u128; 2] = [4, 5];
 /// The state's mean works have the unit `1 / WORK_SCALE`.
 const WORK_SCALE: f64 = 256.0;
 
@@ -49,7 +49,7 @@ impl WindowWork {
     /// Returns `None` if `chain_state` has another version or is truncated. Its block's children are in `epoch`.
     pub fn from_chain_state(epoch: u64, chain_state: &[u8]) -> Option<Self> {
         let reader = &mut StateReader(chain_state);
-        reader.read_integer(1).filter(|version| *version == STATE_VERSION)?;
+        reader.read_integer(1).filter(|version| STATE_VERSIONS.contains(version))?;
         // `recent_votes` and `block_epoch`
         reader.read_list(0, |reader| reader.skip_list(48, 8))?;
         reader.skip_option(8)?;

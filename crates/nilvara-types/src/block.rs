@@ -4,10 +4,19 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Domain, PayloadCommitment, PublicKey, Signature, SignatureClaim, Vote, Work, hash::Hash};
+use crate::{
+    Certificate, ChainOperation, Domain, PayloadCommitment, PublicKey, Signature, SignatureClaim, Vote, Work,
+    hash::Hash,
+};
 
-/// The version of new blocks. All versions have one header layout. Only a commit certificate validates an earlier version.
-pub const BLOCK_VERSION: u8 = 3;
+/// The version of new blocks. All versions have one header layout, and a block's version is at least its parent's.
+pub const BLOCK_VERSION: u8 = 4;
+
+/// The first version with [`BlockBody::operations`], and whose `timestamp_ms` is the ledger time.
+pub const LEDGER_TIME_BLOCK_VERSION: u8 = 4;
+
+/// The oldest version that the consensus engine validates. Only a commit certificate validates an earlier one.
+pub const MIN_ENGINE_BLOCK_VERSION: u8 = 3;
 
 /// The first version with [`BlockBody::handover`] and [`BlockBody::pruned_signatures_hash`].
 const EXTENDED_BODY_VERSION: u8 = 3;
@@ -21,7 +30,7 @@ pub struct BlockHeader {
     pub height: u64,
     /// The parent's hash. In the genesis block, the network id.
     pub parent: Hash,
-    /// The median timestamp of the quorum votes.
+    /// The ledger time, which never decreases. Before [`LEDGER_TIME_BLOCK_VERSION`], the median timestamp of the quorum votes.
     pub timestamp_ms: u64,
     /// The work that a vote on this block must meet.
     pub vote_work: Work,
@@ -54,14 +63,16 @@ pub struct BlockBody {
     /// Headers that link the parents of late votes on losing branches to an ancestor.
     pub uncle_headers: Vec<BlockHeader>,
     /// The parent's prepare certificate, which names the block's epoch. The first block of an epoch has none, and neither
-    /// has the child of a block of an earlier version.
+    /// has the child of a block below [`MIN_ENGINE_BLOCK_VERSION`].
     pub certificates: Vec<Certificate>,
-    /// Earlier versions lack this field and the next, so [`Block`] encodes them.
+    /// Earlier versions lack this field and the following ones, so [`Block`] encodes them.
     #[borsh(skip)]
     pub handover: Option<KeyHandover>,
     /// Replaces the signatures of `certificates` after [`Block::prune_signatures`].
     #[borsh(skip)]
     pub pruned_signatures_hash: Option<Hash>,
+    #[borsh(skip)]
+    pub operations: Vec<ChainOperation>,
 }
 
 /// Gives the signer weight of `previous_key`, the block's leader, to `next_key` from the next epoch on.
@@ -72,9 +83,18 @@ pub struct KeyHandover {
 }
 
 impl BlockBody {
-    /// Returns the `body_hash` of [`BLOCK_VERSION`], which covers the certificates' signatures through their own hash. Without a
-    /// certificate it is the same in every version.
+    /// Returns the `body_hash` of [`BLOCK_VERSION`], which covers the certificates' signatures through their own hash. Without
+    /// operations it is the same in version 3, and without a certificate too, in every version.
     pub fn compute_hash(&self) -> Hash {
+        let base_hash = self.compute_base_hash();
+        match self.operations.is_empty() {
+            true => base_hash,
+            false => Hash::compute(Domain::OperationsBody, &(base_hash, &self.operations)),
+        }
+    }
+
+    /// Covers all fields but `operations`.
+    fn compute_base_hash(&self) -> Hash {
         if self.certificates.is_empty() {
             return self.compute_flat_hash();
         }
@@ -104,11 +124,22 @@ impl BlockBody {
     /// Returns whether `header` commits to every field.
     fn matches_header(&self, header: &BlockHeader) -> bool {
         let is_pruned = self.pruned_signatures_hash.is_some();
-        if !self.is_prunable(header.version) {
+        if header.version < LEDGER_TIME_BLOCK_VERSION && !self.operations.is_empty() {
+            return false;
+        }
+        if header.version < EXTENDED_BODY_VERSION {
             return !is_pruned && self.compute_flat_hash() == header.body_hash;
         }
         let has_signatures = self.certificates.iter().any(|certificate| !certificate.signatures.is_empty());
-        !(is_pruned && has_signatures) && self.compute_hash() == header.body_hash
+        let is_prunable = self.is_prunable(header.version);
+        (!is_pruned || (is_prunable && !has_signatures)) && self.compute_hash() == header.body_hash
+    }
+
+    /// Returns the upper median of the quorum votes' timestamps, or 0 without votes.
+    pub fn compute_vote_time_ms(&self) -> u64 {
+        let mut timestamps_ms = Vec::from_iter(self.votes.iter().map(Vote::timestamp_ms));
+        timestamps_ms.sort_unstable();
+        timestamps_ms.get(self.votes.len() / 2).copied().unwrap_or(0)
     }
 
     /// Returns the miner of each included vote. Each entry earns one vote reward.
@@ -182,6 +213,11 @@ impl Block {
         self.header.parent
     }
 
+    /// Returns the median timestamp of the quorum votes, or `timestamp_ms` if the block has none.
+    pub fn compute_vote_time_ms(&self) -> u64 {
+        if self.body.votes.is_empty() { self.header.timestamp_ms } else { self.body.compute_vote_time_ms() }
+    }
+
     /// Returns the epoch whose signers may prepare this block.
     pub fn get_epoch(&self, epoch_length: u64) -> u64 {
         let first_epoch = self.height().saturating_sub(1) / epoch_length;
@@ -203,6 +239,9 @@ impl BorshSerialize for Block {
         if self.header.version >= EXTENDED_BODY_VERSION {
             (self.body.handover, self.body.pruned_signatures_hash).serialize(writer)?;
         }
+        if self.header.version >= LEDGER_TIME_BLOCK_VERSION {
+            self.body.operations.serialize(writer)?;
+        }
         Ok(())
     }
 }
@@ -212,6 +251,9 @@ impl BorshDeserialize for Block {
         let (header, mut body, signature): (BlockHeader, BlockBody, _) = BorshDeserialize::deserialize_reader(reader)?;
         if header.version >= EXTENDED_BODY_VERSION {
             (body.handover, body.pruned_signatures_hash) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        if header.version >= LEDGER_TIME_BLOCK_VERSION {
+            body.operations = BorshDeserialize::deserialize_reader(reader)?;
         }
         Self::new(header, body, signature).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }

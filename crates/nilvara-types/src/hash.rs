@@ -37,6 +37,8 @@ pub enum Domain {
     /// A body of block version 3 with a certificate.
     PrunableBlockBody = 24,
     CertificateSignatures = 25,
+    /// A body with chain operations.
+    OperationsBody = 26,
     RetirementReport = 31,
     Prepare = 32,
     Heartbeat = 33,

@@ -5,7 +5,7 @@ use nilvara_types::{
     BLOCK_VERSION, Block, BlockBody, BlockHeader, Certificate, Genesis, Hash, PayloadCommitment, Vote,
 };
 
-use super::{BlockError, ChainState, MAX_UNCLE_COUNT, compute_median, recent_votes::Ancestor};
+use super::{BlockError, ChainState, MAX_UNCLE_COUNT, recent_votes::Ancestor};
 use crate::Keyring;
 
 /// A block and the verified votes on it, in arrival order.
@@ -48,12 +48,22 @@ impl BlockDraft {
 
     /// Computes the header for a `body` whose votes the caller has selected and sorted.
     pub fn from_body(genesis: &Genesis, parent: &ChainState, body: BlockBody) -> Result<Self, BlockError> {
-        let state = parent.apply_body(&genesis.parameters, &body)?;
+        Self::from_versioned_body(genesis, parent, BLOCK_VERSION, body)
+    }
+
+    /// Like [`Self::from_body`], for any `version` that the engine validates.
+    pub fn from_versioned_body(
+        genesis: &Genesis,
+        parent: &ChainState,
+        version: u8,
+        body: BlockBody,
+    ) -> Result<Self, BlockError> {
+        let state = parent.apply_body(genesis, version, &body)?;
         let header = BlockHeader {
-            version: BLOCK_VERSION,
+            version,
             height: state.height(),
             parent: parent.block_hash(),
-            timestamp_ms: compute_median(body.votes.iter().map(Vote::timestamp_ms)),
+            timestamp_ms: state.get_timestamp_ms(&body),
             vote_work: parent.get_child_vote_work(),
             body_hash: body.compute_hash(),
             chain_state_hash: state.compute_snapshot_hash(&genesis.parameters),
@@ -65,6 +75,10 @@ impl BlockDraft {
 
     pub fn body(&self) -> &BlockBody {
         &self.body
+    }
+
+    pub fn timestamp_ms(&self) -> u64 {
+        self.header.timestamp_ms
     }
 
     pub fn sign_block(&self, keyring: &dyn Keyring, payload: PayloadCommitment) -> Block {

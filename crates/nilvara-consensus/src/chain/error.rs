@@ -1,12 +1,14 @@
 //! The rules that a block can break.
 
-use nilvara_types::{BLOCK_VERSION, Hash, Work};
+use nilvara_types::{BLOCK_VERSION, Hash, MIN_ENGINE_BLOCK_VERSION, Work};
 
 /// Each rule depends only on the block and its ancestors, so every node reaches the same result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BlockError {
-    #[error("block version is {0}, expected {BLOCK_VERSION}")]
+    #[error("block version is {0}, expected {MIN_ENGINE_BLOCK_VERSION} to {BLOCK_VERSION}")]
     Version(u8),
+    #[error("the block has {count} chain operations, the limit is {limit}")]
+    OperationCount { count: usize, limit: usize },
     #[error("the block has {count} quorum votes, expected {expected}")]
     QuorumSize { count: usize, expected: usize },
     #[error("the block has {count} late votes, the limit is {limit}")]
@@ -25,8 +27,6 @@ pub enum BlockError {
     VoteOrder,
     #[error("quorum vote {0} is not on the block's parent")]
     QuorumVoteParent(Hash),
-    #[error("timestamp_ms is {actual}, expected the quorum's median {expected}")]
-    Timestamp { actual: u64, expected: u64 },
     #[error("a block above the boundary of its epoch has {0} transactions, expected 0")]
     ExtensionPayload(u32),
     #[error("the handover's previous_key is not the block's leader")]
@@ -38,6 +38,10 @@ pub enum BlockError {
     Parent { actual: Hash, expected: Hash },
     #[error("height is {actual}, expected {expected}")]
     Height { actual: u64, expected: u64 },
+    #[error("block version is {0}, which is below its parent's")]
+    VersionDecrease(u8),
+    #[error("timestamp_ms is {actual}, expected {expected}")]
+    Timestamp { actual: u64, expected: u64 },
     #[error("vote_work is {actual}, expected {expected}")]
     VoteWork { actual: Work, expected: Work },
     #[error("the block lacks its parent's prepare certificate")]

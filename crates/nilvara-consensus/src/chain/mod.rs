@@ -3,6 +3,7 @@
 mod assembly;
 mod error;
 mod leader_draw;
+mod ledger_time;
 mod recent_votes;
 mod reference_rate;
 mod retarget;

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::SignerSample;
 use nilvara_types::{
-    BLOCK_VERSION, Block, BlockBody, Certificate, Checkpoint, Domain, Genesis, Hash, Parameters, PublicKey,
-    SignerTable, Work, encode,
+    Block, BlockBody, Certificate, Checkpoint, Domain, Genesis, Hash, LEDGER_TIME_BLOCK_VERSION,
+    MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable, Work, encode,
 };
 
 use super::{
     error::{BlockError, ensure},
     leader_draw::LeaderDraw,
+    ledger_time::LedgerTime,
     recent_votes::RecentVotes,
     reference_rate::ReferenceRate,
     retarget::Retarget,
@@ -19,14 +20,24 @@ use super::{
 };
 use crate::{ChainSnapshot, SetupError};
 
-/// The first byte of the encoded state. Receipts contain that encoding, which `nilvara_risk::WindowWork` reads.
+/// The first byte of the encoded state after a block of version 3. Receipts contain that encoding, which
+/// `nilvara_risk::WindowWork` reads.
 const STATE_VERSION: u8 = 4;
+/// The first byte after a block of version 4. The [`StateExtension`] follows the other fields.
+const EXTENDED_STATE_VERSION: u8 = 5;
+
+/// The fields that block version 4 adds. Its first block initializes them from the genesis and the other fields alone, so
+/// that nodes that start from different snapshots of version 3 agree.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct StateExtension {
+    ledger_time: LedgerTime,
+}
 
 /// Clones share everything large, so each tentative block holds its own state.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ChainState {
     pub(super) recent_votes: RecentVotes,
-    /// The epoch in which the block can be prepared. `None` for a block of an earlier version.
+    /// The epoch in which the block can be prepared. `None` for a block below [`MIN_ENGINE_BLOCK_VERSION`].
     block_epoch: Option<u64>,
     /// The hash of the last block at a multiple of `epoch_length`, and the table that follows it.
     boundary: Hash,
@@ -37,6 +48,9 @@ pub struct ChainState {
     retarget: Retarget,
     reference_rate: ReferenceRate,
     weights: WeightWindow,
+    /// `None` before the first block of version 4.
+    #[borsh(skip)]
+    extension: Option<StateExtension>,
 }
 
 impl ChainSnapshot {
@@ -63,6 +77,7 @@ impl ChainState {
             reference_rate: ReferenceRate::new(parameters, vote_work),
             weights: WeightWindow::new(&table),
             table: Arc::new(table),
+            extension: None,
         }
     }
 
@@ -71,18 +86,25 @@ impl ChainState {
         Self::new(&genesis.parameters, &block, block.hash(), genesis.build_signer_table())
     }
 
-    /// A `snapshot` whose block has an earlier version must come from [`ChainSnapshot::from_upgrade_base`], never from a peer.
+    /// A `snapshot` whose block is below [`MIN_ENGINE_BLOCK_VERSION`] must come from [`ChainSnapshot::from_upgrade_base`], never from a peer.
     pub fn from_snapshot(genesis: &Genesis, snapshot: &ChainSnapshot) -> Result<Self, SetupError> {
         let (block, height) = (&snapshot.block, snapshot.block.height());
-        let format_error = SetupError::SnapshotFormat { height, expected_version: STATE_VERSION };
-        let bytes = snapshot.chain_state.strip_prefix(&[STATE_VERSION]);
-        if block.header().version < BLOCK_VERSION {
+        let is_extended = block.header().version >= LEDGER_TIME_BLOCK_VERSION;
+        let expected_version = if is_extended { EXTENDED_STATE_VERSION } else { STATE_VERSION };
+        let format_error = SetupError::SnapshotFormat { height, expected_version };
+        let bytes = snapshot.chain_state.strip_prefix(&[expected_version]);
+        if block.header().version < MIN_ENGINE_BLOCK_VERSION {
             let (boundary, table) = bytes.and_then(|bytes| borsh::from_slice(bytes).ok()).ok_or(format_error)?;
             return Ok(Self::new(&genesis.parameters, block, boundary, table));
         }
         let hash = Hash::compute_raw(Domain::ChainState, &snapshot.chain_state);
         ensure!(block.header().chain_state_hash == Some(hash), SetupError::SnapshotHash(height));
-        let state = bytes.and_then(|bytes| borsh::from_slice::<Self>(bytes).ok());
+        let state = bytes.and_then(|bytes| match is_extended {
+            true => {
+                borsh::from_slice(bytes).map(|(state, extension)| Self { extension: Some(extension), ..state }).ok()
+            }
+            false => borsh::from_slice::<Self>(bytes).ok(),
+        });
         let mut state = state.filter(|state| state.recent_votes.find_ancestor(height).is_some()).ok_or(format_error)?;
         state.set_block_hash(&genesis.parameters, block.hash());
         Ok(state)
@@ -92,7 +114,10 @@ impl ChainState {
     pub fn encode_snapshot(&self, parameters: &Parameters) -> Vec<u8> {
         let mut state = self.clone();
         state.set_block_hash(parameters, Hash::ZERO);
-        encode(&(STATE_VERSION, state))
+        match &self.extension {
+            Some(extension) => encode(&(EXTENDED_STATE_VERSION, state, extension)),
+            None => encode(&(STATE_VERSION, state)),
+        }
     }
 
     /// Returns the checkpoint of the epoch that the block's children belong to, unless they extend a boundary.
@@ -145,6 +170,11 @@ impl ChainState {
         self.recent_votes.tip().hash
     }
 
+    /// Returns the `timestamp_ms` of the block, which has `body`.
+    pub(super) fn get_timestamp_ms(&self, body: &BlockBody) -> u64 {
+        self.extension.as_ref().map_or_else(|| body.compute_vote_time_ms(), |extension| extension.ledger_time.time_ms)
+    }
+
     pub fn get_child_vote_work(&self) -> Work {
         self.retarget.vote_work
     }
@@ -186,7 +216,9 @@ impl ChainState {
     }
 
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].
-    pub(super) fn apply_body(&self, parameters: &Parameters, body: &BlockBody) -> Result<Self, BlockError> {
+    pub(super) fn apply_body(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
+        let parameters = &genesis.parameters;
+        ensure!(version >= LEDGER_TIME_BLOCK_VERSION || self.extension.is_none(), BlockError::VersionDecrease(version));
         let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);
         ensure!(count == expected, BlockError::QuorumSize { count, expected });
         let (mut state, height, epoch) = (self.clone(), self.height() + 1, self.height() / parameters.epoch_length);
@@ -199,6 +231,12 @@ impl ChainState {
         if let Some(handover) = body.handover.filter(|handover| self.table.find_index(&handover.previous_key).is_some())
         {
             state.weights.add_handover(handover);
+        }
+        if version >= LEDGER_TIME_BLOCK_VERSION {
+            let extension = state
+                .extension
+                .get_or_insert_with(|| StateExtension { ledger_time: LedgerTime::new(genesis.timestamp_ms) });
+            extension.ledger_time.add_block(body.compute_vote_time_ms());
         }
         let smallest_votes = body.votes.first().into_iter().chain(body.late_votes.first());
         state.next_leader_seed = smallest_votes.map(|vote| vote.hash()).chain(self.next_leader_seed).min();

@@ -1,9 +1,10 @@
 //! Block validation in stages, cheapest first. The engine checks the certificate's signatures, and the driver the payload.
 
-use nilvara_types::{BLOCK_VERSION, Block, Genesis, Parameters, Phase, Vote};
+use nilvara_types::{
+    BLOCK_VERSION, Block, Genesis, MAX_CHAIN_OPERATION_COUNT, MIN_ENGINE_BLOCK_VERSION, Parameters, Phase, Vote,
+};
 
 use super::{
-    compute_median,
     error::{BlockError, ensure},
     state::ChainState,
 };
@@ -15,7 +16,9 @@ pub const MAX_UNCLE_COUNT: usize = 128;
 /// Checks the rules that need no other block.
 pub fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Block) -> Result<(), BlockError> {
     let (header, body) = (block.header(), block.body());
-    ensure!(header.version == BLOCK_VERSION, BlockError::Version(header.version));
+    ensure!((MIN_ENGINE_BLOCK_VERSION..=BLOCK_VERSION).contains(&header.version), BlockError::Version(header.version));
+    let (count, limit) = (body.operations.len(), MAX_CHAIN_OPERATION_COUNT);
+    ensure!(count <= limit, BlockError::OperationCount { count, limit });
     let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);
     ensure!(count == expected, BlockError::QuorumSize { count, expected });
     let (count, limit) = (body.late_votes.len(), parameters.get_vote_limit());
@@ -41,8 +44,6 @@ pub fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Bloc
     for vote in &body.votes {
         ensure!(vote.parent() == header.parent, BlockError::QuorumVoteParent(vote.hash()));
     }
-    let (actual, expected) = (header.timestamp_ms, compute_median(body.votes.iter().map(Vote::timestamp_ms)));
-    ensure!(actual == expected, BlockError::Timestamp { actual, expected });
     ensure!(body.handover.is_none_or(|handover| handover.previous_key == header.leader), BlockError::HandoverKey);
     ensure!(keyring.verify_claims(&[block.to_signature_claim()]), BlockError::LeaderSignature);
     Ok(())
@@ -59,7 +60,9 @@ pub fn check_transition(genesis: &Genesis, parent: &ChainState, block: &Block) -
     ensure!(actual == expected, BlockError::VoteWork { actual, expected });
     parent.check_child_certificate(parameters, block.body().certificates.first())?;
 
-    let mut state = parent.apply_body(parameters, block.body())?;
+    let mut state = parent.apply_body(genesis, header.version, block.body())?;
+    let (actual, expected) = (header.timestamp_ms, state.get_timestamp_ms(block.body()));
+    ensure!(actual == expected, BlockError::Timestamp { actual, expected });
     ensure!(header.next_table_hash == state.compute_next_table_hash(parameters), BlockError::NextTableHash);
     ensure!(header.chain_state_hash == state.compute_snapshot_hash(parameters), BlockError::ChainStateHash);
     state.set_block_hash(parameters, block.hash());

@@ -41,7 +41,7 @@ impl Consensus {
         self.boundary_deadline = None;
         let count = (self.parameters().epoch_length / 4).clamp(1, MAX_TIMESTAMP_COUNT) as usize;
         let blocks = Vec::from_iter(self.tree.list_ancestors(self.tree.committed().hash()).take(count.max(2)));
-        let end_time_ms = compute_median(blocks.iter().take(count).map(|block| block.block.header().timestamp_ms));
+        let end_time_ms = compute_median(blocks.iter().take(count).map(|block| block.block.compute_vote_time_ms()));
         let (state, parent_state, references) = (&blocks[0].state, &blocks[1].state, self.get_reference_hash_rates());
         self.vote_basis.inclusion.close_epoch(&self.genesis, state, parent_state, end_time_ms, references);
     }

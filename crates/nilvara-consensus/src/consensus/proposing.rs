@@ -214,7 +214,7 @@ impl Consensus {
     /// node lacks the prepare certificate of `parent`.
     pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
         let is_first = parent.hash() == self.pool.checkpoint().boundary
-            || parent.block.header().version < nilvara_types::BLOCK_VERSION;
+            || parent.block.header().version < nilvara_types::MIN_ENGINE_BLOCK_VERSION;
         let statement = self.pool.build_statement(self.epoch(), parent.height(), parent.hash(), Phase::Prepare);
         let certificate = if is_first { None } else { Some(self.pool.build_full_certificate(statement)?) };
         let vote_parents = self.collect_vote_parents(parent);
@@ -256,6 +256,7 @@ impl Consensus {
             request_id,
             parent: self.tree.tip().hash(),
             height,
+            timestamp_ms: draft.timestamp_ms(),
             rewarded_miners: draft.body().list_rewarded_miners(),
             content: self.select_content(rank),
         }));

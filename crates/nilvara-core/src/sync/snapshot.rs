@@ -7,7 +7,9 @@ use std::{
 };
 
 use nilvara_ledger::SnapshotImporter;
-use nilvara_types::{BLOCK_VERSION, BlockRisk, Checkpoint, EpochProof, FinalityProof, Hash, PeerId, SnapshotMetadata};
+use nilvara_types::{
+    BlockRisk, Checkpoint, EpochProof, FinalityProof, Hash, MIN_ENGINE_BLOCK_VERSION, PeerId, SnapshotMetadata,
+};
 
 use super::{
     SyncSetup,
@@ -177,7 +179,7 @@ impl SnapshotSelection {
                 })),
             };
             // No engine can start from the consensus state of an earlier version.
-            let proof = proof.filter(|proof| proof.headers[0].version == BLOCK_VERSION);
+            let proof = proof.filter(|proof| proof.headers[0].version >= MIN_ENGINE_BLOCK_VERSION);
             if self.newest.is_none() && proof.as_ref().is_some_and(|proof| proof.headers[0].chain_state_hash.is_some())
             {
                 self.timeout = METADATA_TIMEOUT;

@@ -42,8 +42,11 @@ impl MutatingSigner {
             3 => body.uncle_headers.push(self.mutate_value(&self.consensus.tree().stored().block.header().clone())?),
             _ => header = self.mutate_value(&header)?,
         }
-        header.body_hash =
-            if header.version < BLOCK_VERSION { Hash::compute(Domain::BlockBody, &body) } else { body.compute_hash() };
+        header.body_hash = if header.version < MIN_ENGINE_BLOCK_VERSION {
+            Hash::compute(Domain::BlockBody, &body)
+        } else {
+            body.compute_hash()
+        };
         let signature = self.setup.keyring.sign(&header.compute_signing_hash());
         Some(Arc::new(Block::new(header, body, signature).unwrap()))
     }

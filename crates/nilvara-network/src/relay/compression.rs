@@ -107,6 +107,7 @@ impl<'a> GossipView<'a> {
             uncle_headers: uncle_headers.clone(),
             certificates: Vec::new(),
             handover: block.body().handover,
+            operations: block.body().operations.clone(),
         }
     }
 
@@ -129,6 +130,7 @@ impl<'a> GossipView<'a> {
             late_votes: compact.late_votes.iter().map(expand_vote).collect::<Option<_>>()?,
             uncle_headers: compact.uncle_headers.clone(),
             handover: compact.handover,
+            operations: compact.operations.clone(),
             pruned_signatures_hash: None,
             certificates: compact
                 .certificates

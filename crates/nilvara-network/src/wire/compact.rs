@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{BlockHeader, Hash, KeyHandover, Signature, SignerIndex, Statement};
+use nilvara_types::{BlockHeader, ChainOperation, Hash, KeyHandover, Signature, SignerIndex, Statement};
 
 use super::{batch::ItemId, bitmap::Bitmap, small_message::Solution};
 
@@ -33,6 +33,7 @@ pub struct CompactBlock {
     pub uncle_headers: Vec<BlockHeader>,
     pub certificates: Vec<CompactCertificate>,
     pub handover: Option<KeyHandover>,
+    pub operations: Vec<ChainOperation>,
 }
 
 impl CompactBlock {
@@ -40,15 +41,18 @@ impl CompactBlock {
     pub(crate) fn count_inline_items(&self) -> usize {
         let votes =
             self.votes.iter().chain(&*self.late_votes).filter(|vote| !matches!(vote, CompactVote::Reference(_)));
-        votes.count() + self.certificates.iter().map(|certificate| certificate.other_signatures.len()).sum::<usize>()
+        let signature_count: usize = self.operations.iter().map(ChainOperation::count_signatures).sum();
+        votes.count()
+            + signature_count
+            + self.certificates.iter().map(|certificate| certificate.other_signatures.len()).sum::<usize>()
     }
 
     /// Removes the body, so that a receiver requests the whole block unless it has it.
     pub(crate) fn remove_body(&mut self) {
-        (self.votes, self.late_votes, self.uncle_headers, self.certificates) = Default::default();
+        (self.votes, self.late_votes, self.uncle_headers, self.certificates, self.operations) = Default::default();
     }
 
     pub(crate) fn compute_cost(&self) -> usize {
-        100 + (self.votes.len() + self.late_votes.len()) / 4 + 300 * self.certificates.len()
+        100 + (self.votes.len() + self.late_votes.len()) / 4 + 300 * (self.certificates.len() + self.operations.len())
     }
 }

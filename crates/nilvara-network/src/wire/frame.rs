@@ -17,7 +17,7 @@ use super::{
 };
 use crate::interface::{MAX_RESPONSE_BYTES, RequestId};
 
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 
 /// A class of traffic. The ordered frames of both `Consensus` streams arrive in one common order, and none is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

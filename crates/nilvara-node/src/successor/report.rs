@@ -3,8 +3,8 @@
 use anyhow::{Context as _, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{
-    BLOCK_VERSION, BlockHeader, Certificate, Checkpoint, Domain, ExecutedBlock, Hash, NetworkId, PublicKey, SecretKey,
-    Signature, SignatureClaim, SignerTable, encode,
+    BlockHeader, Certificate, Checkpoint, Domain, ExecutedBlock, Hash, MIN_ENGINE_BLOCK_VERSION, NetworkId, PublicKey,
+    SecretKey, Signature, SignatureClaim, SignerTable, encode,
 };
 
 use crate::upgrade::verify_legacy_certificate;
@@ -119,7 +119,7 @@ impl CertifiedRange {
             headers.try_rfold(statement.block, |hash, header| (header.compute_hash() == hash).then_some(header.parent));
         ensure!(first_parent.is_some(), "the blocks do not lead to the certified block");
         match self.later_headers.last().unwrap_or(last.header()).version {
-            ..BLOCK_VERSION => verify_legacy_certificate(&checkpoint, &self.certificate)?,
+            ..MIN_ENGINE_BLOCK_VERSION => verify_legacy_certificate(&checkpoint, &self.certificate)?,
             _ => self.certificate.verify(&checkpoint.table)?,
         }
         let Some(table) = self.next_table.clone() else { return Ok(checkpoint) };

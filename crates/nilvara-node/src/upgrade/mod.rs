@@ -30,8 +30,8 @@ use nilvara_core::sync::{SyncSetup, verify_block};
 use nilvara_network::Network;
 use nilvara_storage::Recovered;
 use nilvara_types::{
-    BLOCK_VERSION, Block, BlockRisk, Certificate, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash,
-    encode,
+    Block, BlockRisk, Certificate, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash,
+    MIN_ENGINE_BLOCK_VERSION, encode,
 };
 use rand::seq::IndexedRandom;
 use tokio::runtime::Handle;
@@ -115,8 +115,10 @@ impl UpgradeWorker {
         if is_superseded {
             tracing::warn!(marker = %marker.paths[0].display(), "this key has upgraded with another data_directory; the node waits for upgraded peers");
         }
-        let (old_blocks, new_blocks): (Vec<_>, Vec<_>) =
-            recovered.tentative_blocks.iter().partition(|executed| executed.block.header().version < BLOCK_VERSION);
+        let (old_blocks, new_blocks): (Vec<_>, Vec<_>) = recovered
+            .tentative_blocks
+            .iter()
+            .partition(|executed| executed.block.header().version < MIN_ENGINE_BLOCK_VERSION);
         let new_blocks = Some(new_blocks.into_iter().map(|executed| executed.block.clone()).collect());
         let mut worker = Self {
             context,
@@ -165,7 +167,7 @@ impl UpgradeWorker {
         let mut state = self.load_epoch(context.store.get_stored_height())?;
         loop {
             let stored = self.read_block(context.store.get_stored_height())?;
-            if stored.header().version == BLOCK_VERSION {
+            if stored.header().version >= MIN_ENGINE_BLOCK_VERSION {
                 self.marker.raise_height(u64::MAX)?;
                 *context.upgrade_items.write() = ServedItems::default();
                 return self.start_below_stored_blocks();
@@ -306,9 +308,9 @@ impl UpgradeWorker {
     fn start_below_stored_blocks(&mut self) -> Result<()> {
         let mut base =
             self.read_block(self.context.store.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()))?;
-        while base.header().version < BLOCK_VERSION && self.new_blocks.is_some() {
+        while base.header().version < MIN_ENGINE_BLOCK_VERSION && self.new_blocks.is_some() {
             let child = self.read_block(base.height() + 1)?;
-            if child.header().version < BLOCK_VERSION {
+            if child.header().version < MIN_ENGINE_BLOCK_VERSION {
                 base = child;
             } else if self.context.consensus_status.read().committed_height >= base.height() {
                 self.start_engine(base.clone(), false)?;
@@ -322,7 +324,7 @@ impl UpgradeWorker {
     /// The ledger must have applied `base`.
     fn start_engine(&mut self, base: Arc<Block>, is_disk_trusted: bool) -> Result<()> {
         let Some(stored_blocks) = self.new_blocks.take() else { return Ok(()) };
-        tracing::info!(height = base.height(), hash = %base.hash(), "block version {BLOCK_VERSION} starts above this block");
+        tracing::info!(height = base.height(), hash = %base.hash(), "the current block version starts above this block");
         let checkpoint = self.read_child_checkpoint(base.height())?;
         let snapshot = ChainSnapshot::from_upgrade_base(base, &checkpoint);
         self.context.send_to_consensus(ConsensusTask::StartUpgradedEngine { snapshot, stored_blocks, is_disk_trusted });

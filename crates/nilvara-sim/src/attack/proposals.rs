@@ -108,7 +108,14 @@ impl Proposals {
             self.request_count += 1;
             let (rewarded_miners, content) =
                 (draft.body().list_rewarded_miners(), PayloadContent::Given(plan.payload.clone()));
-            let request = PayloadRequest { request_id: self.request_count, parent, height, rewarded_miners, content };
+            let request = PayloadRequest {
+                request_id: self.request_count,
+                parent,
+                height,
+                timestamp_ms: draft.timestamp_ms(),
+                rewarded_miners,
+                content,
+            };
             participant.effects.push(Effect::BuildPayload(request));
             self.drafts.insert(self.request_count, (plan, draft.clone()));
         }

@@ -5,7 +5,7 @@ from typing import NamedTuple, Self
 from ._encoding import Reader
 from .errors import verify_condition
 
-STATE_VERSION = 4
+STATE_VERSIONS = (4, 5)
 # The state's mean works have the unit `1 / WORK_SCALE`.
 WORK_SCALE = 256
 
@@ -22,7 +22,7 @@ class WindowWork(NamedTuple):
     def from_chain_state(cls, epoch: int, chain_state: bytes) -> Self:
         reader = Reader(chain_state)
         version = reader.read_integer(1)
-        verify_condition(version == STATE_VERSION, f"the chain state has version {version}, expected {STATE_VERSION}")
+        verify_condition(version in STATE_VERSIONS, f"the chain state has version {version}, expected 4 or 5")
         # `recent_votes` and `block_epoch`
         for _ in _read_indexes(reader, 0):
             _skip_list(reader, 48, 8)

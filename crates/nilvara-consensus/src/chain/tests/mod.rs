@@ -58,7 +58,8 @@ impl Tip {
         let votes = self.mine_votes(miner, self.genesis.parameters.votes_per_block as usize);
         let mut sources = [&[VoteSource { block: &self.block, votes: &votes }], late_sources].concat();
         sources.sort_by_key(|source| source.block.height());
-        let is_first = self.block.header().version < BLOCK_VERSION || self.block.header().next_table_hash.is_some();
+        let is_first =
+            self.block.header().version < MIN_ENGINE_BLOCK_VERSION || self.block.header().next_table_hash.is_some();
         let certificate = (!is_first).then(|| self.create_certificate());
         self.sign_draft(&BlockDraft::assemble(&self.genesis, &self.state, &sources, certificate))
     }

@@ -1,0 +1,39 @@
+//! The changes to the consensus state that a block of version 4 carries besides its votes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Hash, Signature, SignerIndex};
+
+/// The limit on the operations of one block.
+pub const MAX_CHAIN_OPERATION_COUNT: usize = 8;
+
+/// Stored blocks contain the variant's index, so new variants are appended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ChainOperation {
+    ClockProof(ClockProof),
+}
+
+impl ChainOperation {
+    pub fn count_signatures(&self) -> usize {
+        match self {
+            Self::ClockProof(proof) => proof.readings.len(),
+        }
+    }
+}
+
+/// Proves that the clocks of over half of the weight have reached `timestamp_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockProof {
+    pub timestamp_ms: u64,
+    /// By ascending index in the table of the state after the block's parent.
+    pub readings: Vec<(SignerIndex, ClockReading)>,
+}
+
+/// The signed time of a [`Heartbeat`](crate::Heartbeat).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockReading {
+    pub timestamp_ms: u64,
+    /// The hash of the heartbeat's other signed fields.
+    pub details_hash: Hash,
+    pub signature: Signature,
+}
