@@ -1,11 +1,11 @@
 //! The outcomes in final blocks.
 
-use nilvara_types::{Amount, Asset, Genesis, Operation, PublicKey, TransactionBody, TransactionId};
+use nilvara_types::{Amount, PublicKey, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, StringWithSeparator, formats::CommaSeparator, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Cursor, Freshness, Position, Reason, Risk, Status};
+use crate::{Cursor, Freshness, PaymentOutcome, Position, Reason, Risk, Status, TransferView};
 
 /// The name of a server-sent message whose data is an [`Event`].
 pub const OUTCOME_MESSAGE: &str = "outcome";
@@ -16,84 +16,6 @@ pub const BLOCK_MESSAGE: &str = "block";
 /// The name of a server-sent message whose data is an [`ErrorResponse`](crate::ErrorResponse). It ends the stream.
 pub const FAILURE_MESSAGE: &str = "failure";
 
-/// One movement of funds. A transfer operation has one, and an exchange has two: the maker's, then the taker's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Leg<'a> {
-    pub operation_index: usize,
-    pub kind: TransferKind,
-    pub sender: PublicKey,
-    pub recipient: PublicKey,
-    pub asset: &'a Asset,
-    pub amount: Amount,
-    pub reference: &'a str,
-}
-
-impl Leg<'_> {
-    /// Returns `None` if `genesis` does not define the asset.
-    pub fn to_view(self, genesis: &Genesis) -> Option<TransferView> {
-        let Self { operation_index, kind, sender, recipient, amount, .. } = self;
-        let asset = genesis.find_currency(self.asset)?.into_owned().code;
-        Some(TransferView { operation_index, kind, sender, recipient, asset, amount, reference: self.reference.into() })
-    }
-}
-
-/// Returns the movements of funds that `body` requests, in order.
-pub fn list_legs(body: &TransactionBody) -> impl Iterator<Item = Leg<'_>> {
-    let legs = body.operations.iter().enumerate().flat_map(|(operation_index, operation)| {
-        let create_leg = |kind, (sender, recipient), asset, amount, reference| {
-            Some(Leg { operation_index, kind, sender, recipient, asset, amount, reference })
-        };
-        match operation {
-            Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) | Operation::Guard(_) => {
-                [None, None]
-            }
-            Operation::Transfer(transfer) => {
-                let parties = (body.sender, transfer.recipient);
-                [
-                    create_leg(TransferKind::Transfer, parties, &transfer.asset, transfer.amount, &transfer.reference),
-                    None,
-                ]
-            }
-            Operation::Exchange(exchange) => {
-                let (terms, kind) = (&exchange.terms, TransferKind::Exchange);
-                let (maker, taker) = (terms.maker, terms.taker);
-                [
-                    create_leg(kind, (maker, taker), &terms.maker_asset, terms.maker_amount, &terms.reference),
-                    create_leg(kind, (taker, maker), &terms.taker_asset, terms.taker_amount, &terms.reference),
-                ]
-            }
-        }
-    });
-    legs.flatten()
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum TransferKind {
-    Transfer,
-    /// One of the two legs of an exchange.
-    Exchange,
-}
-
-/// The JSON form of one movement of funds.
-#[serde_as]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct TransferView {
-    pub operation_index: usize,
-    pub kind: TransferKind,
-    #[schema(value_type = String)]
-    pub sender: PublicKey,
-    #[schema(value_type = String)]
-    pub recipient: PublicKey,
-    /// The currency code, or `CODE:ISSUER` for an issued currency.
-    pub asset: String,
-    /// In minor units.
-    #[serde_as(as = "DisplayFromStr")]
-    #[schema(value_type = String)]
-    pub amount: Amount,
-    pub reference: String,
-}
-
 /// The outcome of one transaction in a final block.
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -103,17 +25,28 @@ pub struct Event {
     pub cursor: Cursor,
     #[schema(value_type = String)]
     pub id: TransactionId,
-    /// `final` or `rejected`. The transfers of a rejected transaction moved no funds.
+    /// `final` or `rejected`. The transfers of a rejected transaction moved no funds. A batch is final if any of its payments
+    /// took effect.
     pub status: Status,
+    /// For a rejected batch, that of its first outcome.
     pub reason: Option<Reason>,
     pub position: Position,
     /// The block's timestamp.
     pub timestamp_ms: u64,
     #[schema(value_type = String)]
     pub sender: PublicKey,
+    /// Present if another account than `sender` has paid the fee.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub fee_payer: Option<PublicKey>,
+    /// Present exactly for a batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked_height: Option<u64>,
+    /// 0 for a batch, which has no lane.
     pub lane: u16,
+    /// 0 for a batch.
     pub sequence: u64,
-    /// Random, or the hash of an idempotency key. Null for bulk payments without a key, and for exchanges.
+    /// Optional in a plain transaction.
     #[serde_as(as = "Option<DisplayFromStr>")]
     #[schema(value_type = Option<String>)]
     pub nonce: Option<u64>,
@@ -121,8 +54,12 @@ pub struct Event {
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub fee: Amount,
-    /// Under an account filter, only the transfers from or to those accounts.
+    /// A final batch lists only its settled transfers. Under an account filter, only the transfers from or to those accounts.
     pub transfers: Vec<TransferView>,
+    /// Present for a batch: the outcomes of its payments. A skipped payment has none. Under an account filter without the
+    /// sender and the fee payer, only the payments to those accounts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub payments: Vec<PaymentOutcome>,
     #[serde(flatten)]
     pub risk: Risk,
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::ToSchema;
 
-use crate::{Position, Reason, Risk, risk::serialize_optional_risk};
+use crate::{ActionKind, Position, Reason, Risk, risk::serialize_optional_risk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +60,9 @@ pub struct PaymentStatus {
     /// The hash of that transaction's action for this id.
     #[schema(value_type = Option<String>)]
     pub content_hash: Option<ContentHash>,
+    /// The kind of that action. The `content_hash` of a `cancel` or a `close` says nothing about the payment.
+    #[serde(default)]
+    pub action: Option<ActionKind>,
     /// Set for an outcome.
     pub position: Option<Position>,
     /// The payment's index in the transaction at `position`.

@@ -2,12 +2,15 @@
 
 use std::{fmt, time::Duration};
 
-use nilvara_types::{Amount, Hash, PendingReason, PublicKey, RejectionReason, Transaction, TransactionId};
+use nilvara_types::{
+    Amount, ContentHash, Hash, Outcome, PaymentId, PendingReason, PublicKey, RejectionReason, Transaction,
+    TransactionId,
+};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, Encoded, Risk, TransferView, risk::serialize_optional_risk};
+use crate::{ActionKind, ApiError, Encoded, PaymentOutcome, Risk, TransferView, risk::serialize_optional_risk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -15,7 +18,7 @@ pub enum Status {
     /// This node cannot tell. The transaction may still be pending or final elsewhere.
     Unknown,
     Pending,
-    /// Every operation took effect. Permanent.
+    /// The plain transaction, or at least one payment of the batch, took effect. Permanent.
     Final,
     /// The funds will never move. Permanent.
     Rejected,
@@ -67,6 +70,13 @@ macro_rules! define_reason {
     };
 }
 nilvara_types::expand_pending_reasons!(define_reason);
+
+impl Reason {
+    /// Returns `None` for a settled or cancelled payment.
+    pub fn from_outcome(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Rejected(reason) = outcome { Some(reason.into()) } else { None }
+    }
+}
 
 impl From<RejectionReason> for Reason {
     fn from(reason: RejectionReason) -> Self {
@@ -121,6 +131,9 @@ pub struct TransactionStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub conflicting_id: Option<TransactionId>,
+    /// Present for a batch in a final block: the outcomes of its payments. A skipped payment has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub payments: Vec<PaymentOutcome>,
     /// Set for an outcome.
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
     #[schema(value_type = crate::risk::OptionalRisk)]
@@ -137,7 +150,17 @@ impl TransactionStatus {
     /// Returns an `unknown` or `pending` status.
     pub fn without_outcome(id: TransactionId, status: Status, reason: Reason) -> Self {
         let reason = Some(reason);
-        Self { id, status, reason, position: None, conflicting_id: None, risk: None, meets_max_risk: None, error: None }
+        Self {
+            id,
+            status,
+            reason,
+            position: None,
+            conflicting_id: None,
+            payments: Vec::new(),
+            risk: None,
+            meets_max_risk: None,
+            error: None,
+        }
     }
 
     /// Returns the status with its reason, such as `pending (awaiting_votes)`.
@@ -154,9 +177,18 @@ pub struct TransactionContent {
     pub id: TransactionId,
     #[schema(value_type = String)]
     pub sender: PublicKey,
+    /// Present if another account than `sender` pays the fee.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub fee_payer: Option<PublicKey>,
+    /// Present exactly for a batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked_height: Option<u64>,
+    /// 0 for a batch, which has no lane.
     pub lane: u16,
+    /// 0 for a batch.
     pub sequence: u64,
-    /// The last height at which the transaction can settle. Null if it never expires.
+    /// The last height at which the transaction can settle. Null if no height limits it.
     pub expiry_height: Option<u64>,
     /// The final height that the signer had read, as its guard states. Null without a guard.
     #[schema(required)]
@@ -167,6 +199,24 @@ pub struct TransactionContent {
     pub fee: Amount,
     /// Empty for a no-op.
     pub transfers: Vec<TransferView>,
+    /// Present for a batch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub payments: Vec<PaymentContent>,
+    /// Present for a batch whose payments all settle or all fail.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_atomic: bool,
+}
+
+/// What one payment of a batch requests, apart from its transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentContent {
+    #[schema(value_type = String)]
+    pub payment_id: PaymentId,
+    pub action: ActionKind,
+    /// In ledger time.
+    pub deadline_ms: Option<u64>,
+    #[schema(value_type = String)]
+    pub content_hash: ContentHash,
 }
 
 /// Has exactly one of its two fields.

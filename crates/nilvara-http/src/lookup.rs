@@ -68,6 +68,7 @@ impl Record {
                 reason: rejection.map(Reason::from),
                 position: Some(Position { height: block.height, index, block_hash: block.hash }),
                 conflicting_id,
+                payments: Vec::new(),
                 risk: Some(context.compute_risk(block.height, block.risk)),
                 meets_max_risk: None,
                 error: None,

@@ -97,6 +97,12 @@ impl Rejections {
         Some(self.0[index].reason)
     }
 
+    /// Returns the entries of one transaction.
+    pub fn select_transaction(&self, transaction_index: u32) -> &[Rejection] {
+        let entries = &self.0[self.0.partition_point(|entry| entry.transaction_index < transaction_index)..];
+        &entries[..entries.partition_point(|entry| entry.transaction_index == transaction_index)]
+    }
+
     /// Returns each payment of the batch at `transaction_index` with its outcome, which is `None` if it was skipped.
     pub fn list_outcomes<'a>(
         &'a self,

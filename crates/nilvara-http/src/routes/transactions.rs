@@ -164,6 +164,10 @@ pub async fn get_transaction_content(
     Ok(Json(TransactionContent {
         id,
         sender: body.sender,
+        fee_payer: None,
+        checked_height: None,
+        payments: Vec::new(),
+        is_atomic: false,
         lane: body.lane,
         sequence: body.sequence,
         expiry_height: Some(body.expiry_height).filter(|&height| height < u64::MAX),
