@@ -32,7 +32,7 @@ class Rule(Enum):
     INCOMPLETE_INDEX_ANSWERS_UNKNOWN = auto()
     REPORT_ONLY_OWN_REJECTION = auto()
     COMPARE_CONTENT_AFTER_WAITING = auto()
-    SIGNED_LAST_HEIGHT = auto()
+    ONLY_LONG_LIVED_BATCH_USES_RECORD = auto()
     SEED_RECORD_FROM_WINDOW = auto()
     RECREATE_EXPIRED_RECORD = auto()
     UPGRADE_LIMITS_WINDOW = auto()
@@ -58,7 +58,7 @@ class Batch(NamedTuple):
     action: Action
     ids: str
     checked_height: int
-    last_height: int
+    last_height: int  # The end of the window, or the model's last height if the batch is long-lived.
     nonce: int
 
 
@@ -135,7 +135,9 @@ def get_remembered_outcome_height(config: Config, state: State, batch: Batch, pa
 def select_executed_ids(config: Config, state: State, batch: Batch) -> list[str]:
     """Return the ids that get an outcome if the next block includes `batch`. With none, the batch is invalid."""
     height = state.height + 1
-    if height <= batch.checked_height or (height > batch.last_height and config.has(Rule.SIGNED_LAST_HEIGHT)):
+    if height <= batch.checked_height or (
+        height > batch.last_height and config.has(Rule.ONLY_LONG_LIVED_BATCH_USES_RECORD)
+    ):
         return []
     ids = []
     for payment_id in batch.ids:
@@ -314,7 +316,7 @@ CASES: list[tuple[Config, Violation | None]] = [
             (Config("transfers"), Rule.INCOMPLETE_INDEX_ANSWERS_UNKNOWN, Violation.PAID_TWICE),
             (Config("transfers"), Rule.REPORT_ONLY_OWN_REJECTION, Violation.SETTLED_AFTER_UNPAID_REPORT),
             (SINGLE, Rule.COMPARE_CONTENT_AFTER_WAITING, Violation.REPORTED_OTHER_CONTENT),
-            (RETENTION, Rule.SIGNED_LAST_HEIGHT, Violation.INCLUDED_AFTER_LAST_HEIGHT),
+            (RETENTION, Rule.ONLY_LONG_LIVED_BATCH_USES_RECORD, Violation.INCLUDED_AFTER_LAST_HEIGHT),
             (RETENTION, Rule.SEED_RECORD_FROM_WINDOW, Violation.PAID_TWICE),
             (RETENTION, Rule.RECREATE_EXPIRED_RECORD, Violation.PAID_TWICE),
             (UPGRADE, Rule.UPGRADE_LIMITS_WINDOW, Violation.PAID_TWICE),

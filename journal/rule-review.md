@@ -1,0 +1,67 @@
+# A review of the rules of block version 4, before they were built
+
+## Problem
+
+At least 49 of the 393 recorded bugs were regressions of other fixes, and most new rules had been checked only by their author.
+This model-run review searched them for counterexamples. It examined rules, not their implementation. The design journals record which fixes were adopted.
+
+## Payment ids
+
+`scripts/payment_model.py` searches all states of one sender, with a window of 2 heights, lagging look-ups, crashed calls and a leader that
+includes any valid batch. It took 32 s with two processes on a busy VM.
+
+| Configuration | Calls | Heights | States without a violation |
+|---|---|---|---|
+| One id: two contents, cancel, close | 3 | 5 | 205,428 |
+| Overlapping batches of two ids | 3 | 3 | 219,575 |
+| Atomic batches | 3 | 4 | 664,252 |
+| Retention, with expiry and re-creation | 2 | 7 | 374,768 |
+| The upgrade, with an old keyed transaction | 2 | 7 | 151,071 |
+| A faulty proposer of a draft or offer | 2 | 6 | 200,486 |
+
+Fourteen more configurations each omit one rule, and each has its expected violation (`--traces` prints them). The model has no balances, fees or ledger time.
+
+| Flaw of the draft | Fix | Modelled |
+|---|---|---|
+| Anyone's `Retain` keeps any signed batch valid for ever | Only a batch that is signed as long-lived uses a record | Yes |
+| A record that covers heights before the upgrade, or is extended after its expiry, pays twice | `checked_height` is at least the last old height. An expired record is seeded again | Yes |
+| A maker or one key of a policy signs a false or future `checked_height`, so a cancelled id settles | Every signer looks the id up | Yes |
+| Of two concurrent calls with one key, the one with the other amount reports success | The content is compared after waiting too | Yes |
+| A retry of an atomic call signs its open subset | It is an error | Yes |
+| The look-up of references lags behind that of ids, so an old row is paid again | `pay` signs the smaller height | Yes |
+| A fee payer's signature consents to an exchange's debit | The taker signs in its own role | No |
+| The maker chooses a fee that burns the taker's balance | The taker limits it | No |
+| An empty hash chain passes as a complete index of old keys | The old lane's sequence number counts them | No |
+| An old rejection hides a pending retry | Without `after_height`, pending has priority | No |
+
+## Upgrade, time and reference rate (on paper)
+
+The safety proof of section S spans the upgrade, because statements and signing state continue, and nodes that do not connect are only a partition.
+
+| Flaw | Fix |
+|---|---|
+| A leader selects the timestamp of a version 3 block. As a lower bound of ledger time, it lasts for ever | No input from version 3 |
+| The first block of version 4 then has the genesis time, which changes closed statements | It needs a clock proof |
+| Heartbeats with future times can be collected over months, until they have half of the weight | Only those of recent heights count |
+| Epoch durations from ledger time hide lost work while that time lags | Durations come from votes |
+| Stolen keys lower the reference rate in two steps, and meet the bound at the intermediate rate | The bound uses the node's own stored rate |
+
+## Recovery
+
+With a 25% attacker, 63% approve a recovery. One approver of 6% is then restored from a backup beside the other 37%. Their reports and the attacker's
+pass the 60% of rule R2, and 68% finalize the old branch. Three rules together prevent that:
+
+1. An untrusted disk resumes only on reports of over `(1 + f)/2`.
+2. A node gives no trusted report once it has begun a recovery.
+3. A key approves only a proposal with its current report, which an abort invalidates.
+
+A separate search, which is not kept, found two histories without any one of them. With all three it found none, for five distributions of the weight and
+two restores (8,808 or 207,945 states each). The other flaws were found on paper.
+
+| Flaw | Fix |
+|---|---|
+| "The base extends my highest certificate" deadlocks on two prepared rivals | The base is compared with the key's highest commit |
+| A recovery needs 63%, so stolen keys bypass a node of 35% that waits for no votes | A node that has not approved waits for the vote bound |
+| An ordinary approval also counts as consent to a minority's recovery | That needs a separate statement |
+| The new epoch's number can equal one of the old branch | Positions include the count of recoveries |
+| Three quarters on restored disks can never recover | Untrusted disks count, but only with explicit consent |
