@@ -4,6 +4,7 @@ mod backend;
 mod boundary_table;
 mod consensus_worker;
 mod context;
+mod control;
 mod disk_monitor;
 mod dropped_id_file;
 mod engine_launcher;
@@ -11,10 +12,10 @@ mod key_state;
 mod ledger_worker;
 mod metrics;
 mod miner;
-mod recovery;
 mod regossip;
 mod runtime;
 mod snapshots;
+mod state_loading;
 mod status_age;
 mod storage_worker;
 mod stored_history;
@@ -27,6 +28,7 @@ mod verifier;
 #[cfg(test)]
 mod worker_tests;
 
+pub use control::{ControlRequest, send_control_request};
 pub use key_state::list_key_state_directories;
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use nilvara_network::ActionHook;

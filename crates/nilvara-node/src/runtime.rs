@@ -21,11 +21,12 @@ use crate::{
     backend::NodeBackend,
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
+    control::start_control_server,
     disk_monitor::monitor_disk_space,
     dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
     ledger_worker::LedgerWorker,
-    recovery::recover_state,
+    state_loading::recover_state,
     storage_worker::{StorageTask, StorageWorker},
     stored_history::StoredHistory,
     successor::wait_for_restart,
@@ -265,6 +266,7 @@ pub fn run_node(
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
     let restart_sender = failures.clone();
     runtime.spawn(async move { restart_request.await.map(|request| restart_sender.send(request.into())) });
+    runtime.spawn(runtime.block_on(start_control_server(context.clone()))?);
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
     let dropped_id_file =
         DroppedIdFile::open(&config.data_directory, context.genesis.compute_network_id(), context.ledger.clone());

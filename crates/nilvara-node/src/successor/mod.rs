@@ -29,8 +29,8 @@ pub use report::{CertifiedRange, RetirementReport};
 pub use restart::{RestartRequest, wait_for_restart};
 
 use crate::{
-    boundary_table::compute_next_table, key_state::list_key_state_directories, recovery::recover_state,
-    runtime::build_store_options, stored_history::read_stored_checkpoint, upgrade::open_store,
+    boundary_table::compute_next_table, key_state::list_key_state_directories, runtime::build_store_options,
+    state_loading::recover_state, stored_history::read_stored_checkpoint, upgrade::open_store,
 };
 
 /// The stored blocks that a report carries, for survivors that are behind.
