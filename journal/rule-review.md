@@ -56,7 +56,8 @@ pass the 60% of rule R2, and 68% finalize the old branch. Three rules together p
 3. A key approves only a proposal with its current report, which an abort invalidates.
 
 A separate search, which is not kept, found two histories without any one of them. With all three it found none, for five distributions of the weight and
-two restores (8,808 or 207,945 states each). The other flaws were found on paper.
+two restores (8,808 or 207,945 states each). The design instead keeps R2 and raises the automatic threshold to 65%. With rules 2 and 3, the search found no violation
+of that either, for six distributions (8,808 to 219,849 states). The other flaws were found on paper, the last five in the second draft.
 
 | Flaw | Fix |
 |---|---|
@@ -65,3 +66,8 @@ two restores (8,808 or 207,945 states each). The other flaws were found on paper
 | An ordinary approval also counts as consent to a minority's recovery | That needs a separate statement |
 | The new epoch's number can equal one of the old branch | Positions include the count of recoveries |
 | Three quarters on restored disks can never recover | Untrusted disks count, but only with explicit consent |
+| Those disks then outvote the trusted quarter with a stale base | Reports carry commit certificates, and a base below one is refused |
+| Nodes ignore a rival recovery, so stolen keys fork within the delay bound | Two automatic certificates halt a node |
+| A leader carries too few approvals of an automatic recovery, so every joiner needs consent | The proposal fixes the threshold |
+| The base meets the vote bound, and the node then has no weight and waits for nothing | It waits until the base's child is final |
+| A certificate that is completed late captures joiners for ever | Consent moves a node that has finalized nothing under it |
