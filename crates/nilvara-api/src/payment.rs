@@ -83,9 +83,9 @@ pub struct PaymentLookupRequest {
     #[schema(value_type = Vec<String>)]
     pub ids: Vec<PaymentId>,
     /// A request with `wait` ends once each id is settled or cancelled, or has an outcome above this height. Pass the
-    /// `checked_height` of the attempt. Default 0.
-    #[serde(default)]
-    pub after_height: u64,
+    /// `checked_height` of the attempt. Without it, the request waits for any outcome that no pending attempt follows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after_height: Option<u64>,
     /// Accepts an index that lacks the outcomes below this height, so **a payment from there can be made again**.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from_height: Option<u64>,
