@@ -4,7 +4,7 @@ A model-run review judged that these commits had made tests weaker or narrower.
 
 | Commit | What the test no longer caught | Verdict |
 |---|---|---|
-| 1aa07b2 | A fork by 38% of the hash rate | Restored as a second test, which [found a bug](bug-consensus-unfinalized-fork-does-not-halt.md). It waits for committed blocks. The old wait for two final histories required the attack to succeed, and in three runs no block was final before the heal |
+| 1aa07b2 | A fork by 38% of the hash rate | Restored as a second test, which [found a bug](bugs/consensus-unfinalized-fork-does-not-halt.md). It waits for committed blocks. The old wait for two final histories required the attack to succeed, and in three runs no block was final before the heal |
 | c65f550 | A halt that ends again, in every sync test, because the driver forgot resolved conflicts | Restored: the driver keeps all. The old demand of no halt below an unreached checkpoint was wrong, because a node on the wrong branch would keep answering `final`. That test now requires a halt that ends within 10 s and does not return |
 | 3c8731c | Slots that peers with an address get late, or any number of extra peers for a minute | Restored: it checks the counts at once, and each second. The limit of 18 peers became 20 for the 20 s of the trials, without which a signer was locked out |
 | 1e56f97 | Four tests of closed periods, which left with the chain clock | One was back already. The other three are restored with their assertions, and pass, although one was an expected failure |

@@ -30,9 +30,9 @@ one height, and cannot tell the references in it apart. A fingerprint of the las
 10,000 rows puts ten in each bucket. A client cannot avoid it either: `pay` does not see signed batches, and a transfer without
 its guard can repeat a row. An exact set costs the state computed in `payment-guards.md`.
 
-The others are in `bug-clients-cancel-of-loser-never-resolves.md`,
-`bug-clients-retry-beside-running-transfer-pays-twice.md` and
-`bug-clients-concurrent-key-rotation-restores-old-key.md`.
+The others are in `bugs/clients-cancel-of-loser-never-resolves.md`,
+`bugs/clients-retry-beside-running-transfer-pays-twice.md` and
+`bugs/clients-concurrent-key-rotation-restores-old-key.md`.
 
 ## Within the rules
 

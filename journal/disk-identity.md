@@ -1,6 +1,6 @@
 # Disk identity
 
-This is the design of storage format 2. [Format 3](bug-history-k2-old-directory-double-spend.md) keeps the marker beside the key.
+This is the design of storage format 2. [Format 3](bugs/history-k2-old-directory-double-spend.md) keeps the marker beside the key.
 
 **Problem.** In the first release a restarted node resumed from its stored signing state after a timeout. Nine of twelve nodes
 started from copies that were 30 s old finalized a second history. Section R of the protocol needs a test that a copy fails

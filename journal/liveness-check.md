@@ -199,7 +199,7 @@ The tenfold miner that leaves after a minute still stalls finality for 23.7 s. T
 
 ## Attempts after 8316ec6
 
-The stall of the tenfold miner (K40) is [fixed](bug-k40-tenfold-miner-stalls-its-own-node.md). The other attempts failed, and are not in the code.
+The stall of the tenfold miner (K40) is [fixed](bugs/k40-tenfold-miner-stalls-its-own-node.md). The other attempts failed, and are not in the code.
 
 ### Chosen delays (K38, K39)
 

@@ -195,4 +195,4 @@ no delegation (3,500), and releasing half during congestion (3,480).
 With the faster growth of an underused allowance, one run each on 64 real nodes: recovery from a minute at 5 Mbit/s fell from 40 to 30 s, and recovery from three times the
 capacity rose from 43 to about 55 s. Whether that change caused either is unknown. In the second run, the steady clients settled only about 4,000/s for the first 30 s after
 the overload, and then 7,500/s. Probably the nodes were still releasing what they had accepted from the other generator.
-The guess that small requests bypass the limit was wrong: [the causes](bug-network-k50-slow-recovery-after-overload.md) were found later. On 32 loopback nodes, the same load recovered within 40 s.
+The guess that small requests bypass the limit was wrong: [the causes](bugs/network-k50-slow-recovery-after-overload.md) were found later. On 32 loopback nodes, the same load recovered within 40 s.

@@ -31,7 +31,7 @@ span per 16,384 heights. The counts derive from the blocks, so a missing span is
 span per final block.
 
 The subtraction assumes that every included vote was paid. In a large state a miner without an account earns nothing, so a
-negative result is 0. For a supply near 2^64, see `bug-leads-k33-past-balance-falls-at-full-supply.md`.
+negative result is 0. For a supply near 2^64, see `bugs/leads-k33-past-balance-falls-at-full-supply.md`.
 
 [The API page](../docs/api.md#statements) has the measured times. That chain had under 700 heights, so it measures the samples; the
 spans are only tested.

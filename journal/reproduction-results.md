@@ -1,7 +1,7 @@
 # The reproductions of the bugs of `c5a38ba`, run again
 
 Independent, model-run tests had reproduced 87 bugs of `c5a38ba`, each with a script. These are the unchanged scripts on the release build of `25a2cd1`: real processes, one run each,
-six at a time on a 32-core machine that also ran the tests. Each bug has a file `bug-NAME.md`.
+six at a time on a 32-core machine that also ran the tests. Each bug has a file `bugs/NAME.md`.
 
 ## Fail (2)
 

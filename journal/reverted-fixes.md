@@ -8,9 +8,9 @@ For 76, a test failed, or in one case was still waiting after 200 s instead of p
 
 | Disabled | Test now |
 |---|---|
-| Python's `cancel` [searches below `read_height`](bug-clients-cancel-ignores-attempt-below-from-height.md) | `test_cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target` |
-| Python's follower [skips a row's padding](bug-clients-padding-reads-as-incoming-payment.md) | `test_follower_of_the_sender_delivers_no_padding` |
-| `exchange show` [prints withheld finality](bug-offer-outcome-hidden-by-successor-or-stall.md) as text | `exchange_show_reports_withheld_finality`, which had read only the JSON |
+| Python's `cancel` [searches below `read_height`](bugs/clients-cancel-ignores-attempt-below-from-height.md) | `test_cancellation_reports_a_stored_attempt_below_the_read_height_of_its_target` |
+| Python's follower [skips a row's padding](bugs/clients-padding-reads-as-incoming-payment.md) | `test_follower_of_the_sender_delivers_no_padding` |
+| `exchange show` [prints withheld finality](bugs/offer-outcome-hidden-by-successor-or-stall.md) as text | `exchange_show_reports_withheld_finality`, which had read only the JSON |
 
 Each of these fails without its fix. Most fixes of stalls and of memory use were not disabled.
 

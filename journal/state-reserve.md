@@ -69,7 +69,7 @@ prefix of a later one's, so the node now appends the rest in place.
 
 Real nodes [survived a full state](../docs/ledger.md#memory); the accounts locked 8.1 million NIL. A documented size of 1 GiB was the first goal, but
 the mempool and the gossip cache may take half of that, and a million accounts with their lanes most of the rest. For a full state together with a full
-mempool and full blocks, see `bug-ledger-k56-full-state-under-overload.md`. A real `9b2e6f3` node with 1.6 million accounts upgraded to a capacity of 2.4 million at the base prices,
+mempool and full blocks, see `bugs/ledger-k56-full-state-under-overload.md`. A real `9b2e6f3` node with 1.6 million accounts upgraded to a capacity of 2.4 million at the base prices,
 and its old `transfer` paid with a reference of 140 bytes.
 
 ## Bytes

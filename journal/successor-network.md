@@ -81,4 +81,4 @@ even while it reports `syncing`, since its peers may be gone, and checks its fin
 ## Not solved
 
 - Old nodes call the adopted blocks' transfers pending for ever, and there is no receipt for them.
-  `bug-k32-adopted-transfers-stay-pending.md` has the argument.
+  `bugs/k32-adopted-transfers-stay-pending.md` has the argument.

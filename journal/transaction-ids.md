@@ -45,7 +45,7 @@ A lane of over 4,096 transactions is too long for a request, so its answer is `u
 say so, and skip the search. What remains is the mistyped id of a transaction that the node does not hold, which only a checksum
 could reveal.
 
-The search no longer decides between `rejected` and `unknown`: see `bug-unseen-id-reads-rejected.md`.
+The search no longer decides between `rejected` and `unknown`: see `bugs/unseen-id-reads-rejected.md`.
 
 A look-up of an unknown id took 2.0 ms, and 51 ms in a lane of 4,000 transactions, against 1.1 ms for a final id (real processes on a
 busy machine, medians of 30). The search runs in the pool of scans, so it delays no look-up of a known id.

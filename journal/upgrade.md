@@ -58,7 +58,7 @@ ballot from an old directory.
 The timestamp check had been rejected on paper, because a network whose directories were merely moved could never start. So a copy does
 count once *every* signer has reported its candidate, and the copy has reached all of them. One current disk then brings in the highest
 block, and one upgraded or absent signer prevents the agreement. An override flag was rejected, because operators would use it in exactly the disaster
-that it endangers. Originals sign a report only if a third of the weight are copies, and reports [expire](bug-k6-replayed-upgrade-reports.md).
+that it endangers. Originals sign a report only if a third of the weight are copies, and reports [expire](bugs/k6-replayed-upgrade-reports.md).
 
 Four real nodes of `9b2e6f3` were copied at height 13 and killed at 36 or 37. One run each:
 

@@ -259,7 +259,7 @@ impl SignerBound {
     /// `max_mined_share` is `α` plus the share that the reporters have gained since the genesis.
     ///
     /// The excess of `own_share` over a third is subtracted, or the largest of three signers could never be restored. A
-    /// faulty key above `mined_share` can then hide final blocks. See `journal/bug-consensus-restored-nodes-fork-with-28-percent.md`.
+    /// faulty key above `mined_share` can then hide final blocks. See `journal/bugs/consensus-restored-nodes-fork-with-28-percent.md`.
     pub fn get_report_share(&self, max_mined_share: f64, key_share: f64, own_share: f64) -> f64 {
         1.0 / 3.0 + self.mined_share.min(max_mined_share).max(key_share - (own_share - 1.0 / 3.0).max(0.0))
     }

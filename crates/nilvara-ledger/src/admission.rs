@@ -26,7 +26,7 @@ pub struct MempoolLimits {
     /// transaction with one transfer counts as about 850 bytes.
     pub max_bytes: usize,
     /// Once the state has this many cells, `max_bytes` limits clients by all pending transactions, including those of
-    /// tentative blocks. See `journal/bug-ledger-k56-full-state-under-overload.md`.
+    /// tentative blocks. See `journal/bugs/ledger-k56-full-state-under-overload.md`.
     pub large_state_cell_count: usize,
     /// How long a transaction may wait behind a sequence gap, or without the funds for its fee.
     pub stale_timeout: Duration,

@@ -1,6 +1,6 @@
 //! Limits payloads and new transactions while the quorum waits for signers on slow links.
 //!
-//! A claim to lag is not enough, because an attacker can make it. See `journal/bug-network-k37-slow-quorum-stalls.md`.
+//! A claim to lag is not enough, because an attacker can make it. See `journal/bugs/network-k37-slow-quorum-stalls.md`.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! No rule makes timestamps ascend, and wrong clocks look like an outage. So a period closes only when the time has reached its
 //! end in small steps, and it ends where the time last crossed that end. Neither later blocks nor pruning change that. See
-//! `journal/bug-history-closed-statement-changes.md`.
+//! `journal/bugs/history-closed-statement-changes.md`.
 
 use std::ops::{ControlFlow, RangeInclusive};
 

@@ -73,7 +73,7 @@ struct CreateArguments {
     #[arg(long)]
     allow_lost_finality: bool,
     /// Accepts a network on whose successor this key has already run. Off because the new network lacks every transfer of
-    /// that successor. Use it only if all operators abandon that one. See journal/bug-successor-repeated-create.md.
+    /// that successor. Use it only if all operators abandon that one. See journal/bugs/successor-repeated-create.md.
     #[arg(long)]
     abandon_successor: bool,
     /// The genesis of the successor that these reports have already founded. Completes the old node, writes only

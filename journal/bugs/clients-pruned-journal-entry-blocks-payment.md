@@ -1,0 +1,20 @@
+# An abandoned payment whose block was pruned blocked every identical payment
+
+Found on real processes by an independent, model-run test of the clients on pruned nodes and successor networks.
+
+**Symptom.** Each identical call waited for its whole timeout, exited with 3, and advised only `--retry`.
+
+**Cause.** The settlement treats `history_unavailable` as temporary, which it is while a node fetches old blocks.
+
+**Fix.** A call that resumes an entry asks each node for its slot. If all lack that block and none is fetching it, the call ends at
+once as unknown, and names the entry's file. A node with the block resolves the entry. Deleting the file permits a new payment.
+
+**Rejected.** Resolving the entry without the block. The lane's state is the same whether the transaction settled, was rejected
+or lost its slot, so neither answer has proof. Letting `from_height` discard the entry would pay again, as in
+`clients-from-height-disables-journal-on-successor.md`.
+
+**Test.** `entry_whose_block_is_pruned_stays_until_a_node_has_that_block`, and its equivalent in `test_missing_history.py`.
+
+**Cost.** In Rust, one more request per resumed payment.
+
+**Remains.** The call still waits for its timeout if one of its nodes is unreachable.

@@ -1,0 +1,14 @@
+# Recovery from a restart during a stall took up to 29 s
+
+Found by the simulator's [random schedules](../liveness-check.md#random-schedules-k42).
+
+| Cause | Fix | Test |
+|---|---|---|
+| A slow round trip left part of a clock offset as apparent delay, and the next request was `16Δ` away | A suspended node asks again once the delay has fallen by `Δ/2` | `nodes_with_wrong_clocks_that_restart_during_an_excess_delay_recover_within_15_seconds` |
+| The running nodes delayed the four heights that restarted ones need before they commit | They skip that wait once a third of the weight has restarted | `nodes_that_restart_far_above_the_committed_block_recover_within_15_seconds` |
+
+**Cost.** More report requests while an excess delay varies, within the same backoff.
+
+**What remains.** Of the ten known schedules, two still exceed 15 s, against seven before: 730,203 with 15.8 s, and 730,493 with 26 s. In the second, no block is prepared for 14 s after the nodes
+have caught up, probably because rule C7 delays an honest one. That rule limits the attacker's weight, and no change of it was tried.
+`nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds` is expected to fail.

@@ -1,0 +1,43 @@
+# Slow nodes that the quorum needs stall finality (reduced, still open)
+
+First simulated, and then shown by an independent, model-run test of real nodes: three of 12 honest nodes at 2 Mbit/s, a 25% `withhold` attacker and
+1,000 transfers/s. The stall lasted until the run ended (118 to 165 s). The links are far below the documented 25 Mbit/s.
+
+**Causes**, from a count of one simulated slow node's bytes by kind of frame:
+
+| Cause | Change |
+|---|---|
+| A node that only lacked a payload got the whole block again with every repair, which filled its link | A repair announces the block |
+| Late keys and chunks were requested again, about ten times the missing bytes | On a full link, timeouts grow with the age of the fetch |
+| Each slow height made the next payload larger | Leaders limit payloads in proportion to the wait (rule L3) |
+| Nothing throttled the origins | They treat late or full limited payloads as congestion, and then refuse clients as `overloaded` |
+| Votes and copies of blocks nearly fill such a link, and a block after a stall has thousands of late votes | Not fixed |
+| The first large payload can precede the limit | Not fixed |
+
+The limit needs a real wait, so claims to lag cannot start it alone. An origin's rate also recovers sooner now: its growth doubles after 5 s without
+congestion instead of 7 s. That may [cost a few percent](network-k50-slow-recovery-after-overload.md) in a steady overload.
+
+**Results**, as the longest time without a new final block at any node:
+
+| Case | Stall |
+|---|---|
+| Real, the case above, on a busy machine with a build of opt-level 1. One run, before the faster recovery | 90 s, after which finality resumed |
+| The same with three earlier variants of the change | 59, 57 and 54 s, two of them until the run ended |
+| Simulated, the same case, four seeds of 150 s | 39 to 62 s |
+| Simulated, two of six nodes at 1 Mbit/s | 11, 13, 21 and 60 s. For the slowest node 16 to 98 s, against 116 to 137 s before |
+
+Simulated bursts of 12,000/s at 25 and 100 Mbit/s, and sudden delays of 1 and 1.8 s, never started the limit, with or without `withhold`.
+
+## Failed attempts
+
+- Throttling the origins alone changed nothing, because repairs filled the link. Neither did [earlier limits](../backoff.md) on payloads.
+- Empty payloads until a commit, and a throttle until every slow node had caught up, left simulated stalls of up to 88 s.
+- Pushing a block to three peers and announcing it to the others: 11 to 127 s. A requested block is several times as large as a compact one.
+- Without the condition that most signers are prompt, a sudden delay of 1.8 s started the limit, and cost 40% of the transfers.
+- A threshold that counts on no attacker's signature would let 25% of the weight throttle all payloads by claiming to lag.
+
+**Tests.** `finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_the_load` was the expected failure, and
+`repeated_repairs_deliver_a_block_each_time_and_transfer_it_once` is new. Other seeds still fail:
+`finality_continues_although_a_large_payload_precedes_the_limit_for_a_slow_quorum`.
+
+**Cost.** The repair of a lost block takes one more round trip.
