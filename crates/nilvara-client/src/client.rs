@@ -275,6 +275,10 @@ impl Client {
         self.shared.current_index.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn get_current_url(&self) -> &str {
+        self.shared.nodes[self.get_current_index()].node.url()
+    }
+
     /// Moves on from `failed_index`, unless a concurrent request already has.
     pub(crate) fn switch_node(&self, failed_index: usize) {
         self.replace_current_index(failed_index, (failed_index + 1) % self.count_nodes());
@@ -292,6 +296,7 @@ fn merge_errors(mut errors: Vec<RequestError>) -> RequestError {
         Some(ErrorCode::Halted | ErrorCode::MalformedRequest) => 0,
         Some(ErrorCode::HistoryUnavailable) => 1,
         Some(_) => 2,
+        None if matches!(error, RequestError::IncompleteIndex { .. }) => 2,
         None => 3,
     });
     let mut merged = errors.remove(0);

@@ -16,6 +16,8 @@ pub enum Error {
     #[error(transparent)]
     Settlement(#[from] SettlementError),
     #[error(transparent)]
+    Payment(#[from] crate::PaymentError),
+    #[error(transparent)]
     Parse(#[from] ParseError),
     #[error(transparent)]
     Format(#[from] TransactionFormatError),
@@ -120,6 +122,11 @@ pub enum RequestError {
     HttpStatus { url: String, status: reqwest::StatusCode },
     #[error("{url} refused the request: {error}")]
     Refused { url: String, error: ApiError },
+    #[error(
+        "{url} cannot tell whether the payment was made ({reason}); use a node with the account's whole history, or set \
+         from_height to a height before the payment's first attempt"
+    )]
+    IncompleteIndex { url: String, reason: Reason },
     #[error("finality is withheld on every reachable node ({0}), so the current height is unknown; retry later")]
     WithheldFinality(Reason),
     #[error("from_height is {from_height}, expected at most {next_height}")]
@@ -142,7 +149,7 @@ impl RequestError {
             | Self::HttpStatus { .. }
             | Self::FutureFromHeight { .. }
             | Self::ReplacedNetwork => false,
-            Self::Transport { .. } | Self::WithheldFinality(_) => true,
+            Self::Transport { .. } | Self::IncompleteIndex { .. } | Self::WithheldFinality(_) => true,
             Self::Refused { error, .. } => error.retryable,
         }
     }

@@ -8,8 +8,9 @@ use nilvara_api::{
     CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, CurrencySupply, Cursor, EpochProofView,
     ErrorResponse, Event, EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery,
     HeightRate, HeightView, HistoryQuery, HolderQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NETWORK_ID_HEADER,
-    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Prices, Progress, RecentEventsQuery, StateProofView, StatusList,
-    TransactionContent, TransactionProof, TransactionStatus, WaitQuery,
+    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, PaymentList, PaymentLookupRequest, Prices, Progress, RecentEventsQuery,
+    ReferenceList, ReferenceLookupRequest, StateProofView, StatusList, TransactionContent, TransactionProof,
+    TransactionStatus, WaitQuery,
 };
 use nilvara_types::{
     EpochProof, ExecutedBlock, IssuedCurrency, NetworkId, PublicKey, StateProof, Transaction, TransactionId,
@@ -152,6 +153,29 @@ impl NodeClient {
             request = request.header(NETWORK_ID_HEADER, network_id.to_string());
         }
         self.check_results(self.fetch_json(self.add_wait(request, query)).await?, ids.iter())
+    }
+
+    /// Returns the state of up to [`MAX_BATCH_LENGTH`](nilvara_api::MAX_BATCH_LENGTH) payments of `sender`.
+    pub async fn look_up_payments(
+        &self,
+        sender: &PublicKey,
+        request: &PaymentLookupRequest,
+        query: WaitQuery,
+    ) -> Result<PaymentList> {
+        let http_request = self.build_post(&format!("accounts/{sender}/payments/lookup")).json(request);
+        self.check_subject(self.fetch_json(self.add_wait(http_request, query)).await?, |list: &PaymentList| {
+            list.results.iter().map(|status| &status.payment_id).eq(&request.ids)
+        })
+    }
+
+    pub async fn look_up_references(
+        &self,
+        sender: &PublicKey,
+        request: &ReferenceLookupRequest,
+    ) -> Result<ReferenceList> {
+        let list =
+            self.fetch_json(self.build_post(&format!("accounts/{sender}/references/lookup")).json(request)).await?;
+        self.check_subject(list, |list: &ReferenceList| list.results.len() == request.queries.len())
     }
 
     pub async fn get_transaction_proof(&self, id: &TransactionId) -> Result<TransactionProof> {

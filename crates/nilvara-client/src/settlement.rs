@@ -3,24 +3,15 @@
 use std::{fmt, time::Duration};
 
 use nilvara_api::{
-    ApiError, ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES, MIN_RISK, Reason, Status, TransactionStatus, WaitQuery,
+    ApiError, ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES, MIN_RISK, Reason, Risk, Status, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{Transaction, TransactionId, verify_transactions};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
-use crate::{Client, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
-
-/// How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
-const POLL_WAIT: Duration = Duration::from_millis(750);
-/// The first timeout of a request, beyond its wait and its upload. It doubles once every node has failed, so that slow
-/// nodes still succeed.
-const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time that a request gets for each of its bytes, which corresponds to 2 Mbit/s.
-const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(4);
-/// The size of an id and its status in JSON.
-const STATUS_BYTES: usize = 1_000;
-const MIN_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+use crate::{
+    Client, NodeClient, RequestError,
+    failover::{Failover, POLL_WAIT, STATUS_BYTES},
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct WaitOptions {
@@ -183,9 +174,7 @@ struct Settlement<'a> {
     /// The indexes of the entries that have not reached `goal`.
     open_indexes: Vec<usize>,
     progress: SettlementProgress,
-    previous_node_index: Option<usize>,
-    response_timeout: Duration,
-    transport_failure_count: usize,
+    failover: Failover,
     last_error: Option<RequestError>,
     /// The first refusal that needs an action of the sender, and the rounds left before it is reported.
     refusal: Option<(usize, ApiError, usize)>,
@@ -200,9 +189,7 @@ impl<'a> Settlement<'a> {
             entries,
             goal,
             progress: SettlementProgress::default(),
-            previous_node_index: None,
-            response_timeout: MIN_RESPONSE_TIMEOUT,
-            transport_failure_count: 0,
+            failover: Failover::new(client.clone()),
             last_error: None,
             refusal: None,
         }
@@ -232,45 +219,28 @@ impl<'a> Settlement<'a> {
         if let Some(index) = self.entries.iter().position(is_foreign) {
             return Some((index, SettlementFailure::ReplacedNetwork));
         }
-        let (mut backoff, mut progress_time) = (MIN_BACKOFF, Instant::now());
         while !self.open_indexes.is_empty() {
             if let Some(failure) =
                 self.find_decisive_answer().or_else(|| self.find_unreachable_risk()).or_else(|| self.advance_refusal())
             {
                 return Some(failure);
             }
-            let (node_index, open_count) = (self.client.get_current_index(), self.open_indexes.len());
-            let result = self.run_round(node_index, &mut report_progress).await;
+            let open_count = self.open_indexes.len();
+            let result = self.run_round(&mut report_progress).await;
             self.close_entries(&mut report_progress);
             if self.open_indexes.len() < open_count {
-                (backoff, progress_time) = (MIN_BACKOFF, Instant::now());
+                self.failover.record_progress();
             }
             self.last_error = result.err();
-            if let Some(RequestError::Transport { .. }) = self.last_error {
-                self.transport_failure_count += 1;
-                if self.transport_failure_count.is_multiple_of(self.client.count_nodes()) {
-                    self.response_timeout = DEFAULT_REQUEST_TIMEOUT.min(self.response_timeout * 2);
-                }
-            }
-            if self.last_error.is_some()
-                || progress_time.elapsed() > self.client.failover_timeout
-                || self.is_node_unfit()
-            {
-                self.client.switch_node(node_index);
-                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-                (backoff, progress_time) = (MAX_BACKOFF.min(backoff * 2), Instant::now());
-            }
+            let error = self.last_error.clone().or(self.find_withheld_reason().map(RequestError::WithheldFinality));
+            self.failover.finish_round(error.as_ref()).await;
         }
         None
     }
 
-    async fn run_round(
-        &mut self,
-        node_index: usize,
-        report_progress: impl FnMut(SettlementProgress),
-    ) -> Result<(), RequestError> {
-        let node = self.client.get_node_within(node_index, self.response_timeout).await?;
-        if self.previous_node_index.replace(node_index).is_some_and(|index| index != node_index) {
+    async fn run_round(&mut self, report_progress: impl FnMut(SettlementProgress)) -> Result<(), RequestError> {
+        let (node, has_changed) = self.failover.select_node().await?;
+        if has_changed {
             // This node may lack what the previous one reported as pending.
             self.poll_statuses(&node, None).await?;
         }
@@ -288,7 +258,7 @@ impl<'a> Settlement<'a> {
         let max_risk = if let Goal::Outcome(max_risk) = self.goal { max_risk } else { None };
         for indexes in self.open_indexes.chunks(MAX_BATCH_LENGTH) {
             let ids: Vec<_> = indexes.iter().map(|&index| self.entries[index].status.id).collect();
-            let node = self.limit_request(node, ids.len() * STATUS_BYTES);
+            let node = self.failover.limit_request(node, ids.len() * STATUS_BYTES);
             let are_computed = indexes.iter().all(|&index| self.entries[index].is_computed);
             let statuses = node.look_up_ids(&ids, are_computed, WaitQuery { wait: wait.take(), max_risk }).await?;
             for (&index, status) in indexes.iter().zip(statuses) {
@@ -313,7 +283,7 @@ impl<'a> Settlement<'a> {
         let batch_length = MAX_BATCH_LENGTH.min(MAX_BODY_BYTES / largest_length);
         let mut first_refusal = None;
         for (indexes, transactions) in indexes.chunks(batch_length).zip(transactions.chunks(batch_length)) {
-            let node = self.limit_request(node, transactions.len() * (largest_length + STATUS_BYTES));
+            let node = self.failover.limit_request(node, transactions.len() * (largest_length + STATUS_BYTES));
             let statuses = node.submit_transactions(transactions).await.inspect_err(|_| {
                 indexes.iter().for_each(|&index| self.entries[index].may_be_delivered = true);
             })?;
@@ -342,10 +312,6 @@ impl<'a> Settlement<'a> {
         Ok(first_refusal)
     }
 
-    fn limit_request(&self, node: &NodeClient, byte_count: usize) -> NodeClient {
-        node.clone().with_request_timeout(self.response_timeout + TIMEOUT_PER_BYTE * byte_count as u32)
-    }
-
     fn close_entries(&mut self, mut report_progress: impl FnMut(SettlementProgress)) {
         self.open_indexes.retain(|&index| !self.entries[index].has_reached(self.goal));
         let statuses = self.entries.iter().map(|entry| entry.status.status);
@@ -358,13 +324,14 @@ impl<'a> Settlement<'a> {
         }
     }
 
-    /// Returns whether the node has said that it cannot report outcomes now.
-    fn is_node_unfit(&self) -> bool {
+    /// Returns why the node cannot report outcomes now.
+    fn find_withheld_reason(&self) -> Option<Reason> {
         use Reason::{AwaitingBlock, AwaitingCertificate, AwaitingVotes, NotSeen, RivalVotes};
         let statuses = self.open_indexes.iter().map(|&index| &self.entries[index].status);
         let mut reasons = statuses.filter(|status| !status.status.is_outcome()).filter_map(|status| status.reason);
-        reasons
-            .any(|reason| !matches!(reason, AwaitingBlock | AwaitingCertificate | AwaitingVotes | NotSeen | RivalVotes))
+        reasons.find(|reason| {
+            !matches!(reason, AwaitingBlock | AwaitingCertificate | AwaitingVotes | NotSeen | RivalVotes)
+        })
     }
 
     /// Finds an answer after which another node's outcome would be misleading.
@@ -395,12 +362,17 @@ impl<'a> Settlement<'a> {
     }
 
     fn find_unreachable_risk(&self) -> Option<(usize, SettlementFailure)> {
-        let Goal::Outcome(Some(max_risk)) = self.goal else { return None };
-        self.open_indexes.iter().find_map(|&index| {
-            let signer_risk = self.entries[index].status.risk.as_ref().map_or(0.0, |risk| risk.signer_risk);
-            let smallest_risk = MIN_RISK.max(signer_risk);
-            let failure = SettlementFailure::UnreachableRisk { max_risk, smallest_risk };
-            (!(smallest_risk..=1.0).contains(&max_risk)).then_some((index, failure))
-        })
+        let Goal::Outcome(max_risk) = self.goal else { return None };
+        let check_entry = |index: usize| check_max_risk(max_risk, self.entries[index].status.risk.as_ref());
+        self.open_indexes.iter().find_map(|&index| Some((index, check_entry(index).err()?)))
+    }
+}
+
+/// Fails if waiting cannot lower `risk` to `max_risk`.
+pub(crate) fn check_max_risk(max_risk: Option<f64>, risk: Option<&Risk>) -> Result<(), SettlementFailure> {
+    let smallest_risk = MIN_RISK.max(risk.map_or(0.0, |risk| risk.signer_risk));
+    match max_risk.filter(|max_risk| !(smallest_risk..=1.0).contains(max_risk)) {
+        Some(max_risk) => Err(SettlementFailure::UnreachableRisk { max_risk, smallest_risk }),
+        None => Ok(()),
     }
 }

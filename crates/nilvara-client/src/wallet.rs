@@ -22,7 +22,8 @@ use tokio::{
 
 use crate::{
     Client, Error, FIRST_EXCHANGE_LANE, PaymentJournal, RequestError, SettlementError, SettlementProgress, WaitOptions,
-    lane_index::LaneIndex, payment::may_continue, payment_key::create_guard,
+    lane_index::LaneIndex, payment::may_continue, payment_key::create_guard, payment_queue::PaymentQueue,
+    signer::Signer,
 };
 
 pub const BULK_LANE_COUNT: u16 = 1_024;
@@ -44,6 +45,8 @@ pub struct Wallet {
     /// The account before the first keyed payment. Its lanes have every row of an earlier release.
     pub(crate) initial_account: OnceCell<Account>,
     pub(crate) key: SecretKey,
+    pub(crate) signer: Arc<Signer>,
+    pub(crate) queue: Arc<PaymentQueue>,
     lane: u16,
     validity: Duration,
     next_sequence: Mutex<u64>,
@@ -71,6 +74,8 @@ impl Wallet {
             from_height: None,
             lane_indexes: Mutex::default(),
             initial_account: OnceCell::new(),
+            signer: Signer { key: key.clone(), fee_payer_key: None }.into(),
+            queue: Arc::default(),
             key,
             lane,
             validity: DEFAULT_VALIDITY,
@@ -95,6 +100,12 @@ impl Wallet {
     /// idempotency key from there pays again. At most the final height plus 1. Has no effect on the journal.
     pub fn with_from_height(self, from_height: u64) -> Self {
         Self { from_height: Some(from_height), lane_indexes: Mutex::default(), ..self }
+    }
+
+    /// Makes the account of `key` pay the fees and reserves of payments with ids.
+    pub fn with_fee_payer(mut self, key: SecretKey) -> Self {
+        Arc::make_mut(&mut self.signer).fee_payer_key = Some(key);
+        Self { queue: Arc::default(), ..self }
     }
 
     pub fn address(&self) -> PublicKey {

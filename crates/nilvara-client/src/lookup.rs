@@ -1,0 +1,102 @@
+//! Look-ups of an account's payments on whichever node has a complete index.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use nilvara_api::{
+    ApiError, ErrorCode, MAX_BATCH_LENGTH, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason,
+    ReferenceList, ReferenceLookupRequest, ReferenceQuery, WaitQuery,
+};
+use nilvara_types::{PaymentId, PublicKey};
+
+use crate::{Client, NodeClient, RequestError};
+
+const CONCURRENT_REQUEST_COUNT: usize = 4;
+
+type Result<T> = std::result::Result<T, RequestError>;
+
+impl Client {
+    /// Returns the state of any number of `ids`, none of them `unknown`. Each holds at `checked_height` or later.
+    ///
+    /// Prefers a node whose finality advances. If no node has a complete index within the failover timeout, fails with
+    /// [`RequestError::IncompleteIndex`].
+    pub async fn look_up_payments(
+        &self,
+        sender: &PublicKey,
+        ids: &[PaymentId],
+        from_height: Option<u64>,
+    ) -> Result<PaymentList> {
+        let look_up_chunk = |ids: Vec<PaymentId>| async move {
+            let request = &PaymentLookupRequest { ids, from_height, ..Default::default() };
+            let call = |node: NodeClient| async move {
+                let list = node.look_up_payments(sender, request, WaitQuery::default()).await?;
+                check_completeness(&node, &list.results)?;
+                Ok((list.withheld_reason, list))
+            };
+            self.call_current_node(call).await
+        };
+        let lists = stream::iter(split_request(ids)).map(look_up_chunk).buffered(CONCURRENT_REQUEST_COUNT);
+        let merged = lists.try_collect::<Vec<_>>().await?.into_iter().reduce(|mut merged, list| {
+            merged.checked_height = merged.checked_height.min(list.checked_height);
+            merged.ledger_time_ms = merged.ledger_time_ms.min(list.ledger_time_ms);
+            merged.withheld_reason = merged.withheld_reason.or(list.withheld_reason);
+            merged.results.extend(list.results);
+            merged
+        });
+        Ok(merged.expect("there is at least one request"))
+    }
+
+    /// Returns the settled and pending transfers of `sender` for any number of `queries`. Fails over like
+    /// [`Self::look_up_payments`].
+    pub async fn look_up_references(
+        &self,
+        sender: &PublicKey,
+        queries: &[ReferenceQuery],
+        from_height: Option<u64>,
+    ) -> Result<ReferenceList> {
+        let look_up_chunk = |queries: Vec<ReferenceQuery>| async move {
+            let request = &ReferenceLookupRequest { queries, from_height };
+            let call = |node: NodeClient| async move {
+                node.look_up_references(sender, request).await.map(|list| (list.withheld_reason, list))
+            };
+            self.call_current_node(call).await
+        };
+        let lists = stream::iter(split_request(queries)).map(look_up_chunk).buffered(CONCURRENT_REQUEST_COUNT);
+        let merged = lists.try_collect::<Vec<_>>().await?.into_iter().reduce(|mut merged, list| {
+            merged.checked_height = merged.checked_height.min(list.checked_height);
+            merged.withheld_reason = merged.withheld_reason.or(list.withheld_reason);
+            merged.results.extend(list.results);
+            merged
+        });
+        Ok(merged.expect("there is at least one request"))
+    }
+
+    /// `call` returns a node's `withheld_reason` and answer. Returns the first answer without one, or else the last.
+    async fn call_current_node<T, F: Future<Output = Result<(Option<Reason>, T)>>>(
+        &self,
+        call: impl Fn(NodeClient) -> F,
+    ) -> Result<T> {
+        let mut remaining_count = self.count_nodes();
+        loop {
+            remaining_count -= 1;
+            match self.call_with_retries(&call).await? {
+                (Some(Reason::Halted), _) => {
+                    let error = ApiError::new(ErrorCode::Halted, "the node has halted on conflicting certificates");
+                    return Err(RequestError::Refused { url: self.get_current_url().to_owned(), error });
+                }
+                (Some(_), _) if remaining_count > 0 => self.switch_node(self.get_current_index()),
+                (_, answer) => return Ok(answer),
+            }
+        }
+    }
+}
+
+/// Returns at least one chunk, so that an empty look-up yields a height.
+fn split_request<T: Clone>(items: &[T]) -> Vec<Vec<T>> {
+    if items.is_empty() { vec![Vec::new()] } else { items.chunks(MAX_BATCH_LENGTH).map(<[T]>::to_vec).collect() }
+}
+
+pub(crate) fn check_completeness(node: &NodeClient, statuses: &[PaymentStatus]) -> Result<()> {
+    statuses.iter().find(|status| status.status == PaymentState::Unknown).map_or(Ok(()), |status| {
+        let reason = status.reason.unwrap_or(Reason::HistoryUnavailable);
+        Err(RequestError::IncompleteIndex { url: node.url().to_owned(), reason })
+    })
+}

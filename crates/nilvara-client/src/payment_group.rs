@@ -1,0 +1,362 @@
+//! Looks up, signs, submits and waits for up to 4,096 payments of one account. `docs/payments.md` states the steps.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, hash_map},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use nilvara_api::{
+    ApiError, ErrorCode, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, Status, WaitQuery,
+};
+use nilvara_types::{
+    Action, Batch, ContentHash, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PublicKey, Transaction,
+};
+use tokio::{
+    sync::mpsc::UnboundedSender,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Client, NodeClient, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, PaymentResult, RequestError,
+    SettlementFailure,
+    failover::{Failover, MIN_BACKOFF, POLL_WAIT, STATUS_BYTES},
+    lookup::check_completeness,
+    settlement::check_max_risk,
+    signer::Signer,
+};
+
+/// The options that the payments of a group have in common.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct GroupOptions {
+    max_risk: Option<f64>,
+    skips_outcome: bool,
+    from_height: Option<u64>,
+    max_checked_height: Option<u64>,
+}
+
+impl From<PaymentOptions> for GroupOptions {
+    fn from(PaymentOptions { wait, skips_outcome, from_height, max_checked_height }: PaymentOptions) -> Self {
+        Self { max_risk: wait.max_risk, skips_outcome, from_height, max_checked_height }
+    }
+}
+
+pub(crate) enum Report {
+    /// The result if the call's timeout passes now.
+    Provisional(PaymentError),
+    Result(Box<PaymentResult>),
+}
+
+#[derive(Debug)]
+pub(crate) struct Entry {
+    pub payment: Payment,
+    content_hash: ContentHash,
+    /// The payment's index in its call.
+    index: usize,
+    /// `None` once the result is sent.
+    reports: Option<UnboundedSender<(usize, Report)>>,
+    /// The call's own attempts. Only the last one is resent.
+    attempt_indexes: Vec<usize>,
+    is_closing: bool,
+    last_status: Option<Box<PaymentStatus>>,
+}
+
+impl Entry {
+    pub fn new(payment: Payment, index: usize, reports: UnboundedSender<(usize, Report)>) -> Self {
+        let (content_hash, reports) = (payment.action.compute_content_hash(), Some(reports));
+        Self {
+            payment,
+            content_hash,
+            index,
+            reports,
+            attempt_indexes: Vec::new(),
+            is_closing: false,
+            last_status: None,
+        }
+    }
+
+    pub fn fail(&mut self, cause: PaymentFailure) {
+        self.finish(Err(self.create_error(cause)));
+    }
+
+    fn finish(&mut self, result: PaymentResult) {
+        if let Some(reports) = self.reports.take() {
+            let _ = reports.send((self.index, Report::Result(result.into())));
+        }
+    }
+
+    fn create_error(&self, cause: PaymentFailure) -> PaymentError {
+        PaymentError { payment_id: self.payment.id, cause, last_status: self.last_status.clone() }
+    }
+
+    fn is_open(&self) -> bool {
+        self.reports.as_ref().is_some_and(|reports| !reports.is_closed())
+    }
+
+    /// Returns the deadline at which the call sends a close.
+    fn get_close_time_ms(&self) -> Option<u64> {
+        self.payment.deadline_ms.filter(|_| self.payment.action != Action::Cancel)
+    }
+}
+
+struct Attempt {
+    transaction: Transaction,
+    /// Whether a node has accepted it, or a submission got no answer.
+    may_be_delivered: bool,
+    refusal_count: usize,
+}
+
+impl Attempt {
+    fn get_batch(&self) -> &Batch {
+        self.transaction.as_batch().expect("an attempt is a batch")
+    }
+}
+
+enum Step {
+    Finish(Box<PaymentOutcome>),
+    Fail(PaymentFailure),
+    Wait,
+    Resend(usize),
+    Sign { checked_height: u64, is_close: bool },
+}
+
+pub(crate) struct Group {
+    client: Client,
+    sender: PublicKey,
+    signer: Arc<Signer>,
+    options: GroupOptions,
+    entries: Vec<Entry>,
+    attempts: Vec<Attempt>,
+    failover: Failover,
+    /// Since when every answer has been `unknown` for some id.
+    incomplete_since: Option<Instant>,
+}
+
+impl Group {
+    pub fn new(client: Client, signer: Arc<Signer>, options: GroupOptions, entries: Vec<Entry>) -> Self {
+        let (sender, failover) = (signer.key.address(), Failover::new(client.clone()));
+        Self { client, sender, signer, options, entries, attempts: Vec::new(), failover, incomplete_since: None }
+    }
+
+    /// Ends once each entry has a result, or its caller has left.
+    pub async fn run(mut self) {
+        if let Err(cause) = check_max_risk(self.options.max_risk, None) {
+            self.entries.iter_mut().for_each(|entry| entry.fail(cause.clone().into()));
+        }
+        let mut may_wait = false;
+        self.entries.retain(Entry::is_open);
+        while !self.entries.is_empty() {
+            let (entry_count, start_time) = (self.entries.len(), Instant::now());
+            let error = self.run_round(may_wait).await.err();
+            self.report_round(error.as_ref());
+            self.entries.retain(Entry::is_open);
+            if self.entries.len() < entry_count {
+                self.failover.record_progress();
+            } else if may_wait && start_time.elapsed() < MIN_BACKOFF {
+                sleep(MIN_BACKOFF).await;
+            }
+            may_wait = error.is_none();
+            self.failover.finish_round(error.as_ref()).await;
+        }
+    }
+
+    async fn run_round(&mut self, may_wait: bool) -> Result<(), RequestError> {
+        let (node, has_changed) = self.failover.select_node().await?;
+        let mut list = self.look_up_entries(&node, may_wait && !has_changed).await?;
+        if list.withheld_reason == Some(Reason::Halted) {
+            return Err(RequestError::WithheldFinality(Reason::Halted));
+        }
+        let completeness = check_completeness(&node, &list.results);
+        self.incomplete_since = completeness.is_err().then(|| self.incomplete_since.unwrap_or_else(Instant::now));
+        let (mut resent_indexes, mut unsigned) = (BTreeSet::new(), Vec::new());
+        for (index, status) in std::mem::take(&mut list.results).into_iter().enumerate() {
+            let (step, entry) = (self.select_step(&self.entries[index], &status, &list), &mut self.entries[index]);
+            entry.last_status = Some(status.into());
+            match step {
+                Step::Finish(outcome) => entry.finish(Ok(*outcome)),
+                Step::Fail(cause) => entry.fail(cause),
+                Step::Resend(attempt_index) if entry.is_open() => drop(resent_indexes.insert(attempt_index)),
+                Step::Sign { checked_height, is_close } if entry.is_open() => {
+                    unsigned.push((index, checked_height, is_close))
+                }
+                _ => {}
+            }
+        }
+        let first_new_index = self.attempts.len();
+        self.sign_entries(unsigned);
+        resent_indexes.extend(first_new_index..self.attempts.len());
+        self.submit_attempts(&node, resent_indexes).await.and(completeness)?;
+        list.withheld_reason.map_or(Ok(()), |reason| Err(RequestError::WithheldFinality(reason)))
+    }
+
+    async fn look_up_entries(&self, node: &NodeClient, may_wait: bool) -> Result<PaymentList, RequestError> {
+        let last_attempts = self.entries.iter().filter_map(|entry| entry.attempt_indexes.last());
+        let after_height = last_attempts.map(|&index| self.attempts[index].get_batch().checked_height).min();
+        let request = PaymentLookupRequest {
+            ids: self.entries.iter().map(|entry| entry.payment.id).collect(),
+            after_height,
+            from_height: self.options.from_height,
+        };
+        let close_times = self.entries.iter().filter(|entry| !entry.is_closing).filter_map(Entry::get_close_time_ms);
+        let close_delay_ms = close_times.min().map_or(u64::MAX, |time_ms| time_ms.saturating_sub(get_clock_ms()));
+        let wait = may_wait.then(|| POLL_WAIT.min(Duration::from_millis(close_delay_ms.saturating_add(1))));
+        let node = self.failover.limit_request(node, request.ids.len() * STATUS_BYTES);
+        node.look_up_payments(&self.sender, &request, WaitQuery { wait, max_risk: self.options.max_risk }).await
+    }
+
+    fn select_step(&self, entry: &Entry, status: &PaymentStatus, list: &PaymentList) -> Step {
+        let is_own = |&index: &usize| Some(*self.attempts[index].transaction.id()) == status.transaction_id;
+        let is_own = entry.attempt_indexes.iter().any(is_own);
+        let is_withdrawal =
+            |hash| [Action::Cancel, Action::Close].iter().any(|action| action.compute_content_hash() == hash);
+        let has_other_content = || {
+            status.content_hash.is_some_and(|hash| {
+                hash != entry.content_hash && !is_withdrawal(hash) && !is_withdrawal(entry.content_hash)
+            })
+        };
+        match (status.status, status.transaction_id) {
+            (PaymentState::Unknown, _) => return Step::Wait,
+            (PaymentState::Final, Some(id)) if has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
+            (PaymentState::Pending, Some(id)) if entry.attempt_indexes.is_empty() && has_other_content() => {
+                return Step::Fail(PaymentFailure::KeyReuse(id));
+            }
+            (
+                state
+                @ (PaymentState::Final | PaymentState::Cancelled | PaymentState::Rejected | PaymentState::Expired),
+                Some(id),
+            ) if is_own || matches!(state, PaymentState::Final | PaymentState::Cancelled) => {
+                return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
+                    Err(cause) => Step::Fail(cause.into()),
+                    Ok(()) if status.meets_max_risk == Some(false) => Step::Wait,
+                    Ok(()) => Step::Finish(PaymentOutcome::new(status.clone(), id, !is_own).into()),
+                };
+            }
+            _ => {}
+        }
+        let is_valid_from = |checked_height: u64| {
+            status.position.is_none_or(|position| position.height <= checked_height)
+                && list.checked_height < checked_height.saturating_add(PAYMENT_WINDOW_HEIGHTS)
+        };
+        // The local clock is ahead of the last final block, so a close takes one round of finality instead of two.
+        let is_close = entry.is_closing
+            || entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms.max(get_clock_ms()));
+        if let Some(&index) = entry.attempt_indexes.last()
+            && is_valid_from(self.attempts[index].get_batch().checked_height)
+            && is_close == entry.is_closing
+        {
+            let is_held = status.transaction_id == Some(*self.attempts[index].transaction.id());
+            return if is_held && !self.options.skips_outcome { Step::Wait } else { Step::Resend(index) };
+        }
+        match self.options.max_checked_height.filter(|&height| !is_close && height < list.checked_height) {
+            Some(height) if !is_valid_from(height) => Step::Fail(PaymentFailure::OutdatedCheck(height)),
+            height => Step::Sign { checked_height: height.unwrap_or(list.checked_height), is_close },
+        }
+    }
+
+    /// `unsigned` has an entry's index, the height to sign, and whether to sign a close.
+    fn sign_entries(&mut self, unsigned: Vec<(usize, u64, bool)>) {
+        // Equal payments share an attempt. One that only has another's id sees that as pending in the next round.
+        let (mut payments, mut positions) = (Vec::<(u64, Payment, Vec<usize>)>::new(), HashMap::new());
+        for (index, checked_height, is_close) in unsigned {
+            let own_payment = &self.entries[index].payment;
+            let close = Payment { id: own_payment.id, deadline_ms: None, action: Action::Close };
+            let payment = if is_close { close } else { own_payment.clone() };
+            match positions.entry(payment.id) {
+                hash_map::Entry::Vacant(slot) => {
+                    slot.insert(payments.len());
+                    payments.push((checked_height, payment, vec![index]));
+                }
+                hash_map::Entry::Occupied(slot) if payments[*slot.get()].1 == payment => {
+                    payments[*slot.get()].2.push(index)
+                }
+                hash_map::Entry::Occupied(_) => continue,
+            }
+            self.entries[index].is_closing = is_close;
+        }
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for (checked_height, payment, indexes) in payments {
+            let sole_id = matches!(payment.action, Action::SetPolicy(_)).then_some(payment.id);
+            partitions.entry((checked_height, sole_id)).or_default().push((payment, indexes));
+        }
+        for ((checked_height, _), partition) in partitions {
+            for chunk in partition.chunks(MAX_OPERATIONS) {
+                for &index in chunk.iter().flat_map(|(_, indexes)| indexes) {
+                    self.entries[index].attempt_indexes.push(self.attempts.len());
+                }
+                let payments = chunk.iter().map(|(payment, _)| payment.clone()).collect();
+                let transaction = self.signer.sign_batch(&self.client, checked_height, payments);
+                self.attempts.push(Attempt { transaction, may_be_delivered: false, refusal_count: 0 });
+            }
+        }
+    }
+
+    /// Fails with the first refusal.
+    async fn submit_attempts(&mut self, node: &NodeClient, indexes: BTreeSet<usize>) -> Result<(), RequestError> {
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let transactions = Vec::from_iter(indexes.iter().map(|&index| self.attempts[index].transaction.clone()));
+        let byte_count = transactions.iter().map(|transaction| transaction.encoded_length() + STATUS_BYTES).sum();
+        let result = self.failover.limit_request(node, byte_count).submit_transactions(&transactions).await;
+        let statuses = result.inspect_err(|_| {
+            indexes.iter().for_each(|&index| self.attempts[index].may_be_delivered = true);
+        })?;
+        let mut first_refusal = None;
+        for (index, status) in indexes.into_iter().zip(statuses) {
+            let attempt = &mut self.attempts[index];
+            attempt.may_be_delivered |= status.status != Status::Unknown;
+            let refusal = status.error.as_ref().filter(|error| needs_sender(error));
+            attempt.refusal_count += usize::from(refusal.is_some());
+            // A lagging node may not see the fee's funds, so every node gets a turn.
+            let refusal =
+                refusal.filter(|_| !attempt.may_be_delivered && attempt.refusal_count >= self.client.count_nodes());
+            let is_accepted = self.options.skips_outcome && status.status == Status::Pending;
+            if refusal.is_some() || is_accepted {
+                for entry in self.entries.iter_mut().filter(|entry| entry.attempt_indexes.last() == Some(&index)) {
+                    let outcome = PaymentOutcome::without_block(
+                        entry.payment.id,
+                        status.id,
+                        PaymentState::Pending,
+                        status.reason,
+                    );
+                    match refusal {
+                        Some(error) => entry.fail(SettlementFailure::Refused(error.clone()).into()),
+                        None if entry.is_closing => {}
+                        None => entry.finish(Ok(outcome)),
+                    }
+                }
+            }
+            first_refusal = first_refusal.or(status.error);
+        }
+        first_refusal.map_or(Ok(()), |error| Err(RequestError::Refused { url: node.url().to_owned(), error }))
+    }
+
+    /// Updates the provisional results, and ends the calls that `error` decides.
+    fn report_round(&mut self, error: Option<&RequestError>) {
+        let is_halted = error.is_some_and(|error| {
+            *error == RequestError::WithheldFinality(Reason::Halted) || error.get_code() == Some(ErrorCode::Halted)
+        });
+        let is_incomplete = self.incomplete_since.is_some_and(|time| time.elapsed() > self.client.failover_timeout);
+        for entry in &mut self.entries {
+            let timeout = SettlementFailure::Timeout { last_error: error.cloned().map(Box::new) };
+            let is_unknown = entry.last_status.as_ref().is_some_and(|status| status.status == PaymentState::Unknown);
+            if is_halted {
+                entry.fail(SettlementFailure::Halted.into());
+            } else if is_incomplete && is_unknown && entry.attempt_indexes.is_empty() {
+                entry.fail(timeout.into());
+            } else if let Some(reports) = &entry.reports {
+                let _ = reports.send((entry.index, Report::Provisional(entry.create_error(timeout.into()))));
+            }
+        }
+    }
+}
+
+/// Returns whether neither time nor a newer checked height cures `error`.
+fn needs_sender(error: &ApiError) -> bool {
+    error.code.depends_on_state() || !(error.retryable || error.code == ErrorCode::OutdatedBatch)
+}
+
+/// Returns the local time in milliseconds since the Unix epoch.
+pub fn get_clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_millis() as u64)
+}

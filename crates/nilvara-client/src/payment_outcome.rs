@@ -1,0 +1,104 @@
+//! The options and results of a payment with an id.
+
+use std::fmt;
+
+use nilvara_api::{PaymentState, PaymentStatus, Position, Reason, Risk};
+use nilvara_types::{PaymentId, TransactionId};
+
+use crate::{SettlementFailure, WaitOptions};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PaymentOptions {
+    pub wait: WaitOptions,
+    /// Returns `pending` once a node holds the payment. That is not durable: only an outcome is.
+    pub skips_outcome: bool,
+    /// Replaces the wallet's [`from_height`](crate::Wallet::with_from_height).
+    pub from_height: Option<u64>,
+    /// The height at which the caller has made checks of its own. An attempt signs no later one, so the ledger skips it if
+    /// the id has an outcome since then.
+    pub max_checked_height: Option<u64>,
+}
+
+impl From<WaitOptions> for PaymentOptions {
+    fn from(wait: WaitOptions) -> Self {
+        Self { wait, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct PaymentOutcome {
+    pub payment_id: PaymentId,
+    /// The transaction that decided the payment. It can carry other payments too.
+    pub id: TransactionId,
+    /// `final`, `cancelled`, `rejected` or `expired`. Also `pending` with [`PaymentOptions::skips_outcome`].
+    pub status: PaymentState,
+    pub reason: Option<Reason>,
+    pub position: Option<Position>,
+    pub payment_index: Option<u8>,
+    #[serde(flatten)]
+    pub risk: Option<Risk>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub meets_max_risk: Option<bool>,
+    /// Whether another call has signed the transaction.
+    pub is_repeated: bool,
+}
+
+impl PaymentOutcome {
+    pub(crate) fn new(status: PaymentStatus, id: TransactionId, is_repeated: bool) -> Self {
+        let PaymentStatus { payment_id, status, reason, position, payment_index, risk, meets_max_risk, .. } = status;
+        Self { payment_id, id, status, reason, position, payment_index, risk, meets_max_risk, is_repeated }
+    }
+
+    pub(crate) fn without_block(
+        payment_id: PaymentId,
+        id: TransactionId,
+        status: PaymentState,
+        reason: Option<Reason>,
+    ) -> Self {
+        let (position, payment_index, risk, meets_max_risk) = (None, None, None, None);
+        Self { payment_id, id, status, reason, position, payment_index, risk, meets_max_risk, is_repeated: false }
+    }
+}
+
+/// A call has ended without an outcome.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub struct PaymentError {
+    pub payment_id: PaymentId,
+    pub cause: PaymentFailure,
+    /// The last answer of a node.
+    pub last_status: Option<Box<PaymentStatus>>,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum PaymentFailure {
+    /// The payment may have settled, or may still settle. Repeat the call.
+    #[error(transparent)]
+    Unresolved(#[from] SettlementFailure),
+    #[error("its idempotency key belongs to a different payment, in transaction {0}")]
+    KeyReuse(TransactionId),
+    #[error("{0}")]
+    Invalid(String),
+    /// No attempt of this call can settle. Repeat the checks, and then the call.
+    #[error("max_checked_height {0} has left the ledger's window, or the id has an outcome above it")]
+    OutdatedCheck(u64),
+}
+
+impl PaymentError {
+    /// Returns whether the payment may have settled or may still settle.
+    pub fn is_unresolved(&self) -> bool {
+        matches!(self.cause, PaymentFailure::Unresolved(_))
+    }
+}
+
+impl fmt::Display for PaymentError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { payment_id, cause, last_status } = self;
+        if !self.is_unresolved() {
+            return write!(formatter, "payment {payment_id} was not made: {cause}");
+        }
+        write!(formatter, "the outcome of payment {payment_id} is unknown: {cause}")?;
+        let Some(status) = last_status else { return Ok(()) };
+        write!(formatter, "; its last status is {}", status.status)?;
+        status.reason.map_or(Ok(()), |reason| write!(formatter, " ({reason})"))
+    }
+}

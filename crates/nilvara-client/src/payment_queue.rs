@@ -1,0 +1,139 @@
+//! Coalesces concurrent payments of one account into groups that share their requests and transactions.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::BoxStream};
+use nilvara_api::MAX_BATCH_LENGTH;
+use nilvara_types::{Action, Payment, PaymentId};
+use parking_lot::Mutex;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, SettlementFailure, Wallet,
+    payment_group::{Entry, Group, GroupOptions, Report},
+    signer::Signer,
+};
+
+/// A group starts at least this duration, times the square of the number of running groups, after the previous one. An idle
+/// wallet thus adds no delay. A busy one runs about 50 groups, each with one connection, and about 200 after a minute
+/// without finality.
+const GROUP_INTERVAL_UNIT: Duration = Duration::from_micros(20);
+
+pub type PaymentResult = Result<PaymentOutcome, PaymentError>;
+/// Yields the index and the result of each payment once. After it is dropped, nothing more is signed or sent.
+pub type PaymentStream = BoxStream<'static, (usize, PaymentResult)>;
+
+#[derive(Debug, Default)]
+pub(crate) struct PaymentQueue {
+    /// A dispatcher runs exactly while this is not empty.
+    waiting: Mutex<VecDeque<(GroupOptions, VecDeque<Entry>)>>,
+    last_start_time: Mutex<Option<Instant>>,
+    running_count: AtomicU32,
+}
+
+impl Wallet {
+    /// Makes `payment` at most once for its id, whichever processes and nodes repeat the call.
+    pub async fn send_payment(&self, payment: Payment, options: PaymentOptions) -> PaymentResult {
+        self.send_payments(vec![payment], options).next().await.expect("each payment has a result").1
+    }
+
+    /// Starts any number of independent payments, as [`Self::send_payment`] does, and yields each result as it arrives.
+    pub fn send_payments(&self, payments: Vec<Payment>, options: PaymentOptions) -> PaymentStream {
+        let (mut entries, results) = create_entries(payments, options.wait.timeout);
+        entries.retain_mut(|entry| {
+            let result = check_payment(&entry.payment).map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
+            result.is_ok()
+        });
+        let from_height = options.from_height.or(self.from_height);
+        let options = GroupOptions::from(PaymentOptions { from_height, ..options });
+        let mut waiting = self.queue.waiting.lock();
+        if waiting.is_empty() {
+            tokio::spawn(self.queue.clone().dispatch_groups(self.client.clone(), self.signer.clone()));
+        }
+        match waiting.iter_mut().find(|(other_options, _)| *other_options == options) {
+            Some((_, other_entries)) => other_entries.extend(entries),
+            None => waiting.push_back((options, entries.into())),
+        }
+        results
+    }
+}
+
+impl PaymentQueue {
+    async fn dispatch_groups(self: Arc<Self>, client: Client, signer: Arc<Signer>) {
+        loop {
+            let interval = GROUP_INTERVAL_UNIT * self.running_count.load(Ordering::Relaxed).saturating_pow(2);
+            let delay = self.last_start_time.lock().and_then(|time| interval.checked_sub(time.elapsed()));
+            if let Some(delay) = delay {
+                sleep(delay).await;
+            }
+            *self.last_start_time.lock() = Some(Instant::now());
+            let mut waiting = self.waiting.lock();
+            let (options, mut entries) = waiting.pop_front().expect("only the dispatcher empties the queue");
+            let group_entries = entries.drain(..entries.len().min(MAX_BATCH_LENGTH)).collect();
+            waiting.extend((!entries.is_empty()).then_some((options, entries)));
+            let (group, queue) = (Group::new(client.clone(), signer.clone(), options, group_entries), self.clone());
+            self.running_count.fetch_add(1, Ordering::Relaxed);
+            tokio::spawn(async move {
+                group.run().await;
+                queue.running_count.fetch_sub(1, Ordering::Relaxed);
+            });
+            if waiting.is_empty() {
+                return;
+            }
+        }
+    }
+}
+
+/// Keeps one caller's mistake from invalidating a shared transaction.
+fn check_payment(payment: &Payment) -> Result<(), String> {
+    payment.action.check_format().map_err(|error| error.to_string())?;
+    match &payment.action {
+        Action::Transfer(transfer) => transfer.recipient.check_validity().map_err(|error| error.to_string()),
+        Action::Exchange(_) => Err("an exchange needs the taker's signature; use sign_offer".into()),
+        _ => Ok(()),
+    }
+}
+
+/// Returns an entry for each payment, and the stream of their results. After `timeout`, an entry's result is its last
+/// provisional one.
+pub(crate) fn create_entries(payments: Vec<Payment>, timeout: Duration) -> (Vec<Entry>, PaymentStream) {
+    let create_timeout = |payment_id: PaymentId| {
+        let cause = SettlementFailure::Timeout { last_error: None }.into();
+        Some(PaymentError { payment_id, cause, last_status: None })
+    };
+    let open_errors = Vec::from_iter(payments.iter().map(|payment| create_timeout(payment.id)));
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let entries = (0..).zip(payments).map(|(index, payment)| Entry::new(payment, index, sender.clone())).collect();
+    let state = (receiver, open_errors, Box::pin(sleep(timeout)), 0);
+    let results = futures::stream::unfold(state, |(mut receiver, mut open_errors, mut timer, mut index)| async move {
+        let item = loop {
+            tokio::select! {
+                biased;
+                report = receiver.recv() => match report {
+                    Some((index, Report::Provisional(error))) => open_errors[index] = Some(error),
+                    Some((index, Report::Result(result))) => {
+                        open_errors[index] = None;
+                        break (index, *result);
+                    }
+                    None => match open_errors.get_mut(index)?.take() {
+                        Some(error) => break (index, Err(error)),
+                        None => index += 1,
+                    },
+                },
+                () = &mut timer => receiver.close(),
+            }
+        };
+        Some((item, (receiver, open_errors, timer, index)))
+    });
+    (entries, results.boxed())
+}
