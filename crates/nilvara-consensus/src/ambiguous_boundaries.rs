@@ -174,7 +174,7 @@ mod tests {
             let header = BlockHeader { version: BLOCK_VERSION, height, timestamp_ms, vote_work, ..Default::default() };
             let statement = Statement { epoch, boundary: hash, height, block: hash, phase: Phase::Commit };
             let signatures = Arc::new((0..8).map(|index| (index, Signature([0; 64]))).collect());
-            let finality = FinalityProof { headers: vec![header], certificate: Certificate { statement, signatures } };
+            let finality = FinalityProof::new(vec![header], Certificate { statement, signatures });
             Some(EpochProof { finality, next_table: SignerTable { signers: signers.clone(), signer_risk: 1e-12 } })
         };
         let boundaries = AmbiguousBoundaries::from_proofs(&setup, parameters.window_epochs, build_proof);

@@ -396,7 +396,7 @@ impl TestNode {
         let statement =
             Statement { epoch, boundary, height: block.height(), block: block.hash(), phase: Phase::Commit };
         let signatures = Arc::new(vec![(0, derive_signer_key(epoch).sign(&statement.compute_signing_hash()))]);
-        FinalityProof { headers: vec![block.header().clone()], certificate: Certificate { statement, signatures } }
+        FinalityProof::new(vec![block.header().clone()], Certificate { statement, signatures })
     }
 
     fn report_final_block(&self, ledger: &Ledger) {

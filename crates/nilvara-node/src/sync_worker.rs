@@ -107,6 +107,7 @@ impl SyncWorker {
                 // The resolution must precede the checkpoint in the log, because a node that has reached it resolves nothing.
                 reply_receiver.recv().ok();
             }
+            SyncEffect::UnconfirmedRecovery(_) => {}
             SyncEffect::StartEngine => self.engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task)),
             SyncEffect::Engine(input) => context.send_input(input),
         }

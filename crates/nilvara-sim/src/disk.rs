@@ -121,7 +121,7 @@ impl History for DiskHistory<'_> {
         let (&proven_height, proof) = self.disk.proofs.range(height..).next()?;
         let headers = (height..proven_height).map(|height| self.read_header(height));
         let headers = headers.chain(proof.headers.iter().cloned().map(Some)).collect::<Option<_>>()?;
-        Some(FinalityProof { headers, certificate: proof.certificate.clone() })
+        Some(proof.replace_headers(headers))
     }
 
     fn read_epoch_proof(&self, epoch: u64) -> Option<EpochProof> {

@@ -139,7 +139,7 @@ fn main() -> Result<()> {
             let block = &blocks[0].0.block;
             let (headers, certificate) =
                 (vec![block.header().clone()], arguments.create_certificate(block, Phase::Commit));
-            store.append_finalization(&blocks, &FinalityProof { headers, certificate }, Some(&table))?;
+            store.append_finalization(&blocks, &FinalityProof::new(headers, certificate), Some(&table))?;
             store.append_reported_block(block.height(), block.hash())?;
         }
         store.append_signing_state(&[0; 64])?;

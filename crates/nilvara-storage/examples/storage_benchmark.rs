@@ -37,7 +37,7 @@ fn main() -> Result<()> {
         let certificate = Certificate { statement, signatures: Arc::default() };
         let executed = ExecutedBlock { block, payload: payload.clone(), rejections: Rejections::default() };
         let blocks = [(executed, BlockRisk { vote_risk: Some(1e-4), signer_risk: 0.0 })];
-        store.append_finalization(&blocks, &FinalityProof { headers: vec![header], certificate }, Some(&table))?;
+        store.append_finalization(&blocks, &FinalityProof::new(vec![header], certificate), Some(&table))?;
         Ok(store.commit()?)
     })?;
 

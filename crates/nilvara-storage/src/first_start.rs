@@ -314,7 +314,7 @@ mod tests {
         let block = Block::new(header.clone(), body, Signature([0; 64])).unwrap().into();
         let executed = ExecutedBlock { block, payload: Default::default(), rejections: Default::default() };
         let certificate = Certificate { statement, signatures: Default::default() };
-        let proof = FinalityProof { headers: vec![header], certificate };
+        let proof = FinalityProof::new(vec![header], certificate);
         let mut log = Log::open(path.join(LOG_DIRECTORY), create_genesis().compute_network_id()).unwrap();
         log.append_finalization(&[(executed, BlockRisk { vote_risk: None, signer_risk: 0.0 })], &proof).unwrap();
         log.segment.commit_group().unwrap();

@@ -543,8 +543,9 @@ impl Store {
         let new_epoch_proofs: Vec<_> = epochs.map(find_epoch_proof).collect::<Result<_>>()?;
         if let Some((epoch, EpochProof { finality, .. })) = new_epoch_proofs.last() {
             let is_boundary = height.is_multiple_of(self.reader.epoch_length);
-            let boundary = if is_boundary { metadata.block.hash() } else { proof.certificate.statement.boundary };
-            require_valid(finality.headers.first().is_some_and(|header| header.compute_hash() == boundary), || {
+            let is_start =
+                |hash| if is_boundary { hash == metadata.block.hash() } else { proof.starts_at_boundary(hash) };
+            require_valid(finality.headers.first().is_some_and(|header| is_start(header.compute_hash())), || {
                 format!("the snapshot at height {height} has another boundary than the proof of epoch {epoch}")
             })?;
         }

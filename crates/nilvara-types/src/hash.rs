@@ -40,6 +40,10 @@ pub enum Domain {
     /// A body with chain operations.
     OperationsBody = 26,
     RetirementReport = 31,
+    RecoveryReport = 70,
+    /// An approval signs this hash.
+    RecoveryProposal = 71,
+    RecoveredBoundary = 72,
     Prepare = 32,
     Heartbeat = 33,
     ReportRequest = 34,

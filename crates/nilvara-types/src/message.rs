@@ -20,6 +20,8 @@ pub enum ConsensusMessage {
     ReportRequest(ReportRequest),
     /// Sent to one peer, and never gossiped.
     Progress(Box<Progress>),
+    /// Likewise.
+    Recovery(Arc<crate::RecoveryMessage>),
 }
 
 /// The limit on [`Heartbeat::nonces`].

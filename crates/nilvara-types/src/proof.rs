@@ -1,16 +1,64 @@
 //! Proofs of finality that need no ledger state. Sync and receipts rely on them.
 
+use std::{borrow::Cow, io};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlockHeader, Certificate, CertificateError, Domain, Genesis, NetworkId, Phase, SignerTable, hash::Hash};
+use crate::{
+    BlockHeader, Certificate, CertificateError, ConfirmedRecoveries, Domain, Genesis, NetworkId, Phase,
+    RecoveryCertificate, RecoveryError, SignatureClaim, SignerTable, hash::Hash, verify_batch,
+};
 
 /// Proves that the block of `headers[0]` is final.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FinalityProof {
     /// Consecutive headers, from the proven block up to the block that `certificate` names.
     pub headers: Vec<BlockHeader>,
     /// A commit certificate of the epoch that contains the proven block.
     pub certificate: Certificate,
+    /// The recoveries of that epoch that lead to the signers of `certificate`, oldest first.
+    pub recoveries: Vec<RecoveryCertificate>,
+}
+
+/// A proof has a header, so a header count of 0 announces `recoveries`. Without them, the encoding is that of all releases.
+impl BorshSerialize for FinalityProof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.recoveries.is_empty() {
+            (0_u32, &self.recoveries).serialize(writer)?;
+        }
+        (&self.headers, &self.certificate).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for FinalityProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut headers, mut recoveries) = (Vec::deserialize_reader(reader)?, Vec::new());
+        if headers.is_empty() {
+            (recoveries, headers) = BorshDeserialize::deserialize_reader(reader)?;
+            if recoveries.is_empty() || headers.is_empty() {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "the proof has no header or no recovery"));
+            }
+        }
+        Ok(Self { headers, certificate: Certificate::deserialize_reader(reader)?, recoveries })
+    }
+}
+
+impl FinalityProof {
+    /// Returns a proof of an epoch without a recovery.
+    pub fn new(headers: Vec<BlockHeader>, certificate: Certificate) -> Self {
+        Self { headers, certificate, recoveries: Vec::new() }
+    }
+
+    /// Returns the proof of another block that the same certificate commits.
+    pub fn replace_headers(&self, headers: Vec<BlockHeader>) -> Self {
+        Self { headers, certificate: self.certificate.clone(), recoveries: self.recoveries.clone() }
+    }
+
+    /// Returns whether the certificate is of the epoch that starts at the block `boundary`.
+    pub fn starts_at_boundary(&self, boundary: Hash) -> bool {
+        let derived = self.recoveries.iter().fold(boundary, |hash, recovery| recovery.proposal.derive_boundary(hash));
+        derived == self.certificate.statement.boundary
+    }
 }
 
 /// Proves an epoch's closing boundary final, and gives the signer table of the epoch that starts there.
@@ -53,6 +101,8 @@ pub enum ProofError {
     StateMismatch(u64),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Recovery(#[from] RecoveryError),
 }
 
 impl Checkpoint {
@@ -75,17 +125,37 @@ impl Checkpoint {
         self.epoch.saturating_add(1).saturating_mul(self.epoch_length)
     }
 
-    /// Returns the header that `proof` proves final within this epoch.
+    /// Returns the checkpoint whose table has signed the certificate of `proof`. Verifies no signature.
+    pub fn apply_recoveries(&self, proof: &FinalityProof) -> Result<Cow<'_, Self>, ProofError> {
+        let apply = |checkpoint: Cow<Self>, recovery| checkpoint.apply_recovery(recovery).map(Cow::Owned);
+        Ok(proof.recoveries.iter().try_fold(Cow::Borrowed(self), apply)?)
+    }
+
+    /// Verifies the certificate of `proof` and its recoveries. Only a proof that is otherwise valid fails as unconfirmed.
+    pub fn verify_signatures(
+        &self,
+        proof: &FinalityProof,
+        confirmed: &ConfirmedRecoveries,
+        verify_claims: impl FnOnce(&[SignatureClaim]) -> bool,
+    ) -> Result<(), ProofError> {
+        let mut claims = proof.certificate.list_claims(&self.apply_recoveries(proof)?.table)?;
+        claims.extend(proof.recoveries.iter().flat_map(RecoveryCertificate::list_claims));
+        verify_claims(&claims).then_some(()).ok_or(CertificateError::InvalidSignature)?;
+        Ok(proof.recoveries.iter().try_for_each(|recovery| recovery.check_confirmation(confirmed))?)
+    }
+
+    /// Returns the header that `proof` proves final within this epoch. Follows no recovery that needs a confirmation.
     pub fn verify_finality<'a>(&self, proof: &'a FinalityProof) -> Result<&'a BlockHeader, ProofError> {
         let header = self.check_finality_headers(proof)?;
-        proof.certificate.verify(&self.table)?;
+        self.verify_signatures(proof, &ConfirmedRecoveries::new(), verify_batch)?;
         Ok(header)
     }
 
-    /// Like [`Self::verify_finality`], but leaves the certificate's signers and signatures to the caller.
+    /// Like [`Self::verify_finality`], but leaves [`Self::verify_signatures`] to the caller.
     pub fn check_finality_headers<'a>(&self, proof: &'a FinalityProof) -> Result<&'a BlockHeader, ProofError> {
         let statement = &proof.certificate.statement;
-        if (statement.phase, statement.epoch, statement.boundary) != (Phase::Commit, self.epoch, self.boundary) {
+        if (statement.phase, statement.epoch) != (Phase::Commit, self.epoch) || !proof.starts_at_boundary(self.boundary)
+        {
             return Err(ProofError::WrongCertificate(self.epoch));
         }
         let mut expected = (statement.block, statement.height);
@@ -117,11 +187,11 @@ impl Checkpoint {
     /// Returns the checkpoint of the next epoch.
     pub fn verify_epoch(&self, proof: &EpochProof) -> Result<Self, ProofError> {
         let next_checkpoint = self.check_epoch_headers(proof)?;
-        proof.finality.certificate.verify(&self.table)?;
+        self.verify_signatures(&proof.finality, &ConfirmedRecoveries::new(), verify_batch)?;
         Ok(next_checkpoint)
     }
 
-    /// Like [`Self::verify_epoch`], but leaves the certificate's signers and signatures to the caller.
+    /// Like [`Self::verify_epoch`], but leaves [`Self::verify_signatures`] to the caller.
     pub fn check_epoch_headers(&self, proof: &EpochProof) -> Result<Self, ProofError> {
         let header = self.check_finality_headers(&proof.finality)?;
         if header.height != self.get_end_height() || header.next_table_hash != Some(proof.next_table.compute_hash()) {

@@ -169,7 +169,7 @@ async fn build_receipt_after(windows: &[(u64, u64, u64, usize)], signer_count: u
             Some((checkpoint.table.find_index(&key.public_key())?, key.sign(&statement.compute_signing_hash())))
         });
         let signatures = Vec::from_iter(signatures.take(signer_count)).into();
-        FinalityProof { headers: vec![header], certificate: Certificate { statement, signatures } }
+        FinalityProof::new(vec![header], Certificate { statement, signatures })
     };
     let (mut checkpoint, mut history) = (anchor.checkpoint().clone(), ProofHistory::from_genesis(anchor.genesis()));
     receipt.epoch_proofs.clear();

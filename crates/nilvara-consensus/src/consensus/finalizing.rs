@@ -135,6 +135,7 @@ impl Consensus {
             proof: FinalityProof {
                 headers: target.path[target.last_index..].iter().map(|block| block.block.header().clone()).collect(),
                 certificate: target.certificate.clone(),
+                recoveries: Vec::new(),
             },
             next_table: (last.height() == checkpoint.get_end_height())
                 .then(|| last.state.build_checkpoint(&self.genesis).table),

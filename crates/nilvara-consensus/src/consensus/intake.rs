@@ -20,6 +20,7 @@ impl Consensus {
                 ConsensusMessage::Vote(vote) => self.receive_vote(source, vote),
                 ConsensusMessage::Block(block) => self.receive_block(source, block),
                 ConsensusMessage::Certificate(certificate) => self.receive_certificate(source, certificate),
+                ConsensusMessage::Recovery(_) => {}
                 ConsensusMessage::Progress(progress) => self.answer_progress(source, &progress),
                 ConsensusMessage::Attestation(attestation) => attestations.push((source, attestation)),
                 ConsensusMessage::Heartbeat(heartbeat) => heartbeats.push((source, heartbeat)),

@@ -49,7 +49,7 @@ impl AncestryCheck {
             }
         };
         let ancestor = match stored_height % checkpoint.epoch_length {
-            0 if proof.certificate.statement.boundary == checkpoint.boundary => descendant,
+            0 if proof.starts_at_boundary(checkpoint.boundary) => descendant,
             _ => (proof.headers[0].height, proof.headers[0].compute_hash()),
         };
         snapshot.ancestor_hashes.push(descendant.1);
@@ -68,7 +68,7 @@ impl AncestryCheck {
             let last_height = end_height.min(self.descendant.0 + MAX_PROOF_HEIGHTS);
             let get_priority = |source: &Source| (source.status.stored_height >= last_height).then_some(());
             let polled = downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, _| {
-                let proof = verify_proof(&*setup.keyring, &self.checkpoint, first_height, bytes)?;
+                let proof = verify_proof(setup, &self.checkpoint, first_height, bytes)?;
                 let height = proof.certificate.statement.height;
                 ensure!(height >= last_height, "the proof ends at height {height}, expected {last_height}");
                 Ok(proof)

@@ -5,7 +5,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, task::Poll, time::Duration};
 
 use anyhow::{Result, ensure};
-use nilvara_types::{PeerId, encode};
+use nilvara_types::{PeerId, ProofError, RecoveryError, encode};
 
 use super::{
     SyncEffect,
@@ -202,6 +202,9 @@ impl Downloader {
     }
 
     fn exclude_source(&mut self, peer: PeerId, error: &anyhow::Error) {
+        if let Some(ProofError::Recovery(RecoveryError::Unconfirmed(certificate))) = error.downcast_ref() {
+            return self.effects.push(SyncEffect::UnconfirmedRecovery(certificate.clone()));
+        }
         self.effects.push(SyncEffect::Penalize { peer, reason: format!("invalid sync response: {error}") });
         self.sources.entry(peer).and_modify(|source| {
             (source.excluded_until, source.demoted_until) =

@@ -49,7 +49,7 @@ impl EpochRepair {
         let Job { checkpoint, boundary, .. } = self.job.as_ref()?;
         let get_priority = |source: &Source| (source.status.stored_height >= checkpoint.get_end_height()).then_some(());
         let polled = downloader.poll_item(Item::EpochProof { epoch: checkpoint.epoch }, get_priority, |bytes, _| {
-            let (proof, next_checkpoint) = verify_epoch(&*setup.keyring, checkpoint, bytes)?;
+            let (proof, next_checkpoint) = verify_epoch(setup, checkpoint, bytes)?;
             anyhow::ensure!(
                 boundary.is_none_or(|hash| hash == next_checkpoint.boundary),
                 "the epoch proof names another boundary"
@@ -81,8 +81,8 @@ impl EpochRepair {
 fn read_boundary(genesis: &Genesis, history: &dyn History, checkpoint: &Checkpoint) -> Option<Hash> {
     read_hash(genesis, history, checkpoint.get_end_height()).or_else(|| {
         let proof = history.read_epoch_proof(checkpoint.epoch + 1).map(|proof| proof.finality);
-        let statement =
-            proof.or_else(|| history.read_finality_proof(history.get_stored_height()))?.certificate.statement;
-        (statement.epoch == checkpoint.epoch + 1).then_some(statement.boundary)
+        let proof = proof.or_else(|| history.read_finality_proof(history.get_stored_height()))?;
+        let statement = proof.certificate.statement;
+        (statement.epoch == checkpoint.epoch + 1 && proof.recoveries.is_empty()).then_some(statement.boundary)
     })
 }

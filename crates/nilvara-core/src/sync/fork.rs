@@ -56,7 +56,7 @@ impl ForkSearch {
         let verify_conflict = |bytes: &[u8]| {
             let epoch = height.saturating_sub(1) / epoch_length;
             let Some(checkpoint) = read_checkpoint(genesis, history, epoch) else { return Ok(None) };
-            let proof = verify_proof(&*setup.keyring, &checkpoint, height, bytes)?;
+            let proof = verify_proof(setup, &checkpoint, height, bytes)?;
             Ok(find_conflict(genesis, history, &proof.headers[..1], &proof.certificate))
         };
         let item = Item::Proof { first_height: height, last_height: height };
@@ -124,7 +124,7 @@ impl GapCheck {
                 *has_claim = true;
             }
             let item = Item::Proof { first_height: height, last_height: height };
-            let verify_item = |bytes: &[u8]| verify_proof(&*setup.keyring, &self.checkpoint, height, bytes);
+            let verify_item = |bytes: &[u8]| verify_proof(setup, &self.checkpoint, height, bytes);
             let Poll::Ready(proof) = downloader.poll_peer_item(*peer, item, verify_item) else { return true };
             rival = rival.take().or(proof.filter(|proof| proof.headers[0].compute_hash() != block));
             false

@@ -45,11 +45,19 @@ pub struct SyncSetup {
     pub replays_history: bool,
     /// Whether the node has started with the evidence of a conflict.
     pub is_halted: bool,
+    pub confirmed_recoveries: nilvara_types::ConfirmedRecoveries,
 }
 
 impl SyncSetup {
     pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>) -> Self {
-        Self { genesis, keyring, required_boundary: None, replays_history: false, is_halted: false }
+        Self {
+            genesis,
+            keyring,
+            required_boundary: None,
+            replays_history: false,
+            is_halted: false,
+            confirmed_recoveries: Default::default(),
+        }
     }
 
     /// Returns the height of `required_boundary`, or 0 without one. While `history` lacks it, returns `None`, and the
@@ -75,6 +83,8 @@ pub enum SyncInput {
     Applied,
     /// The certificate of an `Effect::CheckOldCertificate`.
     OldCertificate(Certificate),
+    /// Adds to [`SyncSetup::confirmed_recoveries`].
+    ConfirmRecovery(Hash),
 }
 
 pub enum SyncEffect {
@@ -115,6 +125,8 @@ pub enum SyncEffect {
     },
     /// A replay or a repair has supplied `required_boundary`, so the driver starts the engine that it has withheld.
     StartEngine,
+    /// A peer's history continues with this verified recovery, which the operator has not confirmed.
+    UnconfirmedRecovery(Box<nilvara_types::RecoveryCertificate>),
     /// An `Input::Syncing` or an `Input::Conflict`.
     Engine(Input),
 }

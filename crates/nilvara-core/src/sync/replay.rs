@@ -155,7 +155,7 @@ impl Replay {
             .then_some(status.stored_height.min(last_height))
         };
         downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, status| {
-            let proof = verify_proof(&*setup.keyring, &self.checkpoint, first_height, bytes)?;
+            let proof = verify_proof(setup, &self.checkpoint, first_height, bytes)?;
             let (height, claimed_height) = (proof.certificate.statement.height, status.stored_height.min(last_height));
             ensure!(height >= claimed_height, "the proof ends at height {height}, expected {claimed_height}");
             if let Some((height, hash)) = self.find_required_block() {
@@ -192,7 +192,7 @@ impl Replay {
         if last_height == end_height {
             let get_priority = |source: &Source| (source.status.stored_height >= end_height).then_some(());
             let polled = downloader.poll_item(Item::EpochProof { epoch }, get_priority, |bytes, _| {
-                let (_, checkpoint) = verify_epoch(&*setup.keyring, &self.checkpoint, bytes)?;
+                let (_, checkpoint) = verify_epoch(setup, &self.checkpoint, bytes)?;
                 ensure!(checkpoint.boundary == last_hash, "the proof of epoch {epoch} names another boundary");
                 Ok(checkpoint)
             });
@@ -265,7 +265,7 @@ impl Replay {
             self.next_height += 1;
         }
         let headers = range.get_headers_from(self.next_height - 1).to_vec();
-        let proof = FinalityProof { headers, certificate: range.proof.certificate.clone() };
+        let proof = range.proof.replace_headers(headers);
         let completed_range = self.ranges.pop_front_if(|range| range.last_height < self.next_height);
         self.is_exhausted &= completed_range.is_none();
         CommittedBatch { blocks, proof, next_table: completed_range.and_then(|range| range.next_table) }

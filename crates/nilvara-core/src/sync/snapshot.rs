@@ -152,7 +152,7 @@ impl SnapshotSelection {
                 return Poll::Ready(());
             }
             let polled = downloader.poll_item(Item::EpochProof { epoch }, get_priority, |bytes, _| {
-                verify_epoch(&*setup.keyring, &self.build_checkpoint(epoch), bytes)
+                verify_epoch(setup, &self.build_checkpoint(epoch), bytes)
             });
             let Some((proof, checkpoint)) = ready!(polled) else {
                 self.has_failed_epoch = true;
@@ -175,7 +175,7 @@ impl SnapshotSelection {
             let proof = match self.epoch_proofs.get((epoch - self.first_checkpoint.epoch) as usize) {
                 Some(EpochProof { finality, .. }) if finality.headers[0].height == height => Some(finality.clone()),
                 _ => ready!(downloader.poll_item(item, get_priority, |bytes, _| {
-                    verify_proof(keyring, &self.build_checkpoint(epoch), height, bytes)
+                    verify_proof(setup, &self.build_checkpoint(epoch), height, bytes)
                 })),
             };
             // No engine can start from the consensus state of an earlier version.

@@ -134,6 +134,7 @@ impl Synchronizer {
             SyncInput::PeerConnected(peer) => self.downloader.add_source(peer),
             SyncInput::PeerDisconnected(peer) => self.downloader.remove_source(peer),
             SyncInput::Response { id, body } => self.downloader.handle_response(id, body),
+            SyncInput::ConfirmRecovery(hash) => drop(self.setup.confirmed_recoveries.insert(hash)),
             SyncInput::Applied => self.unapplied_count -= 1,
             SyncInput::OldCertificate(_) if self.old_certificates.len() == MAX_OLD_CERTIFICATES => {}
             SyncInput::OldCertificate(certificate) => self.old_certificates.push(certificate),

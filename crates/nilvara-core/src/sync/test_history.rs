@@ -106,7 +106,7 @@ impl TestHistory {
             let epoch = self.epoch_proofs.len() as u64;
             let statement = Statement { epoch, boundary, height, block: block.hash(), phase: Phase::Commit };
             let signatures = Arc::new(vec![(0, key.sign(&statement.compute_signing_hash()))]);
-            let proof = FinalityProof { headers: vec![header], certificate: Certificate { statement, signatures } };
+            let proof = FinalityProof::new(vec![header], Certificate { statement, signatures });
             if genesis.parameters.is_epoch_boundary(height) {
                 self.epoch_proofs.push(EpochProof { finality: proof.clone(), next_table: table.clone() });
                 boundary = block.hash();

@@ -11,6 +11,8 @@ use nilvara_types::{
     Hash, Rejections, SnapshotMetadata, Transaction, merkle,
 };
 
+use super::SyncSetup;
+
 /// Transactions that take more than this multiple of their block's length in memory are kept only once it is verified.
 const MAX_UNVERIFIED_EXPANSION: usize = 5;
 
@@ -19,25 +21,25 @@ pub fn verify_certificate(keyring: &dyn Keyring, checkpoint: &Checkpoint, certif
     Ok(())
 }
 
+fn verify_signatures(setup: &SyncSetup, checkpoint: &Checkpoint, proof: &FinalityProof) -> Result<()> {
+    Ok(checkpoint
+        .verify_signatures(proof, &setup.confirmed_recoveries, |claims| setup.keyring.verify_claims(claims))?)
+}
+
 /// Returns a proof whose first header is at `height`, within the epoch of `checkpoint`.
-pub fn verify_proof(
-    keyring: &dyn Keyring,
-    checkpoint: &Checkpoint,
-    height: u64,
-    bytes: &[u8],
-) -> Result<FinalityProof> {
+pub fn verify_proof(setup: &SyncSetup, checkpoint: &Checkpoint, height: u64, bytes: &[u8]) -> Result<FinalityProof> {
     let proof: FinalityProof = borsh::from_slice(bytes)?;
     let first_height = checkpoint.check_finality_headers(&proof)?.height;
     ensure!(first_height == height, "the proof starts at height {first_height}, expected {height}");
-    verify_certificate(keyring, checkpoint, &proof.certificate)?;
+    verify_signatures(setup, checkpoint, &proof)?;
     Ok(proof)
 }
 
 /// Returns the proof that closes the epoch of `checkpoint`, and the next checkpoint.
-pub fn verify_epoch(keyring: &dyn Keyring, checkpoint: &Checkpoint, bytes: &[u8]) -> Result<(EpochProof, Checkpoint)> {
+pub fn verify_epoch(setup: &SyncSetup, checkpoint: &Checkpoint, bytes: &[u8]) -> Result<(EpochProof, Checkpoint)> {
     let proof: EpochProof = borsh::from_slice(bytes)?;
     let next_checkpoint = checkpoint.check_epoch_headers(&proof)?;
-    verify_certificate(keyring, checkpoint, &proof.finality.certificate)?;
+    verify_signatures(setup, checkpoint, &proof.finality)?;
     Ok((proof, next_checkpoint))
 }
 

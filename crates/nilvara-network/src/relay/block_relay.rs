@@ -91,6 +91,8 @@ impl BlockRelay {
         match message {
             ConsensusMessage::Certificate(certificate) => self.certificates.broadcast_certificate(certificate),
             ConsensusMessage::Block(block) => self.unsent_blocks.push((block, source)),
+            // The engine passes it to single peers once it is durable.
+            ConsensusMessage::Recovery(_) => {}
             other => tracing::warn!("dropped the broadcast of {other:?}, which is only sent to one peer"),
         }
     }

@@ -172,7 +172,8 @@ impl Frame {
                 2 * batch.signatures.len() + (batch.announcements.0.len() + batch.requests.0.len()) / 4
             }
             Self::Block(BlockFrame::CompactBlock(block)) => block.compute_cost(),
-            Self::Block(BlockFrame::Message(message)) => match **message {
+            Self::Block(BlockFrame::Message(message)) => match &**message {
+                ConsensusMessage::Recovery(message) => 300 + 30 * message.count_signatures(),
                 ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_) => 300,
                 _ => 0,
             },

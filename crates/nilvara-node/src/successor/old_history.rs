@@ -31,7 +31,7 @@ impl StoppedNode {
                 && range.verify_blocks(checkpoint).is_ok()
             {
                 let headers = [last.header()].into_iter().chain(&range.later_headers).cloned().collect();
-                let proof = FinalityProof { headers, certificate: range.certificate.clone() };
+                let proof = FinalityProof::new(headers, range.certificate.clone());
                 self.store.append_finalization(&blocks, &proof, range.next_table.as_ref())?;
                 self.store.commit()?;
             }

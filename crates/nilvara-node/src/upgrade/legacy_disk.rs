@@ -159,7 +159,7 @@ mod tests {
         let header = BlockHeader { height: height + 1, parent, timestamp_ms, ..executed.block.header().clone() };
         executed.block = Block::from_header(header).into();
         let certificate = reader.read_finality_proof(height).unwrap().into_option().unwrap().certificate;
-        let proof = FinalityProof { headers: vec![executed.block.header().clone()], certificate };
+        let proof = FinalityProof::new(vec![executed.block.header().clone()], certificate);
         store.append_finalization(&[(executed, risk)], &proof, Some(&genesis.build_signer_table())).unwrap();
         store.commit().unwrap();
         drop(store);

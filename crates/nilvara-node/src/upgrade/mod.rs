@@ -292,8 +292,7 @@ impl UpgradeWorker {
         {
             let signer_risk = state.agreement.checkpoint.table.compute_reported_risk(&self.context.genesis);
             let risk = BlockRisk { vote_risk: None, signer_risk };
-            let proof =
-                FinalityProof { headers: vec![self.old_blocks[&base.hash].block.header().clone()], certificate };
+            let proof = FinalityProof::new(vec![self.old_blocks[&base.hash].block.header().clone()], certificate);
             let next_table = compute_next_table(&self.context.genesis, &self.context.store, &branch)?;
             let blocks = branch.into_iter().map(|executed| (executed.clone(), risk)).collect();
             let (batch, origin) =

@@ -77,6 +77,7 @@ impl Cluster {
             SyncEffect::StartEngine | SyncEffect::ResolveConflict { .. } => {
                 unreachable!("a simulated node requires no boundary")
             }
+            SyncEffect::UnconfirmedRecovery(_) => unreachable!("no simulated operator approves a recovery"),
             SyncEffect::Engine(input) => self.handle_input(index, input),
             SyncEffect::StoreBatch(batch) => {
                 let blocks = Vec::from_iter(batch.blocks.into_iter().map(|(executed, _)| executed.block));

@@ -171,7 +171,7 @@ impl Fixture {
         let (block, epoch) = (&self.get_block(height).block, (height - 1) / EPOCH_LENGTH);
         let boundary = self.get_block(epoch * EPOCH_LENGTH + 1).block.parent();
         let statement = Statement { epoch, boundary, height, block: block.hash(), phase: Phase::Commit };
-        FinalityProof { headers: vec![block.header().clone()], certificate: self.sign_statement(statement) }
+        FinalityProof::new(vec![block.header().clone()], self.sign_statement(statement))
     }
 
     pub fn create_metadata(&self, height: u64) -> SnapshotMetadata {

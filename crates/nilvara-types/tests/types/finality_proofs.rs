@@ -46,6 +46,7 @@ impl Fixture {
         FinalityProof {
             headers: self.headers[proven_height - 1..certified_height].to_vec(),
             certificate: self.build_certificate(self.build_statement(certified_height), &[0, 1, 3]),
+            recoveries: Vec::new(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_consensus::{Conflict, Input};
-use nilvara_types::{EpochProof, ExecutedBlock, FinalityProof, PeerId};
+use nilvara_types::{EpochProof, ExecutedBlock, PeerId};
 
 use crate::sync::{
     test_history::{TestHistory, create_key},
@@ -120,8 +120,7 @@ impl<'a> Driver<'a> {
                 for (executed, risk) in batch.blocks.into_iter().rev() {
                     assert_eq!(risk.vote_risk, None);
                     headers.insert(0, executed.block.header().clone());
-                    let proof =
-                        FinalityProof { headers: headers.clone(), certificate: batch.proof.certificate.clone() };
+                    let proof = batch.proof.replace_headers(headers.clone());
                     history.proofs.insert(executed.block.height(), proof);
                     assert!(history.blocks.insert(executed.block.height(), executed).is_none());
                 }
@@ -157,6 +156,7 @@ impl<'a> Driver<'a> {
             SyncEffect::ResolveConflict { checkpoint_height } => {
                 self.unresolved_conflict_heights.retain(|height| *height > checkpoint_height)
             }
+            SyncEffect::UnconfirmedRecovery(_) => unreachable!("no test history has a recovery"),
             SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
             SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),
             SyncEffect::Engine(Input::Conflict(conflict)) => {
