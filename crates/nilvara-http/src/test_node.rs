@@ -6,7 +6,9 @@ use futures::future::BoxFuture;
 use nilvara_api::{Cursor, PeerView};
 use nilvara_config::{ApiConfig, FileError};
 use nilvara_consensus::ConsensusStatus;
-use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
+use nilvara_ledger::{
+    Admission, BlockContext, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter,
+};
 use nilvara_storage::{ArchiveWriter, SnapshotMetadata, Store, StoreOptions, StoreReader};
 use nilvara_types::*;
 use parking_lot::Mutex;
@@ -293,7 +295,9 @@ impl TestNode {
         let (ledger, _) = &mut *self.backend.writers.lock();
         let (parent, height) = (ledger.final_hash(), ledger.final_height() + 1);
         let body = BlockBody { votes: vec![Vote::new(parent, self.backend.miner(), 0, 0)], ..BlockBody::default() };
-        let built = ledger.build_payload(parent, height, &body.list_rewarded_miners(), selection).unwrap();
+        let built = ledger
+            .build_payload(BlockContext::new(parent, height, height * 1_000), &body.list_rewarded_miners(), selection)
+            .unwrap();
         let header = BlockHeader {
             version: BLOCK_VERSION,
             height,

@@ -14,7 +14,9 @@ use std::{
 
 use clap::Parser;
 use hdrhistogram::Histogram;
-use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
+use nilvara_ledger::{
+    Admission, BlockContext, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter,
+};
 use nilvara_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -167,7 +169,11 @@ fn main() {
         let lane_indexes = (first_index..lane_count).take(FILL_BLOCK_LENGTH);
         let transactions: Vec<_> =
             lane_indexes.map(|index| create_transaction(&arguments, &mut sequences, index, &mut rng)).collect();
-        let built = ledger.build_payload(tip.hash(), tip.height() + 1, &[], Selection::Given(&transactions));
+        let built = ledger.build_payload(
+            BlockContext::new(tip.hash(), tip.height() + 1, 0),
+            &[],
+            Selection::Given(&transactions),
+        );
         tip = create_child(&tip, built.unwrap().commitment());
         ledger.apply_final(&tip, Arc::new(transactions)).unwrap();
     }
@@ -187,7 +193,7 @@ fn main() {
             assert!(results.iter().all(|result| *result == Ok(Admission::Admitted)));
             let selection = Selection::Mempool { arrived_by: now, max_bytes: u64::MAX };
             let built = timings.measure_stage("build (leader only)", || {
-                ledger.build_payload(tip.hash(), tip.height() + 1, &[], selection)
+                ledger.build_payload(BlockContext::new(tip.hash(), tip.height() + 1, 0), &[], selection)
             });
             tip = create_child(&tip, built.unwrap().commitment());
             let create_rival = |timestamp_ms| {
@@ -213,8 +219,9 @@ fn main() {
         queries.join().unwrap()
     });
 
-    let built = timings
-        .measure_stage("state root", || ledger.build_payload(tip.hash(), tip.height() + 1, &[], Selection::Given(&[])));
+    let built = timings.measure_stage("state root", || {
+        ledger.build_payload(BlockContext::new(tip.hash(), tip.height() + 1, 0), &[], Selection::Given(&[]))
+    });
     tip = create_child(&tip, built.unwrap().commitment());
     for hash in tentative_blocks {
         ledger.finalize_block(&hash).unwrap();

@@ -3,20 +3,31 @@
 use std::time::Duration;
 
 use nilvara_types::{
-    Amount, Asset, AssetId, Genesis, InvalidKey, NATIVE_ASSET, Operation, Transaction, TransactionBody,
+    Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, NATIVE_ASSET, PAYMENT_WINDOW_HEIGHTS, PaymentId,
+    Transaction,
 };
 
 use crate::{
+    WindowError,
+    capacity::Pool,
     cell::TipDifferences,
     execution::{check_signer_order, find_unknown_asset, is_noncanonical_exchange, list_credits},
     policy::Policies,
-    pricing::{InclusionPrice, compute_byte_reserve, compute_minimum_fee},
+    pricing::{InclusionPrice, PriceSchedule, compute_byte_reserve, compute_minimum_fee},
     tables::{CellKey, Field, Tables},
 };
 
 /// The limit on admitted transactions that compete for one slot.
 pub const MAX_SLOT_CANDIDATES: usize = 4;
+/// The limit on pending batches with one payment id. Cancellations may double their number.
+pub const MAX_PAYMENT_ATTEMPTS: usize = 16;
+/// A batch waits if its checked height is at most this far above the final height. Its client has asked a faster node.
+const MAX_CHECKED_HEIGHT_LEAD: u64 = 64;
+/// A batch with a greater lead is limited like a transaction that follows a gap.
+const MAX_EXECUTABLE_LEAD: u64 = 16;
 
+/// The memory of one payment in the index of pending batches.
+const PAYMENT_OVERHEAD_BYTES: usize = 16;
 /// The memory of one transaction and its index entries, beyond its encoded length and its operations.
 const ENTRY_OVERHEAD_BYTES: usize = 576;
 
@@ -78,7 +89,7 @@ pub enum AdmissionError {
          transfer the native currency to the sender first"
     )]
     CannotPayFee { balance: Amount, required: u128 },
-    /// Only with a fee of 0. Any other gives [`Self::CannotPayFee`].
+    /// Only with a fee of 0, or with a fee payer in a full ledger. Otherwise [`Self::CannotPayFee`].
     #[error("the sender has no account on this network; transfer any currency to the sender first")]
     UnknownSender,
     #[error(
@@ -97,10 +108,32 @@ pub enum AdmissionError {
     Unauthorized,
     #[error("{MAX_SLOT_CANDIDATES} other transactions with this sender, lane and sequence are pending")]
     TooManyConflicts,
+    #[error("checked_height is {checked_height}, expected at least {min_checked_height}; look the payments up again")]
+    OutdatedBatch { checked_height: u64, min_checked_height: u64 },
+    /// This batch or other attempts are final.
+    #[error("the payment ids have an outcome above checked_height {checked_height}; look them up again")]
+    PaymentsDecided { checked_height: u64 },
+    #[error("checked_height is {checked_height}, but this node's final height is only {final_height}; retry later")]
+    CheckedHeightAhead { checked_height: u64, final_height: u64 },
+    #[error("{MAX_PAYMENT_ATTEMPTS} other batches with payment id {0} are pending; retry later")]
+    TooManyAttempts(PaymentId),
+    #[error("guards and the lanes from 31744 to 32767 are retired; upgrade the client, or sign in another lane")]
+    RetiredFormat,
     #[error("the sender's waiting transactions exceed its share of the mempool; retry later")]
     SenderLimit,
     #[error("the mempool is full; retry later")]
     Full,
+}
+
+impl From<WindowError> for AdmissionError {
+    fn from(error: WindowError) -> Self {
+        match error {
+            WindowError::Outdated { checked_height, min_checked_height } => {
+                Self::OutdatedBatch { checked_height, min_checked_height }
+            }
+            WindowError::Decided { checked_height } => Self::PaymentsDecided { checked_height },
+        }
+    }
 }
 
 impl AdmissionError {
@@ -119,21 +152,30 @@ impl AdmissionError {
 
     /// Returns whether the same transaction is likely to be admitted once blocks have drained the mempool.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::SenderLimit | Self::Full | Self::PrepaidLanesPending)
+        matches!(
+            self,
+            Self::SenderLimit
+                | Self::Full
+                | Self::PrepaidLanesPending
+                | Self::CheckedHeightAhead { .. }
+                | Self::TooManyAttempts(_)
+        )
     }
 }
 
-/// What the state says about the sender of a transaction.
+/// What the state says about the paying account of a transaction.
 #[derive(Clone, Copy, Default)]
 pub struct SenderState {
     /// No block can contain a transaction of a sender without an account, even with a fee of 0.
     pub has_account: bool,
     /// The next sequence of the transaction's lane in the final state.
     pub next_sequence: u64,
+    /// Whether the transaction is a batch whose checked height is far above the final height.
+    pub is_ahead: bool,
     /// Whether no block can open that lane.
     pub is_lane_unavailable: bool,
     pub native_balance: Amount,
-    /// Present if the transaction opens a lane, or if its fee does not pay for its bytes.
+    /// Present if the transaction opens a lane or its sender's account, or if its fee does not pay for its bytes.
     pub inclusion_price: Option<InclusionPrice>,
 }
 
@@ -141,38 +183,79 @@ impl SenderState {
     /// With `tip`, the native balance is the larger of the final one and that at the tip.
     #[inline]
     pub fn read(genesis: &Genesis, tables: &Tables, tip: Option<&TipDifferences>, transaction: &Transaction) -> Self {
-        let (body, byte_reserve) = (transaction.body(), compute_byte_reserve(genesis.operation_fee, transaction));
-        let Some(account) = tables.find_account(&body.sender) else { return Self::default() };
+        let Some(account) = tables.find_account(transaction.get_paying_account()) else { return Self::default() };
         let read_balance = |index| {
             let cell = &tables.cells[index];
             tip.map_or(0, |tip| tip.compute_tip_value(index, cell)).max(cell.final_value)
         };
-        let lane = CellKey { account, field: Field::Sequence(body.lane) };
-        let next_sequence = tables.get_final_cell_value(lane);
-        Self {
+        let balance_key = CellKey { account, field: Field::Balance(NATIVE_ASSET) };
+        let state = Self {
             has_account: true,
-            next_sequence,
-            is_lane_unavailable: next_sequence == 0
-                && InclusionPrice::new(genesis, tables, lane, 0).compute_required_balance(1, 0).is_none(),
-            native_balance: tables
-                .find_cell(CellKey { account, field: Field::Balance(NATIVE_ASSET) })
-                .map_or(0, read_balance),
-            inclusion_price: (body.sequence == 0 || byte_reserve > 0)
-                .then(|| InclusionPrice::new(genesis, tables, lane, byte_reserve)),
+            native_balance: tables.find_cell(balance_key).map_or(0, read_balance),
+            ..Self::default()
+        };
+        let byte_reserve = compute_byte_reserve(genesis.operation_fee, transaction);
+        match transaction.content() {
+            Content::Plain(plain) => {
+                let lane = CellKey { account, field: Field::Sequence(plain.body.lane) };
+                let next_sequence = tables.get_final_cell_value(lane);
+                Self {
+                    next_sequence,
+                    is_lane_unavailable: next_sequence == 0
+                        && InclusionPrice::new(genesis, tables, lane, 0).compute_required_balance(1, 0).is_none(),
+                    inclusion_price: (plain.body.sequence == 0 || byte_reserve > 0)
+                        .then(|| InclusionPrice::new(genesis, tables, lane, byte_reserve)),
+                    ..state
+                }
+            }
+            Content::Batch(signed) => {
+                let account_price = match signed.batch.fee_payer {
+                    Some(_) if tables.find_account(&signed.batch.sender).is_none() => {
+                        PriceSchedule::from_final_state(genesis, tables).compute_row_price(Pool::Accounts)
+                    }
+                    _ => Some(0),
+                };
+                let reserve = byte_reserve.saturating_add(account_price.unwrap_or(0));
+                Self {
+                    has_account: account_price.is_some(),
+                    is_ahead: signed.batch.checked_height > tables.final_height + MAX_EXECUTABLE_LEAD,
+                    inclusion_price: (reserve > 0).then(|| InclusionPrice::new(genesis, tables, balance_key, reserve)),
+                    ..state
+                }
+            }
         }
     }
 }
 
-/// Returns an upper bound on the native units that the operations of `body` debit from its sender.
-pub fn sum_native_payments(body: &TransactionBody) -> u128 {
-    list_credits(body).filter(|&(_, asset, _)| *asset == Asset::NATIVE).map(|(_, _, amount)| u128::from(amount)).sum()
+/// Returns an upper bound on the native units that the operations of `transaction` debit from its paying account.
+pub fn sum_native_payments(transaction: &Transaction) -> u128 {
+    if transaction.as_batch().is_some_and(|batch| batch.fee_payer.is_some() && batch.find_trade().is_none()) {
+        return 0;
+    }
+    let native_credits = list_credits(transaction).filter(|&(_, asset, _)| *asset == Asset::NATIVE);
+    native_credits.map(|(_, _, amount)| u128::from(amount)).sum()
 }
 
 pub fn estimate_memory(transaction: &Transaction) -> usize {
-    ENTRY_OVERHEAD_BYTES + transaction.encoded_length() + transaction.body().operations.len() * size_of::<Operation>()
+    let index_bytes = transaction.as_batch().map_or(0, |batch| batch.payments.len() * PAYMENT_OVERHEAD_BYTES);
+    ENTRY_OVERHEAD_BYTES + transaction.encoded_length() + transaction.compute_operation_bytes() + index_bytes
 }
 
-/// Checks the rules whose violation is permanent: no honest leader will include the transaction.
+/// Checks the batch's checked height, as far as the final height alone decides.
+fn check_height_range(tables: &Tables, batch: &Batch) -> Result<(), AdmissionError> {
+    let (checked_height, final_height) = (batch.checked_height, tables.final_height);
+    if checked_height > final_height + MAX_CHECKED_HEIGHT_LEAD {
+        return Err(AdmissionError::CheckedHeightAhead { checked_height, final_height });
+    }
+    let window_start = if batch.is_long_lived { 0 } else { (final_height + 1).saturating_sub(PAYMENT_WINDOW_HEIGHTS) };
+    let min_checked_height = window_start.max(tables.last_legacy_height.unwrap_or(0));
+    if checked_height < min_checked_height {
+        return Err(AdmissionError::OutdatedBatch { checked_height, min_checked_height });
+    }
+    Ok(())
+}
+
+/// Checks the rules that keep every honest leader from including the transaction after the final block.
 #[inline]
 pub fn check_includable(
     genesis: &Genesis,
@@ -180,29 +263,30 @@ pub fn check_includable(
     tip: Option<&TipDifferences>,
     transaction: &Transaction,
 ) -> Result<SenderState, AdmissionError> {
-    let body = transaction.body();
-    check_signer_order(body)?;
-    list_credits(body).try_for_each(|(recipient, ..)| recipient.check_order())?;
-    if is_noncanonical_exchange(genesis, body) {
+    check_signer_order(transaction)?;
+    list_credits(transaction).try_for_each(|(recipient, ..)| recipient.check_order())?;
+    if is_noncanonical_exchange(genesis, transaction) {
         return Err(AdmissionError::NoncanonicalExchange);
     }
-    if let Some(asset) = find_unknown_asset(genesis, body) {
+    if let Some(asset) = find_unknown_asset(genesis, transaction) {
         return Err(AdmissionError::UnknownAsset(asset));
     }
     let minimum = compute_minimum_fee(genesis, transaction);
-    if u128::from(body.fee) < minimum {
-        return Err(AdmissionError::FeeTooLow { fee: body.fee, minimum });
+    if u128::from(transaction.fee()) < minimum {
+        return Err(AdmissionError::FeeTooLow { fee: transaction.fee(), minimum });
     }
     let state = SenderState::read(genesis, tables, tip, transaction);
-    if body.sequence < state.next_sequence {
-        return Err(AdmissionError::SequenceConsumed { sequence: body.sequence, next_sequence: state.next_sequence });
+    let (sequence, next_sequence) = (transaction.id().sequence, state.next_sequence);
+    match transaction.as_batch() {
+        Some(batch) => check_height_range(tables, batch).map(|()| state),
+        None if sequence < next_sequence => Err(AdmissionError::SequenceConsumed { sequence, next_sequence }),
+        None => Ok(state),
     }
-    Ok(state)
 }
 
 /// Returns whether the signers control the sender in the final state or at the tip. A peer that relays the transaction
 /// may have finalized more blocks than this node, or fewer.
 #[inline]
 pub fn is_admissible_signer(tables: &Tables, tip: &TipDifferences, transaction: &Transaction) -> bool {
-    [None, Some(tip)].into_iter().any(|tip| Policies { tables, tip }.is_sender_authorized(transaction))
+    [None, Some(tip)].into_iter().any(|tip| Policies { tables, tip }.is_transaction_authorized(transaction))
 }

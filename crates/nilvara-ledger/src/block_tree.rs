@@ -3,11 +3,13 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_types::{Hash, Payload, Rejections, Transaction};
+use nilvara_types::{Content, Hash, Payload, PlainTransaction, Rejections, SignedBatch, Transaction};
 
 use crate::{
-    PayloadError, SnapshotManifest,
+    BlockContext, PayloadError,
+    execution::BATCH_RULES_VERSION,
     prefetch::{BATCH_OPERATION_COUNT, prefetch_senders},
+    snapshot::StateSummary,
     state::{Delta, State},
     tables::Field,
 };
@@ -27,7 +29,7 @@ pub struct TentativeBlock {
     pub payload: ExecutedPayload,
     pub delta: Arc<Delta>,
     /// Present at snapshot heights.
-    pub manifest: Option<SnapshotManifest>,
+    pub summary: Option<StateSummary>,
 }
 
 /// What lets a search for candidates skip a rival block without reading its transactions.
@@ -62,13 +64,20 @@ impl BlockTree {
         self.blocks.get(hash).ok_or(PayloadError::UnknownBlock(*hash))
     }
 
-    /// `hash` is a tentative block or the final block.
-    pub fn get_version(&self, hash: &Hash) -> Result<u8, PayloadError> {
-        Ok(if *hash == self.final_hash { self.final_version } else { self.get_block(hash)?.version })
+    /// Checks that a block with `context` can follow its parent, and returns the parent's version.
+    pub fn check_context(&self, context: BlockContext) -> Result<u8, PayloadError> {
+        let BlockContext { parent, height, version, .. } = context;
+        self.check_parent(&parent, height)?;
+        let parent_version =
+            if parent == self.final_hash { self.final_version } else { self.get_block(&parent)?.version };
+        if version < BATCH_RULES_VERSION && parent_version >= BATCH_RULES_VERSION {
+            return Err(PayloadError::Version { version, parent_version });
+        }
+        Ok(parent_version)
     }
 
     /// Checks that `parent` is known and that its children have `height`.
-    pub fn check_parent(&self, parent: &Hash, height: u64) -> Result<(), PayloadError> {
+    fn check_parent(&self, parent: &Hash, height: u64) -> Result<(), PayloadError> {
         let expected = 1 + if *parent == self.final_hash { self.final_height } else { self.get_block(parent)?.height };
         if height == expected { Ok(()) } else { Err(PayloadError::Height { height, expected }) }
     }
@@ -172,12 +181,17 @@ impl BlockTree {
         rivals.map(|(hash, _)| &self.blocks[hash])
     }
 
-    /// Records the rival blocks whose slots are all consumed at the tip, so that its descendants skip them.
+    /// Records the rival blocks whose slots and payment ids are all consumed at the tip, so that its descendants skip them.
     pub fn mark_superseded_rivals(&mut self, state: &State) {
         let tables = state.tables.read();
-        let is_consumed = |transaction: &Transaction| {
-            let body = transaction.body();
-            body.sequence < tables.get_tip_value(&state.tip, &body.sender, Field::Sequence(body.lane))
+        let height = self.final_height + self.active_branch.len() as u64;
+        let is_consumed = |transaction: &Transaction| match transaction.content() {
+            Content::Plain(PlainTransaction { body, .. }) => {
+                body.sequence < tables.get_tip_value(&state.tip, &body.sender, Field::Sequence(body.lane))
+            }
+            Content::Batch(SignedBatch { batch, .. }) => {
+                state.payments.list_skips(batch, tables.find_account(&batch.sender), height + 1, height).is_err()
+            }
         };
         let is_batch_consumed = |batch: &[Transaction]| {
             if !batch.last().is_some_and(is_consumed) {

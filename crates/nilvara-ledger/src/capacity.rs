@@ -11,6 +11,7 @@ use crate::tables::{AccountIndex, CellIndex, CellKey, Field, Tables};
 /// A pool has its base price until two thirds of these steps are used. The price doubles with each further step.
 const STEP_COUNT: u64 = 48;
 const BASE_PRICE_STEP_COUNT: u64 = 32;
+const ACCOUNTS_PER_RETENTION: u64 = 4;
 /// The lanes that clients derive from a reference or an idempotency key.
 pub const SHARED_LANES: Range<u16> = 31_744..32_768;
 /// This many accounts, in creation order, can always create their [`SHARED_LANES`], guards and policy.
@@ -99,6 +100,11 @@ impl Capacity {
     #[inline]
     pub fn get_limit(self, pool: Pool) -> u64 {
         pool.get_capacity_factor().map_or(u64::MAX, |factor| self.0.saturating_mul(factor))
+    }
+
+    /// Returns the limit on the number of retention records.
+    pub fn get_retention_limit(self) -> u64 {
+        self.0.div_ceil(ACCOUNTS_PER_RETENTION)
     }
 
     /// Returns whether three quarters of `pool` are used, so that rewards and guards create no rows in it.

@@ -2,6 +2,8 @@
 
 use nilvara_types::{Amount, AssetId, Hash, InvalidKey};
 
+use crate::WindowError;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
     #[error("the opening balances do not match the genesis opening_balances_hash")]
@@ -29,19 +31,25 @@ pub enum InclusionError {
     SequenceConsumed { sequence: u64, next_sequence: u64 },
     #[error("sequence {sequence} leaves a gap, the lane's next sequence is {next_sequence}")]
     SequenceGap { sequence: u64, next_sequence: u64 },
-    #[error("the sender's native balance is below the fee of {fee}")]
+    #[error("the paying account's native balance is below the fee of {fee}")]
     CannotPayFee { fee: Amount },
-    #[error("the sender's native balance is below its reserve with this transaction's new lane and bytes")]
+    #[error("the paying account's native balance is below its reserve with this transaction's new rows and bytes")]
     CannotCoverReserve,
     #[error("the transaction opens a lane beyond the ledger's capacity")]
     LaneCapacity,
-    #[error("the signers do not satisfy the sender's signing policy")]
+    #[error("the sender has no account, and a new one exceeds the ledger's capacity")]
+    AccountCapacity,
+    #[error("checked_height {0} is not below the block's height")]
+    CheckedHeightAhead(u64),
+    #[error(transparent)]
+    Window(#[from] WindowError),
+    #[error("the signers do not satisfy the signing policy of the sender or the fee payer")]
     Unauthorized,
-    #[error("transaction version 3 needs block version 3")]
+    #[error("the block's version does not allow the transaction's version, guard or lane")]
     TransactionVersion,
     #[error("the block exceeds its limit on new state")]
     GrowthLimit,
-    #[error("the block exceeds its limit on operations")]
+    #[error("the block exceeds its limit on operations or payments")]
     OperationLimit,
 }
 
@@ -51,7 +59,9 @@ pub enum PayloadError {
     UnknownBlock(Hash),
     #[error("block {0} is not a child of the last final block")]
     NotChildOfFinal(Hash),
-    #[error("the block's parent, height, rewarded miners or commitment differ from those of the built payload")]
+    #[error(
+        "the block's parent, height, version, time, rewarded miners or commitment differ from those of the built payload"
+    )]
     BuiltPayloadMismatch,
     #[error("the payload has {actual} transactions, the header states {stated}")]
     TransactionCount { actual: usize, stated: u32 },
@@ -59,6 +69,8 @@ pub enum PayloadError {
     TransactionsRoot,
     #[error("height is {height}, expected {expected}")]
     Height { height: u64, expected: u64 },
+    #[error("version is {version}, but the parent has version {parent_version}")]
+    Version { version: u8, parent_version: u8 },
     #[error("the payload has {byte_count} bytes, max_payload_bytes is {limit}")]
     TooLarge { byte_count: u64, limit: u64 },
     #[error("transaction {index}: {cause}")]

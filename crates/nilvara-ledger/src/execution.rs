@@ -1,19 +1,23 @@
 //! The rules that execute the rewards and transactions of one block.
 
-use std::borrow::Borrow;
+mod batches;
+
+use std::{borrow::Borrow, ops::RangeInclusive};
 
 use nilvara_types::{
-    Amount, Asset, AssetId, Genesis, InvalidKey, Operation, PublicKey, Rejection, RejectionReason, Rejections,
-    Transaction, TransactionBody,
+    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, Operation, PlainTransaction, PublicKey, Rejection,
+    RejectionReason, Rejections, Transaction, TransactionBody, TransactionId,
 };
 
 use crate::{
-    InclusionError, PayloadError,
+    BlockContext, InclusionError, PayloadError,
+    block_context::LedgerClock,
     capacity::{CAPACITY_KEY, Capacity, Pool},
     operations::Failure,
     prefetch::split_batches,
     pricing::{
-        PriceSchedule, compute_byte_reserve, compute_max_growth_units, compute_max_operation_count, compute_minimum_fee,
+        PriceSchedule, compute_byte_reserve, compute_max_growth_units, compute_max_operation_count,
+        compute_max_payment_count, compute_minimum_fee,
     },
     state::{Delta, DeltaWriter, Savepoint, State},
     tables::{AccountIndex, CellKey, Field},
@@ -21,39 +25,75 @@ use crate::{
 
 /// The first block version with the rules that `docs/ledger.md` marks as new in version 3.
 pub const RULES_VERSION: u8 = 3;
+/// The first block version with batches.
+pub const BATCH_RULES_VERSION: u8 = 4;
 
-/// Checks that no account which authorizes `body` is one for which anyone can sign.
-pub fn check_signer_order(body: &TransactionBody) -> Result<(), InvalidKey> {
-    body.find_exchange().map_or(Ok(()), |exchange| exchange.terms.maker.check_order())?;
-    body.sender.check_order()
+/// Yields the sender, and then any maker or fee payer.
+pub fn list_authorizers(transaction: &Transaction) -> impl Iterator<Item = &PublicKey> {
+    let other = match transaction.content() {
+        Content::Plain(plain) => plain.body.find_exchange().map(|exchange| &exchange.terms.maker),
+        Content::Batch(signed) => signed.batch.fee_payer.as_ref(),
+    };
+    std::iter::once(transaction.sender()).chain(other)
 }
 
-/// Returns whether `body` is an exchange that its terms do not fully determine. Such a variant has another id, so the
-/// maker would see a conflict for an exchange that has settled.
-pub fn is_noncanonical_exchange(genesis: &Genesis, body: &TransactionBody) -> bool {
-    matches!(body.operations.as_slice(), [Operation::Exchange(exchange)]
-        if (body.fee, body.expiry_height) != (genesis.operation_fee, exchange.terms.expiry_height))
+/// Checks that no account which authorizes `transaction` is one for which anyone can sign.
+pub fn check_signer_order(transaction: &Transaction) -> Result<(), InvalidKey> {
+    list_authorizers(transaction).try_for_each(PublicKey::check_order)
 }
 
-pub fn find_unknown_asset(genesis: &Genesis, body: &TransactionBody) -> Option<AssetId> {
-    list_credits(body).find_map(|(_, asset, _)| match *asset {
+/// Returns whether `transaction` is an exchange that its terms do not fully determine. A plain variant has another id, so the
+/// maker would see a conflict for an exchange that has settled. In a batch, the maker sets the fee that the taker pays.
+pub fn is_noncanonical_exchange(genesis: &Genesis, transaction: &Transaction) -> bool {
+    match transaction.content() {
+        Content::Plain(PlainTransaction { body, .. }) => body.find_exchange().is_some_and(|exchange| {
+            (body.fee, body.expiry_height) != (genesis.operation_fee, exchange.terms.expiry_height)
+        }),
+        Content::Batch(signed) => signed.batch.find_trade().is_some() && signed.batch.fee != genesis.operation_fee,
+    }
+}
+
+pub fn find_unknown_asset(genesis: &Genesis, transaction: &Transaction) -> Option<AssetId> {
+    list_credits(transaction).find_map(|(_, asset, _)| match *asset {
         Asset::Genesis(id) if usize::from(id) >= genesis.currencies.len() => Some(id),
         _ => None,
     })
 }
 
-/// Returns the (recipient, asset, amount) of every payment that `body` makes if it settles.
+/// Returns the (recipient, asset, amount) of every payment that `transaction` makes if it settles.
 #[inline]
-pub fn list_credits(body: &TransactionBody) -> impl Iterator<Item = (&PublicKey, &Asset, Amount)> {
-    let transfers = body.operations.iter().filter_map(|operation| match operation {
+pub fn list_credits(transaction: &Transaction) -> impl Iterator<Item = (&PublicKey, &Asset, Amount)> {
+    let (operations, payments, taker_leg) = match transaction.content() {
+        Content::Plain(PlainTransaction { body, .. }) => {
+            let terms = body.find_exchange().map(|exchange| &exchange.terms);
+            (&body.operations[..], &[][..], terms.map(|terms| (&terms.maker, &terms.taker_asset, terms.taker_amount)))
+        }
+        Content::Batch(signed) => {
+            let (maker, trade) = (&signed.batch.sender, signed.batch.find_trade());
+            (&[][..], &signed.batch.payments[..], trade.map(|trade| (maker, &trade.taker_asset, trade.taker_amount)))
+        }
+    };
+    let operations = operations.iter().filter_map(|operation| match operation {
         Operation::Transfer(transfer) => Some((&transfer.recipient, &transfer.asset, transfer.amount)),
         Operation::Exchange(exchange) => {
             Some((&exchange.terms.taker, &exchange.terms.maker_asset, exchange.terms.maker_amount))
         }
         Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) | Operation::Guard(_) => None,
     });
-    let terms = body.find_exchange().map(|exchange| &exchange.terms);
-    transfers.chain(terms.map(|terms| (&terms.maker, &terms.taker_asset, terms.taker_amount)))
+    let payments = payments.iter().filter_map(|payment| match &payment.action {
+        Action::Transfer(transfer) => Some((&transfer.recipient, &transfer.asset, transfer.amount)),
+        Action::Exchange(trade) => Some((&trade.taker, &trade.maker_asset, trade.maker_amount)),
+        Action::SetPolicy(_) | Action::Cancel | Action::Close | Action::Retain(_) => None,
+    });
+    operations.chain(payments).chain(taker_leg)
+}
+
+/// Returns whether a block of `version` can contain `transaction`.
+fn is_allowed_in_version(transaction: &Transaction, version: u8) -> bool {
+    match transaction.as_plain() {
+        None => version >= BATCH_RULES_VERSION,
+        Some(plain) => version >= RULES_VERSION || (plain.approvals().is_none() && plain.body.find_guard().is_none()),
+    }
 }
 
 pub fn count_payload_bytes(transactions: &[Transaction]) -> u64 {
@@ -67,30 +107,39 @@ pub enum Overdraft {
     Defer,
 }
 
+impl Overdraft {
+    fn defers(self, reason: RejectionReason) -> bool {
+        self == Self::Defer
+            && matches!(reason, RejectionReason::InsufficientFunds | RejectionReason::InsufficientReserve)
+    }
+}
+
 pub enum Execution<'a> {
-    /// The transaction has settled or is rejected.
+    /// `is_settled` tells whether the transaction, or any payment of a batch, has taken effect.
     Included { is_settled: bool },
     /// The state is unchanged. A credit to `debtor` may let the transaction settle.
     Deferred { debtor: &'a PublicKey },
 }
 
-#[derive(Clone, Copy)]
-pub struct BlockVersions {
-    pub parent: u8,
-    pub child: u8,
+pub struct ExecutionResults {
+    pub delta: Delta,
+    pub rejections: Rejections,
+    /// The ledger times with which the block has the same results.
+    pub equivalent_times: RangeInclusive<u64>,
 }
 
 /// Executes one child of the tip.
 pub struct Executor<'a> {
     genesis: &'a Genesis,
     writer: DeltaWriter<'a>,
-    /// Whether the block's version is at least [`RULES_VERSION`].
-    has_current_rules: bool,
+    version: u8,
     height: u64,
+    clock: LedgerClock,
     prices: PriceSchedule,
     /// The limit on [`DeltaWriter::growth_units`].
     max_growth_units: u64,
     free_operation_count: u64,
+    free_payment_count: u64,
     transaction_count: u32,
     rejections: Rejections,
 }
@@ -100,15 +149,20 @@ impl<'a> Executor<'a> {
     pub fn new(
         genesis: &'a Genesis,
         state: &'a mut State,
-        versions: BlockVersions,
-        height: u64,
+        parent_version: u8,
+        context: BlockContext,
         rewarded_miners: &[PublicKey],
     ) -> Self {
-        let (mut writer, has_current_rules) = (state.begin_delta(), versions.child >= RULES_VERSION);
+        let BlockContext { height, version, timestamp_ms, .. } = context;
+        let (mut writer, has_current_rules) = (state.begin_delta(), version >= RULES_VERSION);
+        let mut clock = LedgerClock::new(timestamp_ms);
+        if version >= BATCH_RULES_VERSION {
+            writer.payments.begin_block(height, |expiry_ms| clock.is_past(expiry_ms));
+        }
         let counts = writer.tables().count_rows();
         let mut capacity = Capacity::from_state(genesis, writer.tables(), |cell| writer.get_cell_value(cell));
         // A large genesis, a successor and an upgraded network all start at the base prices.
-        if has_current_rules && versions.parent < RULES_VERSION && capacity < Capacity::from_counts(counts.pools) {
+        if has_current_rules && parent_version < RULES_VERSION && capacity < Capacity::from_counts(counts.pools) {
             capacity = Capacity::from_counts(counts.pools);
             writer.set_value(CAPACITY_KEY, capacity.0);
         }
@@ -132,11 +186,13 @@ impl<'a> Executor<'a> {
         Self {
             genesis,
             writer,
-            has_current_rules,
+            version,
             height,
+            clock,
             prices,
             max_growth_units,
             free_operation_count,
+            free_payment_count: compute_max_payment_count(genesis),
             transaction_count: 0,
             rejections: Rejections::default(),
         }
@@ -167,10 +223,13 @@ impl<'a> Executor<'a> {
     ) -> Result<Execution<'t>, InclusionError> {
         self.check_stateless_rules(transaction)?;
         let before_fee = self.writer.create_savepoint();
-        let result = self.apply_transaction(transaction, overdraft, before_fee);
+        let result = match transaction.content() {
+            Content::Plain(plain) => self.apply_plain(transaction, plain, overdraft, before_fee),
+            Content::Batch(signed) => self.apply_batch(transaction, &signed.batch, overdraft, before_fee),
+        };
         if matches!(result, Ok(Execution::Included { .. })) {
             self.transaction_count += 1;
-            self.free_operation_count -= transaction.body().count_operations() as u64;
+            self.free_operation_count -= transaction.count_operations() as u64;
             return result;
         }
         self.writer.roll_back(before_fee);
@@ -181,44 +240,47 @@ impl<'a> Executor<'a> {
         result
     }
 
-    /// Returns whether the sender's balances cover each transfer of `body` by itself.
-    pub fn covers_each_debit(&self, body: &TransactionBody) -> bool {
-        list_credits(body).all(|(_, asset, amount)| self.writer.covers_debit(&body.sender, asset, amount))
+    /// Yields for each transfer of `transaction` whether the sender's balance covers it by itself.
+    pub fn list_debit_coverage(&self, transaction: &Transaction) -> impl Iterator<Item = bool> {
+        list_credits(transaction)
+            .map(|(_, asset, amount)| self.writer.covers_debit(transaction.sender(), asset, amount))
     }
 
     /// Returns the block's results. Its delta remains applied.
-    pub fn into_results(self) -> (Delta, Rejections) {
-        (self.writer.into_delta(), self.rejections)
+    pub fn into_results(self) -> ExecutionResults {
+        let equivalent_times = self.clock.get_equivalent_times();
+        ExecutionResults { delta: self.writer.into_delta(), rejections: self.rejections, equivalent_times }
     }
 
     fn check_stateless_rules(&self, transaction: &Transaction) -> Result<(), InclusionError> {
-        let body = transaction.body();
-        if self.has_current_rules {
-            check_signer_order(body)?;
-        } else if transaction.approvals().is_some() || body.find_guard().is_some() {
+        if !is_allowed_in_version(transaction, self.version) {
             return Err(InclusionError::TransactionVersion);
         }
-        let minimum = compute_minimum_fee(self.genesis, transaction);
-        if u128::from(body.fee) < minimum {
-            return Err(InclusionError::FeeTooLow { fee: body.fee, minimum });
+        if self.version >= RULES_VERSION {
+            check_signer_order(transaction)?;
         }
-        if is_noncanonical_exchange(self.genesis, body) {
+        let (fee, minimum) = (transaction.fee(), compute_minimum_fee(self.genesis, transaction));
+        if u128::from(fee) < minimum {
+            return Err(InclusionError::FeeTooLow { fee, minimum });
+        }
+        if is_noncanonical_exchange(self.genesis, transaction) {
             return Err(InclusionError::NoncanonicalExchange);
         }
-        if body.count_operations() as u64 > self.free_operation_count {
+        if transaction.count_operations() as u64 > self.free_operation_count {
             return Err(InclusionError::OperationLimit);
         }
-        find_unknown_asset(self.genesis, body).map_or(Ok(()), |asset| Err(InclusionError::UnknownAsset(asset)))
+        find_unknown_asset(self.genesis, transaction).map_or(Ok(()), |asset| Err(InclusionError::UnknownAsset(asset)))
     }
 
     /// Unless the transaction is included, the caller rolls back to `before_fee`.
-    fn apply_transaction<'t>(
+    fn apply_plain<'t>(
         &mut self,
-        transaction: &'t Transaction,
+        transaction: &Transaction,
+        plain: &'t PlainTransaction,
         overdraft: Overdraft,
         before_fee: Savepoint,
     ) -> Result<Execution<'t>, InclusionError> {
-        let sender = self.consume_slot(transaction)?;
+        let sender = self.consume_slot(transaction, &plain.body)?;
         // A rejected transaction has its lane and its bytes too, so it cannot be included without their reserve.
         let byte_reserve = compute_byte_reserve(self.genesis.operation_fee, transaction);
         self.raise_reserve(sender, before_fee, byte_reserve).map_err(|reason| match reason {
@@ -227,10 +289,8 @@ impl<'a> Executor<'a> {
         })?;
         self.check_growth()?;
         let before_operations = self.writer.create_savepoint();
-        if let Some((reason, debtor)) = self.execute_operations(transaction, sender, before_operations)? {
-            let is_unfunded =
-                matches!(reason, RejectionReason::InsufficientFunds | RejectionReason::InsufficientReserve);
-            if is_unfunded && overdraft == Overdraft::Defer {
+        if let Some((reason, debtor)) = self.execute_operations(transaction.id(), plain, sender, before_operations)? {
+            if overdraft.defers(reason) {
                 return Ok(Execution::Deferred { debtor });
             }
             self.writer.roll_back(before_operations);
@@ -241,9 +301,13 @@ impl<'a> Executor<'a> {
     }
 
     /// Burns the fee and advances the lane. Returns the sender's row.
-    fn consume_slot(&mut self, transaction: &Transaction) -> Result<AccountIndex, InclusionError> {
-        let TransactionBody { ref sender, lane, sequence, fee, .. } = *transaction.body();
-        if !self.writer.policies().is_sender_authorized(transaction) {
+    fn consume_slot(
+        &mut self,
+        transaction: &Transaction,
+        body: &TransactionBody,
+    ) -> Result<AccountIndex, InclusionError> {
+        let TransactionBody { ref sender, lane, sequence, fee, .. } = *body;
+        if !self.writer.policies().is_transaction_authorized(transaction) {
             return Err(InclusionError::Unauthorized);
         }
         let account = self.writer.find_account(sender).ok_or(InclusionError::CannotPayFee { fee })?;
@@ -267,21 +331,22 @@ impl<'a> Executor<'a> {
     /// Returns `None` if all operations settle.
     fn execute_operations<'t>(
         &mut self,
-        transaction: &'t Transaction,
+        id: &TransactionId,
+        plain: &'t PlainTransaction,
         sender: AccountIndex,
         start: Savepoint,
     ) -> Result<Option<Failure<'t>>, InclusionError> {
-        let body = transaction.body();
+        let body = &plain.body;
         if self.height > body.expiry_height {
             return Ok(Some((RejectionReason::Expired, &body.sender)));
         }
         if body.find_guard().is_some_and(|guard| {
-            !self.writer.apply_guard(transaction, guard, sender, self.height, self.prices.capacity)
+            !self.writer.apply_guard(id, body.lane, guard, sender, self.height, self.prices.capacity)
         }) {
             return Ok(Some((RejectionReason::GuardConflict, &body.sender)));
         }
         for operation in &body.operations {
-            if let Err(failure) = self.writer.execute_operation(transaction, sender, operation) {
+            if let Err(failure) = self.writer.execute_operation(plain, sender, operation) {
                 return Ok(Some(failure));
             }
             self.check_growth()?;
@@ -302,7 +367,7 @@ impl<'a> Executor<'a> {
         start: Savepoint,
         byte_reserve: Amount,
     ) -> Result<(), RejectionReason> {
-        if (self.writer.growth_units() == start.growth_units && byte_reserve == 0) || !self.has_current_rules {
+        if (self.writer.growth_units() == start.growth_units && byte_reserve == 0) || self.version < RULES_VERSION {
             return Ok(());
         }
         let row_reserve = self.prices.compute_reserve(start.counts, self.writer.tables().count_rows());

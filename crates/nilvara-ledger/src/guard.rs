@@ -1,6 +1,6 @@
 //! Checks and records a [`Guard`] in cells of its sender, whose number does not grow with the number of payments.
 
-use nilvara_types::{GUARD_BUCKET_COUNT, Guard, Link, Lock, Transaction};
+use nilvara_types::{GUARD_BUCKET_COUNT, Guard, Link, Lock, TransactionId};
 
 use crate::{
     capacity::{Capacity, Pool},
@@ -17,7 +17,8 @@ impl DeltaWriter<'_> {
     /// Returns whether the conditions of `guard` hold at `height`, and if so records its locks and its link.
     pub fn apply_guard(
         &mut self,
-        transaction: &Transaction,
+        id: &TransactionId,
+        lane: u16,
         guard: &Guard,
         account: AccountIndex,
         height: u64,
@@ -36,7 +37,7 @@ impl DeltaWriter<'_> {
             u64::from(age) < height.saturating_sub(guard.read_height)
                 && (guard.owner == 0 || value as u32 != guard.owner)
         };
-        let link_key = create_key(FIRST_LINK_ATTRIBUTE + transaction.body().lane % LINK_CELL_COUNT);
+        let link_key = create_key(FIRST_LINK_ATTRIBUTE + lane % LINK_CELL_COUNT);
         if matches!(guard.link, Link::After(prefix) if prefix != self.get_value(link_key))
             || guard.locks.iter().flat_map(|lock| lock.list_conflicts()).any(|lock| has_concurrent_holder(self, lock))
         {
@@ -48,7 +49,7 @@ impl DeltaWriter<'_> {
             self.set_value(select_lock_key(self, lock), height << 32 | u64::from(owner));
         }
         if guard.link != Link::Unlinked && self.can_use_cell(link_key, capacity) {
-            self.set_value(link_key, transaction.id().digest.get_prefix());
+            self.set_value(link_key, id.digest.get_prefix());
         }
         true
     }

@@ -9,7 +9,7 @@ use slab::Slab;
 
 /// A hash table of indexes, each stored with its hash.
 #[derive(Default)]
-struct IndexTable(HashTable<(u32, u32)>);
+pub struct IndexTable(HashTable<(u32, u32)>);
 
 /// Repeats `hash`, because [`HashTable`] uses both the lowest and the highest bits of a hash.
 fn widen_hash(hash: u32) -> u64 {
@@ -27,8 +27,12 @@ impl IndexTable {
     }
 
     pub fn remove_index(&mut self, hash: u32, index: u32) {
-        let entry = self.0.find_entry(widen_hash(hash), |entry| entry.1 == index);
-        entry.expect("an index is removed with the hash that it was inserted with").remove();
+        let was_present = self.remove_index_if_present(hash, index);
+        assert!(was_present, "an index is removed with the hash that it was inserted with");
+    }
+
+    pub fn remove_index_if_present(&mut self, hash: u32, index: u32) -> bool {
+        self.0.find_entry(widen_hash(hash), |entry| *entry == (hash, index)).map(|entry| entry.remove()).is_ok()
     }
 }
 

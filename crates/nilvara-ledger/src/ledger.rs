@@ -1,27 +1,28 @@
 //! The writer's interface: admission, and the life cycle of a block's payload.
 
+mod batches;
 mod rewards;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use nilvara_types::{
-    BLOCK_VERSION, Block, FIRST_BLOCK_VERSION, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey,
-    Transaction, compute_transactions_root,
+    Block, FIRST_BLOCK_VERSION, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey, Transaction,
+    compute_transactions_root,
 };
 use parking_lot::RwLock;
 
 use crate::{
-    Admission, AdmissionError, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin, PayloadError,
-    Selection, SnapshotError, SnapshotExport, SnapshotImporter, SnapshotManifest,
+    Admission, AdmissionError, BlockContext, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin,
+    PayloadError, Selection, SnapshotError, SnapshotExport, SnapshotImporter,
     admission::{check_includable, is_admissible_signer},
     arrival_order::Arrival,
     block_tree::{BlockTree, TentativeBlock},
-    execution::{BlockVersions, Executor, count_payload_bytes},
+    execution::{ExecutionResults, Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
     policy::Policies,
     prefetch::{prefetch_senders, split_batches},
     selection::{Candidates, SelectionLimits, select_transactions},
-    snapshot::ManifestBuilder,
+    snapshot::{ManifestBuilder, StateSummary},
     state::{InitialState, State},
     tables::Tables,
 };
@@ -34,10 +35,17 @@ const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct BuiltPayload {
     commitment: PayloadCommitment,
     rewarded_miners: Vec<PublicKey>,
+    /// The ledger times with which the block has the same results.
+    equivalent_times: RangeInclusive<u64>,
     block: TentativeBlock,
 }
 
 impl BuiltPayload {
+    fn fits_context(&self, context: BlockContext) -> bool {
+        (context.parent, context.height, context.version) == (self.block.parent, self.block.height, self.block.version)
+            && self.equivalent_times.contains(&context.timestamp_ms)
+    }
+
     pub fn commitment(&self) -> PayloadCommitment {
         self.commitment
     }
@@ -58,8 +66,8 @@ pub struct Ledger {
     tree: BlockTree,
     mempool: Arc<RwLock<Mempool>>,
     manifest_builder: ManifestBuilder,
-    /// The manifest of the final state, if it has been computed.
-    final_manifest: Option<SnapshotManifest>,
+    /// The summary of the final state, if it has been computed.
+    final_summary: Option<StateSummary>,
     next_eviction_time: Duration,
     next_congestion_check_time: Duration,
     /// The oldest executable transaction at the last check, if the mempool was congested.
@@ -91,7 +99,7 @@ impl Ledger {
     fn new(genesis: Arc<Genesis>, initial: InitialState, tree: BlockTree, limits: MempoolLimits) -> Self {
         let (state, mut manifest_builder) = (State::new(initial), ManifestBuilder::default());
         // Hashes the keys now, which keeps that work out of the validation of the first snapshot block.
-        let final_manifest = Some(manifest_builder.build_manifest(&state));
+        let final_summary = Some(manifest_builder.build_summary(&state, tree.final_height));
         let mempool = Arc::new(RwLock::new(Mempool::new(limits, &genesis)));
         Self {
             genesis,
@@ -99,7 +107,7 @@ impl Ledger {
             tree,
             mempool,
             manifest_builder,
-            final_manifest,
+            final_summary,
             next_eviction_time: Duration::ZERO,
             next_congestion_check_time: Duration::ZERO,
             oldest_executable: None,
@@ -116,19 +124,22 @@ impl Ledger {
         let tree = BlockTree::new(importer.block_hash, importer.height, importer.block_version);
         self.tree.revert_to_final(&mut self.state);
         self.state.install_snapshot(importer)?;
-        self.final_manifest = Some(self.manifest_builder.build_manifest(&self.state));
+        self.final_summary = Some(self.manifest_builder.build_summary(&self.state, tree.final_height));
         let old_tree = std::mem::replace(&mut self.tree, tree);
         self.release_blocks(old_tree.into_blocks());
         let consumed: Vec<Transaction> = {
             let (tables, mempool) = (self.state.tables.read(), self.mempool.read());
             let transactions = mempool.list_transactions();
             transactions
-                .filter(|entry| check_includable(&self.genesis, &tables, None, entry).is_err())
+                .filter(|entry| {
+                    check_includable(&self.genesis, &tables, None, entry).is_err()
+                        || self.check_window(&tables, entry).is_err()
+                })
                 .cloned()
                 .collect()
         };
         self.update_mempool(&consumed, |mempool, transaction| mempool.remove_transaction(transaction.id()));
-        let senders = BTreeSet::from_iter(self.mempool.read().list_transactions().map(|entry| entry.body().sender));
+        let senders = BTreeSet::from_iter(self.mempool.read().list_transactions().map(|entry| *entry.sender()));
         senders.iter().for_each(|sender| self.evict_unauthorized(sender));
         Ok(())
     }
@@ -174,14 +185,16 @@ impl Ledger {
     ) -> Result<Admission, AdmissionError> {
         let tip = &self.state.tip;
         let sender_state = check_includable(&self.genesis, tables, Some(tip), transaction)?;
+        self.check_window(tables, transaction)?;
         if !is_admissible_signer(tables, tip, transaction) {
             return Err(AdmissionError::Unauthorized);
         }
-        if transaction.approvals().is_some() {
+        if transaction.as_plain().is_none_or(|plain| plain.approvals().is_some()) {
             // After a key rotation, the same id with new signatures must not count as a duplicate.
             let (id, policies) = (transaction.id(), Policies { tables, tip: Some(tip) });
-            let is_outdated = |other: &Transaction| other.id() == id && !policies.is_sender_authorized(other);
-            if mempool.list_waiting_in_slot(get_slot(id)).any(is_outdated) && policies.is_sender_authorized(transaction)
+            let is_outdated = |other: &Transaction| other.id() == id && !policies.is_transaction_authorized(other);
+            if mempool.list_waiting_in_slot(get_slot(id)).any(is_outdated)
+                && policies.is_transaction_authorized(transaction)
             {
                 mempool.remove_transaction(id);
             }
@@ -248,15 +261,15 @@ impl Ledger {
         stale
     }
 
-    /// Selects and executes the transactions of a child of `parent`.
+    /// Selects and executes the transactions of a block.
     pub fn build_payload(
         &mut self,
-        parent: Hash,
-        height: u64,
+        context: BlockContext,
         rewarded_miners: &[PublicKey],
         selection: Selection,
     ) -> Result<BuiltPayload, PayloadError> {
-        self.tree.check_parent(&parent, height)?;
+        let BlockContext { parent, height, version, .. } = context;
+        let parent_version = self.tree.check_context(context)?;
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let mempool = self.mempool.read();
@@ -266,24 +279,22 @@ impl Ledger {
         };
         let max_payload_bytes = self.genesis.parameters.max_payload_bytes;
         let limits = SelectionLimits::new(selection, &candidates, max_payload_bytes, mempool.limits.funding_timeout);
-        let versions = BlockVersions { parent: self.tree.get_version(&parent)?, child: BLOCK_VERSION };
-        let mut executor = Executor::new(&self.genesis, &mut self.state, versions, height, rewarded_miners);
+        let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);
         let transactions = select_transactions(&mut executor, &candidates, limits);
-        let (delta, rejections) = executor.into_results();
+        let ExecutionResults { delta, rejections, equivalent_times } = executor.into_results();
         drop(mempool);
-        let manifest = self.build_manifest_if_due(height);
+        let summary = self.build_summary_if_due(height);
         let delta = Arc::new(delta);
         self.tree.unbound_delta = Some(delta.clone());
         let commitment = PayloadCommitment {
             transaction_count: transactions.len() as u32,
             transactions_root: compute_transactions_root(&transactions),
             rejections_hash: rejections.compute_hash(),
-            state_root: manifest.as_ref().map(SnapshotManifest::compute_root),
+            state_root: summary.as_ref().map(StateSummary::compute_root),
         };
         let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
-        let block =
-            TentativeBlock { hash: Hash::ZERO, parent, height, version: versions.child, payload, delta, manifest };
-        Ok(BuiltPayload { commitment, rewarded_miners: rewarded_miners.to_vec(), block })
+        let block = TentativeBlock { hash: Hash::ZERO, parent, height, version, payload, delta, summary };
+        Ok(BuiltPayload { commitment, rewarded_miners: rewarded_miners.to_vec(), equivalent_times, block })
     }
 
     /// Records `built` as the payload of `block`, whose votes must be those that it rewarded, in the same order.
@@ -293,8 +304,9 @@ impl Ledger {
         block: &Block,
         now: Duration,
     ) -> Result<ExecutedPayload, PayloadError> {
-        let header = block.header();
-        if (header.parent, header.height, header.payload) != (built.block.parent, built.block.height, built.commitment)
+        let context = BlockContext::from_header(block.header());
+        if !built.fits_context(context)
+            || block.header().payload != built.commitment
             || block.body().list_rewarded_miners() != built.rewarded_miners
         {
             return Err(PayloadError::BuiltPayloadMismatch);
@@ -302,7 +314,7 @@ impl Ledger {
         if let Some(payload) = self.get_executed(&block.hash()) {
             return Ok(payload);
         }
-        self.tree.check_parent(&header.parent, header.height)?;
+        self.tree.check_context(context)?;
         let tentative = TentativeBlock { hash: block.hash(), ..built.block };
         let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
         self.tree.insert_block(tentative, first_arrival);
@@ -352,9 +364,10 @@ impl Ledger {
     /// new balances at once and no longer find its transactions pending, so the block should be durable by now.
     pub fn finalize_block(&mut self, block: &Hash) -> Result<ExecutedPayload, PayloadError> {
         let (block, conflicting_blocks) = self.tree.finalize_block(&mut self.state, block)?;
-        self.final_manifest = block.manifest;
+        self.final_summary = block.summary;
         self.remove_slots(&block.payload.transactions);
         self.release_blocks(conflicting_blocks);
+        self.remove_invalid_batches(&block.payload.transactions);
         self.remove_policy_changes(&block.hash);
         BTreeSet::from_iter(&block.delta.policy_changes).into_iter().for_each(|sender| self.evict_unauthorized(sender));
         Ok(block.payload)
@@ -383,17 +396,18 @@ impl Ledger {
 
     /// Captures the final state. At a snapshot height, its manifest matches the final header's `state_root`.
     pub fn export_snapshot(&mut self) -> SnapshotExport {
-        let manifest = self.final_manifest.get_or_insert_with(|| {
+        let summary = self.final_summary.get_or_insert_with(|| {
             self.tree.revert_to_final(&mut self.state);
-            self.manifest_builder.build_manifest(&self.state)
+            self.manifest_builder.build_summary(&self.state, self.tree.final_height)
         });
-        SnapshotExport::new(&mut self.state, manifest.clone())
+        SnapshotExport::new(&mut self.state, summary.clone())
     }
 
     /// Checks every rule of a payload. On success its delta remains applied.
     fn execute_block(&mut self, block: &Block, transactions: Payload) -> Result<TentativeBlock, PayloadError> {
         let (parent, height, stated) = (block.parent(), block.height(), block.header().payload);
-        self.tree.check_parent(&parent, height)?;
+        let context = BlockContext::from_header(block.header());
+        let parent_version = self.tree.check_context(context)?;
         if transactions.len() != stated.transaction_count as usize {
             return Err(PayloadError::TransactionCount {
                 actual: transactions.len(),
@@ -411,11 +425,10 @@ impl Ledger {
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let rewarded_miners = block.body().list_rewarded_miners();
-        let versions = BlockVersions { parent: self.tree.get_version(&parent)?, child: block.header().version };
-        let mut executor = Executor::new(&self.genesis, &mut self.state, versions, height, &rewarded_miners);
+        let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, &rewarded_miners);
         let result = executor.execute_transactions(&transactions);
-        let (delta, rejections) = executor.into_results();
-        let manifest = result
+        let ExecutionResults { delta, rejections, .. } = executor.into_results();
+        let summary = result
             .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
@@ -423,33 +436,36 @@ impl Ledger {
             hash: block.hash(),
             parent,
             height,
-            version: versions.child,
+            version: context.version,
             payload,
             delta: delta.into(),
-            manifest,
+            summary,
         })
     }
 
-    /// Compares the results of the block at the tip with `stated`, and returns its manifest.
+    /// Compares the results of the block at the tip with `stated`, and returns its summary.
     fn check_results(
         &mut self,
         stated: &PayloadCommitment,
         height: u64,
         rejections_hash: Hash,
-    ) -> Result<Option<SnapshotManifest>, PayloadError> {
+    ) -> Result<Option<StateSummary>, PayloadError> {
         if rejections_hash != stated.rejections_hash {
             return Err(PayloadError::RejectionsHash);
         }
-        let manifest = self.build_manifest_if_due(height);
-        let expected = manifest.as_ref().map(SnapshotManifest::compute_root);
+        let summary = self.build_summary_if_due(height);
+        let expected = summary.as_ref().map(StateSummary::compute_root);
         if expected != stated.state_root {
             return Err(PayloadError::StateRoot { stated: stated.state_root, expected });
         }
-        Ok(manifest)
+        Ok(summary)
     }
 
-    fn build_manifest_if_due(&mut self, height: u64) -> Option<SnapshotManifest> {
-        self.genesis.parameters.is_snapshot_height(height).then(|| self.manifest_builder.build_manifest(&self.state))
+    fn build_summary_if_due(&mut self, height: u64) -> Option<StateSummary> {
+        self.genesis
+            .parameters
+            .is_snapshot_height(height)
+            .then(|| self.manifest_builder.build_summary(&self.state, height))
     }
 
     /// Returns the arrival time of the block's oldest transaction.
@@ -480,7 +496,7 @@ impl Ledger {
         let tables = self.state.tables.read();
         let is_unauthorized = |transaction: &&Transaction| !is_admissible_signer(&tables, &self.state.tip, transaction);
         let evicted: Vec<_> =
-            self.mempool.read().list_waiting_of_sender(sender).filter(is_unauthorized).cloned().collect();
+            self.mempool.read().list_waiting_of_account(sender).filter(is_unauthorized).cloned().collect();
         drop(tables);
         self.evict_transactions(evicted);
     }

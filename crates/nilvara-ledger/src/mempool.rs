@@ -1,8 +1,10 @@
 //! Every pending transaction: those admitted from clients and peers, and those of validated tentative blocks.
 //!
 //! An admitted transaction is *waiting* while no validated block contains it. Unless the state is large, only waiting
-//! transactions count against the limit. An admitted transaction leaves when a final block consumes its slot, or when it
-//! is evicted as stale.
+//! transactions count against the limit. An admitted transaction leaves when no later block can contain it, or when it
+//! is evicted as stale. The *sender* whose limits apply to a transaction is its paying account.
+
+mod batches;
 
 use std::{
     collections::BTreeSet, hash::BuildHasher, hint::black_box, num::Wrapping, ops::RangeInclusive, sync::Arc,
@@ -10,13 +12,14 @@ use std::{
 };
 
 use foldhash::{HashSet, quality::RandomState};
-use nilvara_types::{Amount, Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
+use nilvara_types::{Amount, Content, Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
 use smallvec::SmallVec;
 
 use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, is_admissible_signer, sum_native_payments},
     arrival_order::{Arrival, ArrivalOrder},
+    batch_index::BatchIndex,
     block_tree::BlockTree,
     dropped_ids::DroppedIds,
     hashed_slab::HashedSlab,
@@ -96,6 +99,17 @@ struct Entry {
     blocks: SmallVec<[BlockReference; 3]>,
 }
 
+impl Entry {
+    fn to_pending(&self) -> PendingTransaction {
+        let blocks = self.blocks.iter().map(|reference| **reference).collect();
+        PendingTransaction { transaction: self.transaction.clone(), blocks }
+    }
+}
+
+fn find_body(transaction: &Transaction) -> Option<&TransactionBody> {
+    transaction.as_plain().map(|plain| &plain.body)
+}
+
 #[derive(Default)]
 struct Sender {
     key: PublicKey,
@@ -123,12 +137,25 @@ impl Sender {
         body.sequence == 0 && !self.sequences.contains_range(body.lane, 0..1)
     }
 
-    /// Checks that the native balance covers the fees, bytes and new lanes of `body` and of the pending transactions.
-    fn check_funds(&self, body: &TransactionBody, state: SenderState) -> Result<(), AdmissionError> {
-        if state.is_lane_unavailable {
+    /// Returns whether the lane of `transaction` has a pending sequence at or after its own.
+    fn has_successors(&self, transaction: &Transaction) -> bool {
+        find_body(transaction).is_some_and(|body| self.sequences.contains_at_or_after(body.lane, body.sequence))
+    }
+
+    /// Returns whether `transaction` waits for a sequence that is not pending, or for many blocks.
+    fn follows_gap(&self, transaction: &Transaction, state: SenderState) -> bool {
+        find_body(transaction).map_or(state.is_ahead, |body| {
+            !self.sequences.contains_range(body.lane, state.next_sequence..body.sequence)
+        })
+    }
+
+    /// Checks that the native balance covers the fees, bytes and new lanes of `transaction` and of the pending ones.
+    fn check_funds(&self, transaction: &Transaction, state: SenderState) -> Result<(), AdmissionError> {
+        let body = find_body(transaction);
+        if let Some(body) = body.filter(|_| state.is_lane_unavailable) {
             return Err(AdmissionError::LaneCapacity(body.lane));
         }
-        let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(body.fee));
+        let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(transaction.fee()));
         if fees > u128::from(balance) {
             return Err(AdmissionError::CannotPayFee { balance, required: fees });
         }
@@ -136,7 +163,9 @@ impl Sender {
             return Err(AdmissionError::UnknownSender);
         }
         let Some(price) = state.inclusion_price else { return Ok(()) };
-        let lane_count = if body.sequence == 0 { self.new_lane_count + usize::from(self.is_new_lane(body)) } else { 0 };
+        let lane_count = body
+            .filter(|body| body.sequence == 0)
+            .map_or(0, |body| self.new_lane_count + usize::from(self.is_new_lane(body)));
         let reserve = price.compute_required_balance(lane_count, self.pending_byte_reserve.0.into());
         let required = fees + reserve.ok_or(AdmissionError::PrepaidLanesPending)?;
         if required > u128::from(balance) {
@@ -170,15 +199,16 @@ impl Indexes {
 
     /// Returns whether the entry's lane already had a pending sequence at or after its own.
     fn add_entry(&mut self, index: EntryIndex, entry: &Entry) -> bool {
-        let body = entry.transaction.body();
         let sender = &mut self.senders[entry.sender];
         self.pending.change_bytes(&mut sender.pending_bytes, estimate_memory(&entry.transaction) as isize);
-        sender.pending_fees += u128::from(body.fee);
+        sender.pending_fees += u128::from(entry.transaction.fee());
         sender.pending_byte_reserve += compute_byte_reserve(self.operation_fee, &entry.transaction);
-        sender.pending_native_payments += sum_native_payments(body);
-        let has_successors = sender.sequences.contains_at_or_after(body.lane, body.sequence);
-        sender.new_lane_count += usize::from(sender.is_new_lane(body));
-        sender.sequences.insert(body.lane, body.sequence);
+        sender.pending_native_payments += sum_native_payments(&entry.transaction);
+        let has_successors = sender.has_successors(&entry.transaction);
+        if let Some(body) = find_body(&entry.transaction) {
+            sender.new_lane_count += usize::from(sender.is_new_lane(body));
+            sender.sequences.insert(body.lane, body.sequence);
+        }
         if entry.blocks.is_empty() {
             self.add_waiting(index, entry);
         }
@@ -202,13 +232,12 @@ impl Indexes {
         if entry.blocks.is_empty() {
             self.remove_waiting(entry);
         }
-        let body = entry.transaction.body();
         let sender = &mut self.senders[entry.sender];
         self.pending.change_bytes(&mut sender.pending_bytes, -(estimate_memory(&entry.transaction) as isize));
-        sender.pending_fees -= u128::from(body.fee);
+        sender.pending_fees -= u128::from(entry.transaction.fee());
         sender.pending_byte_reserve -= compute_byte_reserve(self.operation_fee, &entry.transaction);
-        sender.pending_native_payments -= sum_native_payments(body);
-        if is_last_of_slot {
+        sender.pending_native_payments -= sum_native_payments(&entry.transaction);
+        if is_last_of_slot && let Some(body) = find_body(&entry.transaction) {
             sender.sequences.remove(body.lane, body.sequence);
             sender.new_lane_count -= usize::from(body.sequence == 0);
         }
@@ -235,8 +264,9 @@ pub struct Mempool {
     pub policy_changes: BTreeSet<(PublicKey, Hash)>,
     /// The number of cells of the final state at the last admission.
     pub state_cell_count: usize,
-    /// By the hash of the slot.
+    /// By the hash of the slot. The id of a batch names a slot that no other transaction has.
     entries: HashedSlab<Entry>,
+    batches: BatchIndex,
     hasher: RandomState,
     indexes: Indexes,
     arrival_count: u64,
@@ -267,7 +297,7 @@ impl Mempool {
                 black_box((self.entries[index].arrival, self.entries[index].blocks.len()));
                 Some(self.entries[index].sender)
             }
-            None => self.indexes.senders.list_indexes(self.hash_sender(&transaction.body().sender)).next(),
+            None => self.indexes.senders.list_indexes(self.hash_sender(transaction.get_paying_account())).next(),
         };
         let senders: Vec<_> = entries.into_iter().zip(batch).filter_map(find_sender).collect();
         for sender in senders.into_iter().map(|index| &self.indexes.senders[index]) {
@@ -308,12 +338,12 @@ impl Mempool {
     /// Refuses clients, those of busy senders first, while there is still space for what other nodes have accepted. A
     /// refused gossip transaction would leave a gap, behind which the rest of its lane could not execute.
     pub fn check_congestion(&self, transaction: &Transaction, follows_gap: bool) -> Result<(), AdmissionError> {
-        let (body, max_bytes) = (transaction.body(), self.limits.max_bytes);
+        let max_bytes = self.limits.max_bytes;
         if !follows_gap && !self.limits_any_sender() {
             return Ok(());
         }
-        let sender = self.find_sender(&body.sender).unwrap_or(&self.new_sender);
-        if self.is_congested() && !sender.sequences.contains_at_or_after(body.lane, body.sequence) {
+        let sender = self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender);
+        if self.is_congested() && !sender.has_successors(transaction) {
             if sender.get_waiting_bytes() > max_bytes / CONGESTED_SHARE_DIVISOR {
                 return Err(AdmissionError::SenderLimit);
             }
@@ -324,14 +354,14 @@ impl Mempool {
         if follows_gap && self.indexes.unexecutable.is_exceeded() {
             return Err(AdmissionError::Full);
         }
-        self.check_client_share(sender, body, || follows_gap)
+        self.check_client_share(sender, transaction, || follows_gap)
     }
 
     /// Refuses a client's transaction if its sender exceeds its share of a budget, or if no memory remains beside a large state.
     fn check_client_share(
         &self,
         sender: &Sender,
-        body: &TransactionBody,
+        transaction: &Transaction,
         follows_gap: impl FnOnce() -> bool,
     ) -> Result<(), AdmissionError> {
         let (pending, max_bytes) = (&self.indexes.pending, self.limits.max_bytes);
@@ -343,7 +373,7 @@ impl Mempool {
         }
         let is_busy = self.indexes.executable.exceeds_share(sender.executable_bytes)
             || self.indexes.executable_payload.exceeds_share(sender.executable_payload_bytes);
-        if (is_busy && !sender.sequences.contains_at_or_after(body.lane, body.sequence))
+        if (is_busy && !sender.has_successors(transaction))
             || (self.indexes.unexecutable.exceeds_share(sender.unexecutable_bytes) && follows_gap())
             || (self.has_large_state() && pending.exceeds_share(sender.pending_bytes))
         {
@@ -352,12 +382,9 @@ impl Mempool {
         Ok(())
     }
 
-    /// Returns whether a sequence from `next_sequence` up to that of `transaction` has no pending transaction.
-    pub fn follows_gap(&self, transaction: &Transaction, next_sequence: u64) -> bool {
-        let body = transaction.body();
-        let has_predecessors =
-            |sender: &Sender| sender.sequences.contains_range(body.lane, next_sequence..body.sequence);
-        body.sequence > next_sequence && !self.find_sender(&body.sender).is_some_and(has_predecessors)
+    /// See [`Sender::follows_gap`].
+    pub fn follows_gap(&self, transaction: &Transaction, state: SenderState) -> bool {
+        self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender).follows_gap(transaction, state)
     }
 
     /// Checks that there is space for a transaction that is not pending. Returns whether it is executable.
@@ -365,7 +392,7 @@ impl Mempool {
         let rival_count = self.list_entries(get_slot(transaction.id())).count();
         self.check_sender_capacity(
             transaction,
-            self.find_sender(&transaction.body().sender).unwrap_or(&self.new_sender),
+            self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender),
             rival_count,
             state,
         )
@@ -378,15 +405,17 @@ impl Mempool {
         rival_count: usize,
         state: SenderState,
     ) -> Result<bool, AdmissionError> {
-        let body = transaction.body();
-        if rival_count >= MAX_SLOT_CANDIDATES + usize::from(body.is_cancellation()) {
-            return Err(AdmissionError::TooManyConflicts);
+        match transaction.content() {
+            Content::Plain(plain) if rival_count >= MAX_SLOT_CANDIDATES + usize::from(plain.body.is_cancellation()) => {
+                return Err(AdmissionError::TooManyConflicts);
+            }
+            Content::Plain(_) => {}
+            Content::Batch(signed) => self.check_attempt_counts(&signed.batch)?,
         }
         let byte_count = estimate_memory(transaction);
         let free_bytes = self.limits.max_bytes.saturating_sub(self.indexes.get_waiting_bytes());
-        let required = sender.pending_fees + sender.pending_native_payments + u128::from(body.fee);
-        let is_executable = required <= u128::from(state.native_balance)
-            && sender.sequences.contains_range(body.lane, state.next_sequence..body.sequence);
+        let required = sender.pending_fees + sender.pending_native_payments + u128::from(transaction.fee());
+        let is_executable = required <= u128::from(state.native_balance) && !sender.follows_gap(transaction, state);
         let reserved_bytes = if is_executable { 0 } else { self.limits.max_bytes / EXECUTABLE_RESERVE_DIVISOR };
         if byte_count + reserved_bytes > free_bytes {
             return Err(AdmissionError::Full);
@@ -395,8 +424,7 @@ impl Mempool {
             sender.get_waiting_bytes() + byte_count <= free_bytes.saturating_mul(share.free_bytes_factor)
                 && sender.get_waiting_bytes() < self.limits.max_bytes / 8 * share.eighth_count
         };
-        let fills_gap = || sender.sequences.contains_at_or_after(body.lane, body.sequence);
-        if fits_share(SENDER_SHARE) || (fits_share(GAP_FILL_SHARE) && fills_gap()) {
+        if fits_share(SENDER_SHARE) || (fits_share(GAP_FILL_SHARE) && sender.has_successors(transaction)) {
             Ok(is_executable)
         } else {
             Err(AdmissionError::SenderLimit)
@@ -421,22 +449,24 @@ impl Mempool {
             entry.origin = entry.origin.max(Some(origin));
             return Ok(Admission::Duplicate);
         }
-        let body = transaction.body();
-        let sender_index = self.find_sender_index(&body.sender);
+        let sender_index = self.find_sender_index(transaction.get_paying_account());
         let sender = sender_index.map_or(&self.new_sender, |index| &self.indexes.senders[index]);
-        sender.check_funds(body, state)?;
+        sender.check_funds(transaction, state)?;
         let is_executable = self.check_sender_capacity(transaction, sender, rival_count, state)?;
         if origin == Origin::Local {
             // The precheck counts neither the rest of the request nor concurrent requests.
-            let follows_gap = || !sender.sequences.contains_range(body.lane, state.next_sequence..body.sequence);
-            self.check_client_share(sender, body, follows_gap)?;
+            let follows_gap = || sender.follows_gap(transaction, state);
+            self.check_client_share(sender, transaction, follows_gap)?;
         }
-        let mut arrival_time = now;
-        if body.is_cancellation() {
-            // Selection is oldest first, so this puts the cancellation before the transactions that it cancels.
-            let rival_times = self.list_entries(get_slot(transaction.id())).map(|(_, entry)| entry.arrival.to_time());
-            arrival_time = rival_times.fold(now, Duration::min).saturating_sub(Duration::from_micros(1));
-        }
+        let cancelled_time = match transaction.content() {
+            Content::Plain(plain) => plain.body.is_cancellation().then(|| {
+                let rivals = self.list_entries(get_slot(transaction.id()));
+                rivals.map(|(_, entry)| entry.arrival.to_time()).fold(now, Duration::min)
+            }),
+            Content::Batch(signed) => self.find_cancelled_arrival(&signed.batch),
+        };
+        // Selection is oldest first, so this puts a cancellation before the transactions that it cancels.
+        let arrival_time = cancelled_time.map_or(now, |time| time.saturating_sub(Duration::from_micros(1)));
         self.insert_entry(transaction, sender_index, Some(origin), None, is_executable, arrival_time);
         Ok(Admission::Admitted)
     }
@@ -444,7 +474,7 @@ impl Mempool {
     /// Records that the validated `block` contains `transaction`, and returns the transaction's arrival time.
     pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) -> Duration {
         let Some(index) = self.find_entry_index(transaction.id()) else {
-            let sender_index = self.find_sender_index(&transaction.body().sender);
+            let sender_index = self.find_sender_index(transaction.get_paying_account());
             return self.insert_entry(transaction, sender_index, None, Some(block.clone()), true, now).to_time();
         };
         let entry = &mut self.entries[index];
@@ -478,7 +508,7 @@ impl Mempool {
         self.remove_entries(get_slot(id), Some(id), |_| true);
     }
 
-    /// Removes the transactions of `slot` whose id satisfies `predicate`. All but `final_id` count as dropped.
+    /// Removes the transactions of `slot` whose id satisfies `predicate`. Plain ones but `final_id` count as dropped.
     fn remove_entries(
         &mut self,
         slot: Slot,
@@ -494,13 +524,15 @@ impl Mempool {
                 continue;
             }
             let entry = self.entries.remove_value(hash, index);
-            if final_id != Some(entry.transaction.id()) {
+            if let Some(batch) = entry.transaction.as_batch() {
+                self.batches.remove_batch(index, batch);
+            } else if final_id != Some(entry.transaction.id()) {
                 self.dropped_ids.insert(*entry.transaction.id());
             }
             remaining_count -= 1;
             self.indexes.remove_entry(&entry, remaining_count == 0);
             let sender = &self.indexes.senders[entry.sender];
-            if sender.sequences.is_empty() {
+            if sender.pending_bytes == 0 {
                 self.indexes.senders.remove_value(self.hash_sender(&sender.key), entry.sender);
             }
         }
@@ -569,15 +601,18 @@ impl Mempool {
     /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or a transaction that no block can contain.
     pub fn list_stale(&self, genesis: &Genesis, state: &State, arrived_by: Duration) -> Vec<Transaction> {
         let tables = state.tables.read();
-        let senders: HashSet<_> = self.list_waiting(arrived_by).map(|transaction| &transaction.body().sender).collect();
+        let senders: HashSet<_> =
+            self.list_waiting(arrived_by).map(|transaction| transaction.get_paying_account()).collect();
         let is_includable = |transaction: &Transaction| {
             let sender = SenderState::read(genesis, &tables, Some(&state.tip), transaction);
-            let lane_count = usize::from(transaction.body().sequence == 0);
+            let lane_count = usize::from(find_body(transaction).is_some_and(|body| body.sequence == 0));
             let reserve = sender.inclusion_price.map_or(Some(0), |price| price.compute_required_balance(lane_count, 0));
-            reserve.is_some_and(|reserve| u128::from(transaction.body().fee) + reserve <= sender.native_balance.into())
+            reserve.is_some_and(|reserve| u128::from(transaction.fee()) + reserve <= sender.native_balance.into())
+                && sender.has_account
                 && is_admissible_signer(&tables, &state.tip, transaction)
         };
-        let mut stale_transactions = Vec::new();
+        let batches = self.list_waiting(arrived_by).filter(|transaction| transaction.as_batch().is_some());
+        let mut stale_transactions = Vec::from_iter(batches.filter(|batch| !is_includable(batch)).cloned());
         for sender in senders {
             for (lane, sequences) in self.list_pending_sequences(sender) {
                 let lane_key = LaneKey::new(sender, lane);
@@ -598,12 +633,15 @@ impl Mempool {
         stale_transactions
     }
 
-    pub fn list_waiting_of_sender(&self, sender: &PublicKey) -> impl Iterator<Item = &Transaction> {
-        let list_slots = |(lane, sequences)| std::iter::repeat(LaneKey::new(sender, lane)).zip(sequences);
-        self.list_pending_sequences(sender)
-            .into_iter()
-            .flat_map(list_slots)
-            .flat_map(|slot| self.list_waiting_in_slot(slot))
+    /// Yields the entries whose sender or fee payer is `account`.
+    fn list_account_entries(&self, account: &PublicKey) -> impl Iterator<Item = &Entry> {
+        let list_slots = |(lane, sequences)| std::iter::repeat(LaneKey::new(account, lane)).zip(sequences);
+        let slots = self.list_pending_sequences(account).into_iter().flat_map(list_slots);
+        slots.flat_map(|slot| self.list_entries(slot)).map(|(_, entry)| entry).chain(self.list_batch_entries(account))
+    }
+
+    pub fn list_waiting_of_account(&self, account: &PublicKey) -> impl Iterator<Item = &Transaction> {
+        self.list_account_entries(account).filter(|entry| entry.blocks.is_empty()).map(|entry| &entry.transaction)
     }
 
     pub fn list_waiting_in_slot(&self, slot: Slot) -> impl Iterator<Item = &Transaction> {
@@ -625,12 +663,19 @@ impl Mempool {
 
     /// Returns whether `transaction` may renew the signatures of a waiting copy that a tentative block has outdated.
     pub fn may_renew_signatures(&self, transaction: &Transaction) -> bool {
-        let sender = transaction.body().sender;
-        let list_keys = |copy: &Transaction| copy.approvals().map(|approvals| approvals.sender.list_keys());
+        let has_policy_change = |account: &PublicKey| {
+            self.policy_changes.range((*account, Hash::ZERO)..).next().is_some_and(|change| change.0 == *account)
+        };
+        let list_keys = |copy: &Transaction| match copy.content() {
+            Content::Plain(plain) => plain.approvals().map(|approvals| [approvals.sender.list_keys(), Vec::new()]),
+            Content::Batch(signed) => {
+                Some([signed.sender_approvals.list_keys(), signed.fee_payer_approvals.list_keys()])
+            }
+        };
         let is_replaceable =
             |entry: &Entry| entry.blocks.is_empty() && list_keys(&entry.transaction) != list_keys(transaction);
-        transaction.approvals().is_some()
-            && self.policy_changes.range((sender, Hash::ZERO)..).next().is_some_and(|change| change.0 == sender)
+        [transaction.sender(), transaction.get_paying_account()].into_iter().any(has_policy_change)
+            && list_keys(transaction).is_some()
             && self.find_entry(transaction.id()).is_some_and(is_replaceable)
     }
 
@@ -639,9 +684,7 @@ impl Mempool {
     }
 
     pub fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
-        let entry = self.find_entry(id)?;
-        let blocks = entry.blocks.iter().map(|reference| **reference).collect();
-        Some(PendingTransaction { transaction: entry.transaction.clone(), blocks })
+        self.find_entry(id).map(Entry::to_pending)
     }
 
     pub fn list_slot_candidates(&self, slot: Slot) -> Vec<Transaction> {
@@ -701,7 +744,7 @@ impl Mempool {
     ) -> Arrival {
         self.arrival_count += 1;
         let arrival = Arrival::new(now, self.arrival_count);
-        let key = transaction.body().sender;
+        let key = *transaction.get_paying_account();
         let sender = sender_index.unwrap_or_else(|| {
             self.indexes.senders.insert_value(self.hash_sender(&key), Sender { key, ..Sender::default() })
         });
@@ -716,6 +759,9 @@ impl Mempool {
         };
         let slot = get_slot(transaction.id());
         let index = self.entries.insert_value(self.hash_slot(slot), entry);
+        if let Some(batch) = transaction.as_batch() {
+            self.batches.insert_batch(index, batch);
+        }
         let has_successors = self.indexes.add_entry(index, &self.entries[index]);
         if was_executable && has_successors {
             self.mark_successors_executable(slot);

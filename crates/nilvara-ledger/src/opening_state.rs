@@ -14,6 +14,7 @@ use nilvara_types::{
 use crate::{
     GenesisError,
     capacity::FOUNDING_ACCOUNT_COUNT,
+    payment_state::PaymentState,
     policy::{Policies, encode_policy},
     state::InitialState,
     tables::{AccountIndex, CellKey, Field, Tables},
@@ -95,7 +96,7 @@ impl InitialState {
             .and_then(|extension| extension.insert_rows(&mut tables))
             .ok_or(GenesisError::MalformedExtension)?;
         tables.final_counts = tables.count_rows();
-        Ok(Self { tables, native_supply: supplies.first().copied().unwrap_or(0) })
+        Ok(Self { tables, payments: PaymentState::default(), native_supply: supplies.first().copied().unwrap_or(0) })
     }
 }
 

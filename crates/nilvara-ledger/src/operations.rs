@@ -1,8 +1,8 @@
 //! The effect of each operation on the state.
 
 use nilvara_types::{
-    Amount, ApprovalList, Asset, Domain, ExchangeTerms, Hash, NATIVE_ASSET, Operation, PublicKey, RejectionReason,
-    SigningPolicy, Transaction,
+    Amount, ApprovalList, Asset, Domain, ExchangeTerms, Hash, NATIVE_ASSET, Operation, PlainTransaction, PublicKey,
+    RejectionReason, SigningPolicy, Transfer,
 };
 
 use crate::{
@@ -14,6 +14,9 @@ use crate::{
 /// Why an operation does not settle, and the account that is the cause.
 pub type Failure<'a> = (RejectionReason, &'a PublicKey);
 
+/// The address and the row of one party of an exchange, and what it pays.
+pub type Leg<'a> = (&'a PublicKey, AccountIndex, &'a Asset, Amount);
+
 /// Returns the key of the account row that marks `terms` as withdrawn.
 fn derive_withdrawal_key(terms: &ExchangeTerms) -> PublicKey {
     PublicKey(Hash::compute(Domain::OfferWithdrawal, terms).0)
@@ -23,15 +26,12 @@ impl DeltaWriter<'_> {
     /// Executes one operation of `transaction`, whose sender has the row `sender`. The caller rolls a failure back.
     pub fn execute_operation<'t>(
         &mut self,
-        transaction: &'t Transaction,
+        transaction: &'t PlainTransaction,
         sender: AccountIndex,
         operation: &'t Operation,
     ) -> Result<(), Failure<'t>> {
         match operation {
-            Operation::Transfer(transfer) => {
-                self.debit_payer(&transaction.body().sender, sender, &transfer.asset, transfer.amount)?;
-                self.credit_recipient(&transfer.recipient, &transfer.asset, transfer.amount);
-            }
+            Operation::Transfer(transfer) => self.execute_transfer(&transaction.body.sender, sender, transfer)?,
             Operation::Exchange(exchange) => {
                 self.execute_exchange(
                     &exchange.terms,
@@ -70,11 +70,33 @@ impl DeltaWriter<'_> {
             return Err((RejectionReason::OfferUnauthorized, &terms.maker));
         }
         let maker = self.find_account(&terms.maker).ok_or((RejectionReason::InsufficientFunds, &terms.maker))?;
-        // Both debits precede both credits, so neither leg funds the other.
-        self.debit_payer(&terms.maker, maker, &terms.maker_asset, terms.maker_amount)?;
-        self.debit_payer(&terms.taker, taker, &terms.taker_asset, terms.taker_amount)?;
-        self.credit_recipient(&terms.taker, &terms.maker_asset, terms.maker_amount);
-        self.credit_recipient(&terms.maker, &terms.taker_asset, terms.taker_amount);
+        self.swap_funds([
+            (&terms.maker, maker, &terms.maker_asset, terms.maker_amount),
+            (&terms.taker, taker, &terms.taker_asset, terms.taker_amount),
+        ])
+    }
+
+    /// `payer` has the row `account`.
+    #[inline]
+    pub fn execute_transfer<'t>(
+        &mut self,
+        payer: &'t PublicKey,
+        account: AccountIndex,
+        transfer: &Transfer,
+    ) -> Result<(), Failure<'t>> {
+        self.debit_payer(payer, account, &transfer.asset, transfer.amount)?;
+        self.credit_recipient(&transfer.recipient, &transfer.asset, transfer.amount);
+        Ok(())
+    }
+
+    /// Both debits precede both credits, so neither leg funds the other.
+    pub fn swap_funds<'t>(&mut self, legs: [Leg<'t>; 2]) -> Result<(), Failure<'t>> {
+        for (payer, account, asset, amount) in legs {
+            self.debit_payer(payer, account, asset, amount)?;
+        }
+        for ((_, _, asset, amount), recipient) in legs.into_iter().zip([legs[1].0, legs[0].0]) {
+            self.credit_recipient(recipient, asset, amount);
+        }
         Ok(())
     }
 
@@ -87,7 +109,7 @@ impl DeltaWriter<'_> {
         Ok(())
     }
 
-    fn set_policy(&mut self, account: AccountIndex, policy: &SigningPolicy) {
+    pub fn set_policy(&mut self, account: AccountIndex, policy: &SigningPolicy) {
         let key_indexes = policy.keys.iter().map(|key| self.find_or_create_account(key)).collect();
         for (field, value) in encode_policy(policy, key_indexes) {
             self.set_value(CellKey { account, field }, value);

@@ -3,7 +3,7 @@
 //! [`Field::POLICY`] holds the threshold and the key count. Each key is a row of the account table, and a further cell
 //! holds its index.
 
-use nilvara_types::{ApprovalList, PublicKey, SigningPolicy, Transaction};
+use nilvara_types::{ApprovalList, Content, PublicKey, SigningPolicy, Transaction};
 
 use crate::{
     cell::TipDifferences,
@@ -36,7 +36,9 @@ impl Policies<'_> {
     /// Returns whether the keys of `approvals` control the account. Without approvals, the signer is `address` itself.
     #[inline]
     pub fn is_authorized(self, address: &PublicKey, approvals: Option<&ApprovalList>) -> bool {
-        (approvals.is_none() && !self.tables.policy_accounts.contains_key(address))
+        let is_address_key =
+            approvals.is_none_or(|list| matches!(list.0.as_slice(), [approval] if approval.key == *address));
+        (is_address_key && !self.tables.policy_accounts.contains_key(address))
             || self.satisfies_policy(address, approvals)
     }
 
@@ -46,9 +48,19 @@ impl Policies<'_> {
         self.find_policy(address).unwrap_or_else(|| SigningPolicy::from_key(*address)).is_satisfied_by(&signers)
     }
 
+    /// Returns whether the signers of `transaction` control its sender and any fee payer.
     #[inline]
-    pub fn is_sender_authorized(self, transaction: &Transaction) -> bool {
-        self.is_authorized(&transaction.body().sender, transaction.approvals().map(|approvals| &approvals.sender))
+    pub fn is_transaction_authorized(self, transaction: &Transaction) -> bool {
+        match transaction.content() {
+            Content::Plain(plain) => self.is_authorized(&plain.body.sender, plain.approvals().map(|list| &list.sender)),
+            Content::Batch(signed) => {
+                self.is_authorized(&signed.batch.sender, Some(&signed.sender_approvals))
+                    && signed
+                        .batch
+                        .fee_payer
+                        .is_none_or(|key| self.is_authorized(&key, Some(&signed.fee_payer_approvals)))
+            }
+        }
     }
 
     fn decode_policy(self, account: AccountIndex) -> Option<SigningPolicy> {

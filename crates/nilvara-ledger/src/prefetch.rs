@@ -5,7 +5,7 @@
 
 use std::{borrow::Borrow, hint::black_box};
 
-use nilvara_types::{NATIVE_ASSET, PublicKey, Transaction, TransactionBody};
+use nilvara_types::{Content, NATIVE_ASSET, PublicKey, Transaction};
 
 use crate::{
     cell::TipDifferences,
@@ -22,10 +22,15 @@ pub fn split_batches<T: Borrow<Transaction>>(mut transactions: &[T]) -> impl Ite
     std::iter::from_fn(move || {
         let mut operation_count = 0;
         let last_index = transactions.iter().map(T::borrow).position(|transaction| {
-            let body = transaction.body();
-            black_box((body.sender.0[0], body.fee, transaction.id().sequence, transaction.encoded_length()));
-            black_box(std::mem::discriminant(&body.operations[0]));
-            operation_count += body.operations.len();
+            black_box((transaction.sender().0[0], transaction.fee(), transaction.id().sequence));
+            black_box(transaction.encoded_length());
+            match transaction.content() {
+                Content::Plain(plain) => _ = black_box(std::mem::discriminant(&plain.body.operations[0])),
+                Content::Batch(signed) => {
+                    _ = black_box((signed.batch.payments[0].id, signed.sender_approvals.0[0].key))
+                }
+            }
+            operation_count += transaction.count_operations();
             operation_count >= BATCH_OPERATION_COUNT
         });
         transactions.split_off(..=last_index.or(transactions.len().checked_sub(1))?)
@@ -39,21 +44,22 @@ fn compute_tag_bit(field: Field) -> u32 {
     1 << field.compute_tag()
 }
 
-fn build_sender_access(body: &TransactionBody) -> AccountAccess<'_> {
-    (&body.sender, compute_tag_bit(Field::Balance(NATIVE_ASSET)) | compute_tag_bit(Field::Sequence(body.lane)))
+fn build_sender_access(transaction: &Transaction) -> AccountAccess<'_> {
+    let lane_bit = transaction.as_plain().map_or(0, |plain| compute_tag_bit(Field::Sequence(plain.body.lane)));
+    (transaction.sender(), compute_tag_bit(Field::Balance(NATIVE_ASSET)) | lane_bit)
 }
 
 /// Loads the rows that the admission of `batch` reads.
 pub fn prefetch_senders(tables: &Tables, tip: &TipDifferences, batch: &[Transaction]) {
-    prefetch_accounts(tables, tip, &batch.iter().map(|entry| build_sender_access(entry.body())).collect::<Vec<_>>());
+    prefetch_accounts(tables, tip, &batch.iter().map(build_sender_access).collect::<Vec<_>>());
 }
 
 /// Loads the rows that the execution of `batch` reads.
 pub fn prefetch_execution<T: Borrow<Transaction>>(tables: &Tables, tip: &TipDifferences, batch: &[T]) {
     let mut accesses = Vec::with_capacity(2 * BATCH_OPERATION_COUNT);
-    for body in batch.iter().map(|entry| entry.borrow().body()) {
-        let mut sender_access = build_sender_access(body);
-        list_credits(body).for_each(|(recipient, asset, _)| {
+    for transaction in batch.iter().map(T::borrow) {
+        let mut sender_access = build_sender_access(transaction);
+        list_credits(transaction).for_each(|(recipient, asset, _)| {
             let tag_bit = tables.find_balance_field(asset).map_or(0, compute_tag_bit);
             accesses.push((recipient, tag_bit));
             sender_access.1 |= tag_bit;

@@ -2,7 +2,7 @@
 //!
 //! State is measured in *units* that take up to about 80 bytes of memory.
 
-use nilvara_types::{Amount, Genesis, MAX_OPERATIONS, PAYLOAD_BYTES_PER_OPERATION, Transaction};
+use nilvara_types::{Amount, Content, Genesis, MAX_OPERATIONS, PAYLOAD_BYTES_PER_OPERATION, Transaction};
 
 use crate::{
     capacity::{Capacity, Pool},
@@ -12,6 +12,7 @@ use crate::{
 
 /// An account with its first [`PREPAID_CELL_COUNT`] cells. Each further cell is one unit.
 pub const ACCOUNT_UNITS: u64 = 4;
+pub const RETENTION_UNITS: u64 = 4;
 pub const PREPAID_CELL_COUNT: usize = 8;
 /// The reserve for one unit in an empty ledger, in operation fees.
 const BASE_PRICE_FEES: u64 = 100;
@@ -21,6 +22,8 @@ const DOUBLING_CURRENCY_COUNT: u64 = 2_048;
 const GROWTH_UNITS_PER_MILLISECOND: u64 = 16;
 /// Exceeds the growth of any one transaction.
 const MIN_BLOCK_GROWTH_UNITS: u64 = 4_096;
+/// A block has at most one payment per this many of `max_payload_bytes`, which bounds the memory of the window.
+const PAYLOAD_BYTES_PER_PAYMENT: u64 = 256;
 /// Bounds the bytes that a transaction has besides its transfers and its signatures after the first.
 const UNPRICED_BYTE_COUNT: usize = 208;
 /// Each started multiple of this many further bytes costs one operation fee. A further signature has this length.
@@ -30,12 +33,19 @@ const BYTES_PER_FEE: usize = 96;
 #[inline]
 pub fn compute_byte_reserve(operation_fee: Amount, transaction: &Transaction) -> Amount {
     let fee_count = transaction.encoded_length().saturating_sub(UNPRICED_BYTE_COUNT).div_ceil(BYTES_PER_FEE);
-    operation_fee.saturating_mul(fee_count as u64).saturating_sub(transaction.body().fee)
+    operation_fee.saturating_mul(fee_count as u64).saturating_sub(transaction.fee())
 }
 
 pub fn compute_minimum_fee(genesis: &Genesis, transaction: &Transaction) -> u128 {
-    let signature_count = transaction.approvals().map_or(1, |approvals| approvals.sender.0.len());
-    u128::from(genesis.operation_fee) * u128::from(transaction.body().count_fee_units(signature_count))
+    let unit_count = match transaction.content() {
+        Content::Plain(plain) => plain.body.count_fee_units(plain.approvals().map_or(1, |list| list.sender.0.len())),
+        Content::Batch(signed) => signed.batch.count_fee_units(signed.count_signatures()),
+    };
+    u128::from(genesis.operation_fee) * u128::from(unit_count)
+}
+
+pub fn compute_max_payment_count(genesis: &Genesis) -> u64 {
+    (genesis.parameters.max_payload_bytes / PAYLOAD_BYTES_PER_PAYMENT).max(MAX_OPERATIONS as u64)
 }
 
 pub fn compute_max_growth_units(genesis: &Genesis) -> u64 {

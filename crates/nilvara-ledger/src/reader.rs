@@ -7,8 +7,9 @@ use std::{
 
 use foldhash::HashSet;
 use nilvara_types::{
-    Amount, Asset, AssetId, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET, OpeningBalance, Operation,
-    POLICY_LANE, PublicKey, SigningPolicy, Transaction, TransactionId,
+    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET,
+    OpeningBalance, Operation, OutcomeChain, POLICY_LANE, Payment, PaymentId, PublicKey, SigningPolicy, Transaction,
+    TransactionId,
 };
 use parking_lot::RwLock;
 
@@ -21,7 +22,7 @@ use crate::{
     mempool::{Mempool, Slot, get_slot},
     opening_state::list_opening_balances,
     policy::Policies,
-    prefetch::{prefetch_execution, split_batches},
+    prefetch::{BATCH_OPERATION_COUNT, prefetch_execution, split_batches},
     pricing::{PriceSchedule, StatePrices},
     tables::{CellKey, Field, Tables},
 };
@@ -54,6 +55,15 @@ pub struct CurrencyState {
     pub holder_count: usize,
     /// The requested part of those accounts, with their balances.
     pub holders: Vec<(PublicKey, Amount)>,
+}
+
+/// One account's payment outcomes up to the final block at `final_height`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OutcomeState {
+    pub final_height: u64,
+    pub chain: OutcomeChain,
+    /// See [`LedgerReader::get_last_legacy_height`].
+    pub last_legacy_height: Option<u64>,
 }
 
 /// A handle on the final state and the mempool of a [`Ledger`](crate::Ledger).
@@ -90,6 +100,29 @@ impl LedgerReader {
         account.issued_balances.sort_unstable();
         account.supplies.sort_unstable();
         account
+    }
+
+    pub fn get_outcome_state(&self, key: &PublicKey) -> OutcomeState {
+        let tables = self.tables.read();
+        let read_chain = |account| tables.read_outcome_chain(account, |cell| tables.cells[cell].final_value);
+        let chain = tables.find_account(key).map(read_chain).unwrap_or_default();
+        OutcomeState { final_height: tables.final_height, chain, last_legacy_height: tables.last_legacy_height }
+    }
+
+    /// Returns the height of the last block before version 4, or `None` until a block of that version is final.
+    pub fn get_last_legacy_height(&self) -> Option<u64> {
+        self.tables.read().last_legacy_height
+    }
+
+    /// Returns for each of `ids` the pending batches of `sender` with that id, oldest first. A batch stays pending until after
+    /// the final state has its outcome.
+    pub fn list_pending_attempts(&self, sender: &PublicKey, ids: &[PaymentId]) -> Vec<Vec<PendingTransaction>> {
+        ids.chunks(BATCH_OPERATION_COUNT).flat_map(|ids| self.mempool.read().list_attempts(sender, ids)).collect()
+    }
+
+    /// Returns the pending plain transactions and batches of `sender`, oldest first.
+    pub fn list_pending_of_sender(&self, sender: &PublicKey) -> Vec<PendingTransaction> {
+        self.mempool.read().list_pending_of_sender(sender)
     }
 
     /// Returns the index and the asset of each cell that holds a balance of `key`, by ascending index. A cell of the final
@@ -244,7 +277,7 @@ impl LedgerReader {
 
     /// Predicts [`Ledger::admit_transactions`](crate::Ledger::admit_transactions) for a client's request, before
     /// the cost of verifying its signatures. Counts only final funds toward the fee, and refuses a busy sender earlier
-    /// if the mempool is congested.
+    /// if the mempool is congested. Does not check whether a batch's ids have outcomes.
     ///
     /// Returns [`Admission::Duplicate`] only if a client has already submitted this id here, so that admitting it again
     /// would have no effect.
@@ -263,31 +296,27 @@ impl LedgerReader {
         transaction: &Transaction,
         gapless_slots: &mut HashSet<Slot>,
     ) -> Result<Admission, AdmissionError> {
-        let SenderState { next_sequence, native_balance: balance, .. } = {
+        let state @ SenderState { next_sequence, native_balance: balance, .. } = {
             let tables = self.tables.read();
             let state = check_includable(&self.genesis, &tables, None, transaction)?;
-            let is_authorized = Policies { tables: &tables, tip: None }.is_sender_authorized(transaction);
+            let is_authorized = Policies { tables: &tables, tip: None }.is_transaction_authorized(transaction);
             is_authorized.then_some(state).ok_or(AdmissionError::Unauthorized)?
         };
         self.check_new_keys(transaction)?;
         let mempool = self.mempool.read();
         let (lane_key, sequence) = get_slot(transaction.id());
-        let follows_gap =
-            mempool.follows_gap(transaction, next_sequence) && !gapless_slots.contains(&(lane_key, sequence - 1));
+        let follows_gap = mempool.follows_gap(transaction, state) && !gapless_slots.contains(&(lane_key, sequence - 1));
         let is_pending = mempool.is_pending(transaction.id());
         if !is_pending {
             // During a finalization the pending fees include some that `balance` has already paid, so only the
             // admission itself compares their sum.
-            let fee = transaction.body().fee;
+            let fee = transaction.fee();
             if fee > balance {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
             mempool.check_congestion(transaction, follows_gap)?;
             let next_sequence = if follows_gap { next_sequence } else { sequence };
-            mempool.check_capacity(
-                transaction,
-                SenderState { next_sequence, native_balance: balance, ..SenderState::default() },
-            )?;
+            mempool.check_capacity(transaction, SenderState { next_sequence, ..state })?;
         }
         if !follows_gap {
             gapless_slots.insert((lane_key, sequence));
@@ -303,7 +332,7 @@ impl LedgerReader {
             let mempool = self.mempool.read();
             mempool.prefetch_batch(batch);
             results.extend(batch.iter().map(|transaction| {
-                let next_sequence = transaction.body().sequence;
+                let next_sequence = transaction.id().sequence;
                 let state = SenderState { next_sequence, native_balance: Amount::MAX, ..SenderState::default() };
                 match mempool.find_origin(transaction.id()) {
                     Some(origin) => origin.is_none() || mempool.may_renew_signatures(transaction),
@@ -318,10 +347,18 @@ impl LedgerReader {
     /// A decompression costs more than the execution of a transfer, so only the node that a client submits to checks,
     /// and only the keys of a policy and the recipients that have no account.
     fn check_new_keys(&self, transaction: &Transaction) -> Result<(), InvalidKey> {
-        if let [Operation::SetPolicy(policy)] = transaction.body().operations.as_slice() {
-            return policy.keys.iter().try_for_each(PublicKey::check_validity);
-        }
-        let recipients = list_credits(transaction.body()).map(|(recipient, ..)| recipient);
+        let policy = match transaction.content() {
+            Content::Plain(plain) => match plain.body.operations.as_slice() {
+                [Operation::SetPolicy(policy)] => Some(policy),
+                _ => None,
+            },
+            Content::Batch(signed) => match signed.batch.payments.as_slice() {
+                [Payment { action: Action::SetPolicy(policy), .. }] => Some(policy),
+                _ => None,
+            },
+        };
+        policy.iter().flat_map(|policy| &policy.keys).try_for_each(PublicKey::check_validity)?;
+        let recipients = list_credits(transaction).map(|(recipient, ..)| recipient);
         recipients.filter(|key| self.tables.read().find_account(key).is_none()).try_for_each(PublicKey::check_validity)
     }
 

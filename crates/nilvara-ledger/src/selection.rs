@@ -19,7 +19,7 @@ use crate::{
 
 /// While other senders' transactions do not fit, one sender gets this fraction of a payload.
 const SENDER_SHARE_DIVISOR: u64 = 4;
-/// An unfunded transaction that delays a funded one of its lane waits for this fraction of the funding timeout.
+/// An unfunded transaction that delays a funded payment of its lane or batch waits for this fraction of the funding timeout.
 const BLOCKING_TIMEOUT_DIVISOR: u32 = 6;
 /// How many later sequences are searched for such a funded transaction.
 const SUCCESSOR_SEARCH_LENGTH: u64 = 8;
@@ -200,7 +200,7 @@ impl Selector<'_, '_> {
 
     fn execute_candidate(&mut self, index: CandidateIndex) {
         let (transaction, progress) = (self.candidates.transactions[index], self.progress[index]);
-        let sender = &transaction.body().sender;
+        let sender = transaction.get_paying_account();
         if progress.is_selected || transaction.encoded_length() as u64 > self.limits.max_transaction_bytes {
             return;
         }
@@ -240,13 +240,13 @@ impl Selector<'_, '_> {
         self.selected.push(transaction.clone());
         self.free_bytes = self.free_bytes.saturating_sub(byte_count);
         if self.limits.max_sender_bytes.is_some() {
-            *self.sender_bytes.entry(transaction.body().sender).or_default() += byte_count;
+            *self.sender_bytes.entry(*transaction.get_paying_account()).or_default() += byte_count;
         }
         if !self.awaiting_predecessor.is_empty() {
             self.ready.extend(self.awaiting_predecessor.remove(&(lane_key, sequence + 1)).into_iter().flatten().rev());
         }
         if is_settled && !self.awaiting_credit.is_empty() {
-            list_credits(transaction.body()).for_each(|(recipient, ..)| self.schedule_retries(recipient));
+            list_credits(transaction).for_each(|(recipient, ..)| self.schedule_retries(recipient));
         }
     }
 
@@ -285,7 +285,7 @@ impl Selector<'_, '_> {
             if self.progress[index].is_selected {
                 continue;
             }
-            if deadline == self.compute_last_deadline(index) || self.blocks_funded_successor(index) {
+            if deadline == self.compute_last_deadline(index) || self.delays_funded_payment(index) {
                 // A postponed candidate may hold the funds of this one.
                 self.execute_postponed();
                 self.progress[index].is_timed_out = !self.is_clock_stopped;
@@ -296,10 +296,15 @@ impl Selector<'_, '_> {
         }
     }
 
-    fn blocks_funded_successor(&self, index: CandidateIndex) -> bool {
+    fn delays_funded_payment(&self, index: CandidateIndex) -> bool {
+        let list_coverage =
+            |index: CandidateIndex| self.executor.list_debit_coverage(self.candidates.transactions[index]);
+        if let Some(batch) = self.candidates.transactions[index].as_batch() {
+            return !batch.is_atomic && batch.payments.len() > 1 && list_coverage(index).any(|is_covered| is_covered);
+        }
         let (lane_key, sequence) = get_slot(self.candidates.transactions[index].id());
         let slots = (1..=SUCCESSOR_SEARCH_LENGTH).map(|offset| (lane_key, sequence + offset));
         let mut successors = slots.map_while(|slot| self.awaiting_predecessor.get(&slot)).flatten();
-        successors.any(|&successor| self.executor.covers_each_debit(self.candidates.transactions[successor].body()))
+        successors.any(|&successor| list_coverage(successor).all(|is_covered| is_covered))
     }
 }

@@ -1,7 +1,7 @@
 //! The state root, and the export and import of the chunks that it commits to.
 //!
 //! A snapshot is four columns in row order, each cut into chunks of up to [`MAX_CHUNK_BYTES`]: account keys, issued
-//! currencies, cell keys and cell values.
+//! currencies, cell keys and cell values. From block version 4, the [payment chunks](crate::payment_chunks) follow.
 //! Rows are never removed and keys never change, so a full chunk of final keys is hashed only once.
 
 use std::{io, ops::Range, sync::Arc};
@@ -13,15 +13,20 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     SnapshotError,
+    outcome_chain::CHAIN_CELL_COUNT,
+    payment_chunks::{PaymentChunk, capture_payment_chunks, decode_payment_chunks},
+    payment_state::PaymentState,
     state::{InitialState, State},
     tables::{CellKey, Field, RowCounts, Tables},
     value_capture::ValueCapture,
 };
 
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
-/// A state without issued currencies has this version, whose manifest lacks `currency_count`.
+/// A state before block version 4 without issued currencies has this version, whose manifest lacks `currency_count`.
 pub const FIRST_SNAPSHOT_VERSION: u8 = 1;
-const SNAPSHOT_VERSION: u8 = 2;
+const VERSION_WITH_CURRENCIES: u8 = 2;
+/// The version of every state after a block of version 4.
+const VERSION_WITH_PAYMENTS: u8 = 3;
 const CURRENCY_BYTES: usize = 44;
 const CURRENCIES_PER_CHUNK: usize = 1 << 14;
 const ACCOUNTS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 32;
@@ -99,7 +104,7 @@ fn encode_rows<I: IntoIterator<Item = u64>>(
     }
 }
 
-fn hash_chunk(bytes: &[u8]) -> Hash {
+pub fn hash_chunk(bytes: &[u8]) -> Hash {
     Hash::compute_raw(Domain::LedgerChunk, bytes)
 }
 
@@ -110,26 +115,40 @@ pub struct SnapshotManifest {
     pub account_count: u32,
     pub cell_count: u32,
     pub currency_count: u32,
+    /// The height of the last block before version 4. Present exactly in version 3 of the manifest.
+    pub last_legacy_height: Option<u64>,
     pub chunk_hashes: Vec<Hash>,
 }
 
 impl BorshSerialize for SnapshotManifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.version, self.account_count, self.cell_count, &self.chunk_hashes).serialize(writer)?;
-        if self.version == SNAPSHOT_VERSION { self.currency_count.serialize(writer) } else { Ok(()) }
+        match self.version {
+            VERSION_WITH_CURRENCIES => self.currency_count.serialize(writer),
+            VERSION_WITH_PAYMENTS => (self.currency_count, self.last_legacy_height.unwrap_or(0)).serialize(writer),
+            _ => Ok(()),
+        }
     }
 }
 
 impl BorshDeserialize for SnapshotManifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, account_count, cell_count, chunk_hashes) = BorshDeserialize::deserialize_reader(reader)?;
-        let currency_count = if version == SNAPSHOT_VERSION { u32::deserialize_reader(reader)? } else { 0 };
-        Ok(Self { version, account_count, cell_count, currency_count, chunk_hashes })
+        let (currency_count, last_legacy_height) = match version {
+            VERSION_WITH_CURRENCIES => (u32::deserialize_reader(reader)?, None),
+            VERSION_WITH_PAYMENTS => (u32::deserialize_reader(reader)?, Some(u64::deserialize_reader(reader)?)),
+            _ => (0, None),
+        };
+        Ok(Self { version, account_count, cell_count, currency_count, last_legacy_height, chunk_hashes })
     }
 }
 
-fn select_version(counts: RowCounts) -> u8 {
-    if counts.currencies == 0 { FIRST_SNAPSHOT_VERSION } else { SNAPSHOT_VERSION }
+fn select_version(counts: RowCounts, last_legacy_height: Option<u64>) -> u8 {
+    match last_legacy_height {
+        Some(_) => VERSION_WITH_PAYMENTS,
+        None if counts.currencies > 0 => VERSION_WITH_CURRENCIES,
+        None => FIRST_SNAPSHOT_VERSION,
+    }
 }
 
 impl SnapshotManifest {
@@ -151,6 +170,19 @@ impl SnapshotManifest {
     }
 }
 
+/// The manifest of a state, and those of its chunks that the tables cannot reproduce later.
+#[derive(Clone)]
+pub struct StateSummary {
+    pub manifest: SnapshotManifest,
+    payment_chunks: Vec<PaymentChunk>,
+}
+
+impl StateSummary {
+    pub fn compute_root(&self) -> Hash {
+        self.manifest.compute_root()
+    }
+}
+
 /// Computes manifests, and caches the hashes of the chunks that can no longer change.
 #[derive(Default)]
 pub struct ManifestBuilder {
@@ -158,8 +190,8 @@ pub struct ManifestBuilder {
 }
 
 impl ManifestBuilder {
-    /// Returns the manifest of the state at the tip.
-    pub fn build_manifest(&mut self, state: &State) -> SnapshotManifest {
+    /// Returns the summary of the state at the tip, which has `height`.
+    pub fn build_summary(&mut self, state: &State, height: u64) -> StateSummary {
         let tables = state.tables.read();
         let counts = tables.count_rows();
         let list_tip_values = |rows: Range<usize>| {
@@ -180,37 +212,43 @@ impl ManifestBuilder {
                 compute_hash()
             }
         });
-        SnapshotManifest {
-            version: select_version(counts),
+        let payment_chunks = capture_payment_chunks(&state.payments, height);
+        let manifest = SnapshotManifest {
+            version: select_version(counts, state.payments.last_legacy_height),
             currency_count: counts.currencies as u32,
             account_count: counts.accounts as u32,
             cell_count: counts.cells as u32,
-            chunk_hashes: chunk_hashes.collect(),
-        }
+            last_legacy_height: state.payments.last_legacy_height,
+            chunk_hashes: chunk_hashes.chain(payment_chunks.iter().map(PaymentChunk::compute_hash)).collect(),
+        };
+        StateSummary { manifest, payment_chunks }
     }
 }
 
 /// The final state at one height, for another thread to encode while the ledger advances.
 pub struct SnapshotExport {
-    manifest: SnapshotManifest,
+    summary: StateSummary,
     tables: Arc<RwLock<Tables>>,
     values: Arc<Mutex<ValueCapture>>,
 }
 
 impl SnapshotExport {
-    /// `manifest` must be that of the final state.
-    pub(crate) fn new(state: &mut State, manifest: SnapshotManifest) -> Self {
-        Self { manifest, tables: state.tables.clone(), values: state.capture_values() }
+    /// `summary` must be that of the final state.
+    pub(crate) fn new(state: &mut State, summary: StateSummary) -> Self {
+        Self { summary, tables: state.tables.clone(), values: state.capture_values() }
     }
 
     pub fn manifest(&self) -> &SnapshotManifest {
-        &self.manifest
+        &self.summary.manifest
     }
 
     /// Returns the chunks in index order. Encodes each on demand.
     pub fn into_chunks(self) -> impl ExactSizeIterator<Item = Vec<u8>> + Send + 'static {
-        let ranges: Vec<_> = list_chunk_ranges(self.manifest.count_rows()).collect();
-        ranges.into_iter().map(move |range| {
+        let ranges: Vec<_> = list_chunk_ranges(self.manifest().count_rows()).collect();
+        (0..self.manifest().chunk_hashes.len()).map(move |index| {
+            let Some(range) = ranges.get(index).cloned() else {
+                return self.summary.payment_chunks[index - ranges.len()].encode_rows();
+            };
             let tables = self.tables.read();
             encode_rows(&tables, range, |rows| self.values.lock().take_values(&tables, rows.start / CELLS_PER_CHUNK))
         })
@@ -232,10 +270,13 @@ impl SnapshotImporter {
         if header.payload.state_root != Some(manifest.compute_root()) {
             return Err(SnapshotError::ManifestRoot);
         }
-        if manifest.version != select_version(manifest.count_rows()) {
+        if manifest.version != select_version(manifest.count_rows(), manifest.last_legacy_height) {
             return Err(SnapshotError::Version(manifest.version));
         }
-        if list_chunk_ranges(manifest.count_rows()).count() != manifest.chunk_hashes.len() {
+        let (table_chunk_count, chunk_count) =
+            (list_chunk_ranges(manifest.count_rows()).count(), manifest.chunk_hashes.len());
+        if chunk_count < table_chunk_count || (chunk_count > table_chunk_count && manifest.last_legacy_height.is_none())
+        {
             return Err(SnapshotError::Malformed("the chunk count does not match the row counts"));
         }
         let chunks = vec![None; manifest.chunk_hashes.len()];
@@ -268,18 +309,21 @@ impl SnapshotImporter {
 
     pub(crate) fn into_state(self) -> Result<InitialState, SnapshotError> {
         let mut tables = Tables::with_capacity(self.manifest.account_count as usize);
-        let native_supply = self.extend_tables(&mut tables)?;
-        Ok(InitialState { tables, native_supply })
+        let (payments, native_supply) = self.extend_tables(&mut tables)?;
+        Ok(InitialState { tables, payments, native_supply })
     }
 
-    /// Advances `tables`, whose rows must all be final, and returns the native supply. An error changes nothing.
+    /// Advances `tables`, whose rows must all be final, and returns the payment state and the native supply. An error
+    /// changes nothing.
     ///
     /// The rows of an earlier state are a prefix of the snapshot's, so a node never holds two states.
-    pub(crate) fn extend_tables(self, tables: &mut Tables) -> Result<Amount, SnapshotError> {
+    pub(crate) fn extend_tables(mut self, tables: &mut Tables) -> Result<(PaymentState, Amount), SnapshotError> {
         if let Some(index) = self.list_missing_chunks().next() {
             return Err(SnapshotError::MissingChunk(index));
         }
         let counts = self.manifest.count_rows();
+        let payment_chunks = self.chunks.split_off(list_chunk_ranges(counts).count()).into_iter().flatten();
+        let payments = decode_payment_chunks(payment_chunks, self.height, self.manifest.last_legacy_height)?;
         let count_bytes = |(column, rows): ChunkRange| rows.len() * column.count_row_bytes();
         if !list_chunk_ranges(counts).map(count_bytes).eq(self.list_chunks().map(Vec::len)) {
             return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
@@ -299,9 +343,9 @@ impl SnapshotImporter {
             }
             tables.insert_lane_entries(&tables.build_lane_entries(rows.start.max(old_counts.cells)..rows.end));
         }
-        tables.final_version = self.block_version;
+        (tables.final_version, tables.last_legacy_height) = (self.block_version, payments.last_legacy_height);
         (tables.final_height, tables.final_counts) = (self.height, tables.count_rows());
-        Ok(native_supply)
+        Ok((payments, native_supply))
     }
 }
 
@@ -340,6 +384,9 @@ fn append_keys(
             return Err(SnapshotError::OtherHistory);
         }
         decode_keys(tables, column, new_bytes)?;
+    }
+    if tables.chain_cells.values().any(|&cell| cell as usize + usize::from(CHAIN_CELL_COUNT) > counts.cells) {
+        return Err(SnapshotError::Malformed("an outcome chain lacks cells"));
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use crate::{
     SnapshotError, SnapshotImporter,
     cell::TipDifferences,
     currency_table::CurrencyIndex,
+    payment_state::{PaymentDelta, PaymentState},
     policy::Policies,
     prefetch::prefetch_execution,
     pricing::ACCOUNT_UNITS,
@@ -34,6 +35,7 @@ pub struct Delta {
     new_cells: Vec<CellKey>,
     differences: Vec<(CellIndex, u64)>,
     supply_difference: u64,
+    payments: PaymentDelta,
     /// Includes every account whose signing policy has changed.
     pub policy_changes: Vec<PublicKey>,
 }
@@ -41,6 +43,7 @@ pub struct Delta {
 pub struct State {
     pub tables: Arc<RwLock<Tables>>,
     pub tip: TipDifferences,
+    pub payments: PaymentState,
     /// A capture is locked only after `tables`.
     captures: Vec<Weak<Mutex<ValueCapture>>>,
     /// The sum of the native balances at the tip.
@@ -50,15 +53,17 @@ pub struct State {
 /// A final state that no reader can see yet.
 pub struct InitialState {
     pub tables: Tables,
+    pub payments: PaymentState,
     pub native_supply: Amount,
 }
 
 impl State {
     pub fn new(initial: InitialState) -> Self {
-        let InitialState { tables, native_supply } = initial;
+        let InitialState { tables, payments, native_supply } = initial;
         Self {
             tables: Arc::new(RwLock::new(tables)),
             tip: TipDifferences::default(),
+            payments,
             captures: Vec::new(),
             native_supply,
         }
@@ -78,7 +83,7 @@ impl State {
             let tables = self.tables.read();
             capture.lock().resolve_all_logs(&tables);
         }
-        self.native_supply = importer.extend_tables(&mut self.tables.write())?;
+        (self.payments, self.native_supply) = importer.extend_tables(&mut self.tables.write())?;
         Ok(())
     }
 
@@ -90,6 +95,7 @@ impl State {
             parent_supply: self.native_supply,
             tables,
             tip: &mut self.tip,
+            payments: &mut self.payments,
             native_supply: &mut self.native_supply,
             differences: Vec::new(),
             growth_units: 0,
@@ -137,6 +143,7 @@ impl State {
             }
         }
         self.tip.add_differences(&self.tables.read().cells, &delta.differences, 1);
+        self.payments.apply_delta(&delta.payments);
         self.native_supply = self.native_supply.wrapping_add(delta.supply_difference);
     }
 
@@ -144,6 +151,7 @@ impl State {
     pub fn revert_delta(&mut self, delta: &Delta) {
         self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
         self.tables.write().truncate_rows(delta.parent_counts);
+        self.payments.revert_delta(&delta.payments);
         self.native_supply = self.native_supply.wrapping_sub(delta.supply_difference);
     }
 
@@ -151,6 +159,8 @@ impl State {
     pub fn finalize_delta(&mut self, delta: &Delta, block_version: u8) {
         self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
         self.tip.compact_sparse_shards(&self.tables.read().cells);
+        let height = self.tables.read().final_height + 1;
+        self.payments.finalize_delta(&delta.payments, height);
         let first_cell = self.tables.read().final_counts.cells;
         let lane_entries = self.tables.read().build_lane_entries(first_cell..first_cell + delta.new_cells.len());
         // The final values of these lanes are still 0, so readers see no change yet.
@@ -160,7 +170,8 @@ impl State {
             let value = &mut tables.cells[cell].final_value;
             *value = value.wrapping_add(difference);
         }
-        tables.final_height += 1;
+        tables.final_height = height;
+        tables.last_legacy_height = self.payments.last_legacy_height.filter(|&legacy_height| legacy_height < height);
         tables.final_version = block_version;
         tables.final_counts = delta.counts;
         let list_captures = || self.captures.iter().filter_map(Weak::upgrade);
@@ -176,6 +187,7 @@ pub struct Savepoint {
     pub counts: RowCounts,
     pub growth_units: u64,
     difference_count: usize,
+    retention_change_count: usize,
     native_supply: Amount,
 }
 
@@ -183,6 +195,7 @@ pub struct Savepoint {
 pub struct DeltaWriter<'a> {
     tables: RwLockUpgradableReadGuard<'a, Tables>,
     tip: &'a mut TipDifferences,
+    pub payments: &'a mut PaymentState,
     native_supply: &'a mut Amount,
     parent_counts: RowCounts,
     parent_supply: Amount,
@@ -225,6 +238,10 @@ impl DeltaWriter<'_> {
         self.growth_units
     }
 
+    pub fn add_growth_units(&mut self, unit_count: u64) {
+        self.growth_units += unit_count;
+    }
+
     pub fn find_or_create_account(&mut self, key: &PublicKey) -> AccountIndex {
         self.find_account(key).unwrap_or_else(|| {
             self.growth_units += ACCOUNT_UNITS;
@@ -250,6 +267,17 @@ impl DeltaWriter<'_> {
         self.growth_units +=
             u64::from(self.tables.count_unused_prepaid_cells(key.account, self.tables.count_rows()) == 0);
         self.tables.with_upgraded(|tables| tables.push_cell(key))
+    }
+
+    /// Appends cells that do not count as growth, and returns the first. `keys` must be absent.
+    pub fn create_free_cells(&mut self, keys: impl Iterator<Item = CellKey>) -> CellIndex {
+        let first_cell = self.tables.cells.len() as CellIndex;
+        self.tables.with_upgraded(|tables| {
+            for key in keys {
+                tables.push_cell(key);
+            }
+        });
+        first_cell
     }
 
     pub fn set_value(&mut self, key: CellKey, value: u64) {
@@ -308,6 +336,7 @@ impl DeltaWriter<'_> {
             counts: self.tables.count_rows(),
             growth_units: self.growth_units,
             difference_count: self.differences.len(),
+            retention_change_count: self.payments.count_retention_changes(),
             native_supply: *self.native_supply,
         }
     }
@@ -316,6 +345,7 @@ impl DeltaWriter<'_> {
     pub fn roll_back(&mut self, savepoint: Savepoint) {
         self.tip.add_differences(&self.tables.cells, &self.differences[savepoint.difference_count..], -1);
         self.differences.truncate(savepoint.difference_count);
+        self.payments.roll_back(savepoint.retention_change_count);
         (*self.native_supply, self.growth_units) = (savepoint.native_supply, savepoint.growth_units);
         if self.tables.count_rows() != savepoint.counts {
             self.tables.with_upgraded(|tables| tables.truncate_rows(savepoint.counts));
@@ -334,6 +364,7 @@ impl DeltaWriter<'_> {
                 .map(|row| row.currency)
                 .collect(),
             policy_changes: self.policy_changes,
+            payments: self.payments.end_block(),
             new_cells: self.tables.cells.iter_from(self.parent_counts.cells).map(|row| row.get_key()).collect(),
             differences: self.differences,
             supply_difference: self.native_supply.wrapping_sub(self.parent_supply),

@@ -15,6 +15,7 @@ use crate::{
     compact_map::CompactMap,
     currency_table::{CurrencyIndex, CurrencyTable},
     lane_index::LaneHashTable,
+    outcome_chain::CHAIN_ATTRIBUTES,
     pricing::PREPAID_CELL_COUNT,
     rows::Rows,
 };
@@ -53,6 +54,13 @@ impl Field {
     pub const CAPACITY: Self = Self::Attribute(13);
     /// Stands for each lock of a [guard](crate::guard) that has no cell of its own.
     pub const FALLBACK_LOCK: Self = Self::Attribute(14);
+
+    /// The first cell of an [outcome chain](crate::outcome_chain).
+    const OUTCOME_COUNT: Self = Self::Attribute(CHAIN_ATTRIBUTES.start);
+
+    fn is_in_outcome_chain(self) -> bool {
+        matches!(self, Self::Attribute(number) if CHAIN_ATTRIBUTES.contains(&number))
+    }
 
     /// Returns the field for the key at `position` in the account's signing policy.
     pub fn from_key_position(position: u8) -> Self {
@@ -167,10 +175,14 @@ pub struct Tables {
     pub policy_accounts: HashMap<PublicKey, AccountIndex>,
     /// The [`Field::CAPACITY`] cell, if there is one.
     pub capacity_cell: Option<CellIndex>,
+    /// The first cell of each outcome chain. [`Self::find_cell`] and [`Self::list_cells`] omit those chains.
+    pub chain_cells: HashMap<AccountIndex, CellIndex>,
     pool_counts: PoolCounts,
     pub final_height: u64,
     /// The version of the final block, or 0 for the genesis.
     pub final_version: u8,
+    /// The height of the last block before version 4, once a block of that version is final.
+    pub last_legacy_height: Option<u64>,
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
     /// The cell of each final lane, by the hash of its lane key. With the hash stored, growth needs no SHA-256.
@@ -277,13 +289,14 @@ impl Tables {
     pub fn push_cell(&mut self, key: CellKey) -> CellIndex {
         let index = self.cells.push(Cell::new(key));
         let insert_inline = |reference| self.accounts[key.account].replace_inline_cell(CellReference::NONE, reference);
-        if !CellReference::new(index, key.field).is_some_and(insert_inline) {
+        if !key.field.is_in_outcome_chain() && !CellReference::new(index, key.field).is_some_and(insert_inline) {
             self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert_entry(key.to_overflow_key(), index);
             self.pool_counts[Pool::from_cell(key)] += 1;
         }
         match key.field {
             Field::IssuedBalance(currency) => self.currencies.rows[usize::from(currency)].cells.push(index),
             Field::POLICY => self.policy_accounts.extend([(self.accounts[key.account].key, key.account)]),
+            Field::OUTCOME_COUNT => self.chain_cells.extend([(key.account, index)]),
             Field::CAPACITY => self.capacity_cell = Some(index),
             _ => {}
         }
@@ -314,13 +327,15 @@ impl Tables {
             let (index, key) = (self.cells.len() as CellIndex, cell.get_key());
             let remove_inline =
                 |reference| self.accounts[key.account].replace_inline_cell(reference, CellReference::NONE);
-            if !CellReference::new(index, key.field).is_some_and(remove_inline) {
+            if !key.field.is_in_outcome_chain() && !CellReference::new(index, key.field).is_some_and(remove_inline) {
                 self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].remove_entry(key.to_overflow_key());
             }
             if let Field::IssuedBalance(currency) = key.field {
                 self.currencies.rows[usize::from(currency)].cells.pop();
             } else if key.field == Field::POLICY {
                 self.policy_accounts.remove(&self.accounts[key.account].key);
+            } else if key.field == Field::OUTCOME_COUNT {
+                self.chain_cells.remove(&key.account);
             }
         }
         self.currencies.truncate_rows(counts.currencies);

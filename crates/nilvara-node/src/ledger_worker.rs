@@ -10,7 +10,9 @@ use foldhash::HashMap;
 use nilvara_consensus::{ChainSnapshot, Input, PayloadContent, PayloadRequest, PayloadVerdict};
 use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
 use nilvara_http::SubmitError;
-use nilvara_ledger::{Admission, AdmissionError, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection};
+use nilvara_ledger::{
+    Admission, AdmissionError, BlockContext, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection,
+};
 use nilvara_network::Network;
 use nilvara_types::{Block, CommittedBatch, Hash, Payload, PublicKey, Transaction};
 
@@ -72,7 +74,6 @@ struct UncheckedBlock {
 
 /// A payload without rewards, built before its request.
 struct EarlyPayload {
-    parent: Hash,
     content: PayloadContent,
     built: BuiltPayload,
     expiry_time: Duration,
@@ -174,21 +175,24 @@ impl LedgerWorker {
 
     fn build_early_payload(&mut self, parent: Hash, height: u64, content: PayloadContent) {
         let min_bytes = self.context.genesis.parameters.max_payload_bytes / EARLY_PAYLOAD_DIVISOR;
+        // The ledger time is not known yet. The payload is built again if a deadline lies between it and this estimate.
+        let block_context = BlockContext::new(parent, height, self.context.read_clocks().wall_ms);
         if self.context.ledger.get_executable_payload_bytes() >= min_bytes
-            && let Some(built) = self.build_payload(parent, height, &[], &content)
+            && let Some(built) = self.build_payload(block_context, &[], &content)
         {
             let expiry_time = self.get_time() + MAX_EARLY_PAYLOAD_AGE;
-            self.early_payload = Some(EarlyPayload { parent, content, built, expiry_time });
+            self.early_payload = Some(EarlyPayload { content, built, expiry_time });
         }
     }
 
     fn answer_payload_request(&mut self, request: PayloadRequest) {
-        let PayloadRequest { request_id, parent, height, timestamp_ms: _, rewarded_miners, content } = request;
+        let PayloadRequest { request_id, parent, height, timestamp_ms, rewarded_miners, content } = request;
+        let block_context = BlockContext::new(parent, height, timestamp_ms);
         let built = (self.early_payload.take())
-            .filter(|early| early.parent == parent && early.content == content && self.get_time() < early.expiry_time)
-            .and_then(|early| self.ledger.add_rewards(early.built, &rewarded_miners))
+            .filter(|early| early.content == content && self.get_time() < early.expiry_time)
+            .and_then(|early| self.ledger.add_rewards(early.built, block_context, &rewarded_miners))
             .inspect(|_| tracing::debug!(height, "completed early payload"))
-            .or_else(|| self.build_payload(parent, height, &rewarded_miners, &content));
+            .or_else(|| self.build_payload(block_context, &rewarded_miners, &content));
         if let Some(built) = built {
             self.context.send_to_consensus(ConsensusTask::PayloadBuilt { request_id, built: built.into() });
         }
@@ -196,8 +200,7 @@ impl LedgerWorker {
 
     fn build_payload(
         &mut self,
-        parent: Hash,
-        height: u64,
+        block_context: BlockContext,
         rewarded_miners: &[PublicKey],
         content: &PayloadContent,
     ) -> Option<BuiltPayload> {
@@ -212,10 +215,10 @@ impl LedgerWorker {
         self.ledger
             .exclude_unsent((!backlog.is_zero()).then(|| self.get_time().saturating_sub(backlog + BACKLOG_MARGIN)));
         let start_time = Instant::now();
-        let result = self.ledger.build_payload(parent, height, rewarded_miners, selection);
+        let result = self.ledger.build_payload(block_context, rewarded_miners, selection);
         match &result {
             Ok(built) => {
-                let transaction_count = built.transactions().len();
+                let (height, transaction_count) = (block_context.height, built.transactions().len());
                 tracing::debug!(height, transaction_count, duration = ?start_time.elapsed(), "built payload");
             }
             Err(error) => tracing::debug!(%error, "sync has overtaken a payload request"),

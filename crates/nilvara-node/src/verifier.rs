@@ -291,7 +291,8 @@ fn drop_excess_gossip(ledger: &LedgerReader, submissions: &mut [Submission]) {
         ledger.retain_fitting_transactions(transactions);
         // The counts are per peer, because unverified transactions must not displace those of another peer.
         transactions.retain(|transaction| {
-            let (id, is_cancellation) = (transaction.id(), transaction.body().is_cancellation());
+            let (id, is_cancellation) =
+                (transaction.id(), transaction.as_plain().is_some_and(|plain| plain.body.is_cancellation()));
             let count = candidate_counts.entry((peer, id.lane_key, id.sequence, is_cancellation)).or_insert(0);
             *count += 1;
             *count <= MAX_SLOT_CANDIDATES + usize::from(is_cancellation)

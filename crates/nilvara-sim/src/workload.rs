@@ -30,6 +30,7 @@ pub(crate) const LEDGER_MANIFEST: SnapshotManifest = SnapshotManifest {
     version: FIRST_SNAPSHOT_VERSION,
     account_count: 0,
     cell_count: 0,
+    last_legacy_height: None,
     currency_count: 0,
     chunk_hashes: Vec::new(),
 };

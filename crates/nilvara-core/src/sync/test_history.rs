@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use nilvara_ledger::{Ledger, MempoolLimits, Selection};
+use nilvara_ledger::{BlockContext, Ledger, MempoolLimits, Selection};
 use nilvara_types::*;
 
 use super::{History, Piece, protocol::MAX_PROOF_HEIGHTS};
@@ -77,8 +77,9 @@ impl TestHistory {
                         TransactionBody { sender, lane: 0, sequence, expiry_height: 2, fee, operations, nonce: None };
                     body.sign(&genesis.compute_network_id(), &key).unwrap()
                 }));
-            let built =
-                ledger.build_payload(ledger.final_hash(), height, &[], Selection::Given(&transactions)).unwrap();
+            let built = ledger
+                .build_payload(BlockContext::new(ledger.final_hash(), height, 0), &[], Selection::Given(&transactions))
+                .unwrap();
             let header = BlockHeader {
                 version: BLOCK_VERSION,
                 height,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_client::Receipt;
 use nilvara_consensus::{SIGNING_STATE_VERSION, decode_signing_state, signing::DurableState};
 use nilvara_fuzz::{Format, decode_canonical, fuzz_decoder};
-use nilvara_ledger::{Ledger, MempoolLimits, Origin, Selection, SnapshotImporter, SnapshotManifest};
+use nilvara_ledger::{BlockContext, Ledger, MempoolLimits, Origin, Selection, SnapshotImporter, SnapshotManifest};
 use nilvara_types::*;
 use serde_json::Value;
 
@@ -60,7 +60,7 @@ fn mutated_transactions_never_verify_and_execute_without_panic() {
             Selection::Mempool { arrived_by: Default::default(), max_bytes: u64::MAX },
         ];
         for selection in selections {
-            ledger.build_payload(ledger.final_hash(), 1, &[], selection).unwrap();
+            ledger.build_payload(BlockContext::new(ledger.final_hash(), 1, 0), &[], selection).unwrap();
         }
         true
     });
@@ -134,6 +134,6 @@ fn mutated_ledger_snapshots_are_refused_or_usable() {
             return false;
         };
         assert!(ledger.export_snapshot().into_chunks().eq(chunks));
-        ledger.build_payload(ledger.final_hash(), 1, &[], Selection::Given(&transactions)).is_ok()
+        ledger.build_payload(BlockContext::new(ledger.final_hash(), 1, 0), &[], Selection::Given(&transactions)).is_ok()
     });
 }

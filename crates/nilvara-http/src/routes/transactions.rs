@@ -279,6 +279,9 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
                 | AdmissionError::UnknownSender => ErrorCode::UnfundedFee,
                 AdmissionError::LaneCapacity(_) => ErrorCode::StateFull,
                 AdmissionError::Unauthorized => ErrorCode::UnauthorizedSigner,
+                AdmissionError::OutdatedBatch { .. } | AdmissionError::PaymentsDecided { .. } => {
+                    ErrorCode::OutdatedBatch
+                }
                 AdmissionError::TooManyConflicts => ErrorCode::SequenceInUse,
                 _ if error.is_retryable() => ErrorCode::Overloaded,
                 _ => ErrorCode::InvalidTransaction,

@@ -9,13 +9,21 @@ use foldhash::HashSet;
 use nilvara_types::PublicKey;
 
 use super::{BuiltPayload, Ledger};
-use crate::{ExecutedPayload, SnapshotManifest};
+use crate::{BlockContext, ExecutedPayload, execution::list_authorizers, snapshot::StateSummary};
 
 impl Ledger {
-    /// Returns `built`, which has no rewards, with those of `rewarded_miners`. Returns `None` if the payload must be built
-    /// again: the tip has changed, or the order of the rewards and the transactions may matter.
-    pub fn add_rewards(&mut self, mut built: BuiltPayload, rewarded_miners: &[PublicKey]) -> Option<BuiltPayload> {
-        if !built.rewarded_miners.is_empty() || has_rejected_payer(built.payload(), rewarded_miners) {
+    /// Returns `built`, which has no rewards, as the payload of a block with `context` and `rewarded_miners`. Returns `None` if
+    /// it must be built again: the tip has changed, or the time or the order of the rewards and the transactions may matter.
+    pub fn add_rewards(
+        &mut self,
+        mut built: BuiltPayload,
+        context: BlockContext,
+        rewarded_miners: &[PublicKey],
+    ) -> Option<BuiltPayload> {
+        if !built.fits_context(context)
+            || !built.rewarded_miners.is_empty()
+            || has_rejected_payer(built.payload(), rewarded_miners)
+        {
             return None;
         }
         self.tree.unbound_delta.take_if(|delta| Arc::ptr_eq(delta, &built.block.delta))?;
@@ -25,17 +33,15 @@ impl Ledger {
         if !is_rewarded {
             return None;
         }
-        built.block.manifest = self.build_manifest_if_due(built.block.height);
-        built.commitment.state_root = built.block.manifest.as_ref().map(SnapshotManifest::compute_root);
+        built.block.summary = self.build_summary_if_due(built.block.height);
+        built.commitment.state_root = built.block.summary.as_ref().map(StateSummary::compute_root);
         Some(BuiltPayload { rewarded_miners: rewarded_miners.to_vec(), ..built })
     }
 }
 
-/// Returns whether one of `accounts` is the sender or the maker of a rejected transaction.
+/// Returns whether one of `accounts` authorizes a transaction with a rejection.
 fn has_rejected_payer(payload: &ExecutedPayload, accounts: &[PublicKey]) -> bool {
     let accounts = HashSet::from_iter(accounts);
-    payload.rejections.0.iter().map(|entry| payload.transactions[entry.transaction_index as usize].body()).any(|body| {
-        accounts.contains(&body.sender)
-            || body.find_exchange().is_some_and(|exchange| accounts.contains(&exchange.terms.maker))
-    })
+    let transactions = payload.rejections.0.iter().map(|entry| &payload.transactions[entry.transaction_index as usize]);
+    transactions.flat_map(list_authorizers).any(|account| accounts.contains(account))
 }

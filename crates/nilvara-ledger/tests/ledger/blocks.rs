@@ -70,10 +70,11 @@ fn calls_out_of_order_are_errors() {
     let (second, _) = chain.propose_on(&first, &[], WHOLE_MEMPOOL);
     let ledger = &mut chain.ledger;
     assert_eq!(ledger.finalize_block(&second.hash()), Err(PayloadError::NotChildOfFinal(second.hash())));
-    let error = ledger.build_payload(first.hash(), 3, &[], WHOLE_MEMPOOL).err();
+    let error = ledger.build_payload(BlockContext::new(first.hash(), 3, 0), &[], WHOLE_MEMPOOL).err();
     assert_eq!(error, Some(PayloadError::Height { height: 3, expected: 2 }));
 
-    let [built, orphaned] = [(); 2].map(|()| ledger.build_payload(second.hash(), 3, &[], WHOLE_MEMPOOL).unwrap());
+    let [built, orphaned] =
+        [(); 2].map(|()| ledger.build_payload(BlockContext::new(second.hash(), 3, 0), &[], WHOLE_MEMPOOL).unwrap());
     let other_miners = create_child(&second, &[derive_key(0)], built.commitment());
     assert_eq!(ledger.bind_payload(built, &other_miners, START), Err(PayloadError::BuiltPayloadMismatch));
     ledger.discard_blocks(&[first.hash()]);

@@ -6,7 +6,7 @@ use nilvara_types::{RejectionReason::*, *};
 use crate::fixture::*;
 
 fn create_withdrawal(sequence: u64, acceptance: &Transaction) -> Transaction {
-    let terms = acceptance.body().find_exchange().unwrap().terms.clone();
+    let terms = acceptance.get_body().find_exchange().unwrap().terms.clone();
     create_transaction(0, 0, sequence, &[Operation::WithdrawOffer(terms.into())])
 }
 

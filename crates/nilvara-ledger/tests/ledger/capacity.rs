@@ -47,7 +47,7 @@ fn fill_state(chain: &mut Chain) {
     }
     let noops = Vec::from_iter((1..4_000).map(|lane| create_transaction(0, lane, 0, &[Operation::Noop])));
     let (index, cause) = (4 * CAPACITY as usize, InclusionError::LaneCapacity);
-    assert_eq!(chain.check_settlement(3, &noops), Err(PayloadError::Transaction { index, cause }));
+    assert_eq!(chain.check_settlement(BLOCK_VERSION, &noops), Err(PayloadError::Transaction { index, cause }));
     assert_eq!(*chain.append_final(&[], Selection::Given(&noops)).transactions, noops[..index]);
 }
 
@@ -59,7 +59,7 @@ fn no_operation_or_reward_exceeds_the_capacity_at_any_fee() {
         let mut chain = setup.create_chain();
         fill_state(&mut chain);
         chain.restart_from_snapshot(&setup);
-        let terms = create_exchange((0, 1), (3, 1), 0, 9).body().find_exchange().unwrap().terms.clone();
+        let terms = create_exchange((0, 1), (3, 1), 0, 9).get_body().find_exchange().unwrap().terms.clone();
         for (sender, operation) in [
             (0, create_transfer(CAPACITY, NATIVE_ASSET, 1)),
             (1, create_transfer(2, create_currency(1), 1)),

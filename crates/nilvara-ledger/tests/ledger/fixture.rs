@@ -13,6 +13,16 @@ pub const SNAPSHOT_INTERVAL: u64 = 4;
 pub const START: Duration = Duration::ZERO;
 pub const WHOLE_MEMPOOL: Selection = Selection::Mempool { arrived_by: Duration::MAX, max_bytes: u64::MAX };
 
+pub trait PlainBody {
+    fn get_body(&self) -> &TransactionBody;
+}
+
+impl PlainBody for Transaction {
+    fn get_body(&self) -> &TransactionBody {
+        &self.as_plain().unwrap().body
+    }
+}
+
 pub fn derive_key(account: u32) -> PublicKey {
     PublicKey(Hash::compute(Domain::KeyDerivation, &account).0)
 }
@@ -34,15 +44,52 @@ pub fn create_transaction(index: u32, lane: u16, sequence: u64, operations: &[Op
 
 /// Returns a version 3 transaction with the approvals of the given accounts' keys.
 pub fn approve_body(body: TransactionBody, signers: &[u32], maker_signers: &[u32]) -> Transaction {
-    let [sender, maker] = [signers, maker_signers].map(|signers| {
-        ApprovalList(sort_keys(signers).into_iter().map(|key| Approval { key, signature: Signature::ZERO }).collect())
-    });
+    let [sender, maker] = [signers, maker_signers].map(create_approvals);
     Transaction::new(body, Approvals { sender, maker }).unwrap()
+}
+
+fn create_approvals(signers: &[u32]) -> ApprovalList {
+    ApprovalList(sort_keys(signers).into_iter().map(|key| Approval { key, signature: Signature::ZERO }).collect())
+}
+
+pub fn create_payment(id: u32, action: Action) -> Payment {
+    Payment { id: PaymentId(u128::from(id).to_le_bytes()), deadline_ms: None, action }
+}
+
+pub fn create_transfer_payment(id: u32, recipient: u32, asset: impl Into<Asset>, amount: Amount) -> Payment {
+    let Operation::Transfer(transfer) = create_transfer(recipient, asset, amount) else { unreachable!() };
+    create_payment(id, Action::Transfer(transfer))
+}
+
+/// Returns a batch without a fee, which [`approve_batch`] sets.
+pub fn draft_batch(sender: u32, checked_height: u64, payments: &[Payment]) -> Batch {
+    let (sender, payments) = (derive_key(sender), payments.to_vec());
+    Batch {
+        sender,
+        fee_payer: None,
+        checked_height,
+        fee: 0,
+        nonce: 0,
+        is_atomic: false,
+        is_long_lived: false,
+        payments,
+    }
+}
+
+/// Adds the approvals of the given accounts' keys, and the minimum fee for them to that of `batch`.
+pub fn approve_batch(mut batch: Batch, signers: &[u32], fee_payer_signers: &[u32]) -> Transaction {
+    batch.fee += FEE * batch.count_fee_units(signers.len() + fee_payer_signers.len());
+    let [sender_approvals, fee_payer_approvals] = [signers, fee_payer_signers].map(create_approvals);
+    Transaction::from_batch(SignedBatch { batch, sender_approvals, fee_payer_approvals }).unwrap()
+}
+
+pub fn create_batch(sender: u32, checked_height: u64, payments: &[Payment]) -> Transaction {
+    approve_batch(draft_batch(sender, checked_height, payments), &[sender], &[])
 }
 
 /// Replaces the sender's signers, and sets the minimum fee for them.
 pub fn replace_signers(transaction: Transaction, signers: &[u32]) -> Transaction {
-    let body = transaction.body().clone();
+    let body = transaction.get_body().clone();
     approve_body(TransactionBody { fee: FEE * body.count_fee_units(signers.len()), ..body }, signers, &[])
 }
 
@@ -82,24 +129,27 @@ pub fn create_exchange(maker: (u32, Amount), taker: (u32, Amount), sequence: u64
 }
 
 pub fn edit_transaction(transaction: Transaction, edit: impl FnOnce(&mut TransactionBody)) -> Transaction {
-    let mut body = transaction.body().clone();
+    let mut body = transaction.get_body().clone();
     edit(&mut body);
-    Transaction::new(body, transaction.authorization().clone()).unwrap()
+    Transaction::new(body, transaction.as_plain().unwrap().authorization.clone()).unwrap()
+}
+
+/// Returns the context of a child of `parent`. Its ledger time is one second per height.
+pub fn create_context(parent: &Block) -> BlockContext {
+    BlockContext::new(parent.hash(), parent.height() + 1, 1_000 * (parent.height() + 1))
 }
 
 pub fn create_child(parent: &Block, miners: &[PublicKey], payload: PayloadCommitment) -> Block {
-    let votes = miners.iter().map(|&miner| Vote::new(parent.hash(), miner, 0, 0)).collect();
+    create_block(create_context(parent), miners, payload)
+}
+
+pub fn create_block(context: BlockContext, miners: &[PublicKey], payload: PayloadCommitment) -> Block {
+    let BlockContext { parent, height, version, timestamp_ms } = context;
+    let votes = miners.iter().map(|&miner| Vote::new(parent, miner, 0, 0)).collect();
     let body = BlockBody { votes, ..BlockBody::default() };
-    let (height, body_hash) = (parent.height() + 1, body.compute_hash());
-    let header = BlockHeader {
-        version: BLOCK_VERSION,
-        height,
-        parent: parent.hash(),
-        body_hash,
-        payload,
-        ..BlockHeader::default()
-    };
-    Block::new(header, body, Signature([0; 64])).unwrap()
+    let body_hash = body.compute_hash();
+    let header = BlockHeader { version, height, parent, timestamp_ms, body_hash, payload, ..BlockHeader::default() };
+    Block::new(header, body, Signature::ZERO).unwrap()
 }
 
 pub struct Setup {
@@ -131,13 +181,15 @@ impl Setup {
     }
 
     pub fn create_chain(&self) -> Chain {
-        Chain { ledger: self.create_ledger().unwrap(), final_block: self.genesis.build_block() }
+        Chain { ledger: self.create_ledger().unwrap(), final_block: self.genesis.build_block(), version: BLOCK_VERSION }
     }
 }
 
 pub struct Chain {
     pub ledger: Ledger,
     pub final_block: Block,
+    /// The version of the blocks that it proposes.
+    pub version: u8,
 }
 
 impl Chain {
@@ -151,8 +203,9 @@ impl Chain {
         miners: &[PublicKey],
         selection: Selection,
     ) -> (Block, ExecutedPayload) {
-        let built = self.ledger.build_payload(parent.hash(), parent.height() + 1, miners, selection).unwrap();
-        let block = create_child(parent, miners, built.commitment());
+        let context = BlockContext { version: self.version, ..create_context(parent) };
+        let built = self.ledger.build_payload(context, miners, selection).unwrap();
+        let block = create_block(context, miners, built.commitment());
         let executed = self.ledger.bind_payload(built, &block, START).unwrap();
         (block, executed)
     }
@@ -177,6 +230,11 @@ impl Chain {
         let executed = self.append_final(&[], Selection::Given(transactions));
         assert_eq!(*executed.transactions, transactions);
         executed.rejections.0.iter().map(|entry| (entry.transaction_index, entry.reason)).collect()
+    }
+
+    /// Finalizes empty blocks up to `height`.
+    pub fn advance_to(&mut self, height: u64) {
+        (self.final_block.height()..height).for_each(|_| drop(self.settle_all(&[])));
     }
 
     /// Checks a child of the final block with `version`, whose header states that all of `transactions` settle.

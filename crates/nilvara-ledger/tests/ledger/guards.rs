@@ -59,7 +59,7 @@ fn link_settles_only_after_its_settled_predecessor() {
 fn guard_follows_up_to_256_transfers_for_no_fee() {
     let create_guard = |locks| Operation::Guard(Guard { locks, ..Guard::default() });
     let (transfer, guard) = (create_transfer(1, NATIVE_ASSET, 1), create_guard(Vec::new()));
-    let create_body = |operations| TransactionBody { operations, ..create_noop(0, 0).body().clone() };
+    let create_body = |operations| TransactionBody { operations, ..create_noop(0, 0).get_body().clone() };
     let body = create_body([vec![transfer.clone(); MAX_OPERATIONS], vec![guard.clone()]].concat());
     let transaction = Transaction::new(TransactionBody { fee: 256 * FEE, ..body }, Signature::ZERO).unwrap();
     let decoded = borsh::from_slice(&encode(&transaction)).unwrap();

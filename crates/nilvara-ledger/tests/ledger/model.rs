@@ -69,8 +69,9 @@ impl ModelState {
 
     /// Returns `None` if no block can contain `transaction` here.
     fn consume_slot(&self, transaction: &Transaction) -> Option<Self> {
-        let body = transaction.body();
-        let signer = transaction.approvals().map_or(body.sender, |approvals| approvals.sender.0[0].key);
+        let body = transaction.get_body();
+        let signer =
+            transaction.as_plain().unwrap().approvals().map_or(body.sender, |approvals| approvals.sender.0[0].key);
         let is_next = self.get_sequence(body.sender, body.lane) == body.sequence;
         let mut next = (is_next && signer == self.get_signer(body.sender)).then(|| self.clone())?;
         let balance = next.open_account(body.sender).balances.get_mut(&Asset::NATIVE)?;
@@ -99,7 +100,7 @@ impl ModelState {
 
     fn execute_transaction(&mut self, transaction: &Transaction, height: u64) -> Result<(), RejectionReason> {
         *self = self.consume_slot(transaction).unwrap();
-        let (body, mut next) = (transaction.body(), self.clone());
+        let (body, mut next) = (transaction.get_body(), self.clone());
         for operation in &body.operations {
             match operation {
                 _ if height > body.expiry_height => return Err(RejectionReason::Expired),
@@ -271,14 +272,14 @@ impl Simulation {
         // `policies.rs` tests which transactions a change of policy evicts.
         let (reader, rotating_senders) = (self.leader.ledger.reader(), &self.rotating_senders);
         self.admitted.retain(|entry| {
-            !rotating_senders.contains(&entry.body().sender) || reader.find_pending(entry.id()).is_some()
+            !rotating_senders.contains(&entry.get_body().sender) || reader.find_pending(entry.id()).is_some()
         });
         let mut hashes = HashSet::new();
         self.blocks.retain(|ModelBlock { block, .. }| {
             (hashes.is_empty() || hashes.contains(&block.parent())) && hashes.insert(block.hash())
         });
         self.admitted.retain(|transaction| {
-            let body = transaction.body();
+            let body = transaction.get_body();
             body.sequence >= self.blocks[0].state.get_sequence(body.sender, body.lane)
         });
     }
@@ -310,7 +311,7 @@ impl Simulation {
         for (id, blocks) in expected {
             let pending = reader.find_pending(id).unwrap();
             assert_eq!(pending.blocks, blocks);
-            let body = pending.transaction.body();
+            let body = pending.transaction.get_body();
             let runs = reader.list_pending_sequences(&body.sender);
             assert!(runs.iter().any(|(lane, run)| *lane == body.lane && run.contains(&body.sequence)));
         }

@@ -4,18 +4,19 @@ use crate::fixture::*;
 
 /// Opens 20 lanes and 4,864 accounts, beyond both the reserve that the sender can afford and the growth limit.
 fn create_transactions() -> Vec<Transaction> {
-    let create_batch = |lane: u16| {
+    let create_payments = |lane: u16| {
         let transfers = (0..256).map(|index| create_transfer(2 + u32::from(lane) * 256 + index, NATIVE_ASSET, 190));
         create_transaction(0, lane, 0, &Vec::from_iter(transfers))
     };
-    (0..20).map(create_batch).chain([create_exchange((0, 30), (1, 20), 0, 9)]).collect()
+    (0..20).map(create_payments).chain([create_exchange((0, 30), (1, 20), 0, 9)]).collect()
 }
 
 /// The expected results are those of release 9b2e6f3.
 #[test]
 fn version_2_block_replays_to_its_rejections_and_state_root() {
     let (mut chain, transactions) = (Setup::with_two_accounts().create_chain(), Payload::new(create_transactions()));
-    (1..SNAPSHOT_INTERVAL).for_each(|_| drop(chain.settle_all(&[])));
+    chain.version = 2;
+    chain.advance_to(SNAPSHOT_INTERVAL - 1);
     let commitment = PayloadCommitment {
         transaction_count: 21,
         transactions_root: compute_transactions_root(&transactions),

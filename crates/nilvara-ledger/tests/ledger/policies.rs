@@ -22,9 +22,12 @@ fn only_a_threshold_of_the_policy_signs_also_after_a_snapshot_and_in_a_successor
             assert_eq!(chain.ledger.reader().precheck_transactions(transactions), [Err(AdmissionError::Unauthorized)]);
             assert_eq!(chain.admit_one(&transactions[0]), Err(AdmissionError::Unauthorized));
             let cause = InclusionError::Unauthorized;
-            assert_eq!(chain.check_settlement(3, transactions), Err(PayloadError::Transaction { index: 0, cause }));
+            assert_eq!(
+                chain.check_settlement(BLOCK_VERSION, transactions),
+                Err(PayloadError::Transaction { index: 0, cause })
+            );
         }
-        let underpaid = approve_body(create_noop(0, 0).body().clone(), &[5, 7], &[]);
+        let underpaid = approve_body(create_noop(0, 0).get_body().clone(), &[5, 7], &[]);
         assert_eq!(chain.admit_one(&underpaid), Err(AdmissionError::FeeTooLow { fee: 10, minimum: 20 }));
         assert_eq!(chain.settle_all(&[replace_signers(create_noop(0, 0), &[5, 7])]), []);
     }
@@ -38,11 +41,14 @@ fn rotation_applies_from_the_next_transaction_and_only_on_its_branch() {
         replace_signers(create_rotation(1, 1, &[7]), &[6]),
         replace_signers(create_noop(0, 0), &[7]),
     ];
-    assert_eq!(chain.check_settlement(3, &transactions), Ok(()));
+    assert_eq!(chain.check_settlement(BLOCK_VERSION, &transactions), Ok(()));
     for signer in [0, 5, 6] {
         let transactions = [&transactions[..2], &[replace_signers(create_noop(0, 0), &[signer])]].concat();
         let cause = InclusionError::Unauthorized;
-        assert_eq!(chain.check_settlement(3, &transactions), Err(PayloadError::Transaction { index: 2, cause }));
+        assert_eq!(
+            chain.check_settlement(BLOCK_VERSION, &transactions),
+            Err(PayloadError::Transaction { index: 2, cause })
+        );
     }
     assert_eq!(chain.settle_all(&[create_noop(0, 0)]), []);
     assert_eq!(chain.get_account(0).policy, None);
@@ -103,7 +109,7 @@ fn rotation_in_a_snapshot_evicts_what_the_old_key_signed() {
 fn exchange_needs_the_current_policy_of_its_maker() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let create_acceptance = |sequence, maker_signers| {
-        approve_body(create_exchange((0, 1), (1, 1), sequence, 9).body().clone(), &[1], maker_signers)
+        approve_body(create_exchange((0, 1), (1, 1), sequence, 9).get_body().clone(), &[1], maker_signers)
     };
     let rejections = chain.settle_all(&[
         create_acceptance(0, &[1]),

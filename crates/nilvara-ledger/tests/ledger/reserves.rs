@@ -36,7 +36,7 @@ fn lane_beyond_the_prepaid_cells_needs_its_reserve_for_admission_and_inclusion()
     assert_eq!(results[..8], [Ok(Admission::Admitted); 8]);
     assert_eq!(results[8], Err(AdmissionError::CannotCoverReserve { balance: 1_090, required: 2_090 }));
     let cause = InclusionError::CannotCoverReserve;
-    assert_eq!(chain.check_settlement(3, &noops), Err(PayloadError::Transaction { index: 8, cause }));
+    assert_eq!(chain.check_settlement(BLOCK_VERSION, &noops), Err(PayloadError::Transaction { index: 8, cause }));
     assert_eq!(chain.check_settlement(2, &noops), Ok(()));
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, noops[..8]);
     assert_eq!(chain.get_account(0).reserve, CELL_PRICE);
@@ -49,7 +49,10 @@ fn growth_beyond_the_block_limit_waits_and_does_not_delay_other_payments() {
     let mut chain = setup.create_chain();
     let transactions: Vec<_> = (0..6).map(create_accounts).chain([create_noop(1, 0)]).collect();
     let cause = InclusionError::GrowthLimit;
-    assert_eq!(chain.check_settlement(3, &transactions), Err(PayloadError::Transaction { index: 4, cause }));
+    assert_eq!(
+        chain.check_settlement(BLOCK_VERSION, &transactions),
+        Err(PayloadError::Transaction { index: 4, cause })
+    );
     assert_eq!(chain.check_settlement(2, &transactions), Ok(()));
     chain.ledger.admit_transactions(&transactions, Origin::Peer, START);
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, [&transactions[..4], &transactions[6..]].concat());
@@ -63,7 +66,10 @@ fn operations_of_a_block_are_limited_by_its_payload_size() {
     setup.genesis.parameters.max_payload_bytes = 512 * 32;
     let transactions = [0, 1, 2].map(|sequence| create_transaction(0, 0, sequence, &vec![Operation::Noop; 256]));
     let (mut chain, cause) = (setup.create_chain(), InclusionError::OperationLimit);
-    assert_eq!(chain.check_settlement(3, &transactions), Err(PayloadError::Transaction { index: 2, cause }));
+    assert_eq!(
+        chain.check_settlement(BLOCK_VERSION, &transactions),
+        Err(PayloadError::Transaction { index: 2, cause })
+    );
     assert_eq!(chain.check_settlement(2, &transactions), Ok(()));
 }
 
@@ -90,14 +96,15 @@ fn bytes_that_the_fee_does_not_pay_lock_a_reserve_even_after_a_rejection() {
 
 #[test]
 fn bytes_need_their_reserve_for_admission_and_inclusion() {
-    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 5 * FEE), (0, USD, 1)]).create_chain();
+    let setup = Setup::new(&[(0, NATIVE_ASSET, 5 * FEE), (0, USD, 1)]);
+    let mut chain = setup.create_chain();
     let payments = [0, 1, 2].map(|sequence| create_long_payment(sequence, 305, FEE));
     let refusal = AdmissionError::CannotCoverReserve { balance: 50, required: 60 };
     let results = chain.ledger.admit_transactions(&payments, Origin::Peer, START);
     assert_eq!(results, [Ok(Admission::Admitted), Ok(Admission::Admitted), Err(refusal)]);
     let cause = InclusionError::CannotCoverReserve;
-    assert_eq!(chain.check_settlement(3, &payments), Err(PayloadError::Transaction { index: 2, cause }));
+    assert_eq!(chain.check_settlement(BLOCK_VERSION, &payments), Err(PayloadError::Transaction { index: 2, cause }));
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, payments[..2]);
     assert_eq!(chain.admit_one(&payments[2]), Err(AdmissionError::CannotCoverReserve { balance: 30, required: 40 }));
-    assert_eq!(chain.check_settlement(2, &payments[2..]), Ok(()));
+    assert_eq!(setup.create_chain().check_settlement(2, &payments), Ok(()));
 }

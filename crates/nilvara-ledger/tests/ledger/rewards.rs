@@ -30,11 +30,15 @@ fn added_rewards_give_the_results_and_state_roots_of_a_validator() {
             };
             let (selection, parent) = (Selection::Given(std::slice::from_ref(&transaction)), leader.final_block.hash());
             let miners = [(); 3].map(|()| derive_key(rng.random_range(0..7)));
-            let early = leader.ledger.build_payload(parent, height, &[], selection).unwrap();
+            let early = leader.ledger.build_payload(BlockContext::new(parent, height, 0), &[], selection).unwrap();
             let early_rejections = early.payload().rejections.clone();
-            let reused = leader.ledger.add_rewards(early, &miners).inspect(|_| reused_count += 1);
-            let built =
-                reused.unwrap_or_else(|| leader.ledger.build_payload(parent, height, &miners, selection).unwrap());
+            let reused = leader
+                .ledger
+                .add_rewards(early, BlockContext::new(parent, height, 0), &miners)
+                .inspect(|_| reused_count += 1);
+            let built = reused.unwrap_or_else(|| {
+                leader.ledger.build_payload(BlockContext::new(parent, height, 0), &miners, selection).unwrap()
+            });
             let block = create_child(&leader.final_block, &miners, built.commitment());
             let executed = leader.ledger.bind_payload(built, &block, START).unwrap();
             changed_rejection_count += usize::from(executed.rejections != early_rejections);
@@ -50,11 +54,13 @@ fn added_rewards_give_the_results_and_state_roots_of_a_validator() {
 fn rewards_can_be_added_after_a_finalization_but_not_after_a_rival_payload() {
     let (mut chain, miners) = (Setup::with_two_accounts().create_chain(), [derive_key(1)]);
     let (parent, _) = chain.propose_block(Selection::Given(&[create_noop(0, 0)]));
-    let mut build_child = || chain.ledger.build_payload(parent.hash(), 2, &[], Selection::Given(&[create_noop(0, 1)]));
+    let mut build_child = || {
+        chain.ledger.build_payload(BlockContext::new(parent.hash(), 2, 0), &[], Selection::Given(&[create_noop(0, 1)]))
+    };
     let (replaced, current) = (build_child().unwrap(), build_child().unwrap());
-    assert!(chain.ledger.add_rewards(replaced, &miners).is_none());
+    assert!(chain.ledger.add_rewards(replaced, BlockContext::new(parent.hash(), 2, 0), &miners).is_none());
     chain.finalize_block(&parent);
-    let built = chain.ledger.add_rewards(current, &miners).unwrap();
+    let built = chain.ledger.add_rewards(current, BlockContext::new(parent.hash(), 2, 0), &miners).unwrap();
     let block = create_child(&parent, &miners, built.commitment());
     chain.ledger.bind_payload(built, &block, START).unwrap();
     chain.finalize_block(&block);
@@ -64,6 +70,15 @@ fn rewards_can_be_added_after_a_finalization_but_not_after_a_rival_payload() {
 #[test]
 fn a_reward_that_fits_the_supply_only_after_a_fee_is_not_added() {
     let mut chain = Setup::new(&[(0, NATIVE_ASSET, Amount::MAX - REWARD + 1)]).create_chain();
-    let built = chain.ledger.build_payload(chain.final_block.hash(), 1, &[], Selection::Given(&[create_noop(0, 0)]));
-    assert!(chain.ledger.add_rewards(built.unwrap(), &[derive_key(0)]).is_none());
+    let built = chain.ledger.build_payload(
+        BlockContext::new(chain.final_block.hash(), 1, 0),
+        &[],
+        Selection::Given(&[create_noop(0, 0)]),
+    );
+    assert!(
+        chain
+            .ledger
+            .add_rewards(built.unwrap(), BlockContext::new(chain.final_block.hash(), 1, 0), &[derive_key(0)])
+            .is_none()
+    );
 }

@@ -107,7 +107,7 @@ fn busy_sender_gets_a_quarter_of_a_full_block_and_any_remaining_bytes() {
     admit_at(&mut chain, 1, &Vec::from_iter((1..9).map(|sender| create_noop(sender, 0))));
     for expected in [[0, 0, 1, 2, 3, 4, 5, 6], [0, 0, 7, 8, 0, 0, 0, 0]] {
         let executed = append_block(&mut chain, 1, 8 * create_noop(0, 0).encoded_length() as u64);
-        assert!(executed.transactions.iter().map(|entry| entry.body().sender).eq(expected.map(derive_key)));
+        assert!(executed.transactions.iter().map(|entry| entry.get_body().sender).eq(expected.map(derive_key)));
     }
 }
 

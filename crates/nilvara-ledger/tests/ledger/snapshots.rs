@@ -35,7 +35,7 @@ fn export_outlives_later_blocks_and_each_chunk_verifies_alone() {
         assert!(importer.list_missing_chunks().eq(0..index));
     }
     let ledger = Ledger::from_snapshot(setup.genesis.into(), importer, setup.limits).unwrap();
-    let mut restored = Chain { ledger, final_block };
+    let mut restored = Chain { ledger, final_block, version: BLOCK_VERSION };
     assert_eq!(restored.get_account(ACCOUNT_COUNT - 1).balances, [(NATIVE_ASSET, 100_004)]);
     advance_to_snapshot(&mut restored);
     assert_eq!(restored.final_block, chain.final_block);

@@ -8,7 +8,7 @@ use nilvara_consensus::{
 };
 use nilvara_core::sync::test_history::{TestHistory, create_key};
 use nilvara_fuzz::{Format, fuzz_decoder};
-use nilvara_ledger::{Ledger, MempoolLimits, Selection};
+use nilvara_ledger::{BlockContext, Ledger, MempoolLimits, Selection};
 use nilvara_storage::initialize_signing_state;
 use nilvara_types::{Block, BlockRisk, Certificate, Domain, Hash, Phase, Statement, Vote, encode};
 use tempfile::TempDir;
@@ -153,7 +153,8 @@ fn open_tentative_node(last_height: u64, vote_divisor: u64) -> (StoppedNode, Arc
         let votes = Vec::from_iter((0..vote_count).map(|nonce| Vote::new(block.hash(), get_miner(nonce), 0, nonce)));
         let draft = BlockDraft::assemble(&genesis, &state, &[VoteSource { block: &block, votes: &votes }], certificate);
         let miners = Vec::from_iter((0..vote_count).map(get_miner));
-        let built = ledger.build_payload(block.hash(), height, &miners, Selection::Given(&[])).unwrap();
+        let built =
+            ledger.build_payload(BlockContext::new(block.hash(), height, 0), &miners, Selection::Given(&[])).unwrap();
         let checkpoint = state.build_checkpoint(&genesis);
         block = Arc::new(draft.sign_block(&key, built.commitment()));
         state = check_transition(&genesis, &state, &block).unwrap();

@@ -1,0 +1,160 @@
+//! The rules that execute a transaction of version 4.
+
+use nilvara_types::{
+    Action, Batch, Outcome, OutcomeRecord, Payment, Rejection, RejectionReason, Retention, Transaction,
+};
+use smallvec::SmallVec;
+
+use super::{Execution, Executor, Overdraft};
+use crate::{
+    InclusionError,
+    operations::Failure,
+    pricing::{RETENTION_UNITS, compute_byte_reserve},
+    state::Savepoint,
+    tables::AccountIndex,
+};
+
+/// A batch, with the rows of its sender and of its paying account.
+#[derive(Clone, Copy)]
+struct OpenBatch<'t> {
+    batch: &'t Batch,
+    sender: AccountIndex,
+    payer: AccountIndex,
+}
+
+impl Executor<'_> {
+    /// Unless the batch is included, the caller rolls back to `before_fee`.
+    pub(super) fn apply_batch<'t>(
+        &mut self,
+        transaction: &'t Transaction,
+        batch: &'t Batch,
+        overdraft: Overdraft,
+        before_fee: Savepoint,
+    ) -> Result<Execution<'t>, InclusionError> {
+        if batch.checked_height >= self.height {
+            return Err(InclusionError::CheckedHeightAhead(batch.checked_height));
+        }
+        if batch.payments.len() as u64 > self.free_payment_count {
+            return Err(InclusionError::OperationLimit);
+        }
+        let sender = self.writer.find_account(&batch.sender);
+        let skips = self.writer.payments.list_skips(batch, sender, self.height, self.height)?;
+        let open = self.charge_batch(transaction, batch, sender, before_fee)?;
+        let mut reasons: SmallVec<[_; 16]> =
+            skips.iter().map(|&is_skipped| is_skipped.then_some(RejectionReason::Duplicate)).collect();
+        let group_length = if batch.is_atomic { batch.payments.len() } else { 1 };
+        for (payments, reasons) in batch.payments.chunks(group_length).zip(reasons.chunks_mut(group_length)) {
+            if reasons[0].is_some() {
+                continue;
+            }
+            let before_payments = self.writer.create_savepoint();
+            if let Some((reason, debtor)) = self.execute_payments(open, payments)? {
+                if overdraft.defers(reason) {
+                    return Ok(Execution::Deferred { debtor });
+                }
+                self.writer.roll_back(before_payments);
+                reasons.fill(Some(reason));
+            }
+        }
+        self.record_outcomes(open, &reasons);
+        Ok(Execution::Included { is_settled: reasons.contains(&None) })
+    }
+
+    /// Burns the fee, and raises the reserve for the batch's bytes and for a sender without an account.
+    fn charge_batch<'t>(
+        &mut self,
+        transaction: &Transaction,
+        batch: &'t Batch,
+        sender: Option<AccountIndex>,
+        before_fee: Savepoint,
+    ) -> Result<OpenBatch<'t>, InclusionError> {
+        if !self.writer.policies().is_transaction_authorized(transaction) {
+            return Err(InclusionError::Unauthorized);
+        }
+        let payer = batch.fee_payer.as_ref().map_or(sender, |fee_payer| self.writer.find_account(fee_payer));
+        let payer = payer.filter(|&payer| self.writer.burn_fee(payer, batch.fee));
+        let payer = payer.ok_or(InclusionError::CannotPayFee { fee: batch.fee })?;
+        let sender = sender.unwrap_or_else(|| self.writer.find_or_create_account(&batch.sender));
+        let byte_reserve = compute_byte_reserve(self.genesis.operation_fee, transaction);
+        self.raise_reserve(payer, before_fee, byte_reserve).map_err(|reason| match reason {
+            RejectionReason::StateFull => InclusionError::AccountCapacity,
+            _ => InclusionError::CannotCoverReserve,
+        })?;
+        self.check_growth()?;
+        Ok(OpenBatch { batch, sender, payer })
+    }
+
+    /// Returns `None` if all of `payments` take effect. The caller rolls a failure back.
+    fn execute_payments<'t>(
+        &mut self,
+        open: OpenBatch<'t>,
+        payments: &'t [Payment],
+    ) -> Result<Option<Failure<'t>>, InclusionError> {
+        let is_expired = |payment: &Payment| {
+            !matches!(payment.action, Action::Cancel)
+                && payment.deadline_ms.is_some_and(|deadline_ms| self.clock.is_past(deadline_ms))
+        };
+        if payments.iter().any(is_expired) {
+            return Ok(Some((RejectionReason::Expired, &open.batch.sender)));
+        }
+        let start = self.writer.create_savepoint();
+        for payment in payments {
+            if let Err(failure) = self.execute_action(open, &payment.action) {
+                return Ok(Some(failure));
+            }
+            self.check_growth()?;
+        }
+        Ok(self.raise_reserve(open.payer, start, 0).err().map(|reason| (reason, open.batch.get_paying_account())))
+    }
+
+    fn execute_action<'t>(&mut self, open: OpenBatch<'t>, action: &'t Action) -> Result<(), Failure<'t>> {
+        let address = &open.batch.sender;
+        match action {
+            Action::Transfer(transfer) => self.writer.execute_transfer(address, open.sender, transfer)?,
+            Action::Exchange(trade) => self.writer.swap_funds([
+                (address, open.sender, &trade.maker_asset, trade.maker_amount),
+                (&trade.taker, open.payer, &trade.taker_asset, trade.taker_amount),
+            ])?,
+            Action::SetPolicy(policy) => self.writer.set_policy(open.sender, policy),
+            Action::Cancel => {}
+            Action::Close => return Err((RejectionReason::Expired, address)),
+            Action::Retain(retention) => self.retain_id(retention).map_err(|reason| (reason, address))?,
+        }
+        Ok(())
+    }
+
+    fn retain_id(&mut self, retention: &Retention) -> Result<(), RejectionReason> {
+        let retentions = &self.writer.payments.retentions;
+        if retentions.find_record(&(retention.account, retention.id)).is_none() {
+            if retentions.len() as u64 >= self.prices.capacity.get_retention_limit() {
+                return Err(RejectionReason::StateFull);
+            }
+            self.writer.add_growth_units(RETENTION_UNITS);
+        }
+        let expiry_ms = self.clock.read_exact_time().saturating_add(1_000 * u64::from(retention.duration_seconds));
+        let account = self.writer.find_account(&retention.account);
+        self.writer.payments.retain_id(retention, account, self.height, expiry_ms);
+        Ok(())
+    }
+
+    /// `reasons` has the entry of each payment in the block's rejections.
+    fn record_outcomes(&mut self, OpenBatch { batch, sender, .. }: OpenBatch, reasons: &[Option<RejectionReason>]) {
+        let (height, transaction_index) = (self.height, self.transaction_count);
+        let list_outcomes = || {
+            let results = batch.payments.iter().zip(reasons);
+            results.filter_map(|(payment, &reason)| Some((payment, Outcome::from_result(&payment.action, reason)?)))
+        };
+        self.writer.payments.record_outcomes(batch, sender, list_outcomes().map(|(payment, _)| &payment.id), height);
+        self.writer.update_outcome_chain(sender, |chain| {
+            for (Payment { id, action, .. }, outcome) in list_outcomes() {
+                let content_hash = action.compute_content_hash();
+                chain.append_record(&OutcomeRecord { id: *id, height, outcome, content_hash });
+            }
+        });
+        let create_rejection = |(reason, payment_index): (&Option<_>, u8)| {
+            Some(Rejection { transaction_index, payment_index, reason: (*reason)? })
+        };
+        self.rejections.0.extend(reasons.iter().zip(0..=u8::MAX).filter_map(create_rejection));
+        self.free_payment_count -= batch.payments.len() as u64;
+    }
+}

@@ -1,0 +1,81 @@
+//! The mempool's rules and queries for batches, which have no order and compete by payment id.
+
+use std::time::Duration;
+
+use nilvara_types::{Action, Batch, PaymentId, PublicKey, Transaction};
+
+use super::{Entry, Mempool, PendingTransaction};
+use crate::{AdmissionError, admission::MAX_PAYMENT_ATTEMPTS};
+
+/// Returns whether `batch` only ends other attempts.
+fn is_cancellation(batch: &Batch) -> bool {
+    batch.payments.iter().all(|payment| matches!(payment.action, Action::Cancel | Action::Close))
+}
+
+impl Mempool {
+    /// Checks the limit on the pending attempts of each id of `batch`. Attempts cannot exclude their own cancellation.
+    pub(super) fn check_attempt_counts(&self, batch: &Batch) -> Result<(), AdmissionError> {
+        let sender = self.batches.hash_account(&batch.sender);
+        let limit = MAX_PAYMENT_ATTEMPTS << usize::from(is_cancellation(batch));
+        let mut ids = batch.payments.iter().map(|payment| payment.id);
+        let crowded_id = ids.find(|id| self.batches.list_by_payment(sender, id).nth(limit - 1).is_some());
+        crowded_id.map_or(Ok(()), |id| Err(AdmissionError::TooManyAttempts(id)))
+    }
+
+    /// Returns the arrival time of the oldest pending attempt that `batch` cancels or closes.
+    pub(super) fn find_cancelled_arrival(&self, batch: &Batch) -> Option<Duration> {
+        let attempts = is_cancellation(batch).then(|| self.list_rival_indexes(batch))?;
+        attempts.map(|index| self.entries[index].arrival.to_time()).min()
+    }
+
+    /// Yields a superset of the entries that share an id with `batch`, with repetitions.
+    fn list_rival_indexes(&self, batch: &Batch) -> impl Iterator<Item = u32> {
+        let sender = self.batches.hash_account(&batch.sender);
+        batch.payments.iter().flat_map(move |payment| self.batches.list_by_payment(sender, &payment.id))
+    }
+
+    /// Returns the waiting batches that may share an id with `transactions`, or whose checked height is below
+    /// `min_checked_height`.
+    pub fn list_affected_batches(&self, transactions: &[Transaction], min_checked_height: u64) -> Vec<Transaction> {
+        if self.batches.is_empty() {
+            return Vec::new();
+        }
+        let rivals =
+            transactions.iter().filter_map(Transaction::as_batch).flat_map(|batch| self.list_rival_indexes(batch));
+        let mut indexes = Vec::from_iter(rivals.chain(self.batches.list_checked_below(min_checked_height)));
+        indexes.sort_unstable();
+        indexes.dedup();
+        let entries = indexes.into_iter().map(|index| &self.entries[index]);
+        entries.filter(|entry| entry.blocks.is_empty()).map(|entry| entry.transaction.clone()).collect()
+    }
+
+    /// Returns the pending batches of `sender` with each of `ids`, oldest first.
+    pub fn list_attempts(&self, sender: &PublicKey, ids: &[PaymentId]) -> Vec<Vec<PendingTransaction>> {
+        let sender_hash = self.batches.hash_account(sender);
+        let list_attempts = |id: &PaymentId| {
+            let has_id = |batch: &Batch| batch.sender == *sender && batch.payments.iter().any(|entry| entry.id == *id);
+            let entries = self.batches.list_by_payment(sender_hash, id).map(|index| &self.entries[index]);
+            sort_pending(entries.filter(|entry| entry.transaction.as_batch().is_some_and(has_id)))
+        };
+        ids.iter().map(list_attempts).collect()
+    }
+
+    /// Yields the batches whose sender or fee payer is `account`.
+    pub(super) fn list_batch_entries(&self, account: &PublicKey) -> impl Iterator<Item = &Entry> {
+        self.batches.list_by_account(account).map(|index| &self.entries[index]).filter(move |entry| {
+            entry.transaction.sender() == account || entry.transaction.get_paying_account() == account
+        })
+    }
+
+    /// Returns the plain transactions and the batches of `sender`, oldest first.
+    pub fn list_pending_of_sender(&self, sender: &PublicKey) -> Vec<PendingTransaction> {
+        sort_pending(self.list_account_entries(sender).filter(|entry| entry.transaction.sender() == sender))
+    }
+}
+
+fn sort_pending<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<PendingTransaction> {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_unstable_by_key(|entry| entry.arrival);
+    entries.dedup_by_key(|entry| entry.arrival);
+    entries.into_iter().map(Entry::to_pending).collect()
+}

@@ -1,0 +1,201 @@
+//! The payment ids that have an outcome in the latest blocks of the active branch. See `journal/payment-ids.md`.
+//!
+//! Each height appends one immutable [`Segment`] of keys, and each key has a serial number. A hash table maps a key's hash to
+//! its serial numbers, so a key is stored once.
+
+use std::{
+    collections::VecDeque,
+    hash::{BuildHasher, Hasher, RandomState},
+    sync::{Arc, OnceLock},
+};
+
+use nilvara_types::{Hash, PaymentId};
+
+use crate::{hashed_slab::IndexTable, tables::AccountIndex};
+
+/// A hash table stops the ledger while it grows, so the index is sharded.
+const SHARD_COUNT: usize = 64;
+
+/// The sender's row in little-endian order, and then the payment id.
+pub type WindowKey = [u8; 20];
+
+pub fn create_window_key(account: AccountIndex, id: &PaymentId) -> WindowKey {
+    let mut key = [0; 20];
+    key[..4].copy_from_slice(&account.to_le_bytes());
+    key[4..].copy_from_slice(&id.0);
+    key
+}
+
+/// The keys that got an outcome in one block, in execution order.
+pub struct Segment {
+    pub height: u64,
+    pub keys: Box<[WindowKey]>,
+    /// The hashes of the segment's snapshot chunks, once a manifest has needed them.
+    pub chunk_hashes: OnceLock<Vec<Hash>>,
+}
+
+impl Segment {
+    pub fn new(height: u64, keys: Vec<WindowKey>) -> Arc<Self> {
+        Arc::new(Self { height, keys: keys.into(), chunk_hashes: OnceLock::new() })
+    }
+}
+
+pub struct PaymentWindow {
+    /// The non-empty segments by ascending height, each with the serial number of its first key.
+    segments: VecDeque<(u64, Arc<Segment>)>,
+    /// The keys of the block that is executing. They follow those of `segments`.
+    open_keys: Vec<WindowKey>,
+    open_height: u64,
+    first_open_serial: u64,
+    /// The low 32 bits of the serial numbers. Of a key's final occurrences, only the last is present.
+    shards: [IndexTable; SHARD_COUNT],
+    /// SipHash with a random key, because senders choose their ids freely.
+    hasher: RandomState,
+}
+
+impl Default for PaymentWindow {
+    fn default() -> Self {
+        Self {
+            segments: VecDeque::new(),
+            open_keys: Vec::new(),
+            open_height: 0,
+            first_open_serial: 0,
+            shards: std::array::from_fn(|_| IndexTable::default()),
+            hasher: RandomState::new(),
+        }
+    }
+}
+
+impl PaymentWindow {
+    /// Returns the greatest height up to `max_height` at which `key` has an outcome. `max_height` is at least the final height.
+    pub fn find_last_height(&self, key: &WindowKey, max_height: u64) -> Option<u64> {
+        self.list_occurrences(key).map(|(_, height)| height).filter(|&height| height <= max_height).max()
+    }
+
+    /// Adds `key` to the block that is executing at `height`.
+    pub fn insert_key(&mut self, key: WindowKey, height: u64) {
+        self.index_key(&key, self.first_open_serial + self.open_keys.len() as u64);
+        self.open_keys.push(key);
+        self.open_height = height;
+    }
+
+    /// Ends the block that is executing. Returns its segment, unless that would be empty.
+    pub fn close_segment(&mut self) -> Option<Arc<Segment>> {
+        let keys = Some(std::mem::take(&mut self.open_keys)).filter(|keys| !keys.is_empty())?;
+        let segment = Segment::new(self.open_height, keys);
+        self.append_segment(segment.clone());
+        Some(segment)
+    }
+
+    pub fn push_segment(&mut self, segment: Arc<Segment>) {
+        (self.first_open_serial..).zip(&segment.keys).for_each(|(serial, key)| self.index_key(key, serial));
+        self.append_segment(segment);
+    }
+
+    /// Removes the last segment, which must be tentative.
+    pub fn pop_segment(&mut self) {
+        let (first_serial, segment) = self.segments.pop_back().expect("a reverted block has its segment");
+        self.unindex_segment(first_serial, &segment);
+        self.first_open_serial = first_serial;
+    }
+
+    /// Removes the earlier occurrences of the keys of `segment` from the index, so that repeating an id slows no look-up.
+    pub fn finalize_segment(&mut self, segment: &Segment) {
+        for key in &segment.keys {
+            let (shard_index, hash) = self.hash_key(key);
+            if self.shards[shard_index].list_indexes(hash).nth(1).is_none() {
+                continue;
+            }
+            let earlier = self.list_occurrences(key).find(|&(_, height)| height < segment.height);
+            if let Some((short_serial, _)) = earlier {
+                self.shards[shard_index].remove_index(hash, short_serial);
+            }
+        }
+    }
+
+    /// Removes the segments up to `max_height`, which must be final.
+    pub fn prune_segments(&mut self, max_height: u64) {
+        while self.segments.front().is_some_and(|(_, segment)| segment.height <= max_height)
+            && let Some((first_serial, segment)) = self.segments.pop_front()
+        {
+            self.unindex_segment(first_serial, &segment);
+        }
+    }
+
+    pub fn list_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.segments.iter().map(|(_, segment)| segment)
+    }
+
+    fn append_segment(&mut self, segment: Arc<Segment>) {
+        let first_serial = self.first_open_serial;
+        self.first_open_serial += segment.keys.len() as u64;
+        self.segments.push_back((first_serial, segment));
+    }
+
+    /// Yields the short serial number and the height of each indexed occurrence of `key`.
+    fn list_occurrences(&self, key: &WindowKey) -> impl Iterator<Item = (u32, u64)> {
+        let (shard_index, hash) = self.hash_key(key);
+        self.shards[shard_index].list_indexes(hash).filter_map(move |short_serial| {
+            let (stored_key, height) = self.resolve_serial(short_serial);
+            (stored_key == key).then_some((short_serial, height))
+        })
+    }
+
+    /// The window has fewer than 2^32 keys, so the low bits of a serial number determine it.
+    fn resolve_serial(&self, short_serial: u32) -> (&WindowKey, u64) {
+        let oldest_serial = self.segments.front().map_or(self.first_open_serial, |entry| entry.0);
+        let serial = oldest_serial + u64::from(short_serial.wrapping_sub(oldest_serial as u32));
+        if let Some(offset) = serial.checked_sub(self.first_open_serial) {
+            return (&self.open_keys[offset as usize], self.open_height);
+        }
+        let (first_serial, segment) = &self.segments[self.segments.partition_point(|entry| entry.0 <= serial) - 1];
+        (&segment.keys[(serial - first_serial) as usize], segment.height)
+    }
+
+    fn index_key(&mut self, key: &WindowKey, serial: u64) {
+        let (shard_index, hash) = self.hash_key(key);
+        self.shards[shard_index].insert_index(hash, serial as u32);
+    }
+
+    fn unindex_segment(&mut self, first_serial: u64, segment: &Segment) {
+        for (serial, key) in (first_serial..).zip(&segment.keys) {
+            let (shard_index, hash) = self.hash_key(key);
+            self.shards[shard_index].remove_index_if_present(hash, serial as u32);
+        }
+    }
+
+    /// Returns a shard index and a short hash.
+    fn hash_key(&self, key: &WindowKey) -> (usize, u32) {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(key);
+        let hash = hasher.finish();
+        ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeated_key_is_indexed_once_while_the_short_serial_numbers_wrap() {
+        let mut window = PaymentWindow { first_open_serial: u64::from(u32::MAX) - 20, ..PaymentWindow::default() };
+        let create_key = |byte: u64| create_window_key(7, &PaymentId([byte as u8; 16]));
+        for height in 1..=40 {
+            window.insert_key(create_key(0), height);
+            window.insert_key(create_key(height), height);
+            let segment = window.close_segment().unwrap();
+            assert_eq!(window.find_last_height(&create_key(0), height - 1), Some(height - 1).filter(|_| height > 1));
+            window.pop_segment();
+            assert_eq!(window.find_last_height(&create_key(height), height), None);
+            window.push_segment(segment.clone());
+            window.finalize_segment(&segment);
+            window.prune_segments(height.saturating_sub(5));
+            assert!(window.list_occurrences(&create_key(0)).map(|entry| entry.1).eq([height]));
+            for earlier in 1..=height {
+                let expected = (earlier + 5 > height).then_some(earlier);
+                assert_eq!(window.find_last_height(&create_key(earlier), height), expected);
+            }
+        }
+    }
+}
