@@ -32,6 +32,10 @@ const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(100);
 const SILENCE_DURATION: Duration = Duration::from_secs(10);
 /// How long a request to any node runs before the next node gets it too.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A response that has received this much during `HEDGE_DELAY` continues alone, because a second one would divide the link.
+const MIN_PROGRESS_BYTES: usize = 4 << 10;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 type Result<T> = std::result::Result<T, RequestError>;
@@ -75,7 +79,8 @@ impl Client {
         let requests = (0..).zip(nodes.clone()).map(|(index, node)| {
             Box::pin(async move {
                 tokio::time::sleep(CONNECT_STAGGER * index).await;
-                node.get_network().await.map(|network| (index as usize, network))
+                let request = retry_request(DEFAULT_FAILOVER_TIMEOUT, RequestError::is_busy, || node.get_network());
+                request.await.map(|network| (index as usize, network))
             })
         });
         let ((index, network), _) = select_ok(requests).await?;
@@ -177,15 +182,32 @@ impl Client {
         Ok(tip_height.saturating_add(height_count.try_into().unwrap_or(u64::MAX)))
     }
 
-    /// Tries each node once, starting with the current one, and returns the first answer. A slow request continues while
-    /// the next node is tried. If all fail, returns the most informative error.
+    /// Tries each node, starting with the current one, and returns the first answer. A silent request continues while the next
+    /// node is tried. Repeats that for up to the failover timeout while the nodes or their proxies are overloaded.
     pub async fn call_any_node<T, F: Future<Output = Result<T>>>(&self, call: impl Fn(NodeClient) -> F) -> Result<T> {
-        let (call, first_index) = (&call, self.get_current_index());
-        let call_node = |index| async move { (index, async { call(self.get_node(index).await?).await }.await) };
+        retry_request(self.failover_timeout, RequestError::is_busy, || self.call_each_node(&call)).await
+    }
+
+    /// Like [`Self::call_any_node`], but repeats after every error that can be transient.
+    pub async fn call_with_retries<T, F: Future<Output = Result<T>>>(
+        &self,
+        call: impl Fn(NodeClient) -> F,
+    ) -> Result<T> {
+        retry_request(self.failover_timeout, RequestError::is_retryable, || self.call_each_node(&call)).await
+    }
+
+    /// If all nodes fail, returns the most informative error.
+    async fn call_each_node<T, F: Future<Output = Result<T>>>(&self, call: impl Fn(NodeClient) -> F) -> Result<T> {
+        let (call, first_index, received_bytes) = (&call, self.get_current_index(), &Arc::<AtomicUsize>::default());
+        let call_node = |index| async move {
+            (index, async { call(self.get_node(index).await?.with_byte_counter(received_bytes.clone())).await }.await)
+        };
         let mut indexes = (first_index..self.count_nodes()).chain(0..first_index);
         let (mut requests, mut errors) = (FuturesUnordered::new(), Vec::new());
         loop {
-            requests.extend(indexes.next().map(call_node));
+            if received_bytes.swap(0, Ordering::Relaxed) < MIN_PROGRESS_BYTES || requests.is_empty() {
+                requests.extend(indexes.next().map(call_node));
+            }
             match timeout(HEDGE_DELAY, requests.next()).await {
                 Ok(Some((index, Ok(value)))) => {
                     self.replace_current_index(first_index, index);
@@ -205,17 +227,8 @@ impl Client {
         &self,
         call: impl Fn(NodeClient) -> F,
     ) -> Result<Vec<T>> {
-        let started_at = Instant::now();
-        loop {
-            match self.call_all_nodes_once(&call).await {
-                Err(error)
-                    if error.get_code() == Some(ErrorCode::Syncing) && started_at.elapsed() < self.failover_timeout =>
-                {
-                    tokio::time::sleep(SYNC_POLL_INTERVAL).await
-                }
-                result => return result,
-            }
-        }
+        let is_syncing = |error: &RequestError| error.get_code() == Some(ErrorCode::Syncing);
+        retry_request(self.failover_timeout, is_syncing, || self.call_all_nodes_once(&call)).await
     }
 
     async fn call_all_nodes_once<T, F: Future<Output = Result<T>>>(
@@ -296,7 +309,7 @@ fn merge_errors(mut errors: Vec<RequestError>) -> RequestError {
         Some(ErrorCode::Halted | ErrorCode::MalformedRequest) => 0,
         Some(ErrorCode::HistoryUnavailable) => 1,
         Some(_) => 2,
-        None if matches!(error, RequestError::IncompleteIndex { .. }) => 2,
+        None if matches!(error, RequestError::IncompleteIndex { .. } | RequestError::ProxyBusy { .. }) => 2,
         None => 3,
     });
     let mut merged = errors.remove(0);
@@ -308,6 +321,23 @@ fn merge_errors(mut errors: Vec<RequestError>) -> RequestError {
         error.retryable = true;
     }
     merged
+}
+
+/// Repeats `call` with a backoff for up to `duration`, while its error `is_transient`.
+async fn retry_request<T, F: Future<Output = Result<T>>>(
+    duration: Duration,
+    is_transient: impl Fn(&RequestError) -> bool,
+    call: impl Fn() -> F,
+) -> Result<T> {
+    let (start_time, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
+    loop {
+        match call().await {
+            Err(error) if is_transient(&error) && start_time.elapsed() < duration => {}
+            result => return result,
+        }
+        tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+        delay = MAX_RETRY_DELAY.min(delay * 2);
+    }
 }
 
 fn parse_urls(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<NodeClient>> {

@@ -1,10 +1,11 @@
-//! A node's URL, with its credentials and TLS settings.
+//! A node's URL, with its credentials.
 
-use std::{
-    sync::{Arc, LazyLock},
-    time::Duration,
+use std::{sync::Arc, time::Duration};
+
+use crate::{
+    RequestError,
+    tls::{HTTPS_CONFIG, ROOTLESS_CONFIG},
 };
-
 use base64::prelude::{BASE64_STANDARD, Engine};
 use percent_encoding::percent_decode_str;
 use reqwest::{
@@ -12,28 +13,10 @@ use reqwest::{
     header::{AUTHORIZATION, HeaderMap, HeaderValue},
     redirect::Policy,
 };
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier, crypto::ring};
-use rustls_platform_verifier::BuilderVerifierExt;
-
-use crate::RequestError;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Shorter than the server's idle timeout, so that no request uses a connection that the server is closing.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-
-type SharedTlsConfig = LazyLock<Result<ClientConfig, rustls::Error>>;
-
-/// Reads the system's root certificates once per process, at the first `https` URL.
-static HTTPS_CONFIG: SharedTlsConfig =
-    LazyLock::new(|| Ok(create_tls_builder()?.with_platform_verifier()?.with_no_client_auth()));
-/// Keeps the HTTP library from reading root certificates for an `http` URL.
-static ROOTLESS_CONFIG: SharedTlsConfig =
-    LazyLock::new(|| Ok(create_tls_builder()?.with_root_certificates(RootCertStore::empty()).with_no_client_auth()));
-
-#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but the peer links already depend on it")]
-fn create_tls_builder() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>, rustls::Error> {
-    ClientConfig::builder_with_provider(Arc::new(ring::default_provider())).with_safe_default_protocol_versions()
-}
 
 /// Returns an HTTP client that sends the credentials in `url_text`, and the URL without them.
 pub fn create_http_client(url_text: &str) -> Result<(reqwest::Client, Arc<str>), RequestError> {

@@ -120,6 +120,9 @@ pub enum RequestError {
     /// A proxy has answered with a status of 400 to 499 that a repetition does not change.
     #[error("{url} returned HTTP status {status}; check the URL's user and password, and the proxy's configuration")]
     HttpStatus { url: String, status: reqwest::StatusCode },
+    /// A proxy has answered with status 429 or 503. The node may have processed the request.
+    #[error("{url} returned HTTP status {status}")]
+    ProxyBusy { url: String, status: reqwest::StatusCode },
     #[error("{url} refused the request: {error}")]
     Refused { url: String, error: ApiError },
     #[error(
@@ -149,9 +152,17 @@ impl RequestError {
             | Self::HttpStatus { .. }
             | Self::FutureFromHeight { .. }
             | Self::ReplacedNetwork => false,
-            Self::Transport { .. } | Self::IncompleteIndex { .. } | Self::WithheldFinality(_) => true,
+            Self::Transport { .. }
+            | Self::ProxyBusy { .. }
+            | Self::IncompleteIndex { .. }
+            | Self::WithheldFinality(_) => true,
             Self::Refused { error, .. } => error.retryable,
         }
+    }
+
+    /// Returns whether a node or its proxy has asked the client to repeat the request later.
+    pub(crate) fn is_busy(&self) -> bool {
+        matches!(self, Self::ProxyBusy { .. }) || self.get_code() == Some(ErrorCode::Overloaded)
     }
 
     pub fn get_code(&self) -> Option<ErrorCode> {

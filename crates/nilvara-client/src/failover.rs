@@ -13,8 +13,8 @@ pub(crate) const STATUS_BYTES: usize = 1_000;
 /// The first timeout of a request, beyond its wait and its upload. It doubles once every node has failed, so that slow
 /// nodes still succeed.
 const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time that a request gets for each of its bytes, which corresponds to 2 Mbit/s.
-const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(4);
+/// A request gets the response timeout again for each such number of bytes, which at first corresponds to 2 Mbit/s.
+const BYTES_PER_TIMEOUT: f64 = 250_000.0;
 pub(crate) const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -48,7 +48,7 @@ impl Failover {
     }
 
     pub fn limit_request(&self, node: &NodeClient, byte_count: usize) -> NodeClient {
-        node.clone().with_request_timeout(self.response_timeout + TIMEOUT_PER_BYTE * byte_count as u32)
+        node.clone().with_request_timeout(self.response_timeout.mul_f64(1.0 + byte_count as f64 / BYTES_PER_TIMEOUT))
     }
 
     pub fn record_progress(&mut self) {

@@ -1,17 +1,14 @@
 //! Reads the history of an account or a lane completely, or fails.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use nilvara_api::{
     Account, Cursor, ErrorCode, Event, Freshness, HistoryQuery, LaneQuery, MAX_BATCH_LENGTH, Status, TransferKind,
     TransferView,
 };
 use nilvara_types::{AssetId, Lock, PublicKey, Transfer};
-use tokio::time::{Instant, sleep};
 
 use crate::{Client, NodeClient, RequestError, unquote_reference};
-
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The outcomes with one payment reference, oldest first.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -171,20 +168,5 @@ impl Client {
             amount: view.amount,
             reference: view.reference.clone(),
         })
-    }
-
-    /// Repeats [`Self::call_any_node`] for up to the failover timeout.
-    pub async fn call_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
-        &self,
-        call: impl Fn(NodeClient) -> F,
-    ) -> Result<T, RequestError> {
-        let start_time = Instant::now();
-        loop {
-            match self.call_any_node(&call).await {
-                Err(error) if error.is_retryable() && start_time.elapsed() < self.failover_timeout => {}
-                result => return result,
-            }
-            sleep(RETRY_DELAY).await;
-        }
     }
 }

@@ -39,6 +39,7 @@ mod rival_payments;
 mod settlement;
 mod shared_lane;
 mod signer;
+mod tls;
 mod versioned_file;
 mod wallet;
 

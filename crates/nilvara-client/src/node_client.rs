@@ -1,6 +1,13 @@
 //! One method per route of one node, without retries.
 
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{
+    error::Error,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, future, stream::BoxStream};
 use nilvara_api::{
@@ -53,6 +60,7 @@ pub struct NodeClient {
     url: Arc<str>,
     request_timeout: Duration,
     network_id: Option<NetworkId>,
+    received_bytes: Arc<AtomicUsize>,
 }
 
 impl NodeClient {
@@ -60,10 +68,17 @@ impl NodeClient {
     /// connect. Credentials are sent as Basic authentication, and appear in no error.
     pub fn new(url: &str) -> Result<Self> {
         let (http, url) = create_http_client(url)?;
-        Ok(Self { http, url, request_timeout: DEFAULT_REQUEST_TIMEOUT, network_id: None })
+        Ok(Self {
+            http,
+            url,
+            request_timeout: DEFAULT_REQUEST_TIMEOUT,
+            network_id: None,
+            received_bytes: Arc::default(),
+        })
     }
 
-    /// Replaces the default timeout of 15 s. A request that waits for an outcome gets its `wait` in addition.
+    /// Sets how long a response may take to start, and then to continue. Default 15 s. A request that waits for an outcome
+    /// gets its `wait` in addition.
     pub fn with_request_timeout(self, request_timeout: Duration) -> Self {
         Self { request_timeout, ..self }
     }
@@ -71,6 +86,11 @@ impl NodeClient {
     /// Refuses every response that names another network, as when the URL starts to serve a successor.
     pub fn with_network_id(self, network_id: NetworkId) -> Self {
         Self { network_id: Some(network_id), ..self }
+    }
+
+    /// Adds the length of each received part of a response to `received_bytes`.
+    pub(crate) fn with_byte_counter(self, received_bytes: Arc<AtomicUsize>) -> Self {
+        Self { received_bytes, ..self }
     }
 
     pub fn url(&self) -> &str {
@@ -91,7 +111,7 @@ impl NodeClient {
 
     pub async fn get_metrics(&self) -> Result<String> {
         let request = self.http.get(format!("{}/metrics", self.url)).timeout(self.request_timeout);
-        self.send_request(request).await?.text().await.map_err(|error| self.convert_error(error))
+        Ok(String::from_utf8_lossy(&self.read_body(self.send_request(request).await?).await?).into_owned())
     }
 
     pub async fn get_block(&self, height: u64) -> Result<BlockView> {
@@ -278,8 +298,7 @@ impl NodeClient {
         parse_message: fn(&str, &str) -> Option<serde_json::Result<T>>,
     ) -> Result<BoxStream<'static, Result<T>>> {
         let request = self.http.get(format!("{}/v1/{path}", self.url)).query(query);
-        let response = timeout(self.request_timeout, self.send_request(request)).await;
-        let response = response.map_err(|error| self.convert_error(error))??;
+        let response = self.send_request(request).await?;
         let chunks = futures::stream::try_unfold(response, |mut response| async move {
             let chunk = timeout(STREAM_IDLE_TIMEOUT, response.chunk()).await?.map_err(std::io::Error::other)?;
             Ok::<_, std::io::Error>(chunk.map(|chunk| (chunk, response)))
@@ -308,7 +327,10 @@ impl NodeClient {
     }
 
     async fn receive_response(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await.map_err(|error| self.convert_error(error))?;
+        let mut request = request.build().map_err(|error| self.convert_error(error))?;
+        // The library's timeout would include the body, and so abort a download that makes progress.
+        let duration = request.timeout_mut().take().unwrap_or(self.request_timeout);
+        let response = self.limit_duration(duration, self.http.execute(request)).await?;
         let actual = response.headers().get(NETWORK_ID_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         match actual.zip(self.network_id) {
             Some((actual, expected)) if actual != expected => {
@@ -332,8 +354,19 @@ impl NodeClient {
         }
     }
 
-    async fn read_body(&self, response: Response) -> Result<Vec<u8>> {
-        response.bytes().await.map(Vec::from).map_err(|error| self.convert_error(error))
+    async fn read_body(&self, mut response: Response) -> Result<Vec<u8>> {
+        let mut body = Vec::new();
+        while let Some(chunk) = self.limit_duration(self.request_timeout, response.chunk()).await? {
+            self.received_bytes.fetch_add(chunk.len(), Ordering::Relaxed);
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body)
+    }
+
+    async fn limit_duration<T>(&self, duration: Duration, step: impl Future<Output = reqwest::Result<T>>) -> Result<T> {
+        let result = timeout(duration, step).await;
+        let result = result.map_err(|_| self.create_transport_error("operation timed out".into()))?;
+        result.map_err(|error| self.convert_error(error))
     }
 
     async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
@@ -355,7 +388,10 @@ impl NodeClient {
     fn parse_refusal(&self, http_status: reqwest::StatusCode, body: &[u8]) -> RequestError {
         match serde_json::from_slice(body) {
             Ok(ErrorResponse { error }) => RequestError::Refused { url: self.url.to_string(), error },
-            Err(_) if http_status.is_client_error() && !matches!(http_status.as_u16(), 408 | 429) => {
+            Err(_) if matches!(http_status.as_u16(), 429 | 503) => {
+                RequestError::ProxyBusy { url: self.url.to_string(), status: http_status }
+            }
+            Err(_) if http_status.is_client_error() && http_status.as_u16() != 408 => {
                 RequestError::HttpStatus { url: self.url.to_string(), status: http_status }
             }
             Err(_) => self.create_transport_error(format!("HTTP status {http_status} with an unexpected body")),

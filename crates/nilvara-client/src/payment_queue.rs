@@ -1,7 +1,7 @@
 //! Coalesces concurrent payments of one account into groups that share their requests and transactions.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -11,7 +11,7 @@ use std::{
 
 use futures::{StreamExt, stream::BoxStream};
 use nilvara_api::MAX_BATCH_LENGTH;
-use nilvara_types::{Action, Payment, PaymentId};
+use nilvara_types::{Action, Payment, PaymentId, PublicKey};
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
@@ -50,8 +50,10 @@ impl Wallet {
     /// Starts any number of independent payments, as [`Self::send_payment`] does, and yields each result as it arrives.
     pub fn send_payments(&self, payments: Vec<Payment>, options: PaymentOptions) -> PaymentStream {
         let (mut entries, results) = create_entries(payments, options.wait.timeout);
+        let mut valid_recipients = HashSet::new();
         entries.retain_mut(|entry| {
-            let result = check_payment(&entry.payment).map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
+            let result = check_payment(&entry.payment, &mut valid_recipients)
+                .map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
             result.is_ok()
         });
         let from_height = options.from_height.or(self.from_height);
@@ -95,10 +97,14 @@ impl PaymentQueue {
 }
 
 /// Keeps one caller's mistake from invalidating a shared transaction.
-fn check_payment(payment: &Payment) -> Result<(), String> {
+fn check_payment(payment: &Payment, valid_recipients: &mut HashSet<PublicKey>) -> Result<(), String> {
     payment.action.check_format().map_err(|error| error.to_string())?;
     match &payment.action {
-        Action::Transfer(transfer) => transfer.recipient.check_validity().map_err(|error| error.to_string()),
+        Action::Transfer(transfer) if !valid_recipients.contains(&transfer.recipient) => {
+            transfer.recipient.check_validity().map_err(|error| error.to_string())?;
+            valid_recipients.insert(transfer.recipient);
+            Ok(())
+        }
         Action::Exchange(_) => Err("an exchange needs the taker's signature; use sign_offer".into()),
         _ => Ok(()),
     }

@@ -1,10 +1,10 @@
 //! Receipts: files that prove offline that a transaction settled.
 
-use nilvara_api::{Encoded, ErrorCode, Reason, TransactionProof, TransferView, list_legs};
+use nilvara_api::{Encoded, ErrorCode, Reason, TransactionProof, TransactionResult, TransferView};
 use nilvara_risk::{EpochWork, FIRST_BOUNDED_VERSION, ProofHistory, WindowWork, WorkHistory, compute_signed_share};
 use nilvara_types::{
-    Checkpoint, EpochProof, FinalityProof, Genesis, Hash, NetworkId, ProofError, StateProof, TransactionId, merkle,
-    verify_transactions,
+    Action, Batch, Checkpoint, EpochProof, FinalityProof, Genesis, Hash, NetworkId, Payment, PaymentId, ProofError,
+    StateProof, TransactionId, merkle, verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,7 +103,12 @@ pub enum ReceiptError {
     RejectionsMismatch,
     #[error("the transaction has an invalid signature or an undefined asset")]
     InvalidTransaction,
-    #[error("the transaction was rejected ({0}) and moved no funds")]
+    #[error("the transaction has several payments; select one by its payment id or idempotency key")]
+    SeveralPayments,
+    #[error("the transaction has no such transfer or exchange")]
+    MissingPayment,
+    /// `duplicate` means that the transaction has skipped the payment.
+    #[error("the payment was rejected ({0}) and moved no funds in this transaction")]
     Rejected(Reason),
     #[error("the receipt's summary differs from what its proof shows")]
     SummaryMismatch,
@@ -234,7 +239,12 @@ impl Receipt {
         let (actual, expected) = (self.network_id, anchor.checkpoint().network_id);
         check_condition(actual == expected, ReceiptError::WrongNetwork { actual, expected })?;
         let chain = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs, &self.state_proofs)?;
-        let mut summary = verify_proof(&anchor.genesis, chain.anchor.checkpoint(), &self.proof)?;
+        let mut summary = verify_proof(
+            &anchor.genesis,
+            chain.anchor.checkpoint(),
+            &self.proof,
+            self.summary.transfers.first().and_then(|transfer| transfer.payment_id),
+        )?;
         if self.version == Self::VERSION {
             summary.risk_bound = anchor.genesis.get_declared_risk_bound();
         }
@@ -294,10 +304,12 @@ fn select_version(genesis: &Genesis, summary: &ReceiptSummary, state_proofs: &[E
     }
 }
 
+/// `payment_id` selects one payment of a batch.
 fn verify_proof(
     genesis: &Genesis,
     checkpoint: &Checkpoint,
     proof: &TransactionProof,
+    payment_id: Option<PaymentId>,
 ) -> Result<ReceiptSummary, ReceiptError> {
     let header = checkpoint.verify_finality(&proof.finality.0)?;
     let (Encoded(transaction), Encoded(rejections), payload) = (&proof.transaction, &proof.rejections, &header.payload);
@@ -310,11 +322,15 @@ fn verify_proof(
     );
     check_condition(is_in_block, ReceiptError::NotInBlock)?;
     check_condition(rejections.compute_hash() == payload.rejections_hash, ReceiptError::RejectionsMismatch)?;
-    if let Some(reason) = rejections.find_reason(proof.transaction_index) {
-        return Err(ReceiptError::Rejected(reason.into()));
+    let result = TransactionResult { transaction, rejections: rejections.select_transaction(proof.transaction_index) };
+    let payment_index = transaction.as_batch().map(|batch| select_payment(batch, payment_id)).transpose()?;
+    let is_selected = |index: usize| payment_index.is_none_or(|payment_index| payment_index == index);
+    if let Some(rejection) = result.rejections.iter().find(|rejection| is_selected(rejection.payment_index.into())) {
+        return Err(ReceiptError::Rejected(rejection.reason.into()));
     }
     let is_signed = verify_transactions(&checkpoint.network_id, std::slice::from_ref(transaction));
-    let transfers: Option<_> = list_legs(transaction.body()).map(|leg| leg.to_view(genesis)).collect();
+    let legs = result.list_settled_legs().filter(|leg| is_selected(leg.operation_index));
+    let transfers: Option<_> = legs.map(|leg| leg.to_view(genesis)).collect();
     Ok(ReceiptSummary {
         network_name: genesis.name.clone(),
         transaction_id: *transaction.id(),
@@ -334,13 +350,34 @@ fn verify_proof(
     })
 }
 
+/// Returns the index of the transfer or exchange with `payment_id`, or of the only payment.
+fn select_payment(batch: &Batch, payment_id: Option<PaymentId>) -> Result<usize, ReceiptError> {
+    check_condition(payment_id.is_some() || batch.payments.len() == 1, ReceiptError::SeveralPayments)?;
+    let is_selected = |payment: &Payment| {
+        payment_id.is_none_or(|id| id == payment.id)
+            && matches!(payment.action, Action::Transfer(_) | Action::Exchange(_))
+    };
+    batch.payments.iter().position(is_selected).ok_or(ReceiptError::MissingPayment)
+}
+
 fn check_condition(condition: bool, error: ReceiptError) -> Result<(), ReceiptError> {
     if condition { Ok(()) } else { Err(error) }
 }
 
 impl Client {
-    /// Builds a receipt that starts at `anchor`, and verifies it. Fails unless the transaction is final.
+    /// Builds a receipt that starts at `anchor`, and verifies it. Fails unless the transaction is final, and is plain or has
+    /// only one payment.
     pub async fn get_receipt(&self, id: &TransactionId, anchor: &TrustAnchor) -> Result<Receipt, Error> {
+        self.get_payment_receipt(id, None, anchor).await
+    }
+
+    /// Like [`Self::get_receipt`], for the payment with `payment_id` if the transaction is a batch.
+    pub async fn get_payment_receipt(
+        &self,
+        id: &TransactionId,
+        payment_id: Option<PaymentId>,
+        anchor: &TrustAnchor,
+    ) -> Result<Receipt, Error> {
         let proof = self.call_any_node(|node| async move { node.get_transaction_proof(id).await }).await?;
         check_condition(proof.transaction.0.id() == id, ReceiptError::NotInBlock)?;
         let (first_epoch, epoch) = (anchor.checkpoint().epoch, proof.finality.0.certificate.statement.epoch);
@@ -354,7 +391,7 @@ impl Client {
             epoch_proofs.push(Encoded(proof));
         }
         let chain = anchor.verify_epochs(first_epoch, &epoch_proofs, &[])?;
-        let summary = verify_proof(&anchor.genesis, chain.anchor.checkpoint(), &proof)?;
+        let summary = verify_proof(&anchor.genesis, chain.anchor.checkpoint(), &proof, payment_id)?;
         let mut receipt = Receipt {
             version: select_version(&anchor.genesis, &summary, &[]),
             network_id: anchor.checkpoint().network_id,

@@ -7,7 +7,7 @@ use nilvara_api::MIN_RISK;
 use nilvara_client::{Client, WaitOptions};
 use nilvara_config::read_key_file;
 use nilvara_testbed::Manifest;
-use nilvara_types::PublicKey;
+use nilvara_types::{PaymentId, PublicKey};
 
 #[derive(clap::Args)]
 pub struct AccountArguments {
@@ -23,6 +23,23 @@ impl AccountArguments {
     pub fn read_address(&self) -> Result<PublicKey> {
         let key = self.key_file.as_deref().map(read_key_file).transpose()?;
         Ok(key.map(|key| key.address()).or(self.address).expect("clap requires one of the two"))
+    }
+}
+
+#[derive(clap::Args)]
+#[group(id = "payment", multiple = false)]
+pub struct PaymentArguments {
+    /// Selects the payment with this key.
+    #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
+    idempotency_key: Option<PaymentId>,
+    /// Selects the payment with this id, as `transfer` and `pay` report it.
+    #[arg(long, value_name = "ID")]
+    payment_id: Option<PaymentId>,
+}
+
+impl PaymentArguments {
+    pub fn get_id(&self) -> Option<PaymentId> {
+        self.idempotency_key.or(self.payment_id)
     }
 }
 

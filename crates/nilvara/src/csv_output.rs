@@ -5,7 +5,7 @@ use std::{fs::File, io::Read, path::Path};
 use anyhow::{Context, Result, ensure};
 use nilvara_backoffice::ReferenceFormat;
 
-use crate::files::create_temporary_file;
+use crate::files::{create_temporary_file, replace_file};
 
 #[derive(clap::Args)]
 pub struct ReferenceArguments {
@@ -45,12 +45,6 @@ impl<'a> CsvFile<'a> {
 
     /// Replaces the file atomically.
     pub fn replace_content(self, write_content: impl FnOnce(&File) -> Result<()>) -> Result<()> {
-        let replace_file = || -> Result<()> {
-            let file = create_temporary_file(self.0)?;
-            write_content(file.as_file())?;
-            file.as_file().sync_all()?;
-            Ok(file.persist(self.0).map(drop)?)
-        };
-        replace_file().with_context(|| format!("cannot write {}", self.0.display()))
+        replace_file(self.0, write_content).with_context(|| format!("cannot write {}", self.0.display()))
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     commands::cancel::PredecessorArguments,
     commands::exchange::TermsArguments,
     draft_output::print_draft,
-    files::{create_temporary_file, create_versioned_file, read_versioned_file},
+    files::{create_versioned_file, read_versioned_file, replace_file},
     outcome::{mark_unresolved, print_status},
     output::Output,
 };
@@ -213,10 +213,8 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
         Command::Sign { file, key_file } => {
             let mut draft: Draft = read_versioned_file(&file)?;
             draft.add_signature(&read_key_file(&key_file)?)?;
-            let mut replacement = create_temporary_file(&file)?;
-            replacement.write_all(draft.to_json().as_bytes())?;
-            replacement.as_file().sync_all()?;
-            replacement.persist(&file).with_context(|| format!("cannot replace {}", file.display()))?;
+            replace_file(&file, |mut replacement| Ok(replacement.write_all(draft.to_json().as_bytes())?))
+                .with_context(|| format!("cannot replace {}", file.display()))?;
             print_draft(output, &draft)
         }
         Command::Submit { files, wait, nodes } => submit_draft(output, &merge_files(&files)?, &wait, &nodes).await,

@@ -9,7 +9,7 @@ use nilvara_types::TransactionId;
 use serde_json::json;
 
 use crate::{
-    client_arguments::NodeArguments,
+    client_arguments::{NodeArguments, PaymentArguments},
     files::{create_versioned_file, read_versioned_file},
     output::{Output, format_amount, format_fields},
 };
@@ -32,8 +32,10 @@ pub struct Arguments {
 enum Command {
     /// Writes a file that proves that a transaction settled.
     Get {
-        /// The id of a final transaction.
+        /// The id of a final transaction. If it has several payments, also select one.
         id: TransactionId,
+        #[command(flatten)]
+        payment: PaymentArguments,
         #[command(flatten)]
         download: Download,
     },
@@ -69,9 +71,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         (None, None) => None,
     };
     match arguments.command {
-        Command::Get { id, download } => {
+        Command::Get { id, payment, download } => {
             let (client, anchor) = connect_with_anchor(&download.nodes, anchor).await?;
-            let receipt = client.get_receipt(&id, &anchor).await?;
+            let receipt = client.get_payment_receipt(&id, payment.get_id(), &anchor).await?;
             create_versioned_file(&download.output_file, &receipt)?;
             verify_and_print(arguments.output, &receipt, &anchor)
         }

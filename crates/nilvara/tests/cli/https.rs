@@ -4,7 +4,7 @@ use std::{fs, sync::Arc};
 
 use nilvara_client::NodeClient;
 use nilvara_http::test_node::TestNode;
-use rcgen::{CertifiedKey, generate_simple_self_signed};
+use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair, date_time_ymd};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional},
     net::{TcpListener, TcpStream},
@@ -30,8 +30,11 @@ async fn forward_connection(acceptor: TlsAcceptor, stream: TcpStream, node_url: 
 }
 
 /// Returns the proxy's port, and its certificate in PEM form.
-async fn start_proxy(node_url: String) -> (u16, String) {
-    let CertifiedKey { cert, signing_key } = generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+async fn start_proxy(node_url: String, is_ca: IsCa, expiry_year: i32) -> (u16, String) {
+    let (mut parameters, signing_key) =
+        (CertificateParams::new(["127.0.0.1".into()]).unwrap(), KeyPair::generate().unwrap());
+    (parameters.is_ca, parameters.not_after) = (is_ca, date_time_ymd(expiry_year, 1, 1));
+    let cert = parameters.self_signed(&signing_key).unwrap();
     let key = PrivateKeyDer::Pkcs8(signing_key.serialize_der().into());
     #[expect(deprecated, reason = "ring is the only compiled provider")]
     let config = ServerConfig::builder().with_no_client_auth().with_single_cert(vec![cert.der().clone()], key);
@@ -48,9 +51,19 @@ async fn start_proxy(node_url: String) -> (u16, String) {
 
 #[tokio::test]
 async fn https_verifies_the_server_and_never_prints_credentials() {
+    check_https(IsCa::NoCa).await;
+}
+
+/// `openssl req -x509` creates such a certificate by default.
+#[tokio::test]
+async fn https_accepts_a_trusted_root_as_the_server_certificate() {
+    check_https(IsCa::Ca(BasicConstraints::Unconstrained)).await;
+}
+
+async fn check_https(is_ca: IsCa) {
     let (node, directory) = (TestNode::start(), tempfile::tempdir().unwrap());
-    let (port, certificate) = start_proxy(node.url()).await;
-    let other_certificate = generate_simple_self_signed(["127.0.0.1".into()]).unwrap().cert.pem();
+    let (port, certificate) = start_proxy(node.url(), is_ca, 4000).await;
+    let (expired_port, other_certificate) = start_proxy(node.url(), is_ca, 2000).await;
     for (name, content) in [("trusted.pem", certificate), ("other.pem", other_certificate), ("empty.pem", "".into())] {
         fs::write(directory.path().join(name), content).unwrap();
     }
@@ -72,6 +85,7 @@ async fn https_verifies_the_server_and_never_prints_credentials() {
     for (url, roots_file, expected) in [
         (url.clone(), "other.pem", "invalid peer certificate"),
         (url.replace("127.0.0.1", "localhost"), "trusted.pem", "invalid peer certificate"),
+        (format!("https://127.0.0.1:{expired_port}"), "other.pem", "invalid peer certificate"),
         (url.clone(), "empty.pem", "cannot set up TLS"),
         (url.replace("%401", "2"), "trusted.pem", "401 Unauthorized"),
         (url.replace("%2F", "/"), "trusted.pem", "invalid node URL"),
