@@ -71,7 +71,7 @@ pub struct HeightQuery {
 pub struct HeightView {
     /// The last final block before the requested time, or 0 if there is none.
     pub height: u64,
-    /// Whether the three blocks after `height` are final. Otherwise `height` can still change.
+    /// Whether a final block has reached the requested time. Otherwise `height` can still change.
     pub is_closed: bool,
     #[serde(flatten)]
     pub freshness: Freshness,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, Signature, SignerIndex};
+use crate::{Domain, Hash, NetworkId, Signature, SignerIndex};
 
 /// The limit on the operations of one block.
 pub const MAX_CHAIN_OPERATION_COUNT: usize = 8;
@@ -33,7 +33,15 @@ pub struct ClockProof {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockReading {
     pub timestamp_ms: u64,
-    /// The hash of the heartbeat's other signed fields.
+    /// The signer's height, which limits the blocks in which the reading counts.
+    pub height: u64,
+    /// The hash of the whole heartbeat, with zeros for its signature.
     pub details_hash: Hash,
     pub signature: Signature,
+}
+
+impl ClockReading {
+    pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
+        Hash::compute(Domain::ClockReading, &(network_id, self.timestamp_ms, self.height, self.details_hash))
+    }
 }

@@ -39,6 +39,7 @@ pub enum Domain {
     CertificateSignatures = 25,
     /// A body with chain operations.
     OperationsBody = 26,
+    ClockReading = 27,
     RetirementReport = 31,
     RecoveryReport = 70,
     /// An approval signs this hash.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attestation, Block, Certificate, Domain, NetworkId, PublicKey, Signature, Vote, hash::Hash};
+use crate::{Attestation, Block, Certificate, ClockReading, Domain, NetworkId, PublicKey, Signature, Vote, hash::Hash};
 
 /// Names one connected peer within one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -53,12 +53,13 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
-        let Self {
-            instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, is_lagging, nonces, ..
-        } = self;
-        let fields =
-            (network_id, instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, is_lagging, nonces);
-        Hash::compute(Domain::Heartbeat, &fields)
+        self.to_clock_reading().compute_signing_hash(network_id)
+    }
+
+    /// Returns the part that proves `timestamp_ms` in a block.
+    pub fn to_clock_reading(&self) -> ClockReading {
+        let details_hash = Hash::compute(Domain::Heartbeat, &Self { signature: Signature([0; 64]), ..self.clone() });
+        ClockReading { timestamp_ms: self.timestamp_ms, height: self.height, details_hash, signature: self.signature }
     }
 }
 

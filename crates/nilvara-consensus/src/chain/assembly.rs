@@ -35,10 +35,16 @@ impl BlockDraft {
         sources: &[VoteSource],
         certificate: Option<Certificate>,
     ) -> Self {
+        let body = BlockBody { certificates: Vec::from_iter(certificate), ..BlockBody::default() };
+        Self::complete_body(genesis, parent, sources, body)
+    }
+
+    /// Like [`Self::assemble`], with the certificate, the handover and the valid operations of `body`.
+    pub fn complete_body(genesis: &Genesis, parent: &ChainState, sources: &[VoteSource], body: BlockBody) -> Self {
         let source = sources.iter().find(|source| source.block.hash() == parent.block_hash());
         let votes =
             source.expect("sources contain the parent").votes[..genesis.parameters.votes_per_block as usize].into();
-        let mut body = BlockBody { votes, certificates: Vec::from_iter(certificate), ..BlockBody::default() };
+        let mut body = BlockBody { votes, ..body };
         add_late_votes(&mut body, parent, sources, genesis.parameters.get_vote_limit());
         for votes in [&mut body.votes, &mut body.late_votes] {
             votes.sort_by_cached_key(|vote| (vote.hash().get_prefix(), vote.hash()));

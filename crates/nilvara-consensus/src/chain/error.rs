@@ -60,6 +60,14 @@ pub enum BlockError {
     DuplicateVote(Hash),
     #[error("the chain includes {count} votes on blocks of height {height}, the limit is {limit}")]
     HeightVoteCount { height: u64, count: usize, limit: usize },
+    #[error("the signer indexes of a chain operation are not strictly ascending indexes of the signer table")]
+    OperationSigners,
+    #[error("a chain operation contains an invalid signature")]
+    OperationSignature,
+    #[error("the clock proof lacks recent readings of at least timestamp_ms {0} from over half of the weight")]
+    ClockProof(u64),
+    #[error("the first block of version 4 after an upgrade lacks a clock proof")]
+    MissingClockProof,
     #[error("next_table_hash does not match the signer table at this height")]
     NextTableHash,
     #[error("chain_state_hash does not match the chain state at this height")]

@@ -1,9 +1,10 @@
-//! Block validity: rules C1, C3, C6 and W. Everything here is a function of a block and its ancestors, in integers.
+//! Block validity: rules C1, C3, C6, T and W. Everything here is a function of a block and its ancestors, in integers.
 
 mod assembly;
 mod error;
 mod leader_draw;
 mod ledger_time;
+mod operations;
 mod recent_votes;
 mod reference_rate;
 mod retarget;
@@ -17,6 +18,7 @@ pub use assembly::{BlockDraft, VoteSource};
 pub use error::BlockError;
 pub(crate) use leader_draw::DRAW_COUNT;
 pub use leader_draw::LeaderDraw;
+pub use operations::list_operation_claims;
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};
 

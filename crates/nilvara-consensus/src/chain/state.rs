@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::SignerSample;
 use nilvara_types::{
-    Block, BlockBody, Certificate, Checkpoint, Domain, Genesis, Hash, LEDGER_TIME_BLOCK_VERSION,
-    MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable, Work, encode,
+    Block, BlockBody, Certificate, ChainOperation, Checkpoint, ClockProof, ClockReading, Domain, Genesis, Hash,
+    LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable, Work, encode,
 };
 
 use super::{
@@ -175,6 +175,26 @@ impl ChainState {
         self.extension.as_ref().map_or_else(|| body.compute_vote_time_ms(), |extension| extension.ledger_time.time_ms)
     }
 
+    /// Returns the ledger time, or its initial value. An upgrade ignores the earlier timestamps, which a leader could forge.
+    fn get_ledger_time(&self, genesis: &Genesis) -> LedgerTime {
+        let initial_time = LedgerTime::new(if self.height() == 0 { genesis.timestamp_ms } else { 0 });
+        self.extension.as_ref().map_or(initial_time, |extension| extension.ledger_time)
+    }
+
+    /// Returns whether a child of version 4 is invalid without a clock proof.
+    pub fn needs_clock_proof(&self) -> bool {
+        self.extension.is_none() && self.height() > 0
+    }
+
+    /// Returns the clock proof for a child, if one is due and the signers' latest readings suffice.
+    pub fn build_clock_proof(
+        &self,
+        genesis: &Genesis,
+        find_reading: impl Fn(&PublicKey) -> Option<ClockReading>,
+    ) -> Option<ClockProof> {
+        self.get_ledger_time(genesis).build_proof(&genesis.parameters, self.height(), &self.table, find_reading)
+    }
+
     pub fn get_child_vote_work(&self) -> Work {
         self.retarget.vote_work
     }
@@ -233,10 +253,19 @@ impl ChainState {
             state.weights.add_handover(handover);
         }
         if version >= LEDGER_TIME_BLOCK_VERSION {
-            let extension = state
-                .extension
-                .get_or_insert_with(|| StateExtension { ledger_time: LedgerTime::new(genesis.timestamp_ms) });
-            extension.ledger_time.add_block(body.compute_vote_time_ms());
+            let has_clock_proof =
+                body.operations.iter().any(|operation| matches!(operation, ChainOperation::ClockProof(_)));
+            ensure!(has_clock_proof || !self.needs_clock_proof(), BlockError::MissingClockProof);
+            let extension =
+                state.extension.get_or_insert_with(|| StateExtension { ledger_time: self.get_ledger_time(genesis) });
+            for operation in &body.operations {
+                match operation {
+                    ChainOperation::ClockProof(proof) => {
+                        extension.ledger_time.add_proof(parameters, self.height(), &self.table, proof)?
+                    }
+                }
+            }
+            extension.ledger_time.add_block(parameters, body.compute_vote_time_ms());
         }
         let smallest_votes = body.votes.first().into_iter().chain(body.late_votes.first());
         state.next_leader_seed = smallest_votes.map(|vote| vote.hash()).chain(self.next_leader_seed).min();

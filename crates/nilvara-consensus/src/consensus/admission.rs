@@ -67,7 +67,8 @@ impl Consensus {
                 continue;
             }
             // Peers may never get an uncertified block, so its new votes are relayed by themselves.
-            match self.insert_block(source, &block, source != LOCAL_PEER && !self.is_certified(&block)) {
+            let relays_votes = source != LOCAL_PEER && !self.is_certified(&block);
+            match self.verify_operations(&block).and_then(|()| self.insert_block(source, &block, relays_votes)) {
                 Ok(()) => blocks.extend(self.orphans.take_children(&block)),
                 Err(error) => self.penalize_peer(source, error),
             }

@@ -1,10 +1,10 @@
 //! Replaces a signer's key without a gap. The node mines with the new key at once, and signs with the previous one until a
 //! table gives the new one more weight. One signing state covers both. See `journal/key-handover.md`.
 
-use nilvara_types::{BlockBody, KeyHandover};
+use nilvara_types::KeyHandover;
 
 use super::Consensus;
-use crate::chain::{BlockDraft, ChainState};
+use crate::chain::ChainState;
 
 impl Consensus {
     /// Selects the key that signs in the current epoch.
@@ -32,13 +32,8 @@ impl Consensus {
         blocks.chain([self.tree.stored()]).any(|block| self.needs_handover(&block.state))
     }
 
-    /// Adds a handover to `draft` if one is needed. One from the key to itself revokes an earlier one.
-    pub(super) fn add_handover(&self, parent: &ChainState, draft: BlockDraft) -> BlockDraft {
-        if !self.needs_handover(parent) {
-            return draft;
-        }
-        let handover = Some(KeyHandover { previous_key: self.key, next_key: self.miner });
-        BlockDraft::from_body(&self.genesis, parent, BlockBody { handover, ..draft.body().clone() })
-            .expect("the votes are those of a valid draft")
+    /// Returns the handover that a child of `parent` needs. One from the key to itself revokes an earlier one.
+    pub(super) fn find_handover(&self, parent: &ChainState) -> Option<KeyHandover> {
+        self.needs_handover(parent).then_some(KeyHandover { previous_key: self.key, next_key: self.miner })
     }
 }

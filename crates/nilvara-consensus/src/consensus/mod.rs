@@ -17,6 +17,7 @@ mod commit_weight;
 mod finalizing;
 mod handover;
 mod intake;
+mod operations;
 mod progress;
 mod proposing;
 mod repair;
@@ -87,6 +88,7 @@ pub struct Consensus {
     /// The best validated block of the round that is due.
     candidate: Option<Hash>,
     proposal: Option<Proposal>,
+    operation_pool: operations::OperationPool,
     /// The last tip for which the node has decided on [`Effect::ExpectProposal`].
     predicted_parent: Hash,
     backoff: Backoff,
@@ -228,6 +230,7 @@ impl Consensus {
             round: None,
             candidate: None,
             proposal: None,
+            operation_pool: operations::OperationPool::default(),
             predicted_parent: Hash::ZERO,
             backoff: Backoff::default(),
             payload_limit: PayloadLimit::default(),

@@ -103,6 +103,7 @@ impl Consensus {
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);
         self.leader_draw = boundary.state.leader_draw().clone();
         self.monitor.change_table(self.now.monotonic, &self.pool.checkpoint().table, &checkpoint.table);
+        self.operation_pool.retain_signers(&checkpoint.table);
         self.reporter.retain_budgets(|requester| match requester {
             Requester::Signer(key) | Requester::StaleSigner(key) => checkpoint.table.find_index(key).is_some(),
             Requester::Peer(_) => true,

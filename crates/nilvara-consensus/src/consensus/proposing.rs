@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use foldhash::HashSet;
-use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, Phase, PublicKey, is_quorum};
+use nilvara_types::{BlockBody, ConsensusMessage, Hash, PayloadCommitment, PendingReason, Phase, PublicKey, is_quorum};
 
 use super::Consensus;
 use crate::{
@@ -211,7 +211,7 @@ impl Consensus {
     }
 
     /// Returns a block on `parent`, which has `k` votes, with every vote and prepare that it can include. `None` if this
-    /// node lacks the prepare certificate of `parent`.
+    /// node lacks the prepare certificate of `parent`, or a required operation.
     pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
         let is_first = parent.hash() == self.pool.checkpoint().boundary
             || parent.block.header().version < nilvara_types::MIN_ENGINE_BLOCK_VERSION;
@@ -226,9 +226,13 @@ impl Consensus {
             sources.push(VoteSource { block: &parent.block, votes });
         }
         sources.sort_by_key(|source| (source.block.height(), Reverse(source.votes.len())));
-        Some(
-            self.add_handover(&parent.state, BlockDraft::assemble(&self.genesis, &parent.state, &sources, certificate)),
-        )
+        let body = BlockBody {
+            certificates: Vec::from_iter(certificate),
+            handover: self.find_handover(&parent.state),
+            operations: self.list_operations(&parent.state)?,
+            ..BlockBody::default()
+        };
+        Some(BlockDraft::complete_body(&self.genesis, &parent.state, &sources, body))
     }
 
     /// Rule L3. Requests the payload, and publishes the block once that is built.

@@ -46,6 +46,7 @@ impl Consensus {
             signature: Signature([0; 64]),
         };
         heartbeat.signature = self.keyring.sign(&heartbeat.compute_signing_hash(&self.pool.checkpoint().network_id));
+        self.operation_pool.record_heartbeat(&heartbeat);
         self.broadcast_message(LOCAL_PEER, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));
     }
 
@@ -74,6 +75,7 @@ impl Consensus {
             // The two could not see each other across a later partition, so the pause must outlast the heartbeats.
             self.is_key_in_use |= round_trip.is_some() || heartbeat.is_signing;
         }
+        self.operation_pool.record_heartbeat(&heartbeat);
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
         self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));
     }

@@ -177,7 +177,7 @@ impl Cluster {
         }
     }
 
-    fn read_clocks(&self, offset_ms: i64) -> Now {
+    pub fn read_clocks(&self, offset_ms: i64) -> Now {
         Now { monotonic: self.time, wall_ms: (1_800_000_000_000 + self.time.as_millis() as i64 + offset_ms) as u64 }
     }
 

@@ -5,6 +5,7 @@ mod finality;
 mod handover;
 mod known_issues;
 mod lagging;
+mod ledger_time;
 mod proof_bound;
 mod proposals;
 mod repair;

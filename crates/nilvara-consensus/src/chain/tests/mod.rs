@@ -1,3 +1,4 @@
+mod ledger_time;
 mod retarget;
 mod validation;
 mod weights;
@@ -61,7 +62,15 @@ impl Tip {
         let is_first =
             self.block.header().version < MIN_ENGINE_BLOCK_VERSION || self.block.header().next_table_hash.is_some();
         let certificate = (!is_first).then(|| self.create_certificate());
-        self.sign_draft(&BlockDraft::assemble(&self.genesis, &self.state, &sources, certificate))
+        let (height, signature) = (self.block.height(), Signature([0; 64]));
+        let reading =
+            ClockReading { timestamp_ms: votes[0].timestamp_ms(), height, details_hash: Hash::ZERO, signature };
+        let proof =
+            self.state.build_clock_proof(&self.genesis, |_| Some(reading).filter(|_| self.state.needs_clock_proof()));
+        let (certificates, operations) =
+            (Vec::from_iter(certificate), Vec::from_iter(proof.map(ChainOperation::ClockProof)));
+        let body = BlockBody { certificates, operations, ..BlockBody::default() };
+        self.sign_draft(&BlockDraft::complete_body(&self.genesis, &self.state, &sources, body))
     }
 
     fn apply_block(&self, block: Block) -> Result<Self, BlockError> {

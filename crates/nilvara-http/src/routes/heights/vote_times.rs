@@ -1,20 +1,13 @@
-//! Finds the final height at a given time, for statements by date.
+//! The periods that end in blocks of the versions before the ledger time. This is the search of the last release with such
+//! blocks, and must not change, because it has closed those periods.
 //!
-//! No rule makes timestamps ascend, and wrong clocks look like an outage. So a period closes only when the time has reached its
-//! end in small steps, and it ends where the time last crossed that end. Neither later blocks nor pruning change that. See
-//! `journal/bugs/history-closed-statement-changes.md`.
+//! No rule made their timestamps ascend. So a period closes only when the time has reached its end in small steps, and it ends
+//! where the time last crossed that end. See `journal/bug-history-closed-statement-changes.md`.
 
 use std::ops::{ControlFlow, RangeInclusive};
 
-use axum::{Json, extract::State};
-use nilvara_api::{ErrorResponse, HeightQuery, HeightView};
-
-use super::SharedContext;
-use crate::{
-    context::{Context, Pool},
-    error::Result,
-    extract::Query,
-};
+use super::Boundary;
+use crate::error::Result;
 
 /// A block's time is the median timestamp of this many blocks on each side, which is its own wherever they do ascend.
 const MEDIAN_RADIUS: u64 = 2;
@@ -26,28 +19,6 @@ const MAX_STEP_MS: u64 = 60_000;
 const BISECTION_WINDOW_LENGTH: u64 = 31;
 /// After a jump that exceeds `MAX_CLOCK_DIFFERENCE_MS` on both sides of a boundary, this many blocks are searched for a return.
 const MAX_JUMP_LENGTH: u64 = 4_096;
-
-/// The last final block before a time.
-#[utoipa::path(get, path = "/v1/heights", params(HeightQuery), responses(
-    (status = OK, body = HeightView),
-    (status = "default", body = ErrorResponse),
-))]
-pub async fn find_height(State(context): SharedContext, Query(query): Query<HeightQuery>) -> Result<Json<HeightView>> {
-    let final_height = context.get_final_height();
-    let search_heights = move |context: &Context| search_heights(context, final_height, query.before_timestamp_ms);
-    let Boundary { height, closing_height } = context.run_blocking(Pool::Scans, search_heights).await?;
-    closing_height.map_or_else(|| context.check_current(), |height| context.check_not_withdrawn(height))?;
-    let is_closed = closing_height.is_some();
-    Ok(Json(HeightView { height, is_closed, freshness: context.read_freshness(final_height).await? }))
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct Boundary {
-    /// The last height before the requested time.
-    height: u64,
-    /// The highest block that `height` depends on. `None` if that block is not final yet.
-    closing_height: Option<u64>,
-}
 
 /// Measures how far the blocks' time has advanced in small steps.
 struct PeriodClock {
@@ -78,22 +49,6 @@ impl PeriodClock {
         }
         Some(credited_time_ms)
     }
-}
-
-fn search_heights(context: &Context, final_height: u64, timestamp_ms: u64) -> Result<Boundary> {
-    let (store, read_timestamp) = (context.backend.store(), |height| context.read_timestamp_ms(height));
-    let first_height = store.get_first_contiguous_height();
-    if let Some(boundary) = find_boundary(first_height..=final_height, timestamp_ms, &read_timestamp)? {
-        return Ok(boundary);
-    }
-    for range in store.list_held_ranges() {
-        let heights = *range.start()..=final_height.min(*range.end());
-        match find_boundary(heights, timestamp_ms, &read_timestamp)? {
-            Some(boundary) if boundary.closing_height.is_some() || *range.end() >= final_height => return Ok(boundary),
-            _ => {}
-        }
-    }
-    Err(context.create_history_error(&format!("the blocks before timestamp {timestamp_ms}")))
 }
 
 /// Returns the start of a window of blocks whose time precedes `start_time_ms`, or `None` if it may be below `heights`.
@@ -133,7 +88,7 @@ fn find_start_height(
 }
 
 /// Returns `None` if a block below `heights` may have reached `timestamp_ms`.
-fn find_boundary(
+pub fn find_boundary(
     heights: RangeInclusive<u64>,
     timestamp_ms: u64,
     read_timestamp: &impl Fn(u64) -> Result<u64>,
@@ -314,20 +269,6 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_closed_boundary_stays_if_clocks_are_wrong_for_half_an_hour() {
-        assert!(find_permanent_height(900 * INTERVAL_MS, 500..=680, 7_200_000).is_some(), "known issue");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_closed_boundary_stays_if_clocks_are_wrong_from_the_first_block() {
-        let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from(height <= 20) * 30 * 86_400_000);
-        let find = |last_height| find_boundary(1..=last_height, 900 * INTERVAL_MS, &read_timestamp).unwrap().unwrap();
-        assert!(find(20).closing_height.is_none() || find(20) == find(1_000), "known issue");
-    }
-
     /// Returns the last height before `timestamp_ms` by the bisection of `c5a38ba`. It was closed below `final_height`.
     fn find_c5a38ba_height(final_height: u64, timestamp_ms: u64, read_timestamp: &impl Fn(u64) -> Result<u64>) -> u64 {
         let mut heights = 1..final_height + 1;
@@ -356,18 +297,6 @@ mod tests {
         assert_eq!(find_heights(0), (899, 899));
         let (height, release_height) = find_heights(600_000);
         assert_eq!(height, release_height, "known issue");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn clocks_that_are_ahead_in_the_last_minutes_do_not_end_a_period_early() {
-        assert_eq!(find_height_900(880..=900, 240_000), 900, "known issue");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_quarter_of_the_leaders_cannot_reopen_a_period_after_an_outage() {
-        assert_eq!(count_violations(ClockFault::DelayingAttacker, true)[0], 0, "known issue");
     }
 
     #[test]
@@ -476,23 +405,5 @@ mod tests {
             |height: u64| u64::from((820..870).contains(&height)) * (7_200_000 + height / 3 % 2 * 60_000);
         let read_timestamp = |height| Ok(height * INTERVAL_MS + get_offset_ms(height));
         assert_eq!(find_boundary(1..=1_000, 900 * INTERVAL_MS + 1, &read_timestamp).unwrap().unwrap().height, 900);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_quarter_of_the_leaders_cannot_close_a_period_early() {
-        assert_eq!(count_violations(ClockFault::AdvancingAttacker, false), [0; 3], "known issue");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn slow_clocks_on_half_of_the_leaders_do_not_extend_a_period() {
-        assert_eq!(count_violations(ClockFault::SlowHalf, false), [0; 3], "known issue");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_slow_clock_does_not_extend_a_period_after_an_outage() {
-        assert_eq!(count_violations(ClockFault::SlowQuarter, true), [0; 3], "known issue");
     }
 }

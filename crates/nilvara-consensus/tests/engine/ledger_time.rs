@@ -1,0 +1,117 @@
+//! Rule T.
+
+use std::sync::Arc;
+
+use nilvara_consensus::chain::BlockDraft;
+use nilvara_types::{
+    BlockBody, ChainOperation, ClockProof, ClockReading, ConsensusMessage, Hash, PayloadCommitment, Signature,
+};
+
+use crate::cluster::Cluster;
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+/// Restarts the nodes at `indexes` with wrong clocks.
+fn set_clock_offsets(cluster: &mut Cluster, indexes: std::ops::Range<usize>, offset_ms: i64) {
+    for index in indexes {
+        cluster.nodes[index].clock_offset_ms = offset_ms;
+        cluster.restart_node(index, None);
+    }
+}
+
+/// Returns how far the time of the last node's tip is ahead of the true time.
+fn measure_lead_ms(cluster: &Cluster) -> i64 {
+    let tip = cluster.nodes.last().unwrap().engine.tree().tip();
+    tip.block.header().timestamp_ms as i64 - cluster.read_clocks(0).wall_ms as i64
+}
+
+/// Runs the cluster, and returns the lowest and the highest result of [`measure_lead_ms`].
+fn measure_lead_range(cluster: &mut Cluster, seconds: usize) -> (i64, i64) {
+    let leads = Vec::from_iter((0..8 * seconds).map(|_| {
+        cluster.run_steps(1);
+        measure_lead_ms(cluster)
+    }));
+    let blocks = &cluster.nodes.last().unwrap().disk.stored_blocks;
+    assert!(blocks.is_sorted_by_key(|(block, _)| block.header().timestamp_ms));
+    (*leads.iter().min().unwrap(), *leads.iter().max().unwrap())
+}
+
+#[test]
+fn wrong_clocks_on_under_a_third_of_the_weight_neither_move_the_time_nor_stop_finality() {
+    for offset_ms in [-YEAR_MS, -240_000, 240_000, YEAR_MS] {
+        let mut cluster = Cluster::new(7);
+        set_clock_offsets(&mut cluster, 0..2, offset_ms);
+        cluster.run_seconds(10.0);
+        let (min_lead_ms, max_lead_ms) = measure_lead_range(&mut cluster, 15);
+        assert!(min_lead_ms > -2_000 && max_lead_ms <= 0, "offset_ms {offset_ms}: {min_lead_ms} to {max_lead_ms}");
+        cluster.assert_progress();
+    }
+}
+
+#[test]
+fn votes_with_false_timestamps_in_every_block_move_the_time_by_at_most_four_delay_bounds() {
+    for offset_ms in [-YEAR_MS, YEAR_MS] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        // The engines keep the clock of their start, so only the votes change.
+        cluster.nodes.iter_mut().for_each(|node| node.clock_offset_ms = offset_ms);
+        let (min_lead_ms, max_lead_ms) = measure_lead_range(&mut cluster, 30);
+        assert!(min_lead_ms >= -8_000 && max_lead_ms <= 8_000, "offset_ms {offset_ms}: {min_lead_ms} to {max_lead_ms}");
+    }
+}
+
+#[test]
+fn the_time_catches_up_in_the_first_block_after_a_pause() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    let (tip_height, pause_end_ms) = (cluster.get_status(0).tip_height, cluster.read_clocks(YEAR_MS).wall_ms);
+    set_clock_offsets(&mut cluster, 0..4, YEAR_MS);
+    cluster.run_seconds(12.0);
+    // The block above the tip may predate the pause.
+    let (block, _) = &cluster.nodes[0].disk.stored_blocks[tip_height as usize + 1];
+    assert!(block.header().timestamp_ms >= pause_end_ms, "{:?}", block.header());
+}
+
+#[test]
+fn clocks_that_fall_behind_on_every_node_hold_the_time_and_do_not_stop_finality() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    set_clock_offsets(&mut cluster, 0..4, -YEAR_MS);
+    let (min_lead_ms, _) = measure_lead_range(&mut cluster, 15);
+    assert!(min_lead_ms > -17_000, "{min_lead_ms}");
+    cluster.assert_progress();
+}
+
+#[test]
+fn a_clock_proof_with_forged_signatures_is_refused() {
+    for is_forged in [false, true] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        while cluster.nodes[0].engine.tree().tip().votes().len() < 128 {
+            cluster.run_steps(1);
+        }
+        let (engine, network_id) = (&cluster.nodes[0].engine, cluster.genesis.compute_network_id());
+        let (tip, timestamp_ms) = (engine.tree().tip(), cluster.read_clocks(YEAR_MS).wall_ms);
+        let mut readings = Vec::from_iter(cluster.nodes.iter().map(|node| {
+            let mut reading = ClockReading {
+                timestamp_ms,
+                height: tip.height(),
+                details_hash: Hash::ZERO,
+                signature: Signature([0; 64]),
+            };
+            let key = if is_forged { &cluster.nodes[1].key } else { &node.key };
+            reading.signature = key.sign(&reading.compute_signing_hash(&network_id));
+            (node.engine.find_signer_index().unwrap(), reading)
+        }));
+        readings.sort_by_key(|entry| entry.0);
+        let operations = vec![ChainOperation::ClockProof(ClockProof { timestamp_ms, readings })];
+        let body = BlockBody { operations, ..engine.assemble_draft(tip).unwrap().body().clone() };
+        let draft = BlockDraft::from_body(&cluster.genesis, &tip.state, body).unwrap();
+        let block = Arc::new(draft.sign_block(&cluster.nodes[1].key, PayloadCommitment::default()));
+        cluster.nodes[0].inputs.clear();
+        cluster.inject_message(0, ConsensusMessage::Block(block.clone()));
+        cluster.run_steps(1);
+        assert_eq!(cluster.nodes[0].engine.tree().find_block(&block.hash()).is_none(), is_forged);
+        assert_eq!(cluster.penalty_count, usize::from(is_forged));
+    }
+}
