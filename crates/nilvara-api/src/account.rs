@@ -40,6 +40,9 @@ pub struct Account {
     pub signing_policy: SigningPolicy,
     /// The lanes in use. Every other lane starts at sequence number 0.
     pub lanes: Vec<Lane>,
+    /// The lowest `checked_height` of the account's batches that are pending on this node. Null without any.
+    #[serde(default)]
+    pub oldest_pending_checked_height: Option<u64>,
     /// Whether the ledger is so full that a new lane is impossible, or would lock over half of the unreserved native balance.
     pub should_reuse_lanes: bool,
     /// The lane whose `next_sequence` a policy change takes, so that concurrent changes conflict.

@@ -57,7 +57,7 @@ pub struct Event {
     /// A final batch lists only its settled transfers. Under an account filter, only the transfers from or to those accounts.
     pub transfers: Vec<TransferView>,
     /// Present for a batch: the outcomes of its payments. A skipped payment has none. Under an account filter without the
-    /// sender and the fee payer, only the payments to those accounts.
+    /// sender and the fee payer, only those of `transfers`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub payments: Vec<PaymentOutcome>,
     #[serde(flatten)]

@@ -44,6 +44,10 @@ pub use transaction::*;
 pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// The limit on the transactions of one submission, the ids of one look-up and the entries of one page.
 pub const MAX_BATCH_LENGTH: usize = 4_096;
+/// The limit on the matches of one look-up of references.
+pub const MAX_REFERENCE_MATCHES: usize = 1 << 16;
+/// The limit on the payments in the results of one look-up of transactions.
+pub const MAX_STATUS_PAYMENTS: usize = 1 << 18;
 /// The limit on the accounts in the filter of one event stream.
 pub const MAX_FILTER_ACCOUNTS: usize = 512;
 /// The limit on the `wait` parameter.

@@ -1,13 +1,13 @@
 //! Look-ups of an account's payments, by id and by reference.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use nilvara_types::{Amount, ContentHash, Outcome, PaymentId, PublicKey, RejectionReason, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use crate::{ActionKind, Position, Reason, Risk, risk::serialize_optional_risk};
+use crate::{ActionKind, Position, Reason, Risk, risk::serialize_optional_risk, transaction::deserialize_wait};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -91,6 +91,23 @@ pub struct PaymentLookupRequest {
     pub from_height: Option<u64>,
 }
 
+/// The parameters of a look-up of one id.
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PaymentQuery {
+    /// How long to wait for the outcome, such as `30s`. After that the response has the current status.
+    #[serde(default, deserialize_with = "deserialize_wait")]
+    #[param(value_type = Option<String>)]
+    pub wait: Option<Duration>,
+    /// Also waits until `vote_risk` is established and at most this.
+    pub max_risk: Option<f64>,
+    /// Waits for a settlement, a cancellation, or an outcome above this height.
+    pub after_height: Option<u64>,
+    /// Accepts an index that lacks the outcomes below this height, so **a payment from there can be made again**.
+    pub from_height: Option<u64>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PaymentList {
     /// The final height at which all `results` hold. A new attempt signs it.
@@ -150,4 +167,7 @@ pub struct ReferenceList {
     pub withheld_reason: Option<Reason>,
     /// The matches of each query, oldest first, in the order of the request.
     pub results: Vec<Vec<ReferenceMatch>>,
+    /// The retired lanes in which a release before block version 4 has cancelled a payment of the account, ascending.
+    #[serde(default)]
+    pub cancelled_lanes: Vec<u16>,
 }

@@ -1,12 +1,14 @@
 //! What a final block has decided about one transaction.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{Action, Outcome, Payment, PaymentId, Rejection, RejectionReason, Transaction};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{Leg, PaymentState, Reason, list_legs};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// The payment index stores the variant, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ActionKind {
     Transfer,

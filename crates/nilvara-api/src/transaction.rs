@@ -263,6 +263,6 @@ pub struct WaitQuery {
     pub max_risk: Option<f64>,
 }
 
-fn deserialize_wait<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
+pub(crate) fn deserialize_wait<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
     nilvara_types::deserialize_duration(deserializer).map(Some)
 }

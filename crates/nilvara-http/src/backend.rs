@@ -11,8 +11,9 @@ use futures::future::BoxFuture;
 use nilvara_api::PeerView;
 use nilvara_config::FileError;
 use nilvara_consensus::ConsensusStatus;
+use nilvara_index::PaymentIndex;
 use nilvara_ledger::{AdmissionError, LedgerReader};
-use nilvara_storage::StoreReader;
+use nilvara_storage::{BlockSummary, StoreReader};
 use nilvara_types::{
     BackfillState, Block, BlockRisk, Genesis, Hash, OpeningBalance, Parameters, PublicKey, Transaction,
 };
@@ -31,6 +32,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The ledger finalizes a block only after the store has committed it.
     fn ledger(&self) -> &LedgerReader;
+
+    /// The server tells it the final height.
+    fn payment_index(&self) -> &PaymentIndex;
 
     /// Makes [`LedgerReader::is_dropped`] hold after a restart for the ids for which it holds now.
     fn save_dropped_ids(&self);
@@ -141,6 +145,12 @@ impl FinalityState {
 
     fn get_lowered_risk(&self, height: u64) -> Option<f64> {
         self.lowered_vote_risks.range(height..).next().map(|(_, vote_risk)| *vote_risk)
+    }
+
+    /// Returns whether further votes can bring the risk of `block` down to `max_risk`. They never lower `signer_risk`.
+    pub(crate) fn is_awaiting_votes(&self, block: &BlockSummary, max_risk: f64) -> bool {
+        let risk = self.compute_current_risk(block.height, block.risk);
+        risk.vote_risk.unwrap_or(1.0) > max_risk && risk.signer_risk <= max_risk
     }
 
     /// Returns the current bounds of the final block at `height`, given those stored with it.

@@ -135,15 +135,19 @@ impl Context {
         }
     }
 
-    pub fn create_history_error(&self, subject: &str) -> HttpError {
-        let first_height = self.backend.store().get_first_contiguous_height();
-        let may_arrive = match self.backend.get_backfill_state() {
+    /// Returns whether the node may still fetch the old blocks that it lacks.
+    pub fn may_fetch_history(&self) -> bool {
+        match self.backend.get_backfill_state() {
             BackfillState::Fetching | BackfillState::Failing => true,
             // The peers that hold them may be cut off.
             BackfillState::NoSource => self.get_withheld_reason().is_some(),
             BackfillState::Complete => self.get_withheld_reason() == Some(Reason::Syncing),
-        };
-        if may_arrive {
+        }
+    }
+
+    pub fn create_history_error(&self, subject: &str) -> HttpError {
+        let first_height = self.backend.store().get_first_contiguous_height();
+        if self.may_fetch_history() {
             let message = format!(
                 "this node does not store {subject} yet; it is fetching the blocks below height {first_height}, so retry \
                  later or ask another node"

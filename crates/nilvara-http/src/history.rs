@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use nilvara_api::{
-    Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Risk, Status, TransferView, list_legs,
+    Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, PaymentOutcome, Position, Reason, Risk, Status, TransactionResult,
+    TransferView,
 };
-use nilvara_types::{Guard, PublicKey, RejectionReason, Transaction, TransactionBody};
+use nilvara_types::{Guard, PublicKey};
 
 use crate::{
     context::{Context, Pool},
@@ -16,7 +17,7 @@ use crate::{
 };
 
 const DEFAULT_PAGE_LENGTH: usize = 1_000;
-/// A page ends early once its events average this many transfers per allowed event.
+/// A page ends early once its events average this many transfers or payments per allowed event.
 const TRANSFERS_PER_EVENT: usize = 2;
 const MAX_BLOCKS_PER_PAGE: usize = 16;
 /// The limit on accounts times heights that one page probes in the store's index.
@@ -47,49 +48,54 @@ impl AccountFilter {
         self.includes_account(&leg.recipient) || self.includes_account(&leg.sender)
     }
 
-    pub fn list_transfers(&self, context: &Context, body: &TransactionBody) -> Vec<TransferView> {
-        list_legs(body)
-            .filter(|leg| self.includes_leg(leg))
-            .map(|leg| leg.to_view(context.backend.genesis()).expect("the ledger admits only defined assets"))
-            .collect()
-    }
-
-    /// Returns `None` if `transaction` involves none of the accounts.
+    /// Returns `None` if the transaction involves none of the accounts.
     pub fn build_event(
         &self,
         context: &Context,
-        transaction: &Transaction,
-        rejection: Option<RejectionReason>,
+        result: TransactionResult,
         position: Position,
         timestamp_ms: u64,
         risk: &Risk,
     ) -> Option<Event> {
-        let body = transaction.body();
+        let (transaction, sender) = (result.transaction, *result.transaction.sender());
+        let (body, batch) = (transaction.as_plain().map(|plain| &plain.body), transaction.as_batch());
         let has_lock = |guard: &Guard| guard.locks.iter().any(|lock| self.locks.contains(&lock.0));
-        if !(self.locks.is_empty() || (self.includes_account(&body.sender) && body.find_guard().is_some_and(has_lock)))
-        {
+        if !(self.locks.is_empty() || (self.includes_account(&sender) && body?.find_guard().is_some_and(has_lock))) {
             return None;
         }
-        let transfers = self.list_transfers(context, body);
-        (!transfers.is_empty() || self.includes_account(&body.sender)).then(|| Event {
+        let is_signer = self.includes_account(&sender) || self.includes_account(transaction.get_paying_account());
+        let transfers = convert_legs(context, result.list_reported_legs().filter(|leg| self.includes_leg(leg)));
+        if !is_signer && transfers.is_empty() {
+            return None;
+        }
+        let is_listed = |payment: &PaymentOutcome| {
+            is_signer
+                || transfers.binary_search_by_key(&payment.payment_index.into(), |view| view.operation_index).is_ok()
+        };
+        let rejection = result.find_rejection();
+        Some(Event {
             cursor: Cursor::new(position.height, position.index + 1).with_network(&context.network_id),
             id: *transaction.id(),
             status: Status::from_rejection(rejection),
             reason: rejection.map(Reason::from),
             position,
             timestamp_ms,
-            sender: body.sender,
-            fee_payer: None,
-            checked_height: None,
-            payments: Vec::new(),
-            lane: body.lane,
-            sequence: body.sequence,
-            nonce: body.nonce,
-            fee: body.fee,
+            sender,
+            fee_payer: batch.and_then(|batch| batch.fee_payer),
+            checked_height: batch.map(|batch| batch.checked_height),
+            lane: body.map_or(0, |body| body.lane),
+            sequence: body.map_or(0, |body| body.sequence),
+            nonce: body.and_then(|body| body.nonce).or(batch.map(|batch| batch.nonce)),
+            fee: transaction.fee(),
+            payments: result.list_payment_outcomes().filter(is_listed).collect(),
             transfers,
             risk: risk.clone(),
         })
     }
+}
+
+pub fn convert_legs<'a>(context: &Context, legs: impl Iterator<Item = Leg<'a>>) -> Vec<TransferView> {
+    legs.map(|leg| leg.to_view(context.backend.genesis()).expect("the ledger admits only defined assets")).collect()
 }
 
 /// Returns up to `limit` events from `cursor` through the smaller of `to_height` and the final height.
@@ -187,12 +193,11 @@ impl PageBuilder {
     ) -> Result<Option<Event>> {
         let (block, index) = (payload.summary, self.cursor.index);
         let position = Position { height: block.height, index, block_hash: block.hash };
-        let (transaction, rejection) = payload.read_transaction(index)?;
-        Ok(self.filter.build_event(context, transaction, *rejection, position, block.timestamp_ms, risk))
+        Ok(self.filter.build_event(context, payload.read_transaction(index)?, position, block.timestamp_ms, risk))
     }
 
     pub fn add_event(&mut self, event: Event) {
-        self.transfer_count += event.transfers.len();
+        self.transfer_count += event.transfers.len().max(event.payments.len());
         self.events.push(event);
     }
 

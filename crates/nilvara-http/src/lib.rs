@@ -15,6 +15,7 @@ mod lookup;
 mod mistyped_id;
 mod past_balances;
 mod payload_reader;
+mod payments;
 mod recent_events;
 mod response_body;
 mod risk;

@@ -1,8 +1,11 @@
 //! Determines the status of transactions, and waits for their outcomes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use nilvara_api::{ErrorCode, MAX_WAIT, MIN_RISK, Position, Reason, Status, TransactionStatus, WaitQuery};
+use nilvara_api::{
+    ErrorCode, MAX_STATUS_PAYMENTS, MAX_WAIT, MIN_RISK, PaymentOutcome, Position, Reason, Status, TransactionResult,
+    TransactionStatus, WaitQuery,
+};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::PendingTransaction;
 use nilvara_storage::BlockSummary;
@@ -20,7 +23,7 @@ use crate::{
 const MAX_SEARCHED_UNKNOWN_COUNT: usize = 16;
 
 /// What this node knows about one id.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Record {
     Unknown(Reason),
     Mistyped {
@@ -37,12 +40,13 @@ pub enum Record {
     Outcome(Outcome),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Outcome {
     pub block: BlockSummary,
     pub index: u32,
     pub rejection: Option<RejectionReason>,
     pub conflicting_id: Option<TransactionId>,
+    pub payments: Vec<PaymentOutcome>,
     /// Of the transaction that consumed the sequence number.
     pub witness_hash: Hash,
     /// Whether the node has held the transaction, or verified it in an earlier request.
@@ -50,7 +54,7 @@ pub struct Outcome {
 }
 
 impl Record {
-    pub fn to_status(self, context: &Context, id: TransactionId) -> TransactionStatus {
+    pub fn into_status(self, context: &Context, id: TransactionId) -> TransactionStatus {
         match self.hide_unreportable(context) {
             Self::Unknown(reason) => TransactionStatus::without_outcome(id, Status::Unknown, reason),
             Self::Mistyped { similar_id } => TransactionStatus {
@@ -62,13 +66,13 @@ impl Record {
                 ..TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen)
             },
             Self::Pending { reason, .. } => TransactionStatus::without_outcome(id, Status::Pending, reason),
-            Self::Outcome(Outcome { block, index, rejection, conflicting_id, .. }) => TransactionStatus {
+            Self::Outcome(Outcome { block, index, rejection, conflicting_id, payments, .. }) => TransactionStatus {
                 id,
                 status: Status::from_rejection(rejection),
                 reason: rejection.map(Reason::from),
                 position: Some(Position { height: block.height, index, block_hash: block.hash }),
                 conflicting_id,
-                payments: Vec::new(),
+                payments,
                 risk: Some(context.compute_risk(block.height, block.risk)),
                 meets_max_risk: None,
                 error: None,
@@ -87,12 +91,13 @@ impl Record {
                 context.create_unavailable_error()
             }
             Self::Unknown(Reason::HistoryUnavailable) => {
-                context.create_history_error("the block that consumed this sequence number")
+                context.create_history_error("every block that may contain this transaction")
             }
             _ => {
-                let state = self.to_status(context, id).describe_state();
+                let is_open = self.is_open();
+                let state = self.into_status(context, id).describe_state();
                 let message = format!("no final block contains the transaction, which is {state}");
-                if self.is_open() {
+                if is_open {
                     context.create_not_final_error(message)
                 } else {
                     HttpError::new(ErrorCode::NotFound, message)
@@ -115,12 +120,9 @@ impl Record {
     }
 
     /// Replaces the conflict of an id for which the node knows no signed transaction.
-    pub fn hide_unseen_conflict(self) -> Self {
-        match self {
-            Self::Outcome(Outcome { conflicting_id: Some(conflicting_id), is_seen: false, .. }) => {
-                Self::Unverified { conflicting_id }
-            }
-            _ => self,
+    pub fn hide_unseen_conflict(&mut self) {
+        if let Self::Outcome(Outcome { conflicting_id: Some(conflicting_id), is_seen: false, .. }) = *self {
+            *self = Self::Unverified { conflicting_id };
         }
     }
 
@@ -135,16 +137,17 @@ impl Record {
         )
     }
 
-    /// Returns whether further votes can bring the risk down to `max_risk`. They never lower `signer_risk`.
+    fn count_payments(&self) -> usize {
+        if let Self::Outcome(outcome) = self { outcome.payments.len() } else { 0 }
+    }
+
     fn is_awaiting_votes(&self, finality: &FinalityState, max_risk: f64) -> bool {
-        let Self::Outcome(Outcome { block, .. }) = self else { return false };
-        let risk = finality.compute_current_risk(block.height, block.risk);
-        risk.vote_risk.unwrap_or(1.0) > max_risk && risk.signer_risk <= max_risk
+        matches!(self, Self::Outcome(outcome) if finality.is_awaiting_votes(&outcome.block, max_risk))
     }
 }
 
 /// Returns the record of each id, which must be that of a transaction of this network. Reads the store only for consumed
-/// sequence numbers.
+/// sequence numbers, and for batches that are not pending.
 pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Result<Vec<Record>> {
     let (ledger, consensus) = (context.backend.ledger(), context.backend.get_consensus_status());
     let node_reason = context.get_withheld_reason().filter(|reason| matches!(reason, Reason::Syncing | Reason::Halted));
@@ -158,7 +161,8 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
             },
             None => Record::Unknown(node_reason.unwrap_or(Reason::NotSeen)),
         });
-        if id.sequence < ledger.get_next_sequence(&id.lane_key) {
+        let is_unknown = matches!(records[index], Record::Unknown(_));
+        if if id.is_batch() { is_unknown } else { id.sequence < ledger.get_next_sequence(&id.lane_key) } {
             consumed_ids.push((index, *id));
         }
     }
@@ -166,9 +170,14 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
         return Ok(records);
     }
     let read_outcomes = move |context: &Context| {
+        let mut payment_count = 0;
         for (index, id) in consumed_ids {
             let was_pending = matches!(records[index], Record::Pending { .. });
-            records[index] = read_outcome(context, &id, was_pending || context.backend.ledger().is_dropped(&id))?;
+            if let Some(record) = read_outcome(context, &id, was_pending || context.backend.ledger().is_dropped(&id))? {
+                payment_count += record.count_payments();
+                check_payment_count(payment_count)?;
+                records[index] = record;
+            }
         }
         let is_seen_loser =
             |record: &Record| matches!(record, Record::Outcome(Outcome { conflicting_id: Some(_), is_seen: true, .. }));
@@ -203,7 +212,7 @@ async fn verify_ids(
 ) -> Result<()> {
     let mut slot_budget = SLOT_BUDGET;
     for (record, &id) in records.iter_mut().zip(ids) {
-        *record = record.hide_unseen_conflict();
+        record.hide_unseen_conflict();
         let is_unknown = includes_unknown && matches!(record, Record::Unknown(Reason::NotSeen));
         if slot_budget == 0 || !(is_unknown || matches!(record, Record::Unverified { .. })) {
             continue;
@@ -219,33 +228,49 @@ async fn verify_ids(
     Ok(())
 }
 
-fn read_outcome(context: &Context, id: &TransactionId, was_held: bool) -> Result<Record> {
+fn check_payment_count(payment_count: usize) -> Result<()> {
+    if payment_count > MAX_STATUS_PAYMENTS {
+        let message = format!("the transactions have over {MAX_STATUS_PAYMENTS} payments; look up fewer at a time");
+        return Err(HttpError::new(ErrorCode::RequestTooLarge, message));
+    }
+    Ok(())
+}
+
+/// Returns `None` for a batch that no stored block contains, if the store holds every block that could.
+fn read_outcome(context: &Context, id: &TransactionId, was_held: bool) -> Result<Option<Record>> {
     let store = context.backend.store();
+    // Read before and after the look-up, because the history can grow downward or be pruned meanwhile.
+    let first_height = store.get_first_contiguous_height();
     let Some(found) = store.find_transaction(&id.lane_key, id.sequence)? else {
-        let last_missing_height = store.get_first_contiguous_height() - 1;
+        let last_missing_height = first_height.max(store.get_first_contiguous_height()) - 1;
+        if id.is_batch() && id.sequence >= last_missing_height {
+            return Ok(None);
+        }
         let reason = match last_missing_height {
             height if context.is_withdrawn(height) => context.get_withdrawal_reason(),
             height if height > context.get_final_height() => Reason::Syncing,
-            _ => return Ok(Record::Unknown(Reason::HistoryUnavailable)),
+            _ => return Ok(Some(Record::Unknown(Reason::HistoryUnavailable))),
         };
-        return Ok(if was_held {
+        return Ok(Some(if was_held {
             Record::Pending { reason, witness_hash: Hash::ZERO }
         } else {
             Record::Unknown(reason)
-        });
+        }));
     };
     let conflicting_id = Some(*found.transaction.id()).filter(|found_id| found_id != id);
-    Ok(Record::Outcome(Outcome {
+    let result = TransactionResult { transaction: &found.transaction, rejections: &found.rejections };
+    Ok(Some(Record::Outcome(Outcome {
         block: found.block,
         index: found.index,
-        rejection: conflicting_id.map_or(found.rejection, |_| Some(RejectionReason::Conflict)),
+        rejection: conflicting_id.map_or(result.find_rejection(), |_| Some(RejectionReason::Conflict)),
         conflicting_id,
+        payments: result.list_payment_outcomes().filter(|_| conflicting_id.is_none()).collect(),
         witness_hash: found.transaction.witness_hash(),
         is_seen: was_held || conflicting_id.is_none(),
-    }))
+    })))
 }
 
-fn compute_pending_reason(consensus: &ConsensusStatus, pending: &PendingTransaction) -> PendingReason {
+pub fn compute_pending_reason(consensus: &ConsensusStatus, pending: &PendingTransaction) -> PendingReason {
     if let Some(reason) = consensus.withheld_reason.filter(|reason| !reason.is_stage()) {
         return reason;
     }
@@ -263,13 +288,8 @@ fn compute_pending_reason(consensus: &ConsensusStatus, pending: &PendingTransact
     }
 }
 
-/// Returns the status of each id once all have an outcome that meets `query.max_risk`, or after `query.wait`.
-pub async fn wait_for_statuses(
-    context: &Arc<Context>,
-    ids: &[TransactionId],
-    are_computed: bool,
-    query: WaitQuery,
-) -> Result<Vec<TransactionStatus>> {
+/// Returns `wait` and `max_risk`, or their defaults.
+pub fn validate_wait(query: WaitQuery) -> Result<(Duration, f64)> {
     let (wait, max_risk) = (query.wait.unwrap_or_default(), query.max_risk.unwrap_or(1.0));
     if wait > MAX_WAIT {
         return Err(HttpError::from_malformed(format!("wait is {wait:?}, the limit is {MAX_WAIT:?}")));
@@ -277,6 +297,17 @@ pub async fn wait_for_statuses(
     if !(MIN_RISK..=1.0).contains(&max_risk) {
         return Err(HttpError::from_malformed(format!("max_risk is {max_risk:e}, expected {MIN_RISK:e} to 1")));
     }
+    Ok((wait, max_risk))
+}
+
+/// Returns the status of each id once all have an outcome that meets `query.max_risk`, or after `query.wait`.
+pub async fn wait_for_statuses(
+    context: &Arc<Context>,
+    ids: &[TransactionId],
+    are_computed: bool,
+    query: WaitQuery,
+) -> Result<Vec<TransactionStatus>> {
+    let (wait, max_risk) = validate_wait(query)?;
     let (deadline, mut finality) = (Instant::now() + wait, context.finality.clone());
     let get_conflict_height = || context.backend.get_consensus_status().conflict_height;
     let (mut read_height, first_conflict_height) = (context.get_final_height(), get_conflict_height());
@@ -311,9 +342,10 @@ pub async fn wait_for_statuses(
         for (index, record) in open_indexes.into_iter().zip(open_records) {
             records[index] = record;
         }
+        check_payment_count(records.iter().map(Record::count_payments).sum())?;
     }
     let convert_record = |(record, id): (Record, &TransactionId)| {
-        let status = record.to_status(context, *id);
+        let status = record.into_status(context, *id);
         let meets_max_risk = query.max_risk.map(|_| status.risk.as_ref().is_some_and(|risk| risk.is_within(max_risk)));
         TransactionStatus { meets_max_risk, ..status }
     };

@@ -33,14 +33,19 @@ pub fn find_similar_id(
     };
     let lane_length = (next_sequence..=MAX_SEARCHED_LANE_LENGTH).find(|sequence| !is_used(sequence));
     let sequences = list_sequence_variants(id.sequence).chain(0..lane_length.unwrap_or(0));
-    let variants = std::iter::once(*id).chain(list_variants(id)).map(|variant| (variant.lane_key, variant.sequence));
+    let variants = std::iter::once(*id).chain(list_variants(id));
     let mut visited_slots = HashSet::default();
-    for (lane_key, sequence) in variants.chain(sequences.map(|sequence| (id.lane_key, sequence))) {
-        if !visited_slots.insert((lane_key, sequence)) {
+    for variant in variants.chain(sequences.map(|sequence| TransactionId { sequence, ..*id })) {
+        let TransactionId { lane_key, sequence, .. } = variant;
+        if !visited_slots.insert((lane_key, sequence, variant.is_batch())) {
             continue;
         }
         let mut transactions = ledger.list_slot_candidates(lane_key, sequence);
-        let is_final = sequence < ledger.get_next_sequence(&lane_key);
+        transactions.extend(
+            variant.is_batch().then(|| ledger.find_pending(&variant)).flatten().map(|pending| pending.transaction),
+        );
+        // Only the store knows whether a batch is final.
+        let is_final = variant.is_batch() || sequence < ledger.get_next_sequence(&lane_key);
         if is_final || !transactions.is_empty() {
             let Some(remainder) = slot_budget.checked_sub(1) else { return Ok(None) };
             *slot_budget = remainder;

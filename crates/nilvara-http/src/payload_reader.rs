@@ -5,6 +5,7 @@
 use std::{num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
+use nilvara_api::TransactionResult;
 use nilvara_storage::{BlockSummary, ExecutedTransaction};
 use nilvara_types::{Hash, Rejections};
 
@@ -16,7 +17,7 @@ const CHUNK_LENGTH: u32 = 128;
 const MAX_CACHED_BYTES: usize = 32 << 20;
 pub const CACHED_DIGEST_COUNT: NonZeroUsize = NonZeroUsize::new(4).expect("4 is not zero");
 
-/// What a transaction's proof needs of the rest of its block: at most 40 bytes per transaction.
+/// What a transaction's proof needs of the rest of its block: 32 bytes per transaction, and 8 per rejection.
 #[derive(Default)]
 pub struct PayloadDigest {
     pub leaves: Vec<Hash>,
@@ -68,13 +69,14 @@ impl<'a> PayloadReader<'a> {
     }
 
     /// `index` must be below the block's `transaction_count`.
-    pub fn read_transaction(&mut self, index: u32) -> Result<&ExecutedTransaction> {
+    pub fn read_transaction(&mut self, index: u32) -> Result<TransactionResult<'_>> {
         let first_index = index - index % CHUNK_LENGTH;
         let chunk = match self.chunk.take().filter(|chunk| chunk.0 == first_index) {
             Some(chunk) => chunk,
             None => (first_index, self.read_chunk(first_index)?),
         };
-        Ok(&self.chunk.insert(chunk).1[(index - first_index) as usize])
+        let (transaction, rejections) = &self.chunk.insert(chunk).1[(index - first_index) as usize];
+        Ok(TransactionResult { transaction, rejections })
     }
 
     /// Has its own cache, because a scan of more than `MAX_CACHED_BYTES` misses on every chunk.
@@ -84,9 +86,9 @@ impl<'a> PayloadReader<'a> {
         }
         let mut digest = PayloadDigest::default();
         for index in 0..self.summary.transaction_count {
-            let (transaction, rejection) = self.read_transaction(index)?;
+            let TransactionResult { transaction, rejections } = self.read_transaction(index)?;
             digest.leaves.push(transaction.witness_hash());
-            digest.rejections.0.extend(rejection.map(|reason| nilvara_types::Rejection::new(index, reason)));
+            digest.rejections.0.extend(rejections);
         }
         Ok(self.context.digest_cache.lock().get_or_insert(self.summary.height, || digest.into()).clone())
     }

@@ -124,6 +124,8 @@ fn add_block(
         page.cursor.index -= 1;
         let Some(mut event) = page.build_current_event(context, &mut payload, &risk)? else { continue };
         event.transfers.retain(|transfer| filter.is_none_or(|filter| filter.matches(&transfer.reference)));
+        let has_transfer = |id| event.transfers.iter().any(|transfer| transfer.payment_id == Some(id));
+        event.payments.retain(|payment| filter.is_none() || has_transfer(payment.payment_id));
         if filter.is_none() || !event.transfers.is_empty() {
             page.add_event(event);
         }

@@ -33,6 +33,7 @@ use crate::{
     error::{HttpError, Result},
     limits::{ActivityGuard, CONNECTION, ClientTable, Limit, Permit},
     past_balances::maintain_caches,
+    payments::forward_final_heights,
     response_body::limit_response,
     routes::build_router,
 };
@@ -78,6 +79,7 @@ pub async fn serve_api(
     }
     let context = Arc::new(Context::new(backend, &config));
     let _maintenance_task = JoinSet::from_iter([maintain_caches(context.clone())]);
+    let _index_task = JoinSet::from_iter([forward_final_heights(context.clone())]);
     let is_public = listener.local_addr().is_ok_and(|address| !address.ip().is_loopback());
     let server = Arc::new(Server {
         router: TowerToHyperService::new(build_router(context.clone())),

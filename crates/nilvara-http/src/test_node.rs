@@ -6,6 +6,7 @@ use futures::future::BoxFuture;
 use nilvara_api::{Cursor, PeerView};
 use nilvara_config::{ApiConfig, FileError};
 use nilvara_consensus::ConsensusStatus;
+use nilvara_index::{IndexOptions, PaymentIndex};
 use nilvara_ledger::{
     Admission, BlockContext, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter,
 };
@@ -63,6 +64,7 @@ struct TestBackend {
     writers: Mutex<(Ledger, Store)>,
     ledger: LedgerReader,
     store: StoreReader,
+    payment_index: PaymentIndex,
     finality: watch::Sender<FinalityState>,
     consensus: Mutex<Arc<ConsensusStatus>>,
     tentative_block: Mutex<Option<Arc<Block>>>,
@@ -83,6 +85,8 @@ pub struct TestNode {
     shutdown: CancellationToken,
     is_reporting: Mutex<bool>,
     block_risk: Mutex<BlockRisk>,
+    block_version: Mutex<u8>,
+    time_offset_ms: Mutex<u64>,
 }
 
 impl TestNode {
@@ -140,7 +144,9 @@ impl TestNode {
         let directory = TempDir::new().unwrap();
         let (store, _) =
             Store::open(directory.path(), &genesis, &PublicKey::default(), StoreOptions::default()).unwrap();
+        let index_options = IndexOptions::new(directory.path(), 0, || ());
         let backend = Arc::new(TestBackend {
+            payment_index: PaymentIndex::start(store.create_reader(), index_options).unwrap(),
             network_id: genesis.compute_network_id(),
             genesis,
             opening_balances: balances,
@@ -167,6 +173,8 @@ impl TestNode {
             shutdown: CancellationToken::new(),
             is_reporting: Mutex::new(true),
             block_risk: Mutex::new(BLOCK_RISK),
+            block_version: Mutex::new(BLOCK_VERSION),
+            time_offset_ms: Mutex::default(),
         };
         node.start_server();
         node
@@ -182,6 +190,14 @@ impl TestNode {
 
     pub fn set_adopted_heights(&self, heights: Range<u64>) {
         *self.backend.adopted_heights.lock() = heights;
+    }
+
+    pub fn store(&self) -> &StoreReader {
+        &self.backend.store
+    }
+
+    pub fn ledger(&self) -> &LedgerReader {
+        &self.backend.ledger
     }
 
     /// Returns a cursor as this node issues it.
@@ -250,6 +266,15 @@ impl TestNode {
         *self.block_risk.lock() = risk;
     }
 
+    pub fn set_block_version(&self, version: u8) {
+        *self.block_version.lock() = version;
+    }
+
+    /// Adds `duration` to the timestamps of all further blocks, which are otherwise one second per height.
+    pub fn advance_ledger_time(&self, duration: Duration) {
+        *self.time_offset_ms.lock() += duration.as_millis() as u64;
+    }
+
     /// `hook` runs before each read of the consensus status, so it can change the node during a request.
     pub fn set_status_hook(&self, hook: impl FnMut() + Send + 'static) {
         *self.backend.status_hook.lock() = Box::new(hook);
@@ -290,19 +315,44 @@ impl TestNode {
         body.sign(&self.backend.network_id, &key).unwrap()
     }
 
+    /// Signs a batch of account `sender_index` with the minimum fee.
+    pub fn sign_batch(&self, sender_index: u64, checked_height: u64, payments: Vec<Payment>) -> Transaction {
+        let batch = self.build_batch(sender_index, checked_height, payments);
+        batch.sign(&self.backend.network_id, &derive_account_key(sender_index)).unwrap()
+    }
+
+    pub fn build_batch(&self, sender_index: u64, checked_height: u64, payments: Vec<Payment>) -> Batch {
+        let batch = Batch {
+            sender: derive_address(sender_index),
+            fee_payer: None,
+            checked_height,
+            fee: 0,
+            nonce: 0,
+            is_atomic: false,
+            is_long_lived: false,
+            payments,
+        };
+        Batch { fee: batch.count_fee_units(1) * self.genesis().operation_fee, ..batch }
+    }
+
     /// Builds a tentative child of the final block.
     pub fn propose_block(&self, selection: Selection) -> ExecutedBlock {
         let (ledger, _) = &mut *self.backend.writers.lock();
         let (parent, height) = (ledger.final_hash(), ledger.final_height() + 1);
         let body = BlockBody { votes: vec![Vote::new(parent, self.backend.miner(), 0, 0)], ..BlockBody::default() };
+        let (version, timestamp_ms) = (*self.block_version.lock(), height * 1_000 + *self.time_offset_ms.lock());
         let built = ledger
-            .build_payload(BlockContext::new(parent, height, height * 1_000), &body.list_rewarded_miners(), selection)
+            .build_payload(
+                BlockContext { parent, height, version, timestamp_ms },
+                &body.list_rewarded_miners(),
+                selection,
+            )
             .unwrap();
         let header = BlockHeader {
-            version: BLOCK_VERSION,
+            version,
             height,
             parent,
-            timestamp_ms: height * 1_000,
+            timestamp_ms,
             body_hash: body.compute_hash(),
             payload: built.commitment(),
             next_table_hash: get_next_table(height).map(|table| table.compute_hash()),
@@ -463,6 +513,10 @@ impl Backend for TestBackend {
 
     fn ledger(&self) -> &LedgerReader {
         &self.ledger
+    }
+
+    fn payment_index(&self) -> &PaymentIndex {
+        &self.payment_index
     }
 
     /// The ledger outlives every restart of the server.

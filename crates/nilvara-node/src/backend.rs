@@ -7,6 +7,7 @@ use nilvara_api::PeerView;
 use nilvara_config::{FileError, read_opening_balances};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_http::{Backend, FinalityState, SubmitError};
+use nilvara_index::PaymentIndex;
 use nilvara_ledger::{Admission, AdmissionError, LedgerReader};
 use nilvara_network::Network;
 use nilvara_storage::StoreReader;
@@ -26,6 +27,7 @@ const RECHECK_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct NodeBackend {
     pub context: Arc<Context>,
     pub network: Network,
+    pub payment_index: PaymentIndex,
     pub dropped_id_file: DroppedIdFile,
     /// Whether the key has retired, and this data directory reports every block that its node has reported final.
     pub is_retired: bool,
@@ -124,6 +126,10 @@ impl Backend for NodeBackend {
 
     fn store(&self) -> &StoreReader {
         &self.context.store
+    }
+
+    fn payment_index(&self) -> &PaymentIndex {
+        &self.payment_index
     }
 
     fn ledger(&self) -> &LedgerReader {

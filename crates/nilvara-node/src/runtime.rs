@@ -7,6 +7,7 @@ use crossbeam_channel::bounded;
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
+use nilvara_index::{IndexOptions, PaymentIndex};
 use nilvara_network::{ActionHook, Event, NetworkSetup};
 use nilvara_storage::{Recovered, Store, StoreOptions, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
@@ -226,6 +227,8 @@ pub fn run_node(
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
     let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);
     let restart_request = wait_for_restart(&store);
+    let index_options = IndexOptions::new(&config.data_directory, min_free_bytes, lower_thread_priority);
+    let payment_index = PaymentIndex::start(context.store.clone(), index_options)?;
     let storage = StorageWorker::new(context.clone(), network.clone(), store);
 
     let (failures, failure_receiver) = mpsc::unbounded_channel();
@@ -273,6 +276,7 @@ pub fn run_node(
     let backend = NodeBackend {
         context: context.clone(),
         network: network.clone(),
+        payment_index,
         dropped_id_file,
         is_retired: has_retired_log,
         adopted_heights,

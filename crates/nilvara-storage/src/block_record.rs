@@ -6,13 +6,13 @@
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Block, BlockHeader, ExecutedBlock, Hash, RejectionReason, Transaction, encode};
+use nilvara_types::{Block, BlockHeader, ExecutedBlock, Hash, Rejection, Rejections, Transaction, encode};
 
 use crate::{ExecutedTransaction, Result, StorageError, record::RecordFile, segment::Location};
 
 const LAYOUT_BYTES: u64 = 96;
 
-/// A slot is a transaction's offset and its result: 0 if it settled, else 1 plus the [`RejectionReason`]'s variant.
+/// A slot is a transaction's offset and its result: 0 if it has no rejection, else 1 plus the variant of the first one's reason.
 const SLOT_BYTES: u64 = 5;
 
 /// Slots store 32-bit offsets.
@@ -78,7 +78,7 @@ pub fn encode_record(executed: &ExecutedBlock) -> Result<(BlockLayout, Vec<u8>)>
     let mut offset = layout.block_length as usize + size_of::<u32>();
     for (index, transaction) in (0..).zip(executed.payload.iter()) {
         slots.extend((offset as u32).to_le_bytes());
-        slots.push(executed.rejections.find_reason(index).map_or(0, |reason| reason as u8 + 1));
+        slots.push(executed.rejections.select_transaction(index).first().map_or(0, |first| first.reason as u8 + 1));
         offset += transaction.encoded_length();
     }
     slots.extend((offset as u32).to_le_bytes());
@@ -161,7 +161,7 @@ impl StoredBlock {
         self.read_range(file, range.start.min(end)..end)
     }
 
-    pub fn read_transaction(&self, file: &RecordFile, index: u32) -> Result<(Transaction, Option<RejectionReason>)> {
+    pub fn read_transaction(&self, file: &RecordFile, index: u32) -> Result<ExecutedTransaction> {
         Ok(self.read_transactions(file, index..index + 1)?.remove(0))
     }
 
@@ -174,10 +174,25 @@ impl StoredBlock {
         let create_error = |error| file.create_corruption_error(self.location.extent.offset, error);
         let decode_offset = |start: usize| u32::deserialize(&mut &slots[start..]).map(u64::from).map_err(create_error);
         let mut bytes = &self.read_range(file, decode_offset(0)?..decode_offset(slots.len() - 4)?)?[..];
-        let decode_transaction = |[.., result]: &[u8; SLOT_BYTES as usize]| {
-            let rejection = result.checked_sub(1).map(|variant| borsh::from_slice(&[variant])).transpose()?;
-            Ok((Transaction::deserialize(&mut bytes)?, rejection))
-        };
-        slots.as_chunks().0.iter().map(decode_transaction).collect::<std::io::Result<_>>().map_err(create_error)
+        let (mut transactions, mut block_rejections) = (Vec::with_capacity(indexes.len()), None);
+        for (index, &[.., result]) in indexes.zip(slots.as_chunks::<{ SLOT_BYTES as usize }>().0) {
+            let transaction = Transaction::deserialize(&mut bytes).map_err(create_error)?;
+            let rejections = match result.checked_sub(1) {
+                None => Vec::new(),
+                Some(_) if transaction.as_batch().is_some_and(|batch| batch.payments.len() > 1) => {
+                    let rejections = block_rejections.take().map_or_else(|| self.read_rejections(file), Ok)?;
+                    block_rejections.insert(rejections).select_transaction(index).to_vec()
+                }
+                Some(variant) => vec![Rejection::new(index, borsh::from_slice(&[variant]).map_err(create_error)?)],
+            };
+            transactions.push((transaction, rejections));
+        }
+        Ok(transactions)
+    }
+
+    fn read_rejections(&self, file: &RecordFile) -> Result<Rejections> {
+        let end = u64::from(self.layout.encoded_length);
+        let last_slot = end + u64::from(self.layout.transaction_count) * SLOT_BYTES;
+        self.decode_range(file, self.decode_range::<u32>(file, last_slot..last_slot + 4)?.into()..end)
     }
 }

@@ -75,6 +75,8 @@ pub struct History {
     pub view: RwLock<HistoryView>,
     /// Heights at which a read has found damage.
     pub damaged_heights: Mutex<BTreeSet<u64>>,
+    /// See [`StoreReader::set_pruning_limit`](crate::StoreReader::set_pruning_limit).
+    pub pruning_limit: RwLock<Option<u64>>,
 }
 
 impl History {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use nilvara_types::{LaneKey, Operation, Payload, PublicKey, Transaction};
+use nilvara_types::{Action, Content, LaneKey, Operation, Payload, PublicKey, Transaction};
 use parking_lot::{Mutex, RwLock};
 use siphasher::sip::SipHasher13;
 
@@ -53,13 +53,7 @@ impl KeyHasher {
             (Vec::with_capacity(transactions.len() * 3), Vec::new(), Vec::new());
         for (batch, first_index) in transactions.chunks(KEY_BATCH_LENGTH).zip((0..).step_by(KEY_BATCH_LENGTH)) {
             slots.extend(batch.iter().map(|transaction| (transaction.id().lane_key, transaction.id().sequence)));
-            accounts.extend(batch.iter().map(|transaction| transaction.body().sender));
-            let operations = batch.iter().flat_map(|transaction| &transaction.body().operations);
-            accounts.extend(operations.filter_map(|operation| match operation {
-                Operation::Transfer(transfer) => Some(transfer.recipient),
-                Operation::Exchange(exchange) => Some(exchange.terms.maker),
-                Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) | Operation::Guard(_) => None,
-            }));
+            batch.iter().for_each(|transaction| collect_accounts(transaction, &mut accounts));
             for ((lane_key, sequence), index) in slots.drain(..).zip(first_index..) {
                 entries.push(Entry::new(self.hash_slot(&lane_key, sequence), height, index));
             }
@@ -68,6 +62,27 @@ impl KeyHasher {
         entries.sort_unstable();
         entries.dedup();
         entries.into()
+    }
+}
+
+/// Appends the accounts whose balances `transaction` may change. A taker is its sender or its fee payer.
+fn collect_accounts(transaction: &Transaction, accounts: &mut Vec<PublicKey>) {
+    accounts.push(*transaction.sender());
+    match transaction.content() {
+        Content::Plain(plain) => {
+            accounts.extend(plain.body.operations.iter().filter_map(|operation| match operation {
+                Operation::Transfer(transfer) => Some(transfer.recipient),
+                Operation::Exchange(exchange) => Some(exchange.terms.maker),
+                Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) | Operation::Guard(_) => None,
+            }))
+        }
+        Content::Batch(signed) => {
+            let recipients = signed.batch.payments.iter().filter_map(|payment| match &payment.action {
+                Action::Transfer(transfer) => Some(transfer.recipient),
+                _ => None,
+            });
+            accounts.extend(recipients.chain(signed.batch.fee_payer));
+        }
     }
 }
 

@@ -253,7 +253,13 @@ impl Log {
         let view = HistoryView { segments, active_entries, first_contiguous_height, ..HistoryView::default() }.into();
         let archive_files =
             SegmentFiles::new(directory.with_file_name(ARCHIVE_DIRECTORY), SegmentReader::open_archived);
-        let history = Arc::new(History { log_files, archive_files, view, damaged_heights: Default::default() });
+        let history = Arc::new(History {
+            log_files,
+            archive_files,
+            view,
+            damaged_heights: Default::default(),
+            pruning_limit: Default::default(),
+        });
         Ok(Self { history, state, segment, uncommitted_entries: Vec::new() })
     }
 

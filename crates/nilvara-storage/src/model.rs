@@ -1,7 +1,7 @@
 //! The values that the store accepts and returns.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, PublicKey, RejectionReason, Transaction};
+use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, PublicKey, Rejection, Transaction};
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -107,8 +107,8 @@ pub struct BlockSummary {
     pub ends_finalization: bool,
 }
 
-/// A transaction of a block, and the reason if the block has rejected it.
-pub type ExecutedTransaction = (Transaction, Option<RejectionReason>);
+/// A transaction of a block, and its entries in the block's rejections.
+pub type ExecutedTransaction = (Transaction, Vec<Rejection>);
 
 /// A transaction in a final block.
 #[derive(Clone, Debug, PartialEq)]
@@ -116,5 +116,5 @@ pub struct FinalTransaction {
     pub block: BlockSummary,
     pub index: u32,
     pub transaction: Transaction,
-    pub rejection: Option<RejectionReason>,
+    pub rejections: Vec<Rejection>,
 }

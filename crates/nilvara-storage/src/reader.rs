@@ -49,6 +49,11 @@ impl StoreReader {
         self.history.view.read().first_contiguous_height
     }
 
+    /// Keeps the blocks from `height` on beyond `retained_heights`. A lack of free space still prunes them.
+    pub fn set_pruning_limit(&self, height: Option<u64>) {
+        *self.history.pruning_limit.write() = height;
+    }
+
     pub fn read_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
         self.history.read_height(height, |entry, _| Ok(Some(entry.to_summary())))
     }
@@ -142,8 +147,8 @@ impl StoreReader {
     pub fn find_transaction(&self, lane_key: &LaneKey, sequence: u64) -> Result<Option<FinalTransaction>> {
         let resolve = |candidate: Entry| {
             let found = self.history.read_payload(candidate.height(), |entry, file| {
-                let (transaction, rejection) = entry.block.read_transaction(file, candidate.index())?;
-                Ok(FinalTransaction { block: entry.to_summary(), index: candidate.index(), transaction, rejection })
+                let (transaction, rejections) = entry.block.read_transaction(file, candidate.index())?;
+                Ok(FinalTransaction { block: entry.to_summary(), index: candidate.index(), transaction, rejections })
             })?;
             Ok(found.into_option().filter(|found| {
                 let id = found.transaction.id();
@@ -155,7 +160,7 @@ impl StoreReader {
     }
 
     /// Returns the first `max_count` held final heights in `heights`, ascending, whose block has a transaction that
-    /// names `account` as sender, recipient or maker. A 64-bit hash collision can add a height, but none is omitted.
+    /// names `account` as sender, fee payer, recipient or maker. A 64-bit hash collision can add a height, but none is omitted.
     pub fn find_account_heights(
         &self,
         account: &PublicKey,

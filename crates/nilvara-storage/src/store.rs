@@ -565,7 +565,8 @@ impl Store {
     /// commit. If `min_free_bytes` is 0, fails before the disk is full.
     pub fn prune_history(&mut self) -> Result<()> {
         let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
-        let mut height = options.get_retained_height(self.log.state.stored_height);
+        let pruning_limit = self.log.history.pruning_limit.read().unwrap_or(u64::MAX);
+        let mut height = options.get_retained_height(self.log.state.stored_height).min(pruning_limit);
         let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
         // History is not deleted for space that a merge returns. The merge itself ends before the disk is full.
         let merging_bytes: u64 = [&self.reader.index, &self.reader.archive_index]

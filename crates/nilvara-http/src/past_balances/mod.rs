@@ -15,7 +15,6 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 use closing_state::find_closing_sample;
 pub use closing_state::write_closing_state;
 pub use maintenance::maintain_caches;
-use nilvara_api::list_legs;
 use nilvara_types::{Amount, Asset, PublicKey};
 pub use opening_state::OpeningState;
 use opening_state::read_opening_account;
@@ -140,15 +139,14 @@ fn add_next_block(
     };
     let mut payload = PayloadReader::open_block(context, height)?;
     for index in 0..payload.summary.transaction_count {
-        let (transaction, rejection) = payload.read_transaction(index)?;
-        let body = transaction.body();
-        if body.sender == *account {
-            *changes.entry(Asset::NATIVE).or_default() -= i128::from(body.fee);
+        let result = payload.read_transaction(index)?;
+        if result.transaction.get_paying_account() == account {
+            *changes.entry(Asset::NATIVE).or_default() -= i128::from(result.transaction.fee());
         }
-        for leg in list_legs(body) {
+        for leg in result.list_settled_legs() {
             let sign = i128::from(leg.recipient == *account) - i128::from(leg.sender == *account);
             // An issuer has no balance of its own currency.
-            if sign != 0 && !leg.asset.is_issued_by(account) && rejection.is_none() {
+            if sign != 0 && !leg.asset.is_issued_by(account) {
                 *changes.entry(leg.asset.clone()).or_default() += sign * i128::from(leg.amount);
             }
         }

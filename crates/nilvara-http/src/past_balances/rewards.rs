@@ -65,7 +65,7 @@ async fn count_paid_votes(
                     vote_count += u64::from(voter == miner && height >= first_counted_height);
                 }
                 for index in 0..payload.summary.transaction_count {
-                    supply -= payload.read_transaction(index)?.0.body().fee;
+                    supply -= payload.read_transaction(index)?.transaction.fee();
                 }
             }
             Ok((supply, vote_count))

@@ -51,9 +51,11 @@ pub fn sample_block(context: &Context, height: u64) -> Result<()> {
     for sample_index in 0..sample_count {
         let index = (seed + sample_index * transaction_count / sample_count) % transaction_count;
         let Some(transaction) = store.read_transaction(height, index as u32)?.into_option() else { continue };
-        let legs: Vec<_> = list_legs(transaction.body()).collect();
+        let legs: Vec<_> = list_legs(&transaction).collect();
         let leg = legs.get((seed / transaction_count) as usize % legs.len().max(1));
-        accounts.extend(leg.into_iter().flat_map(|leg| [leg.sender, leg.recipient]).chain([transaction.body().sender]));
+        accounts.extend(
+            leg.into_iter().flat_map(|leg| [leg.sender, leg.recipient]).chain([*transaction.get_paying_account()]),
+        );
     }
     let samples = accounts.into_iter().map(|account| Sample::read_ledger(context, account));
     let is_due =

@@ -35,6 +35,9 @@ pub async fn get_account(
     }
     // The mempool is read first, so a sequence number that turns final between the two reads is in both.
     let pending_ranges = context.backend.ledger().list_pending_sequences(&address);
+    let pending = context.backend.ledger().list_pending_of_sender(&address).into_iter();
+    let oldest_pending_checked_height =
+        pending.filter_map(|entry| Some(entry.transaction.as_batch()?.checked_height)).min();
     let charge_state = |state| {
         Ok((context.reserve_response(estimate_state_memory(&state) + size_of_val(&pending_ranges[..]))?, state))
     };
@@ -60,6 +63,7 @@ pub async fn get_account(
         reserve: state.reserve,
         signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
         lanes: lanes.into_values().collect(),
+        oldest_pending_checked_height,
         should_reuse_lanes: context.backend.ledger().should_reuse_lanes(&address),
         policy_lane: context.backend.ledger().select_policy_lane(&address),
         guaranteed_cell_count: context.backend.ledger().count_guaranteed_cells(&address),

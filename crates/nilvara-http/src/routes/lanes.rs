@@ -1,7 +1,7 @@
 //! The final transactions of one lane, read by sequence number without scanning blocks.
 
 use axum::{Json, extract::State};
-use nilvara_api::{ErrorResponse, Event, LanePage, LaneQuery, Position};
+use nilvara_api::{ErrorResponse, Event, LanePage, LaneQuery, Position, TransactionResult};
 use nilvara_types::{LaneKey, PublicKey};
 
 use super::SharedContext;
@@ -71,8 +71,9 @@ fn read_lane_events(context: &Context, lane_key: &LaneKey, query: LaneQuery) -> 
         }
         let position = Position { height: block.height, index: found.index, block_hash: block.hash };
         let risk = context.compute_risk(block.height, block.risk);
-        events.extend(filter.build_event(context, transaction, found.rejection, position, block.timestamp_ms, &risk));
-        operation_count += transaction.body().operations.len();
+        let result = TransactionResult { transaction, rejections: &found.rejections };
+        events.extend(filter.build_event(context, result, position, block.timestamp_ms, &risk));
+        operation_count += transaction.count_operations();
     }
     Ok(LaneEvents { events, has_more: false, last_height })
 }

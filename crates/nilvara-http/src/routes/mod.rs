@@ -6,6 +6,7 @@ mod currencies;
 mod heights;
 mod lanes;
 mod node;
+mod payments;
 mod proofs;
 mod signing_input;
 mod streams;
@@ -53,6 +54,9 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(accounts::get_history))
         .routes(routes!(accounts::get_balances))
         .routes(routes!(accounts::get_recent_events))
+        .routes(routes!(payments::get_payments))
+        .routes(routes!(payments::get_payment))
+        .routes(routes!(payments::get_references))
         .routes(routes!(heights::find_height))
         .routes(routes!(lanes::get_lane_history))
         .routes(routes!(currencies::get_supply))

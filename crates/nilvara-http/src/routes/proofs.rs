@@ -27,16 +27,16 @@ pub async fn get_transaction_proof(
     State(context): SharedContext,
     Path(id): Path<TransactionId>,
 ) -> Result<Json<TransactionProof>> {
-    let outcome = find_typed_records(&context, &[id]).await?[0].require_inclusion(&context, id)?;
-    let (height, index) = (outcome.block.height, outcome.index as usize);
+    let outcome = find_typed_records(&context, &[id]).await?.remove(0).require_inclusion(&context, id)?;
+    let (height, index) = (outcome.block.height, outcome.index);
     let build_proof = move |context: &Context| {
         context.check_final(height)?;
         let mut payload = PayloadReader::open_block(context, height)?;
         let digest = payload.read_digest()?;
         Ok(Json(TransactionProof {
-            transaction: Encoded(payload.read_transaction(outcome.index)?.0.clone()),
-            transaction_index: outcome.index,
-            merkle_path: merkle::build_path(digest.leaves.iter().copied(), index),
+            transaction: Encoded(payload.read_transaction(index)?.transaction.clone()),
+            transaction_index: index,
+            merkle_path: merkle::build_path(digest.leaves.iter().copied(), index as usize),
             rejections: Encoded(digest.rejections.clone()),
             finality: Encoded(context.read_final(height, StoreReader::read_finality_proof)?),
         }))

@@ -9,11 +9,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use nilvara_api::{
-    ApiError, ErrorCode, ErrorResponse, LookupRequest, NETWORK_ID_HEADER, Reason, StatusList, SubmitRequest,
-    TransactionContent, TransactionStatus, WaitQuery,
+    ApiError, ErrorCode, ErrorResponse, LookupRequest, NETWORK_ID_HEADER, PaymentContent, Reason, StatusList,
+    SubmitRequest, TransactionContent, TransactionStatus, WaitQuery, list_legs,
 };
 use nilvara_ledger::AdmissionError;
-use nilvara_types::{Transaction, TransactionId, verify_transactions};
+use nilvara_types::{Batch, Payment, Transaction, TransactionId, verify_transactions};
 
 use super::SharedContext;
 use crate::{
@@ -21,14 +21,15 @@ use crate::{
     context::{Context, Pool},
     error::{HttpError, Result, build_error_response},
     extract::{Path, Query, RequestBody, check_batch_length},
-    history::AccountFilter,
+    history::convert_legs,
     limits::{CONNECTION, Permit},
     lookup::{Outcome, Record, find_records, find_typed_records, wait_for_statuses},
     submission_body::decode_submission,
 };
 
-/// An upper bound on the JSON encoding of a [`TransactionStatus`].
+/// An upper bound on the JSON encoding of a [`TransactionStatus`] without its payments, and on that of each payment.
 const MAX_STATUS_BYTES: usize = 1_024;
+const MAX_PAYMENT_BYTES: usize = 160;
 
 /// A larger submission is refused without being decoded while the node is congested. See `journal/overload.md`.
 const MAX_CONGESTED_BODY_BYTES: usize = 64 << 10;
@@ -70,7 +71,10 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
     let memory_permit = Arc::new(context.decoded_bytes.acquire_permit(0)?);
     let transactions = decode_submission(&body, &memory_permit)?;
     // A refusal after the submission would state that nothing was submitted.
-    let permit = context.reserve_response((transactions.len() + 1) * MAX_STATUS_BYTES)?;
+    let payment_count: usize =
+        transactions.iter().filter_map(Transaction::as_batch).map(|batch| batch.payments.len()).sum();
+    let permit =
+        context.reserve_response((transactions.len() + 1) * MAX_STATUS_BYTES + payment_count * MAX_PAYMENT_BYTES)?;
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
     let answers = admit_transactions(&context, &transactions, memory_permit.clone()).await?;
     let records = find_records(&context, &ids).await?;
@@ -152,7 +156,7 @@ pub async fn get_transaction_content(
     let transaction = match context.backend.ledger().find_pending(&id) {
         Some(pending) => pending.transaction,
         None => {
-            find_typed_records(&context, &[id]).await?[0].require_inclusion(&context, id)?;
+            find_typed_records(&context, &[id]).await?.remove(0).require_inclusion(&context, id)?;
             let read_transaction = move |context: &Context| {
                 let found = context.backend.store().find_transaction(&id.lane_key, id.sequence)?;
                 Ok(found.ok_or_else(|| context.create_history_error("this transaction"))?.transaction)
@@ -160,20 +164,27 @@ pub async fn get_transaction_content(
             context.run_blocking(Pool::PointReads, read_transaction).await?
         }
     };
-    let body = transaction.body();
+    let (body, batch) = (transaction.as_plain().map(|plain| &plain.body), transaction.as_batch());
+    let last_window_height = batch.filter(|batch| !batch.is_long_lived).map(Batch::get_last_window_height);
+    let convert_payment = |payment: &Payment| PaymentContent {
+        payment_id: payment.id,
+        action: (&payment.action).into(),
+        deadline_ms: payment.deadline_ms,
+        content_hash: payment.action.compute_content_hash(),
+    };
     Ok(Json(TransactionContent {
         id,
-        sender: body.sender,
-        fee_payer: None,
-        checked_height: None,
-        payments: Vec::new(),
-        is_atomic: false,
-        lane: body.lane,
-        sequence: body.sequence,
-        expiry_height: Some(body.expiry_height).filter(|&height| height < u64::MAX),
-        read_height: body.find_guard().map(|guard| guard.read_height),
-        fee: body.fee,
-        transfers: AccountFilter::default().list_transfers(&context, body),
+        sender: *transaction.sender(),
+        fee_payer: batch.and_then(|batch| batch.fee_payer),
+        checked_height: batch.map(|batch| batch.checked_height),
+        lane: body.map_or(0, |body| body.lane),
+        sequence: body.map_or(0, |body| body.sequence),
+        expiry_height: body.map(|body| body.expiry_height).or(last_window_height).filter(|&height| height < u64::MAX),
+        read_height: body.and_then(|body| body.find_guard()).map(|guard| guard.read_height),
+        fee: transaction.fee(),
+        transfers: convert_legs(&context, list_legs(&transaction)),
+        payments: batch.into_iter().flat_map(|batch| &batch.payments).map(convert_payment).collect(),
+        is_atomic: batch.is_some_and(|batch| batch.is_atomic),
     }))
 }
 
@@ -239,7 +250,11 @@ impl Submission {
     /// Returns the error to report. A transaction that is already pending or final is not refused, unless its
     /// signature is invalid.
     fn get_refusal(&self) -> Option<&SubmitError> {
-        let is_unknown = matches!(self.record, Record::Unknown(Reason::NotSeen | Reason::Syncing | Reason::Halted));
+        let is_unknown = match self.record {
+            // A consumed sequence number shows that a plain transaction has an outcome. Nothing shows that for a batch.
+            Record::Unknown(reason) => reason != Reason::HistoryUnavailable || self.transaction.id().is_batch(),
+            _ => false,
+        };
         self.error.as_ref().filter(|error| is_unknown || matches!(error, SubmitError::InvalidSignature))
     }
 
@@ -256,9 +271,9 @@ impl Submission {
         let error = self.get_refusal().map(|error| convert_error(context, error));
         let (id, mut record) = (*self.transaction.id(), self.record);
         if error.is_some() {
-            record = record.hide_unseen_conflict();
+            record.hide_unseen_conflict();
         }
-        TransactionStatus { error, ..record.to_status(context, id) }
+        TransactionStatus { error, ..record.into_status(context, id) }
     }
 }
 

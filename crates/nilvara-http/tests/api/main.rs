@@ -1,8 +1,11 @@
 //! The server, over real sockets.
 
+mod batches;
 mod lag;
 mod limits;
 mod mistakes;
+mod payment_index;
+mod payments;
 mod reads;
 mod risk;
 mod statements;

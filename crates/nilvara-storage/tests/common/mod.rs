@@ -228,7 +228,10 @@ impl Fixture {
             let found =
                 reader.find_transaction(&transaction.id().lane_key, transaction.id().sequence).unwrap().unwrap();
             assert_eq!((found.block.height, found.block.hash, found.index), (height, executed.block.hash(), index));
-            assert_eq!((&found.transaction, found.rejection), (transaction, executed.rejections.find_reason(index)));
+            assert_eq!(
+                (&found.transaction, &found.rejections[..]),
+                (transaction, executed.rejections.select_transaction(index))
+            );
         }
     }
 

@@ -1,0 +1,265 @@
+//! Determines the status of an account's payment ids, and waits for their outcomes.
+
+use std::{collections::hash_map::Entry, sync::Arc};
+
+use foldhash::HashMap;
+use nilvara_api::{PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Position, Reason, WaitQuery};
+use nilvara_index::{IndexView, OutcomeEntry, select_retired_lane};
+use nilvara_ledger::PendingTransaction;
+use nilvara_storage::BlockSummary;
+use nilvara_types::{Action, Payment, PaymentId, PublicKey, TransactionId};
+use tokio::time::{Instant, sleep_until};
+
+use super::{completeness::AccountIndex, convert_index_error};
+use crate::{
+    context::{Context, Pool},
+    error::Result,
+    lookup::{compute_pending_reason, validate_wait},
+};
+
+/// What this node knows about one id.
+enum Record {
+    Unknown(Reason),
+    NotFound,
+    Pending(PendingTransaction),
+    Outcome { entry: OutcomeEntry, block: BlockSummary, transaction_id: TransactionId },
+}
+
+impl Record {
+    fn is_terminal(&self) -> bool {
+        matches!(self, Self::Outcome { entry, .. } if entry.outcome.is_terminal())
+    }
+
+    /// Returns whether a request with `wait` continues for this id.
+    fn is_open(&self, after_height: Option<u64>) -> bool {
+        match self {
+            Self::Unknown(reason) => *reason == Reason::Syncing,
+            Self::NotFound | Self::Pending(_) => true,
+            Self::Outcome { block, .. } => !self.is_terminal() && block.height <= after_height.unwrap_or(0),
+        }
+    }
+}
+
+/// The records of a request's ids at one height.
+struct Answer {
+    records: Vec<Record>,
+    checked_height: u64,
+    ledger_time_ms: u64,
+    /// The account's outcome count in the ledger before the records were read.
+    outcome_count: u64,
+}
+
+/// Returns the status of each id once all have an outcome that meets `query.max_risk`, or after `query.wait`.
+pub async fn wait_for_payments(
+    context: &Arc<Context>,
+    account: PublicKey,
+    request: PaymentLookupRequest,
+    query: WaitQuery,
+) -> Result<PaymentList> {
+    let ((wait, max_risk), request) = (validate_wait(query)?, Arc::new(request));
+    let (deadline, mut is_expired, mut permit) = (Instant::now() + wait, wait.is_zero(), None);
+    let (mut finality, mut index_states) = (context.finality.clone(), context.backend.payment_index().watch_state());
+    let mut conflict_height = context.get_conflict_height();
+    let mut answer = read_answer(context, account, &request, Vec::new()).await?;
+    loop {
+        // A halt may have withdrawn any outcome, and a recovery may have restored it.
+        if std::mem::replace(&mut conflict_height, context.get_conflict_height()) != conflict_height {
+            answer = read_answer(context, account, &request, Vec::new()).await?;
+            continue;
+        }
+        let is_waiting = |record: &Record| {
+            record.is_open(request.after_height)
+                || matches!(record, Record::Outcome { block, .. } if finality.borrow().is_awaiting_votes(block, max_risk))
+        };
+        if is_expired || !answer.records.iter().any(is_waiting) {
+            return Ok(build_list(context, &request.ids, answer, query.max_risk));
+        }
+        if permit.is_none() {
+            permit = Some(context.waiters.acquire_permit(1)?);
+        }
+        is_expired = tokio::select! {
+            result = finality.changed() => result.is_err(),
+            result = index_states.changed() => result.is_err(),
+            () = sleep_until(deadline) => true,
+            () = context.shutdown.cancelled() => true,
+        };
+        // A block without an outcome of the account costs no read of the index.
+        if is_expired
+            || context.backend.ledger().get_outcome_state(&account).chain.count != answer.outcome_count
+            || answer.records.iter().any(|record| matches!(record, Record::Unknown(Reason::Syncing)))
+        {
+            answer = read_answer(context, account, &request, answer.records).await?;
+        }
+    }
+}
+
+/// Reads the ids whose entry in `records` is missing or not terminal.
+async fn read_answer(
+    context: &Arc<Context>,
+    account: PublicKey,
+    request: &Arc<PaymentLookupRequest>,
+    mut records: Vec<Record>,
+) -> Result<Answer> {
+    records.resize_with(request.ids.len(), || Record::NotFound);
+    let open_ids = request.ids.iter().zip(&records).filter(|entry| !entry.1.is_terminal());
+    let (open_ids, after_height) = (Vec::from_iter(open_ids.map(|entry| *entry.0)), request.after_height);
+    let ledger = context.backend.ledger();
+    let attempts = ledger.list_pending_attempts(&account, &open_ids);
+    let index = AccountIndex::open(context, account, ledger.get_outcome_state(&account), request.from_height).await;
+    let read_records = move |context: &Context| {
+        let convert_error = |error| convert_index_error(context, error);
+        let mut reader = RecordReader::new(context, &index).map_err(convert_error)?;
+        let open_records = records.iter_mut().filter(|record| !record.is_terminal());
+        for ((record, id), attempts) in open_records.zip(&open_ids).zip(attempts) {
+            *record = reader.read_record(id, attempts, after_height).map_err(convert_error)?;
+        }
+        let ledger_time_ms = match &index.view {
+            Some(view) if view.height() == index.checked_height && view.height() > 0 => view.timestamp_ms(),
+            // 0 lets no deadline pass.
+            _ => context.read_timestamp_ms(index.checked_height).unwrap_or(0),
+        };
+        let (checked_height, outcome_count) = (index.checked_height, index.ledger.chain.count);
+        Ok(Answer { records, checked_height, ledger_time_ms, outcome_count })
+    };
+    context.run_blocking(Pool::PointReads, read_records).await
+}
+
+struct RecordReader<'a> {
+    context: &'a Context,
+    index: &'a AccountIndex,
+    /// Set if the index cannot show for any id that it has not settled.
+    unknown_reason: Option<Reason>,
+    /// By height and index. The payments of a request usually share a few transactions.
+    transactions: HashMap<(u64, u32), (BlockSummary, TransactionId)>,
+}
+
+impl<'a> RecordReader<'a> {
+    fn new(context: &'a Context, index: &'a AccountIndex) -> nilvara_index::Result<Self> {
+        let unknown_reason = match (&index.view, index.unknown_reason) {
+            (Some(view), None) => (!index.has_all_outcomes(view)?).then_some(index.incomplete_reason),
+            (_, reason) => reason,
+        };
+        Ok(Self { context, index, unknown_reason, transactions: HashMap::default() })
+    }
+
+    fn read_record(
+        &mut self,
+        id: &PaymentId,
+        attempts: Vec<PendingTransaction>,
+        after_height: Option<u64>,
+    ) -> nilvara_index::Result<Record> {
+        let index = self.index;
+        let Some(view) = &index.view else {
+            return Ok(Record::Unknown(self.unknown_reason.unwrap_or(Reason::Syncing)));
+        };
+        let mut entry = None;
+        if index.ledger.last_legacy_height != Some(0) {
+            entry = view.find_legacy_outcome(&index.account, id)?;
+        }
+        if entry.is_none() {
+            entry = view.find_outcome(&index.account, id)?;
+        }
+        let entry = entry.filter(|entry| entry.location.height <= index.checked_height);
+        if let Some(entry) = entry.filter(|entry| entry.outcome.is_terminal()) {
+            return self.read_outcome(view, entry);
+        }
+        if let Some(reason) = self.unknown_reason {
+            return Ok(Record::Unknown(reason));
+        }
+        if !index.has_retired_lane(self.context, view, select_retired_lane(id))? {
+            return Ok(Record::Unknown(index.incomplete_reason));
+        }
+        let outcome_height = entry.map_or(0, |entry| entry.location.height);
+        let is_awaited = after_height.is_some_and(|height| outcome_height > height);
+        match (select_attempt(id, attempts, outcome_height).filter(|_| !is_awaited), entry) {
+            (Some(attempt), _) => Ok(Record::Pending(attempt)),
+            (None, Some(entry)) => self.read_outcome(view, entry),
+            (None, None) => Ok(Record::NotFound),
+        }
+    }
+
+    fn read_outcome(&mut self, view: &IndexView, entry: OutcomeEntry) -> nilvara_index::Result<Record> {
+        let (block, transaction_id) =
+            match self.transactions.entry((entry.location.height, entry.location.transaction_index)) {
+                Entry::Occupied(cached) => *cached.get(),
+                Entry::Vacant(vacant) => *vacant.insert(view.read_transaction(entry.location)?),
+            };
+        Ok(Record::Outcome { entry, block, transaction_id })
+    }
+}
+
+/// Returns the oldest attempt that an outcome at `outcome_height` has not voided, and prefers one that may settle.
+fn select_attempt(
+    id: &PaymentId,
+    attempts: Vec<PendingTransaction>,
+    outcome_height: u64,
+) -> Option<PendingTransaction> {
+    let is_valid = |attempt: &PendingTransaction| {
+        attempt.transaction.as_batch().is_some_and(|batch| batch.checked_height >= outcome_height)
+    };
+    let ends_payment =
+        |attempt: &PendingTransaction| matches!(get_payment(attempt, id).action, Action::Cancel | Action::Close);
+    attempts.into_iter().filter(is_valid).min_by_key(ends_payment)
+}
+
+fn get_payment<'a>(attempt: &'a PendingTransaction, id: &PaymentId) -> &'a Payment {
+    let mut payments = attempt.transaction.as_batch().into_iter().flat_map(|batch| &batch.payments);
+    payments.find(|payment| payment.id == *id).expect("an attempt is a batch with the id")
+}
+
+fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Option<f64>) -> PaymentList {
+    let (consensus, mut risks) = (context.backend.get_consensus_status(), HashMap::default());
+    let build_status = |(record, &payment_id): (Record, &PaymentId)| {
+        let not_found = PaymentStatus {
+            payment_id,
+            status: PaymentState::NotFound,
+            reason: None,
+            transaction_id: None,
+            content_hash: None,
+            action: None,
+            position: None,
+            payment_index: None,
+            risk: None,
+            meets_max_risk: max_risk.map(|_| false),
+        };
+        match record {
+            Record::NotFound => not_found,
+            Record::Unknown(reason) => {
+                PaymentStatus { status: PaymentState::Unknown, reason: Some(reason), ..not_found }
+            }
+            Record::Pending(attempt) => {
+                let action = &get_payment(&attempt, &payment_id).action;
+                PaymentStatus {
+                    status: PaymentState::Pending,
+                    reason: Some(compute_pending_reason(&consensus, &attempt).into()),
+                    transaction_id: Some(*attempt.transaction.id()),
+                    content_hash: Some(action.compute_content_hash()),
+                    action: Some(action.into()),
+                    ..not_found
+                }
+            }
+            Record::Outcome { entry, block, transaction_id } => {
+                let risk = risks.entry(block.height).or_insert_with(|| context.compute_risk(block.height, block.risk));
+                let (height, index) = (block.height, entry.location.transaction_index);
+                PaymentStatus {
+                    payment_id,
+                    status: entry.outcome.into(),
+                    reason: Reason::from_outcome(entry.outcome),
+                    transaction_id: Some(transaction_id),
+                    content_hash: Some(entry.content_hash),
+                    action: Some(entry.action),
+                    position: Some(Position { height, index, block_hash: block.hash }),
+                    payment_index: Some(entry.location.operation_index),
+                    meets_max_risk: max_risk.map(|max_risk| risk.is_within(max_risk)),
+                    risk: Some(risk.clone()),
+                }
+            }
+        }
+    };
+    PaymentList {
+        checked_height: answer.checked_height,
+        ledger_time_ms: answer.ledger_time_ms,
+        withheld_reason: context.get_withheld_reason(),
+        results: answer.records.into_iter().zip(ids).map(build_status).collect(),
+    }
+}

@@ -1,0 +1,30 @@
+//! Answers from the payment index, by id and by reference.
+
+mod completeness;
+mod ids;
+mod references;
+
+use std::sync::Arc;
+
+pub use ids::wait_for_payments;
+use nilvara_index::IndexError;
+pub use references::find_references;
+
+use crate::{context::Context, error::HttpError};
+
+/// Lets the index follow the reported final height, so that it never holds a block that the node has not reported.
+pub async fn forward_final_heights(context: Arc<Context>) {
+    let mut finality = context.finality.clone();
+    loop {
+        let height = finality.borrow_and_update().height;
+        context.backend.payment_index().set_final_height(height);
+        if finality.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+fn convert_index_error(context: &Context, error: IndexError) -> HttpError {
+    context.backend.payment_index().report_error(&error);
+    HttpError::from_internal(error)
+}

@@ -1,0 +1,124 @@
+//! Derives the entries of one final block.
+
+use std::collections::hash_map::Entry;
+
+use borsh::BorshSerialize;
+use foldhash::HashMap;
+use nilvara_api::{ActionKind, TransactionResult, TransferKind};
+use nilvara_storage::BlockSummary;
+use nilvara_types::{Action, Operation, Outcome, PublicKey, RETIRED_LANES, TransactionBody, encode};
+
+use crate::{AccountCounts, IndexView, LaneEntry, Location, OutcomeEntry, ReferenceKey, Result, TransferEntry, keys};
+
+pub struct BlockWriter {
+    view: IndexView,
+    pub(crate) block: BlockSummary,
+    transaction_count: u32,
+    entries: Vec<(Vec<u8>, Vec<u8>)>,
+    /// The answers of the ids that the block names, by key.
+    answers: HashMap<Vec<u8>, OutcomeEntry>,
+    added_counts: HashMap<PublicKey, AccountCounts>,
+    added_lanes: HashMap<(PublicKey, u16), LaneEntry>,
+}
+
+impl BlockWriter {
+    /// `view` is the current state of the index, which must not cover `block`.
+    pub fn new(view: IndexView, block: BlockSummary) -> Self {
+        let (entries, answers, added_counts, added_lanes) = Default::default();
+        Self { view, block, transaction_count: 0, entries, answers, added_counts, added_lanes }
+    }
+
+    fn add_entry(&mut self, key: Vec<u8>, value: &impl BorshSerialize) {
+        self.entries.push((key, encode(value)));
+    }
+
+    /// Adds the block's next transaction.
+    pub fn add_transaction(&mut self, result: TransactionResult) -> Result<()> {
+        let location =
+            Location { height: self.block.height, transaction_index: self.transaction_count, operation_index: 0 };
+        self.transaction_count += 1;
+        let (transaction, sender) = (result.transaction, result.transaction.sender());
+        self.add_entry(keys::build_transaction_key(location), transaction.id());
+        for leg in result.list_settled_legs().filter(|leg| leg.kind == TransferKind::Transfer) {
+            let prefix = ReferenceKey::new(sender, &leg.recipient, leg.asset, leg.reference).build_prefix();
+            let key =
+                keys::append_location(prefix, Location { operation_index: leg.operation_index as u8, ..location });
+            self.add_entry(key, &TransferEntry { amount: leg.amount, payment_id: leg.payment_id });
+        }
+        let mut outcome_count = 0;
+        for (operation_index, payment, outcome) in result.list_outcomes() {
+            let (action, content_hash) = ((&payment.action).into(), payment.action.compute_content_hash());
+            let entry =
+                OutcomeEntry { location: Location { operation_index, ..location }, outcome, action, content_hash };
+            self.add_outcome(keys::build_payment_key(sender, &payment.id), entry)?;
+            outcome_count += 1;
+        }
+        let counts = self.added_counts.entry(*sender).or_default();
+        counts.outcome_count += outcome_count;
+        counts.plain_transaction_count += u64::from(transaction.as_plain().is_some());
+        match transaction.as_plain().filter(|plain| RETIRED_LANES.contains(&plain.body.lane)) {
+            Some(plain) => self.add_legacy_payment(location, &plain.body, result.find_rejection().is_none()),
+            None => Ok(()),
+        }
+    }
+
+    /// Only a settlement counts, because those releases allowed a new attempt after any other result, also a cancellation.
+    fn add_legacy_payment(&mut self, location: Location, body: &TransactionBody, is_settled: bool) -> Result<()> {
+        // A transfer that pads the transaction precedes the payment.
+        let transfer = body.operations.iter().rev().find_map(|operation| match operation {
+            Operation::Transfer(transfer) => Some(transfer),
+            _ => None,
+        });
+        let lane = self.added_lanes.entry((body.sender, body.lane)).or_default();
+        lane.transaction_count += 1;
+        if is_settled && transfer.is_none() {
+            lane.cancellation_height = Some(location.height);
+        }
+        let (Some(nonce), Some(transfer), true) = (body.nonce, transfer, is_settled) else { return Ok(()) };
+        let content_hash = Action::Transfer(transfer.clone()).compute_content_hash();
+        let entry = OutcomeEntry { location, outcome: Outcome::Settled, action: ActionKind::Transfer, content_hash };
+        self.add_outcome(keys::build_legacy_payment_key(&body.sender, body.lane, nonce), entry)
+    }
+
+    /// An outcome that is not the answer of `key` moves to a longer key, so the index keeps all of an account's hash chain.
+    fn add_outcome(&mut self, key: Vec<u8>, mut entry: OutcomeEntry) -> Result<()> {
+        let mut answer = match self.answers.entry(key) {
+            Entry::Occupied(answer) => answer,
+            Entry::Vacant(vacant) => match self.view.read_value(vacant.key())? {
+                Some(stored_entry) => vacant.insert_entry(stored_entry),
+                None => {
+                    vacant.insert(entry);
+                    return Ok(());
+                }
+            },
+        };
+        if entry.outranks(answer.get()) {
+            entry = answer.insert(entry);
+        }
+        let key = keys::append_location(answer.key().clone(), entry.location);
+        self.add_entry(key, &entry);
+        Ok(())
+    }
+
+    /// Returns keys and values. No key occurs twice.
+    pub(crate) fn into_entries(self) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let mut entries = self.entries;
+        entries.extend(
+            (self.transaction_count > 0).then(|| (keys::build_block_key(self.block.height), encode(&self.block))),
+        );
+        entries.extend(self.answers.into_iter().map(|(key, entry)| (key, encode(&entry))));
+        for (account, added) in self.added_counts {
+            let mut counts = self.view.read_account_counts(&account)?;
+            counts.outcome_count += added.outcome_count;
+            counts.plain_transaction_count += added.plain_transaction_count;
+            entries.push((keys::build_account_key(&account), encode(&counts)));
+        }
+        for ((account, lane), added) in self.added_lanes {
+            let mut entry = self.view.read_retired_lane(&account, lane)?;
+            entry.transaction_count += added.transaction_count;
+            entry.cancellation_height = entry.cancellation_height.max(added.cancellation_height);
+            entries.push((keys::build_lane_key(&account, lane), encode(&entry)));
+        }
+        Ok(entries)
+    }
+}
