@@ -202,6 +202,21 @@ impl NodeClient {
         self.fetch_json(self.build_get(&format!("transactions/{id}/proof"))).await
     }
 
+    pub async fn get_finality_proof(&self, height: u64) -> Result<nilvara_api::FinalityProofView> {
+        self.fetch_json(self.build_get(&format!("blocks/{height}/proof"))).await
+    }
+
+    /// Returns how the node's history relates to the proven block. See [`LastFinalBlock`](crate::LastFinalBlock).
+    pub async fn submit_finality_proof(
+        &self,
+        proof: nilvara_types::FinalityProof,
+    ) -> Result<nilvara_api::HistoryRelation> {
+        let submission = nilvara_api::FinalityProofSubmission { proof: nilvara_api::Encoded(proof) };
+        let comparison: nilvara_api::HistoryComparison =
+            self.fetch_json(self.build_post("finality-proofs").json(&submission)).await?;
+        Ok(comparison.relation)
+    }
+
     /// Returns the proof that closes `epoch`.
     pub async fn get_epoch_proof(&self, epoch: u64) -> Result<EpochProof> {
         let view: EpochProofView = self.fetch_json(self.build_get(&format!("epochs/{epoch}/proof"))).await?;

@@ -15,7 +15,7 @@ use nilvara_index::PaymentIndex;
 use nilvara_ledger::{AdmissionError, LedgerReader};
 use nilvara_storage::{BlockSummary, StoreReader};
 use nilvara_types::{
-    BackfillState, Block, BlockRisk, Genesis, Hash, OpeningBalance, Parameters, PublicKey, Transaction,
+    BackfillState, Block, BlockRisk, FinalityProof, Genesis, Hash, OpeningBalance, Parameters, PublicKey, Transaction,
 };
 use tokio::sync::watch;
 
@@ -46,6 +46,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the current status. Its `withheld_reason` is `Syncing` while the node is behind, or one of its threads is.
     /// A change of its `conflict_height` notifies the receivers of [`Self::watch_finality`].
     fn get_consensus_status(&self) -> Arc<ConsensusStatus>;
+
+    /// Returns whether the node's previous process may have withdrawn the stored outcomes without a record of it.
+    fn is_history_unconfirmed(&self) -> bool;
+
+    /// Takes a verified proof of a block that the store lacks.
+    fn submit_finality_proof(&self, proof: FinalityProof);
 
     fn get_backfill_state(&self) -> BackfillState;
 

@@ -138,7 +138,7 @@ impl Context {
     /// Returns whether the node may still fetch the old blocks that it lacks.
     pub fn may_fetch_history(&self) -> bool {
         match self.backend.get_backfill_state() {
-            BackfillState::Fetching | BackfillState::Failing => true,
+            BackfillState::Fetching | BackfillState::Failing | BackfillState::NoSpace => true,
             // The peers that hold them may be cut off.
             BackfillState::NoSource => self.get_withheld_reason().is_some(),
             BackfillState::Complete => self.get_withheld_reason() == Some(Reason::Syncing),

@@ -535,6 +535,12 @@ impl Backend for TestBackend {
         self.adopted_heights.lock().clone()
     }
 
+    fn is_history_unconfirmed(&self) -> bool {
+        false
+    }
+
+    fn submit_finality_proof(&self, _proof: FinalityProof) {}
+
     fn get_backfill_state(&self) -> BackfillState {
         *self.backfill_state.lock()
     }

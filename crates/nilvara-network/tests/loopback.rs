@@ -242,3 +242,41 @@ fn more_nodes_than_the_bootstrap_node_accepts_find_peers() {
     wait_until(|| nodes.iter().all(|node| node.list_peers().len() >= outbound_peer_count));
     assert!(bootstrap_node.list_peers().iter().filter(|peer| !peer.is_outbound).count() <= max_inbound_peer_count);
 }
+
+#[test]
+fn a_link_whose_datagrams_arrive_from_another_address_ends() {
+    let mut setup = create_setup(&[]);
+    setup.config.outbound_peer_count = 0;
+    let acceptor = Node::start(setup);
+    let [old_socket, new_socket] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    old_socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let mut setup = create_setup(&[]);
+    setup.config.bootstrap_addresses = vec![old_socket.local_addr().unwrap().to_string()];
+    setup.config.outbound_peer_count = 1;
+    let (dialer, acceptor_address) = (Node::start(setup), acceptor.network.get_listen_address());
+    let dialer_address = dialer.network.get_listen_address();
+    let (phase_sender, phases) = crossbeam_channel::unbounded();
+    let translator = thread::spawn(move || {
+        let (mut buffer, mut reply_socket) = (vec![0; 1 << 16], &old_socket);
+        loop {
+            match phases.try_recv() {
+                Ok(()) => reply_socket = &new_socket,
+                Err(error) if error.is_disconnected() => return,
+                Err(_) => {}
+            }
+            match old_socket.recv_from(&mut buffer) {
+                Ok((length, source)) if source == acceptor_address => {
+                    reply_socket.send_to(&buffer[..length], dialer_address)
+                }
+                Ok((length, _)) => old_socket.send_to(&buffer[..length], acceptor_address),
+                Err(_) => continue,
+            }
+            .unwrap();
+        }
+    });
+    let peer = dialer.wait_for_peer();
+    phase_sender.send(()).unwrap();
+    assert_eq!(dialer.wait_for_disconnect(), peer);
+    drop(phase_sender);
+    translator.join().unwrap();
+}

@@ -11,13 +11,17 @@ use nilvara_index::PaymentIndex;
 use nilvara_ledger::{Admission, AdmissionError, LedgerReader};
 use nilvara_network::Network;
 use nilvara_storage::StoreReader;
-use nilvara_types::{BackfillState, Block, Genesis, Hash, OpeningBalance, PendingReason, PublicKey, Transaction};
+use nilvara_types::{
+    BackfillState, Block, FinalityProof, Genesis, Hash, OpeningBalance, PendingReason, PublicKey, Transaction,
+};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
+    client_proof::submit_proof,
     context::Context,
     dropped_id_file::DroppedIdFile,
     metrics::encode_metrics,
+    run_token::RunToken,
     verifier::{Submission, Submitter},
 };
 
@@ -160,6 +164,15 @@ impl Backend for NodeBackend {
 
     fn get_adopted_heights(&self) -> Range<u64> {
         self.adopted_heights.clone()
+    }
+
+    fn is_history_unconfirmed(&self) -> bool {
+        let is_syncing = self.get_consensus_status().withheld_reason == Some(PendingReason::Syncing);
+        is_syncing && self.context.run_token.get().is_some_and(RunToken::is_unconfirmed)
+    }
+
+    fn submit_finality_proof(&self, proof: FinalityProof) {
+        submit_proof(&self.context, proof);
     }
 
     fn get_backfill_state(&self) -> BackfillState {

@@ -297,6 +297,7 @@ impl ConsensusWorker {
             let [first, second] = [0, 1].map(|index| conflict.evidence[index].statement.block);
             tracing::error!(%first, %second, height = conflict.height, "two certificates conflict; finality is halted");
             self.launcher.conflict = Some(conflict.clone());
+            self.context.run_token.get().inspect(|token| token.record_conflict());
             // The storage queue may be full, so the outcomes are withdrawn first.
             self.publish_status(self.context.read_clocks());
             self.context.send_to_storage(StorageTask::StoreConflict(conflict));
@@ -348,6 +349,9 @@ impl ConsensusWorker {
         // A crash would undo a halt whose evidence is not durable. The outcomes are withdrawn meanwhile.
         if status.conflict_height.is_some() && !self.is_conflict_stored {
             status.withheld_reason = Some(PendingReason::Syncing);
+        }
+        if status.withheld_reason != Some(PendingReason::Syncing) {
+            self.context.run_token.get().inspect(|token| token.confirm_history());
         }
         let (reason, final_height) = (status.withheld_reason, status.final_height);
         let (status, reported_height) = (Arc::new(status), self.context.finality.borrow().height);

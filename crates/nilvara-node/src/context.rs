@@ -1,7 +1,7 @@
 //! The state and the queues that the node's threads share.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -18,8 +18,8 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use crate::{
-    consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, status_age::StatusAge,
-    storage_worker::StorageTask, upgrade::ServedItems, verifier::VerifierQueue,
+    consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, run_token::RunToken,
+    status_age::StatusAge, storage_worker::StorageTask, upgrade::ServedItems, verifier::VerifierQueue,
 };
 
 /// Old certificates are dropped beyond this many queued sync inputs.
@@ -49,6 +49,8 @@ pub struct Context {
     /// As last published. Clients and metrics get [`Self::get_current_status`].
     pub consensus_status: RwLock<Arc<ConsensusStatus>>,
     pub status_age: RwLock<StatusAge>,
+    /// Set before any thread starts.
+    pub run_token: OnceLock<RunToken>,
     pub backfill_state: RwLock<BackfillState>,
     /// The executed blocks above the stored block.
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
@@ -92,6 +94,7 @@ impl Context {
             finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
             consensus_status: RwLock::default(),
             status_age: RwLock::default(),
+            run_token: OnceLock::new(),
             backfill_state: RwLock::default(),
             tentative_blocks: RwLock::default(),
             histograms: Histograms::default(),

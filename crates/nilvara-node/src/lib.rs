@@ -2,6 +2,7 @@
 
 mod backend;
 mod boundary_table;
+mod client_proof;
 mod consensus_worker;
 mod context;
 mod control;
@@ -12,7 +13,9 @@ mod key_state;
 mod ledger_worker;
 mod metrics;
 mod miner;
+mod own_checkpoint;
 mod regossip;
+mod run_token;
 mod runtime;
 mod snapshots;
 mod state_loading;

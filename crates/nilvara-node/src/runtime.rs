@@ -20,6 +20,7 @@ use tokio::{
 use crate::{
     EngineFactory,
     backend::NodeBackend,
+    client_proof::restore_proof,
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
     control::start_control_server,
@@ -27,7 +28,8 @@ use crate::{
     dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
     ledger_worker::LedgerWorker,
-    state_loading::recover_state,
+    run_token::{RunToken, TOKEN_DIRECTORY},
+    state_loading::{UnreadableBlock, recover_state},
     storage_worker::{StorageTask, StorageWorker},
     stored_history::StoredHistory,
     successor::wait_for_restart,
@@ -170,7 +172,14 @@ pub fn run_node(
             inferred.path.display()
         );
     }
-    let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
+    let state = match recover_state(&config, &genesis, &store.create_reader(), &recovered) {
+        Err(error) if let Some(&UnreadableBlock(height)) = error.downcast_ref() => {
+            tracing::warn!("{error:#}");
+            store.roll_back_log(&genesis, height)?;
+            return run_node(config, create_engine, action_hook);
+        }
+        state => state?,
+    };
     let setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
     if recovered.is_retired {
         config.hash_rate = 0.0;
@@ -185,6 +194,11 @@ pub fn run_node(
         state.ledger.reader(),
         recovered.final_block,
     );
+    let log_directory = context.store.get_log_directory();
+    let run_token = RunToken::open(&log_directory, TOKEN_DIRECTORY.as_ref())
+        .with_context(|| format!("cannot record the start in {}", log_directory.display()))?;
+    let run_token = context.run_token.get_or_init(|| run_token);
+    restore_proof(&context)?;
     let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
     let (mut request_queue, request_receiver) = RequestQueue::new();
     let config = &context.config;
@@ -286,6 +300,9 @@ pub fn run_node(
     runtime.shutdown_background();
     context.send_to_storage(StorageTask::Stop);
     storage_thread.join().ok();
+    if result.is_ok() {
+        run_token.close();
+    }
     tracing::info!(final_height = context.finality.borrow().height, "node stopped");
     result
 }

@@ -11,6 +11,16 @@ use nilvara_types::Genesis;
 
 use crate::snapshots::SnapshotAssembler;
 
+/// The height of a block that the ledger needs and that the store has lost.
+#[derive(Debug)]
+pub struct UnreadableBlock(pub u64);
+
+impl std::fmt::Display for UnreadableBlock {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "the block at height {} is unreadable, and so is every snapshot above it", self.0)
+    }
+}
+
 pub struct RecoveredState {
     /// Holds the final state and the stored tentative blocks.
     pub ledger: Ledger,
@@ -69,13 +79,14 @@ pub fn recover_state(
             heights.into_iter().try_for_each(|height| sender.send((height, store.read_executed_block(height))).ok())
         });
         receiver.into_iter().try_for_each(|(height, lookup)| {
-            let (executed, _) = lookup?
-                .into_option()
-                .with_context(|| format!("no snapshot above the pruned height {height} is readable"))?;
+            let (executed, _) = match lookup {
+                Err(error) if error.is_damage() => Err(error).context(UnreadableBlock(height)),
+                lookup => lookup?.into_option().context(UnreadableBlock(height)),
+            }?;
             snapshots.apply_final_block(&mut ledger, &executed)
         })
     })
-    .context("cannot rebuild the ledger; start with an empty data_directory to fetch the history from peers")?;
+    .context("cannot rebuild the ledger")?;
     for executed in &recovered.tentative_blocks {
         ledger
             .check_payload(&executed.block, executed.payload.clone(), std::time::Duration::ZERO)

@@ -10,8 +10,10 @@ use nilvara_types::{BackfillState, CommittedBatch};
 use tokio::runtime::Handle;
 
 use crate::{
+    client_proof::RequiredProof,
     consensus_worker::ConsensusTask,
     context::Context,
+    own_checkpoint::CheckpointTracker,
     storage_worker::{BatchOrigin, StorageTask},
     stored_history::StoredHistory,
 };
@@ -34,12 +36,20 @@ impl SyncWorker {
     pub fn run_tasks(mut self, inputs: &Receiver<SyncInput>) -> anyhow::Result<()> {
         let (context, mut deadline, mut effects) = (self.context.clone(), Duration::ZERO, Vec::new());
         let mut log_time = Duration::ZERO;
+        let mut tracker = CheckpointTracker::new(context.store.read_node_record()?, context.finality.borrow().height);
         loop {
             let first_input = inputs.recv_deadline(context.started_at + deadline).ok();
             let (queued_count, now) = (inputs.len(), context.started_at.elapsed());
             for input in first_input.into_iter().chain(inputs.try_iter().take(queued_count)) {
                 self.synchronizer.handle_input(now, input);
             }
+            let final_height = context.finality.borrow().height;
+            if tracker.record_final_height(now, &context.genesis.parameters, final_height)
+                && let Err(error) = context.store.write_node_record(&tracker.checkpoint)
+            {
+                tracing::warn!(%error, "cannot store the node's checkpoint");
+            }
+            self.synchronizer.own_checkpoint_height = tracker.checkpoint.height;
             let committed_height = context.consensus_status.read().committed_height;
             deadline =
                 self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
@@ -108,6 +118,16 @@ impl SyncWorker {
                 reply_receiver.recv().ok();
             }
             SyncEffect::UnconfirmedRecovery(_) => {}
+            SyncEffect::StoreRequiredProof(proof) => {
+                let height = proof.certificate.statement.height;
+                tracing::info!(
+                    height,
+                    "a client has proven a final block; the node signs nothing until it has that block"
+                );
+                if let Err(error) = context.store.write_node_record(&RequiredProof(proof)) {
+                    tracing::warn!(%error, "cannot store a client's proof");
+                }
+            }
             SyncEffect::StartEngine => self.engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task)),
             SyncEffect::Engine(input) => context.send_input(input),
         }

@@ -10,7 +10,7 @@ use nilvara_types::{BlockRisk, CommittedBatch, FinalityProof, encode};
 use crate::{
     Result, StorageError, StoreReader,
     block_record::{StoredBlock, encode_pruned_record, encode_record},
-    directory::read_available_bytes,
+    directory::require_available_bytes,
     log::FinalizationRecord,
     record::{AtomicFile, RecordKind},
     segment::{LOG_EXTENSION, Location, SegmentId, list_segments},
@@ -20,28 +20,33 @@ use crate::{
 /// The grid restarts in each epoch, because one certificate proves a whole segment.
 pub const SEGMENT_HEIGHT_COUNT: u64 = 128;
 
+/// The archive leaves this fraction of `reserved_bytes` to the log.
+const ARCHIVE_RESERVE_DIVISOR: u64 = 8;
+
 impl StoreReader {
+    /// Returns the lowest height that pruning would keep.
+    fn get_min_kept_height(&self) -> u64 {
+        let view = self.history.view.read();
+        let retained_height = self.options.get_retained_height(view.get_stored_height());
+        view.get_first_height().max(retained_height).max(view.min_fetched_height)
+    }
+
+    /// Fails if the disk has no space for further blocks in the archive.
+    pub fn check_archive_space(&self) -> Result<()> {
+        let reserved_bytes = self.options.reserved_bytes / ARCHIVE_RESERVE_DIVISOR;
+        require_available_bytes(&self.history.archive_files.directory, reserved_bytes)
+    }
+
     /// Returns the heights of the next segment that the archive should get: one with a damaged block, or else in turn those
     /// of lost log segments and the highest missing one, if pruning would keep them.
     /// A damaged height is returned again only after a further failed read.
     pub fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
-        let (options, view) = (&self.options, self.history.view.read());
-        let (stored_height, gap_height) = (view.get_stored_height(), view.first_contiguous_height - 1);
-        let min_height = view.get_first_height().max(options.get_retained_height(stored_height));
-        drop(view);
-        let has_space = || {
-            let available_bytes = read_available_bytes(&self.history.archive_files.directory).unwrap_or(0);
-            // Pruning frees space in large steps, which a node that has pruned must not refill.
-            available_bytes / 2 > options.min_free_bytes.max(options.reserved_bytes)
-                || available_bytes.saturating_sub(options.min_free_bytes) / 2 > options.reserved_bytes
-                    && !self.has_pruned_headers()
-        };
+        let (min_height, gap_height) = (self.get_min_kept_height(), self.get_first_contiguous_height() - 1);
         let damaged_height = self.history.damaged_heights.lock().pop_last();
         // The repair of lost blocks reads them itself, and would otherwise always precede the gap.
         let damaged_height = damaged_height.filter(|height| gap_height < min_height || !self.is_repair_queued(*height));
         damaged_height.map(|height| self.compute_segment_heights(height)).or_else(|| {
-            let gap_heights =
-                (gap_height >= min_height && has_space()).then(|| self.compute_segment_heights(gap_height));
+            let gap_heights = (gap_height >= min_height).then(|| self.compute_segment_heights(gap_height));
             self.rotate_repair_queue(min_height, gap_heights)
         })
     }
@@ -49,7 +54,7 @@ impl StoreReader {
     /// Returns the heights, from `min_height` on, of the segment with the lowest missing block that lies above a held one
     /// and that pruning would keep.
     pub fn find_oldest_missing_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {
-        let kept_height = min_height.max(self.options.get_retained_height(self.get_stored_height()));
+        let kept_height = min_height.max(self.get_min_kept_height());
         let height = self
             .list_held_ranges()
             .windows(2)
@@ -145,6 +150,7 @@ impl ArchiveWriter {
 
     /// Writes the next blocks without making them readable. Returns whether the segment has all its blocks.
     pub fn stage_blocks(&mut self, batch: &CommittedBatch) -> Result<bool> {
+        self.reader.check_archive_space()?;
         let (segment, writer) = (self.segment, &mut self.file.writer);
         let mut heights = segment.first_height + self.blocks.len() as u64..=segment.number;
         let last_old_height = self.reader.get_last_old_height();

@@ -8,7 +8,13 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::{Result, StorageError, error::PathContext};
+use rustix::fs::AtFlags;
+
+use crate::{
+    Result, StorageError,
+    error::PathContext,
+    mount_guard::{MountGuard, check_mount},
+};
 
 pub const TEMPORARY_EXTENSION: &str = "tmp";
 pub const LOG_DIRECTORY: &str = "log";
@@ -58,6 +64,7 @@ pub struct DataDirectory {
     /// Whether the format file exists. It is written after the first log segment.
     pub is_initialized: bool,
     pub has_legacy_format: bool,
+    _mount_guard: MountGuard,
     _lock: FileLock,
 }
 
@@ -97,7 +104,7 @@ impl DataDirectory {
                 return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
             }
         }
-        Ok(Self { path, is_initialized, has_legacy_format, _lock: lock })
+        Ok(Self { _mount_guard: MountGuard::new(&path)?, path, is_initialized, has_legacy_format, _lock: lock })
     }
 
     /// Creates the subdirectories, removes interrupted writes, and makes what an earlier process or a restore has written
@@ -152,7 +159,11 @@ pub fn create_directory(path: &Path) -> Result<()> {
 
 /// Succeeds if the file is gone already.
 pub fn remove_file(path: &Path) -> Result<()> {
-    match fs::remove_file(path) {
+    let remove_entry =
+        |directory| rustix::fs::unlinkat(directory, path.file_name().unwrap_or_default(), AtFlags::empty());
+    let directory = File::open(path.with_file_name("."));
+    check_mount(path)?;
+    match directory.and_then(|directory| Ok(remove_entry(directory)?)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.with_path(path),
     }

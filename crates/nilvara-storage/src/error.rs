@@ -20,6 +20,8 @@ pub enum StorageError {
     MissingSegment { directory: PathBuf, number: u64 },
     #[error("data directory {} is in use by another process", .0.display())]
     Locked(PathBuf),
+    #[error("a mount or a rename has replaced data directory {} while it was in use; restart to open the new one", .0.display())]
+    Replaced(PathBuf),
     #[error("{} names the format {found:?}, expected {expected:?}", path.display())]
     UnsupportedFormat { path: PathBuf, found: String, expected: &'static str },
     #[error("{} belongs to network {found}, but the genesis defines network {expected}", path.display())]
@@ -37,7 +39,8 @@ impl StorageError {
     /// Returns whether a file has lost data, as opposed to a failure that a retry may not have.
     pub fn is_damage(&self) -> bool {
         let is_lost = |cause: &io::Error| matches!(Errno::from_io_error(cause), Some(Errno::NOENT | Errno::IO));
-        matches!(self, Self::Corrupt { .. }) || matches!(self, Self::Io { cause, .. } if is_lost(cause))
+        matches!(self, Self::Corrupt { .. } | Self::MissingSegment { .. })
+            || matches!(self, Self::Io { cause, .. } if is_lost(cause))
     }
 
     pub fn is_out_of_space(&self) -> bool {

@@ -27,6 +27,10 @@ pub struct HistoryView {
     pub unindexed_segment: Option<SegmentId>,
     /// From this height on, every block is held with its payload and indexed.
     pub first_contiguous_height: u64,
+    /// This process has pruned the lower heights for space, so it does not fetch them again.
+    pub min_fetched_height: u64,
+    /// The first of `segments`, if it only stands for lost ones. It has no files and no heights.
+    pub placeholder_segment: Option<SegmentId>,
 }
 
 impl HistoryView {
@@ -149,7 +153,8 @@ impl History {
 
     pub fn find_log_entry(&self, height: u64) -> Result<Option<HeightEntry>> {
         let view = self.view.read();
-        let Some(segment) = view.find_log_segment(height) else { return Ok(None) };
+        let segment = view.find_log_segment(height).filter(|segment| Some(*segment) != view.placeholder_segment);
+        let Some(segment) = segment else { return Ok(None) };
         if segment == view.get_active_segment() {
             return Ok(view.active_entries.get((height - segment.first_height) as usize).copied());
         }

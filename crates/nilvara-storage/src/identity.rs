@@ -77,6 +77,13 @@ pub struct MarkerRecord {
     previous_token: u64,
 }
 
+impl MarkerRecord {
+    /// Makes the record match no marker.
+    pub fn invalidate(&mut self) {
+        self.identity.timestamp_ns = 0;
+    }
+}
+
 /// The highest block that a retired key's node has reported final, with any data directory.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum LastBlock {

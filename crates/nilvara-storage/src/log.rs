@@ -29,7 +29,7 @@ use crate::{
     signers::SigningRecord,
 };
 
-const PRUNING_FILE: &str = "pruned";
+pub const PRUNING_FILE: &str = "pruned";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct PruningBound {
@@ -58,7 +58,7 @@ pub struct ReportingState {
 /// The skipped fields are newer than storage format 1. They follow in records of their own.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct LogState {
-    network_id: NetworkId,
+    pub network_id: NetworkId,
     /// The secret key of the index's hash function.
     pub index_key: [u8; 16],
     pub stored_height: u64,
@@ -67,7 +67,7 @@ pub struct LogState {
     pub legacy_signing_states: BTreeMap<PublicKey, Vec<u8>>,
     pub evidence: Option<Box<[Certificate; 2]>>,
     /// The stored blocks above `stored_height`.
-    tentative_blocks: BTreeMap<Hash, StoredBlock>,
+    pub tentative_blocks: BTreeMap<Hash, StoredBlock>,
     #[borsh(skip)]
     pub signers: BTreeMap<PublicKey, SignerRecord>,
     #[borsh(skip)]
@@ -83,7 +83,7 @@ pub struct LogState {
 }
 
 impl LogState {
-    fn to_records(&self) -> Vec<(RecordKind, Vec<u8>)> {
+    pub fn to_records(&self) -> Vec<(RecordKind, Vec<u8>)> {
         let mut records = vec![(RecordKind::LogState, encode(self)), (RecordKind::Reporting, encode(&self.reporting))];
         for (key, signer) in &self.signers {
             records.extend(signer.list_records().map(|record| (RecordKind::Signer, encode(&(key, record)))));
@@ -114,7 +114,7 @@ impl LogState {
 }
 
 /// Returns the state after `segment`, and the heights that it finalizes.
-fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry>)> {
+pub fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry>)> {
     let file = &segment.file;
     let Some((&(RecordKind::LogState | RecordKind::CompactedLogState, extent), records)) =
         segment.records.split_first()
@@ -202,13 +202,19 @@ pub struct Log {
     /// Includes the uncommitted records.
     pub state: LogState,
     pub segment: SegmentWriter,
+    /// The stored blocks that extended the final block when the log was opened, parents first.
+    pub tentative_blocks: Vec<ExecutedBlock>,
     uncommitted_entries: Vec<HeightEntry>,
 }
 
 impl Log {
     pub fn open(directory: PathBuf, network_id: NetworkId) -> Result<Self> {
         let create_missing_error = |number| StorageError::MissingSegment { directory: directory.clone(), number };
-        let bound: PruningBound = read_optional_value_file(&directory.join(PRUNING_FILE))?.unwrap_or_default();
+        let bound: PruningBound = match read_optional_value_file(&directory.join(PRUNING_FILE)) {
+            Err(error) if error.is_damage() => None,
+            bound => bound?,
+        }
+        .unwrap_or_default();
         let mut segments = list_segments(&directory, LOG_EXTENSION)?;
         let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
         // A heights file names the heights of a missing sealed segment, whose reads then find damage and start the repair.
@@ -221,11 +227,6 @@ impl Log {
             segments.push(*id);
         }
         segments.sort_unstable();
-        segments.retain(|segment| segment.number >= bound.first_kept_number);
-        if let Some((number, _)) = (bound.first_kept_number..).zip(&segments).find(|(number, id)| id.number != *number)
-        {
-            return Err(create_missing_error(number));
-        }
         segments.retain(|segment| segment.number >= bound.first_readable_number);
         let (&active, sealed) =
             segments.split_last().ok_or_else(|| create_missing_error(bound.first_readable_number))?;
@@ -249,8 +250,19 @@ impl Log {
                 replayed => log_files.write_heights_file(id, &replayed?.1)?,
             }
         }
-        let first_contiguous_height = segments[0].first_height.max(state.installed_height + 1);
-        let view = HistoryView { segments, active_entries, first_contiguous_height, ..HistoryView::default() }.into();
+        // Segments that are lost with their heights files leave a gap, like an installed snapshot.
+        let placeholder_segment = (segments[0].number > bound.first_readable_number).then_some(SegmentId::FIRST);
+        let gap_end = segments.windows(2).rfind(|pair| pair[0].number + 1 < pair[1].number).map(|pair| pair[1]);
+        let first_contiguous_height = gap_end.unwrap_or(segments[0]).first_height.max(state.installed_height + 1);
+        segments.splice(..0, placeholder_segment);
+        let view = HistoryView {
+            segments,
+            active_entries,
+            first_contiguous_height,
+            placeholder_segment,
+            ..HistoryView::default()
+        }
+        .into();
         let archive_files =
             SegmentFiles::new(directory.with_file_name(ARCHIVE_DIRECTORY), SegmentReader::open_archived);
         let history = Arc::new(History {
@@ -260,11 +272,11 @@ impl Log {
             damaged_heights: Default::default(),
             pruning_limit: Default::default(),
         });
-        Ok(Self { history, state, segment, uncommitted_entries: Vec::new() })
+        let log = Self { history, state, segment, tentative_blocks: Vec::new(), uncommitted_entries: Vec::new() };
+        Ok(Self { tentative_blocks: log.read_tentative_blocks()?, ..log })
     }
 
-    /// Reads the stored blocks that extend the final block, parents first.
-    pub fn read_tentative_blocks(&self) -> Result<Vec<ExecutedBlock>> {
+    fn read_tentative_blocks(&self) -> Result<Vec<ExecutedBlock>> {
         let mut blocks: Vec<_> = self.state.tentative_blocks.values().collect();
         blocks.sort_by_key(|block| block.layout.height);
         let mut connected = BTreeSet::from([self.state.stored_hash]);

@@ -15,8 +15,8 @@ pub struct StoreOptions {
     /// to about 35 GB. With 0 the index saves some CPU, but a look-up slows down in proportion to the history, which
     /// suits only a short retention. See `journal/storage.md`.
     pub max_index_level: u8,
-    /// The free space that index merges and the archive leave to the log. Snapshots leave a 256th of it, because only they
-    /// let pruning advance.
+    /// The free space that index merges leave to the log. The archive leaves an eighth of it, and snapshots a 256th,
+    /// because only they let pruning advance.
     pub reserved_bytes: u64,
     /// [`Store::prune_history`](crate::Store::prune_history) deletes blocks more than this many heights below the last.
     pub retained_heights: Option<u64>,

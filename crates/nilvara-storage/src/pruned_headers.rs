@@ -34,11 +34,6 @@ impl StoreReader {
         Ok((height..u64::MAX).map_while(|height| headers.remove(&height)).collect())
     }
 
-    /// Returns whether pruning has kept any header.
-    pub(crate) fn has_pruned_headers(&self) -> bool {
-        list_files(&self.header_directory, HEADERS_EXTENSION).is_ok_and(|paths| !paths.is_empty())
-    }
-
     /// Copies the readable headers from `first_height` up to below `end_height`, or a part of them. Returns the first height
     /// that it has not examined. A failure is only logged, because pruning must free space.
     pub(crate) fn copy_headers(&self, first_height: u64, end_height: u64) -> u64 {

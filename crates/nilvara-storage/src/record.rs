@@ -18,6 +18,7 @@ use crate::{
     Result, StorageError,
     directory::{TEMPORARY_EXTENSION, remove_file, sync_parent_directory},
     error::PathContext,
+    mount_guard::check_mount,
 };
 
 pub const PAGE_BYTES: usize = 1024;
@@ -88,7 +89,9 @@ impl RecordFile {
     }
 
     pub fn open_writable(path: &Path) -> Result<Self> {
-        Ok(Self { path: path.to_owned(), file: File::options().read(true).write(true).open(path).with_path(path)? })
+        let file = File::options().read(true).write(true).open(path);
+        check_mount(path)?;
+        Ok(Self { path: path.to_owned(), file: file.with_path(path)? })
     }
 
     pub fn create_corruption_error(&self, offset: u64, cause: impl ToString) -> StorageError {
@@ -283,6 +286,7 @@ pub struct AtomicFile {
 
 impl AtomicFile {
     pub fn create(path: &Path) -> Result<Self> {
+        check_mount(path)?;
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
         let file = RecordFile { file: File::create(&temporary_path).with_path(&temporary_path)?, path: temporary_path };
         let writer = RecordWriter { max_unsynced_bytes: BACKGROUND_SYNC_BYTES, ..RecordWriter::new(file, 0) };
@@ -291,6 +295,7 @@ impl AtomicFile {
 
     pub fn commit(mut self) -> Result<()> {
         self.writer.sync_data()?;
+        check_mount(&self.path)?;
         fs::rename(&self.writer.file.path, &self.path).with_path(&self.path)?;
         sync_parent_directory(&self.path)
     }

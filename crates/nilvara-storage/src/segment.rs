@@ -75,6 +75,16 @@ impl ScannedSegment {
         let file = RecordFile::open_writable(&id.get_path(directory, LOG_EXTENSION))?;
         let (watermark, slot_index) =
             read_watermark(&file)?.ok_or_else(|| file.create_corruption_error(0, "neither watermark slot is valid"))?;
+        Self::scan_groups(id, file, watermark, slot_index)
+    }
+
+    /// Like [`Self::from_file`], but ends at the first damage, also below the watermark.
+    pub fn from_intact_prefix(directory: &Path, id: SegmentId) -> Result<Self> {
+        let file = RecordFile::open(&id.get_path(directory, LOG_EXTENSION))?;
+        Self::scan_groups(id, file, Watermark { synced_length: 0, has_successor: false }, 0)
+    }
+
+    fn scan_groups(id: SegmentId, file: RecordFile, watermark: Watermark, slot_index: usize) -> Result<Self> {
         let (mut records, mut group) = (Vec::new(), Vec::new());
         let (mut offset, mut committed_length) = (FIRST_RECORD_OFFSET, FIRST_RECORD_OFFSET);
         loop {

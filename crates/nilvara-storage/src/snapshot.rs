@@ -17,14 +17,15 @@ use crate::{
     record::{Extent, RecordFile, RecordKind, write_atomically},
 };
 
-const SNAPSHOT_EXTENSION: &str = "snapshot";
+pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 const KEPT_SNAPSHOT_COUNT: usize = 2;
 /// A download on a slow link outlasts several snapshot intervals, so replaced snapshots stay open while peers read them.
 const MAX_REPLACED_COUNT: usize = 4;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// All nodes write a snapshot at the same height, so at full speed it would slow the same blocks on every node. The
-/// writer sleeps before each chunk, for `MAX_TOTAL_DELAY` at most. See `journal/snapshot-pacing.md`.
+/// writer sleeps before each chunk in proportion to its length, for `MAX_TOTAL_DELAY` at most. See `journal/snapshot-pacing.md`.
 const MAX_CHUNK_DELAY: Duration = Duration::from_millis(100);
+const FULL_CHUNK_BYTES: usize = 1 << 20;
 const MAX_TOTAL_DELAY: Duration = Duration::from_secs(10);
 
 /// A durable snapshot. It stays readable after newer snapshots have replaced it.
@@ -122,9 +123,10 @@ impl SnapshotSet {
         reserved_bytes: u64,
         close_signal: &Receiver<()>,
     ) -> Result<()> {
-        let chunk_delay = MAX_CHUNK_DELAY.min(MAX_TOTAL_DELAY / chunks.len().max(1) as u32);
+        let max_delay = MAX_TOTAL_DELAY / chunks.len().max(1) as u32;
         let chunks = chunks.map(|chunk| {
-            close_signal.recv_timeout(chunk_delay).ok();
+            let delay = MAX_CHUNK_DELAY.mul_f64(chunk.len() as f64 / FULL_CHUNK_BYTES as f64);
+            close_signal.recv_timeout(delay.min(max_delay)).ok();
             require_available_bytes(&self.directory, reserved_bytes).map(|()| chunk)
         });
         match self.write_snapshot(metadata, chunks) {

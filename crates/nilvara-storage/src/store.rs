@@ -25,6 +25,8 @@ use crate::{
     index_maintenance::IndexWriter,
     lineage::{InferredRetirement, merge_adopted_heights, record_adopted_heights, to_unix_ms},
     log::{Log, ReportingState, initialize_log},
+    log_repair::repair_log,
+    mount_guard::check_mount,
     record::write_value_file,
     segment::LOG_EXTENSION,
     signers::{LoggedRetirement, Signers},
@@ -104,7 +106,15 @@ impl Store {
             initialize_log(&log_directory, genesis)?;
             directory.write_format_file()?;
         }
-        let log = Log::open(log_directory, genesis.compute_network_id())?;
+        let open_log = || Log::open(log_directory.clone(), genesis.compute_network_id());
+        let log = match open_log() {
+            // The trust of an older format rests on file times, which a repair would change.
+            Err(error) if error.is_damage() && !directory.has_legacy_format => {
+                tracing::warn!(%error, "the end of the log is damaged");
+                repair_log(&log_directory, genesis, u64::MAX).and_then(|()| open_log())
+            }
+            log => log,
+        }?;
         let signers = Signers::open(&directory.path, &log, genesis, *key, &options, key_state_directories)?;
         let stored_height = log.state.stored_height;
         let heights = log.history.view.read().get_first_height()..=stored_height;
@@ -155,6 +165,7 @@ impl Store {
         store.record_successor(genesis)?;
         store.register_keys()?;
         store.restore_last_block()?;
+        let tentative_blocks = std::mem::take(&mut store.log.tentative_blocks);
         let (state, signers) = (&store.log.state, &store.signers);
         let unsigned_state = state.unsigned_state.as_ref().filter(|(owner, _)| owner == key && !signers.is_trusted);
         let recovered = Recovered {
@@ -170,7 +181,7 @@ impl Store {
             stored_height,
             final_block: state.get_reported_block(),
             unbounded_height: state.unbounded_height,
-            tentative_blocks: store.log.read_tentative_blocks()?,
+            tentative_blocks,
             conflict: state
                 .evidence
                 .clone()
@@ -273,6 +284,16 @@ impl Store {
     pub fn has_run_on_successor(&self, genesis: &Genesis) -> Result<bool> {
         let (key, state) = &self.signers.key_states[0];
         state.has_run_on_successor(key, genesis.compute_network_id())
+    }
+
+    /// Closes the store, and rolls its log back to below `height`, whose block the caller needs and cannot read.
+    /// The next start is untrusted.
+    pub fn roll_back_log(self, genesis: &Genesis, height: u64) -> Result<()> {
+        let directory = {
+            let store = self;
+            store.directory
+        };
+        repair_log(&directory.path.join(LOG_DIRECTORY), genesis, height)
     }
 
     /// Returns the hash of the last block of the last appended finalization.
@@ -467,6 +488,7 @@ impl Store {
     /// Makes everything appended so far durable, and then readable. The first commit upgrades an older format.
     pub fn commit(&mut self) -> Result<()> {
         self.guard_write(|store| {
+            check_mount(&store.directory.path)?;
             if !store.log.segment.has_uncommitted_records() {
                 // A crash may have separated the last commit from this write.
                 store.advance_last_block()?;
@@ -580,6 +602,9 @@ impl Store {
         drop(view);
         if available_bytes.saturating_add(merging_bytes) < options.min_free_bytes {
             height = height.max(archived_end.into_iter().chain(logged_end).min().unwrap_or(0));
+            let mut view = self.log.history.view.write();
+            view.min_fetched_height = view.min_fetched_height.max(height);
+            drop(view);
             if snapshot_set.snapshots.read().first().is_some_and(|older| older.height() < height) {
                 snapshot_set.remove_oldest(1)?;
             }

@@ -87,6 +87,8 @@ pub enum BackfillState {
     Failing,
     /// The node lacks blocks that it would keep, and no connected peer offers them.
     NoSource,
+    /// A peer offers some, and the disk has no space for them.
+    NoSpace,
     /// The node has every block that it would keep.
     Complete,
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use nilvara_types::{FinalityProof, Hash};
+use nilvara_types::{BlockHeader, Hash};
 
 use super::{
     SyncSetup,
@@ -29,12 +29,12 @@ impl AncestorHashes {
             let get_priority = |Source { status, .. }: &Source| {
                 (status.stored_height >= last_height).then_some(status.holds_block(first_height))
             };
-            let polled = downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, _| {
-                let headers = borsh::from_slice::<FinalityProof>(bytes)?.headers;
+            let polled = downloader.poll_item(Item::Headers { first_height, last_height }, get_priority, |bytes, _| {
+                let headers = borsh::from_slice::<Vec<BlockHeader>>(bytes)?;
                 (first_height..=last_height).try_rfold(last_hash, |hash, height| {
                     let index = (height - first_height) as usize;
                     let has_block = headers.get(index).is_some_and(|header| header.compute_hash() == hash);
-                    ensure!(has_block, "the proof lacks block {hash} at height {height}");
+                    ensure!(has_block, "the headers lack block {hash} at height {height}");
                     Ok(headers[index].parent)
                 })
             });

@@ -11,6 +11,7 @@ use nilvara_types::{Checkpoint, Hash};
 
 use super::{
     SyncSetup, VerifiedSnapshot,
+    ancestor_hashes::AncestorHashes,
     downloader::{Downloader, Source},
     history::{History, find_conflict, read_checkpoint, read_hash},
     protocol::{Item, MAX_PROOF_HEIGHTS},
@@ -32,6 +33,8 @@ pub struct AncestryCheck {
     descendant: (u64, Hash),
     /// The lowest block that is proven to be the snapshot's block or an ancestor of it.
     ancestor: (u64, Hash),
+    /// Present once no peer has served a proof, whose length is limited. Headers then lead down from `ancestor`.
+    ancestor_hashes: Option<AncestorHashes>,
 }
 
 impl AncestryCheck {
@@ -53,7 +56,7 @@ impl AncestryCheck {
             _ => (proof.headers[0].height, proof.headers[0].compute_hash()),
         };
         snapshot.ancestor_hashes.push(descendant.1);
-        Some(Self { snapshot, checkpoint, descendant, ancestor })
+        Some(Self { snapshot, checkpoint, descendant, ancestor, ancestor_hashes: None })
     }
 
     pub fn poll_ancestry(
@@ -64,6 +67,11 @@ impl AncestryCheck {
     ) -> Poll<Ancestry> {
         let end_height = self.ancestor.0;
         while self.descendant.0 < end_height {
+            if let Some(hashes) = &mut self.ancestor_hashes {
+                let is_proven =
+                    ready!(hashes.poll_hash(setup, downloader, self.descendant.0)) == Some(self.descendant.1);
+                return Poll::Ready(if is_proven { Ancestry::Proven } else { Ancestry::Unproven });
+            }
             let first_height = self.descendant.0 + 1;
             let last_height = end_height.min(self.descendant.0 + MAX_PROOF_HEIGHTS);
             let get_priority = |source: &Source| (source.status.stored_height >= last_height).then_some(());
@@ -73,7 +81,10 @@ impl AncestryCheck {
                 ensure!(height >= last_height, "the proof ends at height {height}, expected {last_height}");
                 Ok(proof)
             });
-            let Some(proof) = ready!(polled) else { return Poll::Ready(Ancestry::Unproven) };
+            let Some(proof) = ready!(polled) else {
+                self.ancestor_hashes = Some(AncestorHashes([self.ancestor].into()));
+                continue;
+            };
             if proof.headers[0].parent != self.descendant.1 {
                 let conflict = find_conflict(&setup.genesis, history, &proof.headers[..1], &proof.certificate);
                 return Poll::Ready(conflict.map_or(Ancestry::Unproven, Ancestry::Conflict));

@@ -63,6 +63,10 @@ impl Backfill {
             self.resume_time = now + RETRY_INTERVAL;
             let missing_heights = history.take_missing_heights();
             let heights = missing_heights.clone().and_then(|heights| self.limit_heights(history, downloader, heights));
+            if heights.is_some() && !history.has_archive_space() {
+                self.state = BackfillState::NoSpace;
+                return;
+            }
             self.state = match (missing_heights, &heights) {
                 (None, _) => BackfillState::Complete,
                 // A repair says nothing about the blocks below the first height, and may never succeed.

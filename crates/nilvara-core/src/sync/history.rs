@@ -37,6 +37,11 @@ pub trait History {
         None
     }
 
+    /// Returns whether the disk has space for further old blocks.
+    fn has_archive_space(&self) -> bool {
+        true
+    }
+
     /// Returns whether the file of the block at `height` is missing or unreadable, and no download has replaced the block.
     fn is_block_lost(&self, _height: u64) -> bool {
         false

@@ -6,6 +6,7 @@
 mod ancestor_hashes;
 mod ancestry;
 mod backfill;
+mod client_proofs;
 mod downloader;
 mod epoch_repair;
 mod fork;
@@ -85,6 +86,9 @@ pub enum SyncInput {
     OldCertificate(Certificate),
     /// Adds to [`SyncSetup::confirmed_recoveries`].
     ConfirmRecovery(Hash),
+    /// A verified proof from a client. The node is syncing until it has reached that height, and halts if it has
+    /// another block there.
+    ClientProof(FinalityProof),
 }
 
 pub enum SyncEffect {
@@ -127,6 +131,8 @@ pub enum SyncEffect {
     StartEngine,
     /// A peer's history continues with this verified recovery, which the operator has not confirmed.
     UnconfirmedRecovery(Box<nilvara_types::RecoveryCertificate>),
+    /// Stores this `SyncInput::ClientProof`, and passes it again after a restart.
+    StoreRequiredProof(FinalityProof),
     /// An `Input::Syncing` or an `Input::Conflict`.
     Engine(Input),
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::Hash;
 
 pub const MAX_PIECE_BYTES: u32 = 2 << 20;
-/// The limit on the heights that one proof request covers.
+/// The limit on the heights that one request for a proof or for headers covers.
 pub const MAX_PROOF_HEIGHTS: u64 = 128;
 /// The limit on the headers that lead from a pruned block to a held certificate. They fit into [`MAX_PROOF_BYTES`].
 pub const MAX_PRUNED_PROOF_HEIGHTS: usize = 10_000;
@@ -34,13 +34,15 @@ pub enum Item {
     SnapshotMetadata { height: u64 },
     /// The chunk's bytes.
     SnapshotChunk { height: u64, index: u32 },
+    /// A `Vec<BlockHeader>` of exactly these heights, also of pruned blocks.
+    Headers { first_height: u64, last_height: u64 },
 }
 
 impl Item {
     pub fn get_max_length(self, max_payload_bytes: u64) -> u64 {
         match self {
             Self::Status { .. } => MAX_STATUS_BYTES,
-            Self::Proof { .. } | Self::EpochProof { .. } => MAX_PROOF_BYTES,
+            Self::Proof { .. } | Self::Headers { .. } | Self::EpochProof { .. } => MAX_PROOF_BYTES,
             Self::Block { .. } => max_payload_bytes.saturating_add(MAX_BLOCK_OVERHEAD_BYTES),
             Self::SnapshotMetadata { .. } => MAX_SNAPSHOT_METADATA_BYTES,
             Self::SnapshotChunk { .. } => nilvara_ledger::MAX_CHUNK_BYTES as u64,

@@ -17,6 +17,10 @@ pub fn answer_request(genesis: &Genesis, history: &dyn History, body: &[u8]) -> 
         Item::Status { height } => Some(Piece::from_item(&encode(&read_status(genesis, history, height)), range)),
         Item::Proof { first_height, last_height } => read_range_proof(genesis, history, first_height, last_height)
             .map(|proof| Piece::from_item(&encode(&proof), range)),
+        Item::Headers { first_height, last_height } => (last_height.checked_sub(first_height))
+            .filter(|difference| *difference < MAX_PROOF_HEIGHTS)
+            .and_then(|_| read_headers(history, first_height..last_height.checked_add(1)?))
+            .map(|headers| Piece::from_item(&encode(&headers), range)),
         Item::Block { height } => history.read_block(height, range),
         Item::EpochProof { epoch } => {
             history.read_epoch_proof(epoch).map(|proof| Piece::from_item(&encode(&proof), range))

@@ -13,6 +13,7 @@ use super::{
     ancestor_hashes::AncestorHashes,
     ancestry::{Ancestry, AncestryCheck},
     backfill::Backfill,
+    client_proofs::ClientProofs,
     downloader::Downloader,
     epoch_repair::EpochRepair,
     fork::{GapCheck, check_old_certificate},
@@ -60,6 +61,9 @@ pub struct Synchronizer {
     tick_time: Duration,
     retry_time: Duration,
     old_certificates: Vec<Certificate>,
+    client_proofs: ClientProofs,
+    /// A boundary that the node has followed for a whole signer window. It acts like `required_boundary` once that is reached.
+    pub own_checkpoint_height: u64,
     gap_checks: Vec<GapCheck>,
     /// The result of [`SyncSetup::find_checkpoint_height`].
     checkpoint_height: Option<u64>,
@@ -105,6 +109,8 @@ impl Synchronizer {
             tick_time: Duration::ZERO,
             retry_time: Duration::ZERO,
             old_certificates: Vec::new(),
+            client_proofs: ClientProofs::default(),
+            own_checkpoint_height: 0,
             gap_checks: Vec::new(),
             checkpoint_height: None,
             boundary_height: None,
@@ -138,6 +144,7 @@ impl Synchronizer {
             SyncInput::Applied => self.unapplied_count -= 1,
             SyncInput::OldCertificate(_) if self.old_certificates.len() == MAX_OLD_CERTIFICATES => {}
             SyncInput::OldCertificate(certificate) => self.old_certificates.push(certificate),
+            SyncInput::ClientProof(proof) => self.client_proofs.new_proofs.push(proof),
         }
     }
 
@@ -169,6 +176,7 @@ impl Synchronizer {
             self.tick_time = now + if matches!(self.job, Job::Idle) { IDLE_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
         }
         let mut conflicts = self.survey.poll_queries(&self.setup, history, &mut self.downloader);
+        conflicts.extend(self.client_proofs.poll_conflicts(&self.setup, history, effects));
         conflicts.extend(self.check_old_certificates(history));
         conflicts.into_iter().for_each(|conflict| self.report_conflict(conflict));
         self.survey.compare_heights(&mut self.downloader, own_height);
@@ -192,8 +200,9 @@ impl Synchronizer {
             self.proven_height = self.proven_height.min(own_height);
         }
 
-        let is_syncing =
-            self.checkpoint_height.is_none() || own_height < self.proven_height && !self.is_lag_left_to_engine();
+        let is_syncing = self.checkpoint_height.is_none()
+            || own_height < self.client_proofs.get_required_height()
+            || own_height < self.proven_height && !self.is_lag_left_to_engine();
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
         }
@@ -268,10 +277,11 @@ impl Synchronizer {
         conflicts
     }
 
-    /// The operator's checkpoint overrides the keys of earlier epochs, which may have leaked since.
+    /// A checkpoint overrides the keys of earlier epochs, which may have leaked since.
     /// Until the stored block is known to lead to the checkpoint, it may be on the wrong side, and the node halts.
     fn report_conflict(&mut self, conflict: Conflict) {
-        let checkpoint_height = self.checkpoint_height.or(self.boundary_height.filter(|_| self.leads_to_boundary));
+        let reached_height = self.checkpoint_height.map(|height| height.max(self.own_checkpoint_height));
+        let checkpoint_height = reached_height.or(self.boundary_height.filter(|_| self.leads_to_boundary));
         if conflict.height > checkpoint_height.unwrap_or(0) {
             self.setup.is_halted = true;
             self.downloader.effects.push(SyncEffect::Engine(Input::Conflict(conflict)));

@@ -3,6 +3,7 @@
 mod accounts;
 mod blocks;
 mod currencies;
+mod finality_proofs;
 mod heights;
 mod lanes;
 mod node;
@@ -72,11 +73,14 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(proofs::get_epoch_proof))
         .routes(routes!(proofs::get_state_proof))
         .routes(routes!(proofs::get_checkpoint))
+        .routes(routes!(finality_proofs::get_finality_proof))
+        .routes(routes!(finality_proofs::submit_finality_proof))
         .split_for_parts();
     schema.info.license = None;
     describe_responses(&mut schema);
     router
         .route_layer(map_request_with_state(Arc::new(list_paths_without_query(&schema)), check_empty_query))
+        .route_layer(map_request_with_state(context.clone(), finality_proofs::check_confirmed_history))
         .route("/openapi.json", get(Json(Arc::new(schema))))
         .merge(dashboard::build_router())
         .fallback(async || HttpError::new(ErrorCode::NotFound, "no such route; /openapi.json lists the routes"))

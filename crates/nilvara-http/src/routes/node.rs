@@ -41,6 +41,14 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
             let message = format!("the node is fetching the blocks below height {}", status.first_stored_height);
             Err(HttpError::new(ErrorCode::NotReady, message))
         }
+        None if context.backend.get_backfill_state() == BackfillState::NoSpace => {
+            let message = format!(
+                "data_directory has no space for the blocks below height {}; add space, or let the node prune with \
+                 storage.min_free_bytes or storage.retained_heights",
+                status.first_stored_height
+            );
+            Err(HttpError::new(ErrorCode::NotReady, message))
+        }
         None => Ok(Json(status)),
     }
 }

@@ -70,6 +70,8 @@ pub struct Connection {
     pub writer: FrameWriter,
     pub creation_time: Duration,
     pub last_read_time: Duration,
+    /// The QUIC frames that had been received at `last_read_time`.
+    received_frame_count: u64,
     /// When the pacer releases further datagrams, if it may hold any.
     pub pacing_time: Option<Instant>,
     /// Whether a datagram, a frame or a call has changed the state since the last write. Otherwise an iteration of the
@@ -94,11 +96,22 @@ impl Connection {
             writer,
             creation_time: now,
             last_read_time: now,
+            received_frame_count: 0,
             pacing_time,
             is_active: true,
             timeout,
             has_unread_events,
             reader,
+        }
+    }
+
+    /// Advances `last_read_time` if QUIC has accepted a frame since the last call. A datagram alone proves nothing: QUIC
+    /// discards one that is forged, replayed, or from an address to which the link cannot migrate.
+    pub fn update_read_time(&mut self, now: Duration) {
+        let frames = self.quic.stats().frame_rx;
+        let frame_count = frames.acks + frames.ping + frames.stream;
+        if std::mem::replace(&mut self.received_frame_count, frame_count) != frame_count {
+            self.last_read_time = self.last_read_time.max(now);
         }
     }
 

@@ -26,7 +26,7 @@ use streams::ReadBuffers;
 
 use crate::{AddressScope, Channel, ControlFrame, Frame, Protocol, Statistics, is_valid_address};
 
-/// A link that receives nothing for this long is closed. It outlasts a sudden delay of 5 s.
+/// A link that receives no valid packet for this long is closed. It outlasts a sudden delay of 5 s.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Outlasts the three messages of a handshake at a delay of 5 s.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(18);
@@ -129,7 +129,6 @@ impl Transport {
             let response = match self.endpoint.handle(instant, source, local_ip, None, bytes, &mut self.buffer) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                     if let Some(connection) = self.connections.get_mut(&handle) {
-                        connection.last_read_time = connection.last_read_time.max(now);
                         connection.is_active = true;
                         connection.quic.handle_event(event);
                     }
@@ -298,6 +297,7 @@ impl Transport {
     fn check_timeouts(&mut self, now: Duration, protocol: &mut Protocol) {
         let (instant, is_contended) = (self.start_time + now, self.list_handshakes(false).count() >= MAX_HANDSHAKES);
         for connection in self.connections.values_mut() {
+            connection.update_read_time(now);
             let is_shortened = is_contended && connection.dialed_address.is_none();
             let timeout = if is_shortened { CONTENDED_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
             if matches!(connection.phase, Phase::Handshake | Phase::Probing)

@@ -78,6 +78,7 @@ impl Cluster {
                 unreachable!("a simulated node requires no boundary")
             }
             SyncEffect::UnconfirmedRecovery(_) => unreachable!("no simulated operator approves a recovery"),
+            SyncEffect::StoreRequiredProof(_) => unreachable!("a simulated client submits no proof"),
             SyncEffect::Engine(input) => self.handle_input(index, input),
             SyncEffect::StoreBatch(batch) => {
                 let blocks = Vec::from_iter(batch.blocks.into_iter().map(|(executed, _)| executed.block));

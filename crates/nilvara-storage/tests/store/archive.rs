@@ -452,36 +452,45 @@ fn the_replaced_end_of_a_missing_segment_is_not_lost() {
     assert!(store.create_reader().read_finality_proof(2).unwrap().into_option().is_some());
 }
 
-/// Returns whether a joiner requests old blocks after `set_limit` has put 60% of the free space into its options.
-fn is_backfill_requested(has_pruned: bool, set_limit: fn(&mut StoreOptions, u64)) -> bool {
-    let mut fixture = Fixture::new(80, 6, SMALL_FILES);
+/// Returns 60% of the free space.
+fn compute_large_byte_count() -> u64 {
+    nilvara_storage::read_available_bytes(&std::env::temp_dir()).unwrap() / 10 * 6
+}
+
+fn open_joiner(options: StoreOptions) -> (Fixture, nilvara_storage::Store) {
+    let fixture = Fixture::new(80, 6, options);
     let (mut store, _) = fixture.open_store().unwrap();
     fixture.install_snapshot(&mut store, 40, 2).and_then(|()| fixture.commit_heights(&mut store, 41..=80)).unwrap();
-    if has_pruned {
-        while fetch_missing_range(&fixture, &store.create_reader()).is_some() {}
-        store.prune_below(21).unwrap();
-    }
-    drop(store);
-    set_limit(&mut fixture.options, nilvara_storage::read_available_bytes(&std::env::temp_dir()).unwrap() / 10 * 6);
-    fixture.open_store().unwrap().0.create_reader().take_missing_heights().is_some()
+    (fixture, store)
 }
 
 #[test]
-fn only_a_node_that_has_pruned_pauses_the_backfill_below_twice_min_free_bytes() {
-    assert!(is_backfill_requested(false, |options, bytes| options.min_free_bytes = bytes));
-    assert!(!is_backfill_requested(true, |options, bytes| options.min_free_bytes = bytes));
-    assert!(is_backfill_requested(true, |options, bytes| options.min_free_bytes = bytes / 3));
+fn a_node_fetches_old_blocks_except_those_that_it_has_pruned_for_space() {
+    let (fixture, mut store) = open_joiner(StoreOptions { min_free_bytes: u64::MAX, ..SMALL_FILES });
+    let reader = store.create_reader();
+    assert_eq!(fetch_missing_range(&fixture, &reader), Some(21..=40));
+    assert_eq!(fetch_missing_range(&fixture, &reader), Some(1..=20));
+    store.prune_history().unwrap();
+    assert_eq!((reader.get_first_contiguous_height(), reader.take_missing_heights()), (21, None));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_node_within_twice_reserved_bytes_of_its_limit_fetches_old_blocks_that_fit() {
-    let is_requested = is_backfill_requested(false, |options, bytes| options.reserved_bytes = bytes);
-    assert!(is_requested, "known issue: the paused backfill counts as complete, so the node is ready");
+    let (fixture, store) = open_joiner(StoreOptions { reserved_bytes: compute_large_byte_count(), ..SMALL_FILES });
+    while fetch_missing_range(&fixture, &store.create_reader()).is_some() {}
+    assert_complete(&fixture, &store.create_reader(), 80);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn old_blocks_that_do_not_fit_stay_missing() {
+    let (fixture, store) = open_joiner(StoreOptions { reserved_bytes: u64::MAX, ..SMALL_FILES });
+    let reader = store.create_reader();
+    let writer = ArchiveWriter::new(reader.clone(), reader.take_missing_heights().unwrap()).unwrap();
+    assert!(writer.append_batch(create_batch(&fixture, 21)).is_err_and(|error| error.is_out_of_space()));
+    assert!(reader.check_archive_space().is_err() && reader.take_missing_heights().is_some());
+}
+
+#[test]
 fn a_node_that_has_pruned_only_by_age_fetches_its_retained_heights() {
     let mut fixture = Fixture::new(80, 6, SMALL_FILES);
     fixture.options.retained_heights = Some(40);
@@ -491,7 +500,22 @@ fn a_node_that_has_pruned_only_by_age_fetches_its_retained_heights() {
     store.prune_history().unwrap();
     assert!(store.create_reader().take_missing_heights().is_some());
     drop(store);
-    fixture.options.min_free_bytes = nilvara_storage::read_available_bytes(&std::env::temp_dir()).unwrap() / 10 * 6;
-    let missing_heights = fixture.open_store().unwrap().0.create_reader().take_missing_heights();
-    assert!(missing_heights.is_some(), "known issue: pruning by age counts as pruning for space");
+    fixture.options.min_free_bytes = compute_large_byte_count();
+    assert_eq!(fixture.open_store().unwrap().0.create_reader().take_missing_heights(), Some(41..=60));
+}
+
+#[test]
+fn any_old_segment_that_is_lost_with_its_heights_file_is_fetched() {
+    for index in 0..3 {
+        let fixture = Fixture::new(40, 6, SMALL_FILES);
+        fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=40).unwrap();
+        for extension in ["log", "heights"] {
+            fs::remove_file(&fixture.list_files("log", extension)[index]).unwrap();
+        }
+        let (store, recovered) = fixture.open_store().unwrap();
+        let reader = store.create_reader();
+        assert!(recovered.stored_height == 40 && reader.get_first_contiguous_height() > 1);
+        while fetch_missing_range(&fixture, &reader).is_some() {}
+        assert_complete(&fixture, &reader, 40);
+    }
 }

@@ -309,5 +309,9 @@ fn the_loss_of_the_segments_above_a_compacted_one_is_detected() {
     let fixture = create_uncompacted_store(60);
     wait_for_compaction(&fixture, &mut fixture.open_store().unwrap().0);
     fixture.list_files("log", "log")[1..].iter().for_each(|path| fs::remove_file(path).unwrap());
-    assert!(matches!(fixture.open_store(), Err(nilvara_storage::StorageError::MissingSegment { number: 1, .. })));
+    let (mut store, recovered) = fixture.open_store().unwrap();
+    assert!(!recovered.is_disk_trusted && (1..60).contains(&recovered.stored_height));
+    assert_eq!(recovered.final_block.0, 0);
+    commit_signed_heights(&fixture, &mut store, recovered.stored_height + 1..=60);
+    check_heights(&fixture, &store.create_reader(), 1..=60);
 }

@@ -1,4 +1,4 @@
-//! After any change of one file, the store returns an error or the data that was written.
+//! After any change of one file, the store returns an error, the data that was written, or an untrusted prefix of it.
 
 use std::fs;
 
@@ -13,9 +13,10 @@ const ITERATION_DIVISOR: usize = 20;
 
 fn check_store(fixture: &Fixture) -> Result<()> {
     let (store, recovered) = fixture.open_store()?;
-    assert_eq!((recovered.stored_height, recovered.signing_state), (FINAL_HEIGHT, Some(b"state".into())));
+    let stored_height = if recovered.is_disk_trusted { FINAL_HEIGHT } else { recovered.stored_height };
+    assert_eq!((recovered.stored_height, recovered.signing_state), (stored_height, Some(b"state".into())));
     let reader = store.create_reader();
-    for height in 1..=FINAL_HEIGHT {
+    for height in 1..=stored_height {
         let expected = fixture.get_block(height);
         assert_eq!(reader.read_executed_block(height)?, Lookup::Found((expected.clone(), create_risk(height))));
         assert_eq!(reader.read_finality_proof(height)?, Lookup::Found(fixture.create_proof(height)));
@@ -24,7 +25,8 @@ fn check_store(fixture: &Fixture) -> Result<()> {
             assert_eq!(&found.unwrap().transaction, transaction);
         }
     }
-    assert_eq!(reader.read_epoch_proof(0)?.unwrap().finality, fixture.create_proof(EPOCH_LENGTH));
+    let expected_proof = (stored_height >= EPOCH_LENGTH).then(|| fixture.create_proof(EPOCH_LENGTH));
+    assert_eq!(reader.read_epoch_proof(0)?.map(|proof| proof.finality), expected_proof);
     // Opening the store deletes a snapshot whose record headers are damaged.
     let Some(snapshot) = reader.get_latest_snapshot() else { return Ok(()) };
     assert_eq!(snapshot.read_metadata()?, fixture.create_metadata(FINAL_HEIGHT));
@@ -43,6 +45,7 @@ fn a_mutated_file_gives_an_error_or_the_written_data() {
     store.write_snapshot(fixture.create_metadata(FINAL_HEIGHT), create_chunks(FINAL_HEIGHT).into_iter()).unwrap();
     drop(store);
     check_store(&fixture).unwrap();
+    assert!(fixture.open_store().unwrap().1.is_disk_trusted);
 
     let kinds = [("log", "log"), ("log", "heights"), ("index", "run"), ("epochs", "proof"), ("snapshots", "snapshot")];
     let list_paths = || kinds.iter().flat_map(|(subdirectory, extension)| fixture.list_files(subdirectory, extension));

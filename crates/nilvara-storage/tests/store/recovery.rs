@@ -19,7 +19,10 @@ struct CommitImages {
 
 impl CommitImages {
     fn new(transaction_count: u32) -> Self {
-        let fixture = Fixture::new(3, transaction_count, StoreOptions::default());
+        // Thousands of images are opened, and each costs several fsyncs on a disk.
+        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let mut fixture = Fixture::new(3, transaction_count, StoreOptions::default());
+        fixture.directory = directory;
         let (mut store, _) = fixture.open_store().unwrap();
         let path = fixture.list_files("log", "log").remove(0);
         let [first, second] = [1, 2].map(|height| {
@@ -45,14 +48,19 @@ impl CommitImages {
         store
     }
 
-    fn assert_corruption_reported(&self, image: &[u8], damaged_offset: usize) {
+    /// Checks that the store opens untrusted with an intact prefix, which it returns, and that the damaged file stays unchanged.
+    fn repair_image(&self, image: &[u8]) -> u64 {
+        fs::remove_dir_all(self.path.parent().unwrap())
+            .and_then(|()| fs::create_dir(self.path.parent().unwrap()))
+            .unwrap();
         fs::write(&self.path, image).unwrap();
-        let Err(StorageError::Corrupt { path, offset, .. }) = self.fixture.open_store() else {
-            panic!("damage at offset {damaged_offset} was not reported");
-        };
-        assert_eq!(path, self.path);
-        assert!((offset..offset + 1028).contains(&(damaged_offset as u64)), "{offset} for {damaged_offset}");
-        assert_eq!(fs::read(&self.path).unwrap(), image, "a refused segment must not be modified");
+        let (store, recovered) = self.fixture.open_store().unwrap();
+        assert!(!recovered.is_disk_trusted);
+        self.fixture.assert_held(&store.create_reader(), 1..=recovered.stored_height);
+        let moved_paths = fs::read_dir(self.path.with_file_name("damaged")).into_iter().flatten();
+        let moved_path = moved_paths.map(|entry| entry.unwrap().path().join(self.path.file_name().unwrap())).next();
+        assert_eq!(fs::read(moved_path.as_ref().unwrap_or(&self.path)).unwrap(), image);
+        recovered.stored_height
     }
 }
 
@@ -104,17 +112,17 @@ fn one_torn_watermark_slot_loses_nothing() {
         both_torn[slot_offset] ^= 1;
         images.recover_image(&image, 2);
     }
-    images.assert_corruption_reported(&both_torn, 0);
+    assert_eq!(images.repair_image(&both_torn), 2);
 }
 
 #[test]
-fn bit_flip_or_truncation_at_any_synced_byte_names_file_and_offset() {
+fn bit_flip_or_truncation_at_any_synced_byte_leaves_an_untrusted_prefix() {
     let images = CommitImages::new(1);
     for offset in FIRST_RECORD_OFFSET..images.second.len() {
         let mut image = images.second.clone();
         image[offset] ^= 1 << (offset % 8);
-        images.assert_corruption_reported(&image, offset);
-        images.assert_corruption_reported(&image[..offset], offset);
+        let expected_height = u64::from(offset >= images.first.len());
+        assert_eq!([images.repair_image(&image), images.repair_image(&image[..offset])], [expected_height; 2]);
     }
 }
 
@@ -132,21 +140,6 @@ fn corruption_in_a_sealed_segment_is_reported_by_the_read() {
         matches!(reader.read_block_bytes(1, 0..10), Err(StorageError::Corrupt { path, .. }) if path == segment_path)
     );
     fixture.assert_held(&reader, 2..=12);
-}
-
-#[test]
-fn any_missing_segment_without_a_heights_file_is_an_error() {
-    let fixture = Fixture::new(12, 6, SMALL_FILES);
-    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
-    let paths = fixture.list_files("log", "log");
-    assert!(paths.len() >= 3);
-    for (expected, path) in (0..).zip(paths) {
-        fs::rename(&path, fixture.path().join("moved")).unwrap();
-        // The last segment has none.
-        fs::remove_file(path.with_extension("heights")).ok();
-        assert!(matches!(fixture.open_store(), Err(StorageError::MissingSegment { number, .. }) if number == expected));
-        fs::rename(fixture.path().join("moved"), &path).unwrap();
-    }
 }
 
 #[test]
@@ -257,18 +250,6 @@ fn directory_is_locked_and_bound_to_one_network_and_format() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_store_without_an_old_segment_and_its_heights_file_opens_for_repair() {
-    let fixture = Fixture::new(12, 6, SMALL_FILES);
-    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
-    for extension in ["log", "heights"] {
-        fs::remove_file(&fixture.list_files("log", extension)[0]).unwrap();
-    }
-    assert!(fixture.open_store().is_ok(), "known issue: a missing segment needs an operator");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_pruned_store_without_its_pruning_file_opens_for_repair() {
     let fixture = Fixture::new(30, 6, SMALL_FILES);
     let (mut store, _) = fixture.open_store().unwrap();
@@ -282,27 +263,66 @@ fn a_pruned_store_without_its_pruning_file_opens_for_repair() {
     wait_until(|| !first_path.exists());
     drop((store, reader));
     fs::remove_file(fixture.path().join("log/pruned")).unwrap();
-    assert!(fixture.open_store().is_ok(), "known issue: the pruned segments look lost");
+    let (store, recovered) = fixture.open_store().unwrap();
+    assert_eq!(recovered.stored_height, 30);
+    fixture.assert_held(&store.create_reader(), 20..=30);
+    assert!((2..=20).contains(&store.create_reader().get_first_contiguous_height()));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_store_with_damage_in_its_newest_block_opens_for_repair() {
-    let CommitImages { fixture, path, first, mut second } = CommitImages::new(1);
-    second[first.len()] ^= 1;
-    fs::write(path, second).unwrap();
-    assert!(fixture.open_store().is_ok(), "known issue: a damaged last segment needs an operator");
-}
-
-#[test]
-fn heights_files_do_not_replace_the_newest_segments() {
-    let fixture = Fixture::new(12, 6, SMALL_FILES);
-    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
-    for (expected, path) in fixture.list_files("log", "log").into_iter().enumerate().rev() {
-        fs::remove_file(path).unwrap();
-        let result = fixture.open_store();
-        assert!(matches!(result, Err(StorageError::MissingSegment { number, .. }) if number == expected as u64));
+fn the_loss_of_a_reported_block_without_a_signature_ends_the_trust() {
+    let fixture = Fixture::new(3, 1, StoreOptions::default());
+    let (mut store, _) = fixture.open_store().unwrap();
+    store.append_signing_state(b"signed").and_then(|()| fixture.commit_heights(&mut store, 1..=2)).unwrap();
+    drop(store);
+    assert!(fixture.open_store().unwrap().1.is_disk_trusted);
+    let path = fixture.list_files("log", "log").remove(0);
+    let image = fs::read(&path).unwrap();
+    fs::write(&path, &image[..image.len() - 1]).unwrap();
+    for expected_height in [1, 3] {
+        let (mut store, recovered) = fixture.open_store().unwrap();
+        assert_eq!((recovered.stored_height, recovered.is_disk_trusted), (expected_height, false));
+        fixture.commit_heights(&mut store, 2..=3).unwrap();
+        fixture.assert_held(&store.create_reader(), 1..=3);
     }
+}
+
+#[test]
+fn a_log_without_any_number_of_its_newest_segments_continues_untrusted() {
+    for lost_count in 1.. {
+        let fixture = Fixture::new(12, 6, SMALL_FILES);
+        let (mut store, _) = fixture.open_store().unwrap();
+        store.append_signing_state(b"signed").and_then(|()| fixture.commit_heights(&mut store, 1..=12)).unwrap();
+        drop(store);
+        let paths = fixture.list_files("log", "log");
+        let Some(kept_count) = paths.len().checked_sub(lost_count) else { return };
+        paths[kept_count..].iter().try_for_each(fs::remove_file).unwrap();
+        let (mut store, recovered) = fixture.open_store().unwrap();
+        assert!(!recovered.is_disk_trusted);
+        assert_eq!(recovered.stored_height == 0, kept_count == 0);
+        fixture.commit_heights(&mut store, 1..=12).unwrap();
+        drop(store);
+        fixture.assert_held(&fixture.open_store().unwrap().0.create_reader(), 1..=12);
+    }
+}
+
+#[test]
+fn a_directory_that_replaces_an_open_one_is_not_changed() {
+    let (fixture, volume) = (Fixture::new(30, 6, SMALL_FILES), Fixture::new(30, 6, SMALL_FILES));
+    volume.commit_heights(&mut volume.open_store().unwrap().0, 1..=30).unwrap();
+    let read_files = |fixture: &Fixture| {
+        let paths = [("log", "log"), ("log", "heights"), ("index", "run"), ("snapshots", "snapshot")];
+        let paths = paths.into_iter().flat_map(|(directory, extension)| fixture.list_files(directory, extension));
+        Vec::from_iter(paths.map(|path| fs::read(path).unwrap()))
+    };
+    let (expected_files, (mut store, _)) = (read_files(&volume), fixture.open_store().unwrap());
+    let hidden_directory = tempfile::tempdir().unwrap();
+    fs::rename(fixture.path(), hidden_directory.path())
+        .and_then(|()| fs::rename(volume.path(), fixture.path()))
+        .unwrap();
+    assert!(matches!(fixture.commit_heights(&mut store, 1..=30), Err(StorageError::Replaced(_))));
+    drop(store);
+    assert!(read_files(&fixture) == expected_files);
 }
 
 #[test]

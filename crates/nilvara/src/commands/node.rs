@@ -43,6 +43,7 @@ pub fn run(
         .with_writer(writer.clone())
         .with_ansi(std::io::stderr().is_terminal())
         .init();
+    ignore_hangup()?;
     let config = edit_config(NodeConfig::read(&arguments.config)?);
     if let Err(error) = nilvara_node::run_node(config.clone(), create_engine, action_hook) {
         if error.is::<RestartRequest>() {
@@ -68,6 +69,13 @@ pub fn run(
         std::process::exit(1);
     }
     Ok(())
+}
+
+/// A node has nothing to reload, and a service manager would count its death by SIGHUP as a clean exit.
+#[tokio::main(flavor = "current_thread")]
+async fn ignore_hangup() -> std::io::Result<()> {
+    // Tokio keeps the handler for the life of the process.
+    signal(SignalKind::hangup()).map(drop)
 }
 
 fn has_restart_space(config: &NodeConfig) -> anyhow::Result<bool> {

@@ -157,6 +157,7 @@ impl<'a> Driver<'a> {
                 self.unresolved_conflict_heights.retain(|height| *height > checkpoint_height)
             }
             SyncEffect::UnconfirmedRecovery(_) => unreachable!("no test history has a recovery"),
+            SyncEffect::StoreRequiredProof(_) => {}
             SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
             SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),
             SyncEffect::Engine(Input::Conflict(conflict)) => {

@@ -369,7 +369,6 @@ fn the_backfill_state_is_failing_while_a_peer_withholds_the_blocks_that_it_claim
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_node_catches_up_with_peers_that_have_pruned_over_10000_heights_of_its_epoch() {
     let empty = TestHistory::new(10_400, 16, 1);
     let mut source = empty.clone().with_blocks(10_450, None);
@@ -379,8 +378,22 @@ fn a_node_catches_up_with_peers_that_have_pruned_over_10000_heights_of_its_epoch
             Driver::new(empty.clone().with_blocks(height, None), vec![create_honest_peer(&source)], |_| ());
         driver.run_until(60, |driver| driver.history.get_stored_height() == 10_450)
     });
-    assert!(late);
-    assert!(early, "known issue: no peer serves over 10,000 pruned headers");
+    assert!(late && early);
+    let rival = empty.with_blocks(20, Some(20));
+    let mut driver = Driver::new(rival, vec![create_honest_peer(&source)], |_| ());
+    assert!(!driver.run_until(30, |driver| driver.history.get_stored_height() > 20));
+}
+
+#[test]
+fn the_backfill_waits_for_space_without_counting_as_complete() {
+    let source = TestHistory { fetches_old_blocks: true, ..TestHistory::new(50, 16, 1) }.with_blocks(120, None);
+    let mut own = TestHistory { has_archive_space: false, ..source.clone() };
+    own.prune_below(101);
+    let mut driver = Driver::new(own, vec![create_honest_peer(&source)], |_| ());
+    driver.run_until(60, |_| false);
+    assert_eq!(driver.synchronizer.get_backfill_state(), nilvara_types::BackfillState::NoSpace);
+    driver.history.has_archive_space = true;
+    assert!(driver.run_until(120, |driver| driver.history.get_first_height() == 1));
 }
 
 /// Returns a complete history of 30 blocks, and a copy that has lost the blocks 5 to 14.
@@ -560,15 +573,26 @@ fn every_decodable_request_gets_a_response() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_fork_by_the_keys_of_a_past_epoch_does_not_halt_a_node_without_a_checkpoint() {
+fn a_fork_by_the_keys_of_a_past_epoch_halts_a_node_only_above_its_own_checkpoint() {
     let (mut own, rival) = (build_history(20), build_history(0).with_blocks(2, Some(2)));
     // In the stored tables, the key that signs `rival` has no weight after epoch 0.
     let new_key = nilvara_types::SecretKey::derive_insecure("replacement", 0).public_key();
     own.epoch_proofs.iter_mut().for_each(|proof| proof.next_table.signers[0].key = new_key);
-    let mut driver = Driver::new(own, vec![create_honest_peer(&rival)], |_| ());
-    driver.run_until(10, |_| false);
-    assert!(driver.conflicts.is_empty(), "known issue: a key without weight halts the node");
+    for (checkpoint_height, is_halted) in [(0, true), (3, false)] {
+        let mut driver = Driver::new(own.clone(), vec![create_honest_peer(&rival)], |_| ());
+        driver.synchronizer.own_checkpoint_height = checkpoint_height;
+        assert_eq!(driver.run_until(10, |driver| !driver.conflicts.is_empty()), is_halted);
+    }
+}
+
+#[test]
+fn a_node_without_peers_is_syncing_below_the_proof_of_a_client_and_halts_on_a_rival() {
+    let mut driver = Driver::new(build_history(4), Vec::new(), |_| ());
+    driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(build_history(6).proofs[&6].clone()));
+    driver.run_until(600, |_| false);
+    assert_eq!((&driver.syncing_changes[..], driver.conflicts.len()), (&[true][..], 0));
+    driver.history = build_history(0).with_blocks(6, Some(5));
+    assert!(driver.run_until(601, |driver| !driver.conflicts.is_empty()));
 }
 
 #[test]

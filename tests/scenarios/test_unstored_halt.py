@@ -1,7 +1,6 @@
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
 from forks import assert_not_final, connect_rival, create_fork, freeze_volume, restart_without_peers
 from founded_network import fetch_json
 from volumes import mount_new_volume, requires_root
@@ -10,7 +9,6 @@ from devnet import wait_until
 
 
 @requires_root
-@pytest.mark.xfail(reason="a disk that accepts no write keeps no trace of the conflict")
 def test_withdrawn_outcome_stays_withdrawn_after_a_kill_before_the_fsync(tmp_path: Path) -> None:
     with ExitStack() as stack:
         volume = tmp_path / "devnet/nodes/0"

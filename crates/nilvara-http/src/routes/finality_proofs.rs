@@ -1,0 +1,109 @@
+//! Compares the node's history with a final block that a client remembers. See `journal/rollbacks.md`.
+
+use axum::{
+    Json,
+    extract::{MatchedPath, Request, State},
+};
+use nilvara_api::{
+    Encoded, ErrorResponse, FinalityProofSubmission, FinalityProofView, HistoryComparison, HistoryRelation,
+};
+use nilvara_storage::StoreReader;
+use nilvara_types::{Checkpoint, FinalityProof, Hash, ProofError};
+
+use super::SharedContext;
+use crate::{
+    context::{Context, Pool},
+    error::{HttpError, Result},
+    extract::{Path, RequestBody},
+};
+
+/// The routes that state no outcome.
+const NODE_STATE_PATHS: [&str; 6] =
+    ["/v1/status", "/v1/ready", "/v1/network", "/v1/consensus", "/v1/finality-proofs", "/metrics"];
+
+/// Refuses every other route while the node's stored outcomes may have been withdrawn.
+pub async fn check_confirmed_history(
+    State(context): SharedContext,
+    path: MatchedPath,
+    request: Request,
+) -> Result<Request> {
+    if !NODE_STATE_PATHS.contains(&path.as_str()) && context.backend.is_history_unconfirmed() {
+        return Err(context.create_unavailable_error());
+    }
+    Ok(request)
+}
+
+/// Proves a block final to anyone who trusts the checkpoint of its epoch.
+#[utoipa::path(get, path = "/v1/blocks/{height}/proof", params(("height" = u64, Path)), responses(
+    (status = OK, body = FinalityProofView),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_finality_proof(
+    State(context): SharedContext,
+    Path(height): Path<u64>,
+) -> Result<Json<FinalityProofView>> {
+    let read_proof = move |context: &Context| context.read_final(height, StoreReader::read_finality_proof);
+    let proof = context.run_blocking(Pool::PointReads, read_proof).await?;
+    Ok(Json(FinalityProofView { height, hash: proof.headers[0].compute_hash(), proof: Encoded(proof) }))
+}
+
+/// Compares the history with a proven block. A node that lacks the block stops signing, and one with a rival halts.
+#[utoipa::path(post, path = "/v1/finality-proofs", request_body = FinalityProofSubmission, responses(
+    (status = OK, body = HistoryComparison),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn submit_finality_proof(
+    State(context): SharedContext,
+    body: RequestBody,
+) -> Result<Json<HistoryComparison>> {
+    let FinalityProofSubmission { proof: Encoded(proof) } = body.parse_json()?;
+    let relation = context.run_blocking(Pool::PointReads, move |context| compare_history(context, proof)).await?;
+    Ok(Json(HistoryComparison { relation }))
+}
+
+fn read_own_hash(store: &StoreReader, height: u64) -> Result<Option<Hash>> {
+    let header = match store.read_header(height)?.into_option() {
+        None if height <= store.get_stored_height() => store.read_pruned_headers(height)?.into_iter().next(),
+        header => header,
+    };
+    Ok(header.map(|header| header.compute_hash()))
+}
+
+/// Returns `None` if the store has not reached `epoch`.
+fn read_checkpoint(context: &Context, epoch: u64) -> Result<Option<Checkpoint>> {
+    let checkpoint = Checkpoint::from_genesis(context.backend.genesis());
+    let Some(closed_epoch) = epoch.checked_sub(1) else { return Ok(Some(checkpoint)) };
+    Ok(context.backend.store().read_epoch_proof(closed_epoch)?.map(|proof| Checkpoint {
+        epoch,
+        boundary: proof.finality.headers[0].compute_hash(),
+        table: proof.next_table,
+        ..checkpoint
+    }))
+}
+
+fn compare_history(context: &Context, proof: FinalityProof) -> Result<HistoryRelation> {
+    let (store, statement) = (context.backend.store(), proof.certificate.statement);
+    let Some(checkpoint) = read_checkpoint(context, statement.epoch)? else { return Ok(HistoryRelation::Unverifiable) };
+    if !proof.starts_at_boundary(checkpoint.boundary) {
+        return Ok(HistoryRelation::Conflict);
+    }
+    let create_error = |error| HttpError::from_malformed(format!("proof is invalid: {error}"));
+    let header = checkpoint.check_finality_headers(&proof).map_err(create_error)?;
+    let is_own_block = read_own_hash(store, header.height)?.map(|hash| hash == header.compute_hash());
+    let is_stored = header.height <= store.get_stored_height();
+    let relation = match is_own_block {
+        Some(true) if context.is_withdrawn(header.height) => return Ok(HistoryRelation::Conflict),
+        // The node's own block needs no verification, so the usual request is cheap.
+        Some(true) if header.height <= context.get_final_height() => return Ok(HistoryRelation::Contains),
+        Some(true) => return Ok(HistoryRelation::Behind),
+        Some(false) => HistoryRelation::Conflict,
+        None if is_stored => HistoryRelation::Unverifiable,
+        None => HistoryRelation::Behind,
+    };
+    match checkpoint.verify_finality(&proof) {
+        Err(ProofError::Recovery(_)) => return Ok(HistoryRelation::Unverifiable),
+        result => result.map_err(create_error)?,
+    };
+    context.backend.submit_finality_proof(proof);
+    Ok(relation)
+}
