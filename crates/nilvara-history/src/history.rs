@@ -1,5 +1,7 @@
 //! A history in memory, with every string interned.
 
+use std::ops::Range;
+
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 
@@ -37,6 +39,7 @@ pub struct History {
     /// Keyed by transaction id.
     pub transactions: IndexMap<Box<str>, Transaction, RandomState>,
     pub answers: Vec<Answer>,
+    pub payment_answers: Vec<PaymentAnswer>,
     pub blocks: Vec<Block>,
     pub claims: Vec<FinalClaim>,
     pub height_reads: Vec<HeightRead>,
@@ -57,6 +60,10 @@ impl History {
     /// Format version 1 has no policies, reserves, supplies or cancellations.
     pub fn has_account_details(&self) -> bool {
         self.header.version > 1
+    }
+
+    pub fn has_payment_ids(&self) -> bool {
+        self.header.version > 2
     }
 
     /// Returns `None` unless `asset` is `CODE:ISSUER`, with an issuer that the history names elsewhere too.
@@ -111,8 +118,8 @@ pub struct Transaction {
     pub signing_time_us: Option<u64>,
     /// The earliest `request_time_us` of its submissions, or `u64::MAX` if there is none.
     pub first_submission_time_us: u64,
-    pub slot: Slot,
-    pub expiry_height: u64,
+    pub sender: Symbol,
+    pub kind: TransactionKind,
     pub fee: u64,
     pub transfers: Box<[Transfer]>,
     pub byte_count: u32,
@@ -121,7 +128,62 @@ pub struct Transaction {
     pub details: Option<Box<TransactionDetails>>,
 }
 
+pub enum TransactionKind {
+    Plain { slot: Slot, expiry_height: u64 },
+    Batch(Box<Batch>),
+}
+
+pub struct Batch {
+    pub checked_height: u64,
+    pub fee_payer: Option<Symbol>,
+    pub fee_payer_signers: Vec<Symbol>,
+    pub is_atomic: bool,
+    pub is_long_lived: bool,
+    pub payments: Box<[Payment]>,
+}
+
+/// A sender and a payment id.
+pub type PaymentKey = (Symbol, u128);
+
+pub struct Payment {
+    pub id: u128,
+    pub deadline_ms: Option<u64>,
+    pub action: Action,
+}
+
+pub enum Action {
+    /// The indexes in [`Transaction::transfers`]: one for a transfer, and two for an exchange.
+    Legs(Range<usize>),
+    SetPolicy(Policy<Symbol>),
+    Cancel,
+    Close,
+    Retain {
+        key: PaymentKey,
+        duration_seconds: u32,
+    },
+}
+
+/// What a node said about one payment id.
+pub struct PaymentAnswer {
+    pub line: u64,
+    pub node: usize,
+    pub key: PaymentKey,
+    pub checked_height: u64,
+    pub status: Symbol,
+    pub transaction_id: Option<Box<str>>,
+    /// Of the outcome.
+    pub height: Option<u64>,
+}
+
 impl Transaction {
+    pub fn find_slot(&self) -> Option<Slot> {
+        if let TransactionKind::Plain { slot, .. } = self.kind { Some(slot) } else { None }
+    }
+
+    pub fn as_batch(&self) -> Option<&Batch> {
+        if let TransactionKind::Batch(batch) = &self.kind { Some(batch) } else { None }
+    }
+
     pub fn get_details(&self) -> &TransactionDetails {
         self.details.as_deref().unwrap_or(&NO_DETAILS)
     }
@@ -172,6 +234,8 @@ pub enum ExecutionResult {
     OfferConsumed,
     GuardConflict,
     StateFull,
+    /// A skipped payment of a batch.
+    Duplicate,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -210,9 +274,12 @@ pub struct Block {
     pub hash: Symbol,
     pub parent_hash: Symbol,
     pub version: u8,
+    pub timestamp_ms: u64,
     /// Pairs of miner and vote count.
     pub rewards: Vec<(Symbol, u32)>,
     pub entries: Vec<(TransactionIndex, ExecutionResult)>,
+    /// For each of `entries`, the result of each payment. Empty for a plain transaction.
+    pub payment_results: Vec<Box<[ExecutionResult]>>,
 }
 
 /// A node's statement, in a record of any type, that a block is final.

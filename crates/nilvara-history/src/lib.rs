@@ -8,6 +8,7 @@ mod checks {
     pub mod chain;
     pub mod halting;
     pub mod monotonicity;
+    pub mod payments;
     pub mod replay;
     pub mod slots;
     pub mod withholding;
@@ -16,6 +17,7 @@ mod history;
 mod reader;
 mod record;
 mod replay {
+    pub mod batches;
     pub mod execution;
     pub mod state;
 }
@@ -25,7 +27,7 @@ use std::io::BufRead;
 
 use anyhow::Result;
 
-use crate::checks::{answers, chain, halting, monotonicity, slots, withholding};
+use crate::checks::{answers, chain, halting, monotonicity, payments, slots, withholding};
 pub use crate::report::{Check, Report, Verdict};
 
 /// Facts about the run that a client history does not record.
@@ -50,6 +52,9 @@ pub fn check_history(input: impl BufRead, options: &CheckOptions) -> Result<Repo
     ];
     checks.extend(checks::replay::check_replay(&history, &chain));
     checks.extend(history.has_account_details().then(|| slots::check_cancellations(&history)));
+    if history.has_payment_ids() {
+        checks.extend(payments::check_payments(&history, &chain));
+    }
     checks.extend(monotonicity::check_monotonicity(&history, &chain, options));
     checks.extend([
         withholding,

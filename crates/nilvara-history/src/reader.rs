@@ -5,15 +5,16 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::history::{
-    AccountBalances, AccountDetails, Answer, BalanceRead, Block, ExecutionResult, FinalClaim, Halt, HeightRead,
-    History, NO_DETAILS, Outcome, Position, Slot, State, SupplyRead, Symbol, Transaction, TransactionDetails,
-    TransactionIndex, Transfer,
+    AccountBalances, AccountDetails, Action, Answer, BalanceRead, Batch, Block, ExecutionResult, FinalClaim, Halt,
+    HeightRead, History, NO_DETAILS, Outcome, Payment, PaymentAnswer, Position, Slot, State, SupplyRead, Symbol,
+    Transaction, TransactionDetails, TransactionIndex, TransactionKind, Transfer,
 };
 use crate::record::{
-    Balances, BlockStatus, Policy, Record, Request, StatusAnswer, TransactionRecord, WithdrawalRecord,
+    ActionRecord, Balances, BatchRecord, BlockStatus, Policy, Record, Request, StatusAnswer, TransactionRecord,
+    WithdrawalRecord,
 };
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// A `block` record of a million transactions has about 160 MB.
 const MAX_LINE_BYTES: u64 = 256 << 20;
 
@@ -44,8 +45,17 @@ fn parse_amount(text: &str) -> Result<u64> {
     text.parse().with_context(|| format!("amount {text:?} is not an integer below 2^64"))
 }
 
-fn parse_result(answer: &StatusAnswer) -> Result<ExecutionResult> {
-    Ok(match (answer.status, answer.reason) {
+fn parse_payment_id(text: &str) -> Result<u128> {
+    u128::from_str_radix(text, 16).with_context(|| format!("payment id {text:?} is not 32 hexadecimal digits"))
+}
+
+fn parse_payment_results(answer: &StatusAnswer) -> Result<Box<[ExecutionResult]>> {
+    let get_status = |reason: Option<&str>| if reason.is_some() { "rejected" } else { "final" };
+    answer.payment_reasons.iter().map(|&reason| parse_result(answer.id, get_status(reason), reason)).collect()
+}
+
+fn parse_result(id: &str, status: &str, reason: Option<&str>) -> Result<ExecutionResult> {
+    Ok(match (status, reason) {
         ("final", None) => ExecutionResult::Settled,
         ("rejected", Some("insufficient_funds")) => ExecutionResult::InsufficientFunds,
         ("rejected", Some("expired")) => ExecutionResult::Expired,
@@ -57,7 +67,8 @@ fn parse_result(answer: &StatusAnswer) -> Result<ExecutionResult> {
         ("rejected", Some("offer_consumed")) => ExecutionResult::OfferConsumed,
         ("rejected", Some("guard_conflict")) => ExecutionResult::GuardConflict,
         ("rejected", Some("state_full")) => ExecutionResult::StateFull,
-        (status, reason) => bail!("transaction {} has invalid status {status:?} with reason {reason:?}", answer.id),
+        ("rejected", Some("duplicate")) => ExecutionResult::Duplicate,
+        _ => bail!("transaction {id} has invalid status {status:?} with reason {reason:?}"),
     })
 }
 
@@ -105,15 +116,38 @@ impl History {
                 let max_final_height = if is_final { u64::MAX } else { height.saturating_sub(1) };
                 self.height_reads.push(HeightRead { line, request, max_final_height, may_be_syncing: true });
             }
-            Record::Block { time_us, node, height, hash, parent_hash, version, rewards, transactions } => {
+            Record::Block {
+                time_us,
+                node,
+                height,
+                hash,
+                parent_hash,
+                version,
+                timestamp_ms,
+                rewards,
+                transactions,
+            } => {
                 ensure!(height > 0, "a `block` record has height 0");
                 self.add_claim(node, time_us, height, hash);
-                let entries = transactions.iter().map(|entry| Ok((self.find_index(entry.id)?, parse_result(entry)?)));
+                let entries = transactions
+                    .iter()
+                    .map(|entry| Ok((self.find_index(entry.id)?, parse_result(entry.id, entry.status, entry.reason)?)));
                 let entries = entries.collect::<Result<_>>()?;
                 let (hash, parent_hash) = (self.symbols.intern_text(hash), self.symbols.intern_text(parent_hash));
                 let rewards =
                     rewards.into_iter().map(|(miner, count)| (self.symbols.intern_text(miner), count)).collect();
-                self.blocks.push(Block { line, height, hash, parent_hash, version, rewards, entries });
+                let payment_results = transactions.iter().map(parse_payment_results).collect::<Result<_>>()?;
+                self.blocks.push(Block {
+                    line,
+                    height,
+                    hash,
+                    parent_hash,
+                    version,
+                    timestamp_ms,
+                    rewards,
+                    entries,
+                    payment_results,
+                });
             }
             Record::NodeStatus { request, final_height, final_hash, withheld_reason, conflict_height } => {
                 self.halts.extend((withheld_reason == Some("halted")).then_some(Halt {
@@ -148,6 +182,24 @@ impl History {
                 self.supply_reads.push(SupplyRead { line, height, asset, supply, holder_count, holders });
                 self.height_reads.push(HeightRead { line, request, max_final_height: height, may_be_syncing: false });
             }
+            Record::PaymentLookup { request, account, checked_height, results } => {
+                let (node, account) = (request.node, self.symbols.intern_text(account));
+                for answer in results {
+                    if let Some(position) = &answer.position {
+                        self.add_claim(node, request.time_us, position.height, position.block_hash);
+                        self.risks.push((line, answer.risk));
+                    }
+                    self.payment_answers.push(PaymentAnswer {
+                        line,
+                        node,
+                        key: (account, parse_payment_id(answer.id)?),
+                        checked_height,
+                        status: self.symbols.intern_text(answer.status),
+                        transaction_id: answer.transaction_id.map(Box::from),
+                        height: answer.position.map(|position| position.height),
+                    });
+                }
+            }
             Record::Fault(fault) => self.faults.push(fault),
             Record::End { report } => self.load_counts = report,
         }
@@ -174,6 +226,40 @@ impl History {
         Policy { threshold: policy.threshold, keys: self.intern_keys(&policy.keys) }
     }
 
+    fn parse_batch(&mut self, record: BatchRecord, transfer_count: usize) -> Result<Batch> {
+        let (mut payments, mut leg_count) = (Vec::with_capacity(record.payments.len()), 0);
+        let mut take_legs = |count| {
+            leg_count += count;
+            Action::Legs(leg_count - count..leg_count)
+        };
+        for payment in record.payments {
+            let action = match payment.action {
+                ActionRecord::Transfer => take_legs(1),
+                ActionRecord::Exchange => take_legs(2),
+                ActionRecord::SetPolicy(policy) => Action::SetPolicy(self.intern_policy(&policy)),
+                ActionRecord::Cancel => Action::Cancel,
+                ActionRecord::Close => Action::Close,
+                ActionRecord::Retain { account, id, duration_seconds } => {
+                    Action::Retain { key: (self.symbols.intern_text(account), parse_payment_id(id)?), duration_seconds }
+                }
+            };
+            payments.push(Payment { id: parse_payment_id(payment.id)?, deadline_ms: payment.deadline_ms, action });
+        }
+        ensure!(!payments.is_empty(), "a batch has no payments");
+        ensure!(
+            leg_count == transfer_count,
+            "a batch has {transfer_count} transfers, but its payments have {leg_count}"
+        );
+        Ok(Batch {
+            checked_height: record.checked_height,
+            fee_payer: record.fee_payer.map(|payer| self.symbols.intern_text(payer)),
+            fee_payer_signers: self.intern_keys(&record.fee_payer_signers),
+            is_atomic: record.is_atomic,
+            is_long_lived: record.is_long_lived,
+            payments: payments.into(),
+        })
+    }
+
     fn add_transaction(&mut self, record: TransactionRecord) -> Result<()> {
         let is_foreign = record.kind == "foreign";
         let is_known = self.transactions.contains_key(record.id);
@@ -196,20 +282,25 @@ impl History {
             guard: record.guard,
         };
         let details = (details != NO_DETAILS).then(|| details.into());
+        let sender = self.symbols.intern_text(record.sender);
+        let kind = match (record.batch, record.lane, record.sequence, record.expiry_height) {
+            (Some(batch), ..) => TransactionKind::Batch(self.parse_batch(batch, transfers.len())?.into()),
+            (None, Some(lane), Some(sequence), Some(expiry_height)) => {
+                TransactionKind::Plain { slot: Slot { sender, lane, sequence }, expiry_height }
+            }
+            _ => bail!("transaction {} needs `batch`, or `lane`, `sequence` and `expiry_height`", record.id),
+        };
         if is_known {
             // An id does not cover the signers, and those in the block count.
-            self.transactions[record.id].details = details;
+            let known = &mut self.transactions[record.id];
+            (known.details, known.kind) = (details, kind);
             return Ok(());
         }
         let transaction = Transaction {
             signing_time_us: (!is_foreign).then_some(record.time_us),
             first_submission_time_us: u64::MAX,
-            slot: Slot {
-                sender: self.symbols.intern_text(record.sender),
-                lane: record.lane,
-                sequence: record.sequence,
-            },
-            expiry_height: record.expiry_height,
+            sender,
+            kind,
             fee: parse_amount(record.fee)?,
             transfers: transfers.into(),
             byte_count: record.byte_count,
@@ -246,7 +337,7 @@ impl History {
             "unknown" => State::Unknown(reason),
             "pending" => State::Pending(reason),
             _ => {
-                let result = parse_result(&answer)?;
+                let result = parse_result(answer.id, answer.status, answer.reason)?;
                 let position = answer.position.context("an outcome has no `position`")?;
                 self.add_claim(request.node, request.time_us, position.height, position.block_hash);
                 self.risks.push((line, answer.risk));

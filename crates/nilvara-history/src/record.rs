@@ -54,6 +54,8 @@ pub enum Record<'a> {
         #[serde(default)]
         version: u8,
         #[serde(default)]
+        timestamp_ms: u64,
+        #[serde(default)]
         rewards: Vec<(&'a str, u32)>,
         transactions: Vec<StatusAnswer<'a>>,
     },
@@ -88,6 +90,13 @@ pub enum Record<'a> {
         supply: &'a str,
         holder_count: usize,
         holders: Balances<'a>,
+    },
+    PaymentLookup {
+        #[serde(flatten)]
+        request: Request,
+        account: &'a str,
+        checked_height: u64,
+        results: Vec<PaymentAnswerRecord<'a>>,
     },
     Fault(Fault),
     End {
@@ -135,9 +144,11 @@ pub struct TransactionRecord<'a> {
     pub id: &'a str,
     pub kind: &'a str,
     pub sender: &'a str,
-    pub lane: u32,
-    pub sequence: u64,
-    pub expiry_height: u64,
+    /// These three are present exactly without `batch`.
+    pub lane: Option<u32>,
+    pub sequence: Option<u64>,
+    pub expiry_height: Option<u64>,
+    pub batch: Option<BatchRecord<'a>>,
     pub fee: &'a str,
     pub transfers: Vec<TransferRecord<'a>>,
     #[serde(default)]
@@ -154,6 +165,48 @@ pub struct TransactionRecord<'a> {
     pub offer: Option<&'a str>,
     pub withdrawal: Option<WithdrawalRecord<'a>>,
     pub guard: Option<Guard>,
+}
+
+#[derive(Deserialize)]
+#[serde(bound(deserialize = "'de: 'a"))]
+pub struct BatchRecord<'a> {
+    pub checked_height: u64,
+    pub fee_payer: Option<&'a str>,
+    #[serde(default)]
+    pub fee_payer_signers: Vec<&'a str>,
+    #[serde(default)]
+    pub is_atomic: bool,
+    #[serde(default)]
+    pub is_long_lived: bool,
+    pub payments: Vec<PaymentRecord<'a>>,
+}
+
+#[derive(Deserialize)]
+pub struct PaymentRecord<'a> {
+    pub id: &'a str,
+    pub deadline_ms: Option<u64>,
+    pub action: ActionRecord<'a>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", bound(deserialize = "'de: 'a"))]
+pub enum ActionRecord<'a> {
+    Transfer,
+    Exchange,
+    SetPolicy(Policy<&'a str>),
+    Cancel,
+    Close,
+    Retain { account: &'a str, id: &'a str, duration_seconds: u32 },
+}
+
+#[derive(Deserialize)]
+pub struct PaymentAnswerRecord<'a> {
+    pub id: &'a str,
+    pub status: &'a str,
+    pub transaction_id: Option<&'a str>,
+    pub position: Option<PositionRecord<'a>>,
+    #[serde(flatten)]
+    pub risk: RiskFigures,
 }
 
 #[derive(Clone, Deserialize, PartialEq)]
@@ -198,6 +251,9 @@ pub struct StatusAnswer<'a> {
     #[serde(flatten)]
     pub risk: RiskFigures,
     pub refusal: Option<&'a str>,
+    /// For a batch in a `block` record, the reason of each payment that had no effect.
+    #[serde(default)]
+    pub payment_reasons: Vec<Option<&'a str>>,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -11,20 +11,24 @@ use crate::report::Check;
 pub struct Chain<'a> {
     pub blocks: BTreeMap<u64, &'a Block>,
     /// The first transaction that consumed each slot.
-    winners: HashMap<Slot, (TransactionIndex, Outcome)>,
+    winners: HashMap<Slot, TransactionIndex>,
+    /// The first execution of each transaction.
+    outcomes: HashMap<TransactionIndex, Outcome>,
 }
 
 impl<'a> Chain<'a> {
     pub fn new(history: &'a History) -> Self {
-        let mut chain = Self { blocks: BTreeMap::new(), winners: HashMap::default() };
+        let mut chain = Self { blocks: BTreeMap::new(), winners: HashMap::default(), outcomes: HashMap::default() };
         for block in &history.blocks {
             chain.blocks.entry(block.height).or_insert(block);
         }
         for block in chain.blocks.values() {
             for (index, &(transaction, result)) in (0..).zip(&block.entries) {
                 let position = Position { height: block.height, index, block_hash: block.hash };
-                let slot = history.transactions[transaction].slot;
-                chain.winners.entry(slot).or_insert((transaction, Outcome { result, position }));
+                chain.outcomes.entry(transaction).or_insert(Outcome { result, position });
+                if let Some(slot) = history.transactions[transaction].find_slot() {
+                    chain.winners.entry(slot).or_insert(transaction);
+                }
             }
         }
         chain
@@ -34,16 +38,18 @@ impl<'a> Chain<'a> {
         self.blocks.keys().next().is_some_and(|&height| height > 1)
     }
 
-    /// Returns the outcome that the recorded blocks imply, if one of them consumed the transaction's slot.
+    /// Returns the outcome that the recorded blocks imply, if one of them has the transaction or consumed its slot.
     pub fn find_outcome(&self, history: &History, transaction: TransactionIndex) -> Option<Outcome> {
-        let &(winner, outcome) = self.winners.get(&history.transactions[transaction].slot)?;
+        let slot = history.transactions[transaction].find_slot();
+        let winner = slot.map_or(Some(transaction), |slot| self.winners.get(&slot).copied())?;
+        let outcome = *self.outcomes.get(&winner)?;
         Some(if winner == transaction { outcome } else { Outcome { result: ExecutionResult::Conflict, ..outcome } })
     }
 
     /// Counts this run's transfers in final blocks whose result satisfies `predicate`.
     pub fn count_own_transfers(&self, history: &History, predicate: fn(ExecutionResult) -> bool) -> usize {
-        let winners = self.winners.values().filter(|(_, outcome)| predicate(outcome.result));
-        count_own_transfers(history, winners.map(|&(transaction, _)| transaction))
+        let winners = self.outcomes.iter().filter(|(_, outcome)| predicate(outcome.result));
+        count_own_transfers(history, winners.map(|(&transaction, _)| transaction))
     }
 }
 

@@ -56,6 +56,10 @@ fn compare_values<T: Debug + PartialEq>(check: &mut Check, subject: &str, report
     }
 }
 
+fn describe_results(results: &[ExecutionResult]) -> String {
+    Vec::from_iter(results.iter().map(|result| format!("{result:?}"))).join(", ")
+}
+
 /// Returns the positive amounts by ascending name.
 fn normalize_amounts(history: &History, amounts: impl Iterator<Item = (Symbol, u64)>) -> Vec<(&str, u64)> {
     let amounts = amounts.filter(|&(_, amount)| amount > 0);
@@ -66,22 +70,30 @@ fn normalize_amounts(history: &History, amounts: impl Iterator<Item = (Symbol, u
 
 impl Comparison<'_> {
     fn compare_block(&mut self, block: &Block) {
+        if block.version >= 4 && self.replay.version >= 4 && block.timestamp_ms < self.replay.time_ms {
+            self.balances.add_violation(format!("line {}: the ledger time is below that of the parent", block.line));
+        }
         self.replay.begin_block(block);
-        for &(index, result) in &block.entries {
+        for (&(index, result), payment_results) in block.entries.iter().zip(&block.payment_results) {
             let (line, id, transaction) = (block.line, self.history.get_id(index), &self.history.transactions[index]);
             let details = transaction.get_details();
-            if !self.replay.is_authorized(transaction.slot.sender, &details.signers) {
+            let fee_payer = transaction.as_batch().and_then(|batch| Some((batch.fee_payer?, &batch.fee_payer_signers)));
+            let mut roles = fee_payer.into_iter().chain([(transaction.sender, &details.signers)]);
+            if !roles.all(|(address, signers)| self.replay.is_authorized(address, signers)) {
                 self.authorization
-                    .add_violation(format!("line {line}: the signers of {id} do not satisfy the sender's policy"));
+                    .add_violation(format!("line {line}: the signers of {id} do not satisfy their account's policy"));
             }
             if details.signers.len() > 1 {
                 self.authorization.add_evidence("multiple_signatures", 1);
             }
+            let result = if transaction.as_batch().is_some() { payment_results } else { &[result][..] };
             match self.replay.execute_transaction(transaction) {
                 Ok(expected) if expected == result => {}
-                Ok(expected) => self
-                    .balances
-                    .add_violation(format!("line {line}: {id} is {result:?}, but the replay gives {expected:?}")),
+                Ok(expected) => {
+                    let [result, expected] = [result, &expected].map(describe_results);
+                    self.balances
+                        .add_violation(format!("line {line}: {id} is {result}, but the replay gives {expected}"))
+                }
                 Err(error) => {
                     self.balances.add_violation(format!("line {line}: no valid block contains {id}: {error:?}"))
                 }

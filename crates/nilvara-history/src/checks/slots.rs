@@ -12,9 +12,9 @@ pub fn check_sequences(history: &History, chain: &Chain) -> Check {
     let mut next_sequences = HashMap::default();
     let is_pruned = chain.is_pruned();
     for block in chain.blocks.values() {
-        check.add_evidence("consumed_slots", block.entries.len());
         for &(transaction, _) in &block.entries {
-            let Slot { sender, lane, sequence } = history.transactions[transaction].slot;
+            let Some(Slot { sender, lane, sequence }) = history.transactions[transaction].find_slot() else { continue };
+            check.add_evidence("consumed_slots", 1);
             let expected = next_sequences.entry((sender, lane)).or_insert(if is_pruned { sequence } else { 0 });
             if sequence != *expected {
                 let (line, id) = (block.line, history.get_id(transaction));
@@ -26,7 +26,8 @@ pub fn check_sequences(history: &History, chain: &Chain) -> Check {
 
     let mut winning_answers = HashMap::default();
     for (answer, _) in history.iter_outcomes().filter(|(_, outcome)| outcome.result != ExecutionResult::Conflict) {
-        let first = *winning_answers.entry(history.transactions[answer.transaction].slot).or_insert(answer);
+        let Some(slot) = history.transactions[answer.transaction].find_slot() else { continue };
+        let first = *winning_answers.entry(slot).or_insert(answer);
         if first.transaction != answer.transaction {
             let (answer, line) = (history.describe_answer(answer), first.line);
             check.add_violation(format!("{answer}, but another transaction consumed its slot on line {line}"));
@@ -52,12 +53,14 @@ pub fn check_cancellations(history: &History) -> Check {
         let details = transaction.get_details();
         if let Some((offer, slot)) = details.withdrawal {
             cancellations.entry(slot).or_default().push((index, Some(offer), "decided_withdrawals"));
-        } else if details.is_cancellation {
-            cancellations.entry(transaction.slot).or_default().push((index, None, "decided_cancellations"));
+        } else if let Some(slot) = transaction.find_slot().filter(|_| details.is_cancellation) {
+            cancellations.entry(slot).or_default().push((index, None, "decided_cancellations"));
         }
     }
     for (target, transaction) in history.transactions.values().enumerate() {
-        for &(cancellation, offer, kind) in cancellations.get(&transaction.slot).into_iter().flatten() {
+        for &(cancellation, offer, kind) in
+            transaction.find_slot().and_then(|slot| cancellations.get(&slot)).into_iter().flatten()
+        {
             if cancellation == target || offer.is_some_and(|offer| Some(offer) != transaction.get_details().offer) {
                 continue;
             }

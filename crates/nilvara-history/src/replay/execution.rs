@@ -2,8 +2,11 @@
 
 use foldhash::HashMap;
 
-use super::state::{Cell, Counts, Pool, State};
-use crate::history::{Block, ExecutionResult, History, Symbol, Transaction, Transfer};
+use super::{
+    batches::PaymentMemory,
+    state::{Cell, Counts, Pool, State},
+};
+use crate::history::{Block, ExecutionResult, History, Slot, Symbol, Transaction, TransactionKind, Transfer};
 use crate::record::{Guard, Policy};
 
 const MAX_CURRENCY_COUNT: u64 = 65_536;
@@ -15,13 +18,20 @@ pub enum InclusionError {
     UnpayableFee,
     UncoveredReserve,
     LaneBeyondCapacity,
+    /// A batch before block version 4, or a guard or a retired lane from then on.
+    BlockVersion,
+    OutsideWindow,
+    DuplicatePayments,
 }
 
 pub struct Replay<'a> {
     history: &'a History,
     pub state: State,
-    policies: HashMap<Symbol, &'a Policy<Symbol>>,
-    height: u64,
+    pub(super) policies: HashMap<Symbol, &'a Policy<Symbol>>,
+    pub(super) payments: PaymentMemory,
+    pub(super) height: u64,
+    pub version: u8,
+    pub time_ms: u64,
     /// The counts that determine the prices in this block. `None` before block version 3, which has no reserves.
     parent_counts: Option<Counts>,
 }
@@ -37,7 +47,16 @@ impl<'a> Replay<'a> {
                 .for_each(|&(asset, amount)| state.set_value(account.address, Cell::Balance(asset), amount));
             state.commit_changes();
         }
-        Self { history, state, policies: HashMap::default(), height: 0, parent_counts: None }
+        Self {
+            history,
+            state,
+            policies: HashMap::default(),
+            payments: PaymentMemory::default(),
+            height: 0,
+            version: 0,
+            time_ms: 0,
+            parent_counts: None,
+        }
     }
 
     pub fn begin_block(&mut self, block: &Block) {
@@ -46,6 +65,10 @@ impl<'a> Replay<'a> {
             self.state.raise_capacity();
         }
         (self.height, self.parent_counts) = (block.height, parent_counts);
+        (self.version, self.time_ms) = (block.version, block.timestamp_ms);
+        if block.version < 4 {
+            self.payments.upgrade_height = block.height;
+        }
         for &(miner, vote_count) in &block.rewards {
             let reward = i128::from(self.history.header.vote_reward) * i128::from(vote_count);
             let can_create_account = parent_counts.is_none() || !self.state.is_nearly_full(Pool::Accounts);
@@ -69,49 +92,89 @@ impl<'a> Replay<'a> {
         keys.iter().filter(|key| signers.contains(key)).count() == signers.len() && signers.len() >= threshold.into()
     }
 
-    pub fn execute_transaction(&mut self, transaction: &'a Transaction) -> Result<ExecutionResult, InclusionError> {
-        self.charge_inclusion(transaction).inspect_err(|_| self.state.roll_back())?;
-        self.state.commit_changes();
-        let sender = transaction.slot.sender;
-        if let Err(rejection) = self.execute_operations(transaction).and_then(|()| self.charge_reserve(sender, 0)) {
-            self.state.roll_back();
-            return Ok(rejection);
+    /// Returns the result of a plain transaction, or that of each payment of a batch.
+    pub fn execute_transaction(
+        &mut self,
+        transaction: &'a Transaction,
+    ) -> Result<Vec<ExecutionResult>, InclusionError> {
+        let (details, has_batches) = (transaction.get_details(), self.version >= 4);
+        let (slot, expiry_height) = match &transaction.kind {
+            TransactionKind::Batch(batch) if has_batches => return self.execute_batch(transaction, batch),
+            &TransactionKind::Plain { slot, expiry_height }
+                if !has_batches || (details.guard.is_none() && !(31_744..32_768).contains(&slot.lane)) =>
+            {
+                (slot, expiry_height)
+            }
+            _ => return Err(InclusionError::BlockVersion),
+        };
+        let signature_count = if details.offer.is_some() { 1 } else { details.signers.len().max(1) as u64 };
+        self.charge_fee(transaction, slot.sender, u64::from(transaction.operation_count) + signature_count - 1)?;
+        let result = if self.height > expiry_height {
+            Err(ExecutionResult::Expired)
+        } else {
+            self.execute_operations(transaction, slot)
+        };
+        let result = self.conclude_operations(result, slot.sender);
+        if let (ExecutionResult::Settled, Some(policy)) = (result, &details.policy) {
+            self.policies.insert(slot.sender, policy);
         }
-        self.state.commit_changes();
-        self.policies.extend(transaction.get_details().policy.as_ref().map(|policy| (sender, policy)));
-        Ok(ExecutionResult::Settled)
+        Ok(vec![result])
     }
 
-    fn charge_inclusion(&mut self, transaction: &Transaction) -> Result<(), InclusionError> {
-        let Transaction { slot, fee, .. } = *transaction;
-        let (details, operation_fee) = (transaction.get_details(), self.history.header.operation_fee);
-        let signature_count = if details.offer.is_some() { 1 } else { details.signers.len().max(1) as u64 };
-        if fee < operation_fee.saturating_mul(u64::from(transaction.operation_count) + signature_count - 1) {
+    /// Charges `payer` the reserve for the uncommitted changes, and commits them. Undoes them after a failure.
+    pub(super) fn conclude_operations(
+        &mut self,
+        result: Result<(), ExecutionResult>,
+        payer: Symbol,
+    ) -> ExecutionResult {
+        let rejection = result.and_then(|()| self.charge_reserve(payer, 0)).err();
+        if rejection.is_some() {
+            self.state.roll_back();
+        }
+        self.state.commit_changes();
+        rejection.unwrap_or(ExecutionResult::Settled)
+    }
+
+    /// Burns the fee, consumes the slot, and charges the reserve for the bytes and the lane.
+    pub(super) fn charge_fee(
+        &mut self,
+        transaction: &Transaction,
+        payer: Symbol,
+        fee_unit_count: u64,
+    ) -> Result<(), InclusionError> {
+        let (fee, operation_fee) = (transaction.fee, self.history.header.operation_fee);
+        if fee < operation_fee.saturating_mul(fee_unit_count) {
             return Err(InclusionError::FeeBelowMinimum);
         }
         let balance = Cell::Balance(self.state.native_asset);
         // A fee of 0 creates no balance.
         if fee > 0 {
-            self.state.add_value(slot.sender, balance, -i128::from(fee)).ok_or(InclusionError::UnpayableFee)?;
+            self.state.add_value(payer, balance, -i128::from(fee)).ok_or(InclusionError::UnpayableFee)?;
         }
-        self.state.set_value(slot.sender, Cell::Lane(slot.lane), slot.sequence);
+        if let Some(slot) = transaction.find_slot() {
+            self.state.set_value(slot.sender, Cell::Lane(slot.lane), slot.sequence);
+        }
         let byte_price = operation_fee.saturating_mul(transaction.byte_count.saturating_sub(208).div_ceil(96).into());
-        self.charge_reserve(slot.sender, byte_price.saturating_sub(fee)).map_err(|rejection| match rejection {
+        let Err(rejection) = self.charge_reserve(payer, byte_price.saturating_sub(fee)) else {
+            self.state.commit_changes();
+            return Ok(());
+        };
+        self.state.roll_back();
+        Err(match rejection {
             ExecutionResult::StateFull => InclusionError::LaneBeyondCapacity,
             _ => InclusionError::UncoveredReserve,
         })
     }
 
-    fn execute_operations(&mut self, transaction: &Transaction) -> Result<(), ExecutionResult> {
-        let (sender, details, transfers) = (transaction.slot.sender, transaction.get_details(), &transaction.transfers);
-        if self.height > transaction.expiry_height {
-            return Err(ExecutionResult::Expired);
-        }
-        details.guard.iter().try_for_each(|guard| self.apply_guard(sender, transaction.slot.lane, guard))?;
-        if let Some(policy) = &details.policy {
-            policy.keys.iter().for_each(|&key| self.state.create_account(key));
-            (0..=policy.keys.len() as u8).for_each(|index| self.state.set_value(sender, Cell::Policy(index), 1));
-        }
+    pub(super) fn create_policy_cells(&mut self, sender: Symbol, policy: &Policy<Symbol>) {
+        policy.keys.iter().for_each(|&key| self.state.create_account(key));
+        (0..=policy.keys.len() as u8).for_each(|index| self.state.set_value(sender, Cell::Policy(index), 1));
+    }
+
+    fn execute_operations(&mut self, transaction: &Transaction, slot: Slot) -> Result<(), ExecutionResult> {
+        let (sender, details, transfers) = (slot.sender, transaction.get_details(), &transaction.transfers);
+        details.guard.iter().try_for_each(|guard| self.apply_guard(sender, slot.lane, guard))?;
+        details.policy.iter().for_each(|policy| self.create_policy_cells(sender, policy));
         if let Some((offer, slot)) = details.withdrawal {
             if self.state.find_value(slot.sender, Cell::Lane(slot.lane)) >= Some(slot.sequence) {
                 return Err(ExecutionResult::OfferConsumed);
@@ -127,19 +190,18 @@ impl<'a> Replay<'a> {
                 return Err(ExecutionResult::OfferUnauthorized);
             }
         }
-        // Both debits of an exchange precede both credits.
-        for group in transfers.chunks(if maker.or(details.offer).is_some() { 2 } else { 1 }) {
-            group.iter().try_for_each(|transfer| self.debit_sender(transfer))?;
-            for &Transfer { recipient, asset, amount, .. } in group {
-                let (cell, sign) = if self.is_issuer(recipient, asset) {
-                    (Cell::Supply(asset), -1)
-                } else {
-                    (Cell::Balance(asset), 1)
-                };
-                self.state
-                    .add_value(recipient, cell, sign * i128::from(amount))
-                    .ok_or(ExecutionResult::SupplyOverflow)?;
-            }
+        transfers
+            .chunks(if maker.or(details.offer).is_some() { 2 } else { 1 })
+            .try_for_each(|legs| self.move_funds(legs))
+    }
+
+    /// All debits precede all credits.
+    pub(super) fn move_funds(&mut self, legs: &[Transfer]) -> Result<(), ExecutionResult> {
+        legs.iter().try_for_each(|transfer| self.debit_sender(transfer))?;
+        for &Transfer { recipient, asset, amount, .. } in legs {
+            let (cell, sign) =
+                if self.is_issuer(recipient, asset) { (Cell::Supply(asset), -1) } else { (Cell::Balance(asset), 1) };
+            self.state.add_value(recipient, cell, sign * i128::from(amount)).ok_or(ExecutionResult::SupplyOverflow)?;
         }
         Ok(())
     }

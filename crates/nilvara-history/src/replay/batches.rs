@@ -1,0 +1,116 @@
+//! The rules of docs/ledger.md for a batch of payments with ids.
+
+use foldhash::HashMap;
+
+use super::execution::{InclusionError, Replay};
+use crate::history::{Action, Batch, ExecutionResult, Payment, PaymentKey, Symbol, Transaction};
+
+const WINDOW_HEIGHTS: u64 = 256;
+
+/// Unlike the ledger, it keeps every outcome, and derives from the rules which of them a ledger can know.
+#[derive(Default)]
+pub struct PaymentMemory {
+    /// The height of the last block without batches.
+    pub upgrade_height: u64,
+    last_outcome_heights: HashMap<PaymentKey, u64>,
+    retentions: HashMap<PaymentKey, Retention>,
+}
+
+#[derive(Clone, Copy)]
+struct Retention {
+    first_checked_height: u64,
+    end_ms: u64,
+}
+
+impl<'a> Replay<'a> {
+    /// Returns the result of each payment.
+    pub fn execute_batch(
+        &mut self,
+        transaction: &'a Transaction,
+        batch: &'a Batch,
+    ) -> Result<Vec<ExecutionResult>, InclusionError> {
+        let (sender, payer) = (transaction.sender, batch.fee_payer.unwrap_or(transaction.sender));
+        if !batch.payments.iter().all(|payment| self.remembers_payment(batch, (sender, payment.id))) {
+            return Err(InclusionError::OutsideWindow);
+        }
+        let is_duplicate = |payment: &Payment| {
+            self.payments.last_outcome_heights.get(&(sender, payment.id)) > Some(&batch.checked_height)
+        };
+        let duplicates = Vec::from_iter(batch.payments.iter().map(is_duplicate));
+        if !duplicates.contains(&false) || (batch.is_atomic && duplicates.contains(&true)) {
+            return Err(InclusionError::DuplicatePayments);
+        }
+        self.charge_fee(transaction, payer, count_fee_units(transaction, batch))?;
+        let mut results = Vec::new();
+        let group_length = if batch.is_atomic { batch.payments.len() } else { 1 };
+        for (group, duplicates) in batch.payments.chunks(group_length).zip(duplicates.chunks(group_length)) {
+            let result = if duplicates[0] {
+                ExecutionResult::Duplicate
+            } else {
+                self.execute_payments(transaction, group, payer)
+            };
+            results.extend(group.iter().map(|_| result));
+        }
+        Ok(results)
+    }
+
+    fn remembers_payment(&self, batch: &Batch, key: PaymentKey) -> bool {
+        let retention = self.find_retention(key).filter(|_| batch.is_long_lived);
+        (self.payments.upgrade_height..self.height).contains(&batch.checked_height)
+            && (self.height - batch.checked_height <= WINDOW_HEIGHTS
+                || retention.is_some_and(|retention| retention.first_checked_height <= batch.checked_height))
+    }
+
+    fn find_retention(&self, key: PaymentKey) -> Option<Retention> {
+        self.payments.retentions.get(&key).copied().filter(|retention| self.time_ms <= retention.end_ms)
+    }
+
+    /// Settles all of `group` or none.
+    fn execute_payments(
+        &mut self,
+        transaction: &'a Transaction,
+        group: &'a [Payment],
+        payer: Symbol,
+    ) -> ExecutionResult {
+        let keys = group.iter().map(|payment| ((transaction.sender, payment.id), self.height));
+        self.payments.last_outcome_heights.extend(keys);
+        let result = group.iter().try_for_each(|payment| self.execute_action(transaction, payment));
+        let result = self.conclude_operations(result, payer);
+        if let (ExecutionResult::Settled, Action::SetPolicy(policy)) = (result, &group[0].action) {
+            self.policies.insert(transaction.sender, policy);
+        }
+        result
+    }
+
+    fn execute_action(&mut self, transaction: &Transaction, payment: &Payment) -> Result<(), ExecutionResult> {
+        match &payment.action {
+            Action::Cancel => {}
+            Action::Close => return Err(ExecutionResult::Expired),
+            _ if payment.deadline_ms.is_some_and(|deadline_ms| self.time_ms > deadline_ms) => {
+                return Err(ExecutionResult::Expired);
+            }
+            Action::Legs(range) => return self.move_funds(&transaction.transfers[range.clone()]),
+            Action::SetPolicy(policy) => self.create_policy_cells(transaction.sender, policy),
+            &Action::Retain { key, duration_seconds } => {
+                let new = Retention { first_checked_height: self.height.saturating_sub(WINDOW_HEIGHTS), end_ms: 0 };
+                let mut retention = self.find_retention(key).unwrap_or(new);
+                retention.end_ms = retention.end_ms.max(self.time_ms + 1_000 * u64::from(duration_seconds));
+                self.payments.retentions.insert(key, retention);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn count_fee_units(transaction: &Transaction, batch: &Batch) -> u64 {
+    let signature_count = transaction.get_details().signers.len().max(1) + batch.fee_payer_signers.len();
+    let mut unit_count = signature_count as u64 - 1;
+    for payment in &batch.payments {
+        unit_count += match &payment.action {
+            Action::Legs(range) if range.len() > 1 => return 1,
+            Action::Retain { duration_seconds, .. } => 100 * u64::from(duration_seconds.div_ceil(86_400)),
+            _ => 1,
+        };
+    }
+    unit_count
+}
