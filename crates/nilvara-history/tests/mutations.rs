@@ -135,7 +135,7 @@ fn every_truncation_is_an_error() {
 #[test]
 fn malformed_history_is_an_error_that_names_the_cause() {
     for (text, expected) in [
-        (mutate_record("header", json!({"version": 3})).to_text(), "format version is 3"),
+        (mutate_record("header", json!({"version": 4})).to_text(), "format version is 4"),
         (mutate_record("payment", json!({"fee": "-1"})).to_text(), "line 3: amount \"-1\""),
         (mutate_record("sender", json!({"position": null})).to_text(), "no `position`"),
         (Fixture::new().remove_record("header").to_text(), "`header` must be line 1"),

@@ -48,8 +48,11 @@ impl<'a> Chain<'a> {
 
     /// Counts this run's transfers in final blocks whose result satisfies `predicate`.
     pub fn count_own_transfers(&self, history: &History, predicate: fn(ExecutionResult) -> bool) -> usize {
-        let winners = self.outcomes.iter().filter(|(_, outcome)| predicate(outcome.result));
-        count_own_transfers(history, winners.map(|(&transaction, _)| transaction))
+        let is_selected = |&transaction: &TransactionIndex| {
+            let result = self.find_outcome(history, transaction).map(|outcome| outcome.result);
+            result.is_some_and(|result| result != ExecutionResult::Conflict && predicate(result))
+        };
+        count_own_transfers(history, self.outcomes.keys().copied().filter(is_selected))
     }
 }
 

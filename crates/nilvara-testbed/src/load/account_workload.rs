@@ -1,4 +1,4 @@
-//! A closed-loop workload of currencies, signing policies, cancellations, guards and reserves, for a recorded history.
+//! A closed-loop workload of currencies, signing policies, cancellations and reserves, for a recorded history.
 //!
 //! It asserts no outcome, because the history check replays them all.
 
@@ -13,8 +13,8 @@ use std::{
 use futures::future::join_all;
 use nilvara_api::HolderQuery;
 use nilvara_types::{
-    Amount, Approvals, Asset, Exchange, ExchangeTerms, Genesis, Guard, IssuedCurrency, Link, Lock, MAX_REFERENCE_BYTES,
-    Operation, PublicKey, SecretKey, Signature, SigningPolicy, Transaction, TransactionBody, Transfer,
+    Amount, Approvals, Asset, Exchange, ExchangeTerms, Genesis, IssuedCurrency, MAX_REFERENCE_BYTES, Operation,
+    PublicKey, SecretKey, Signature, SigningPolicy, Transaction, TransactionBody, Transfer,
 };
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -23,8 +23,8 @@ use super::{Run, history::StatusAnswer, plan::Kind, sampling::record_balance};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// Workers start this far apart, so that a fault finds them in different steps.
-const START_SPACING: Duration = Duration::from_millis(700);
-const START_PHASE_COUNT: usize = 16;
+pub(super) const START_SPACING: Duration = Duration::from_millis(700);
+pub(super) const START_PHASE_COUNT: usize = 16;
 /// The native balance of each new account, in operation fees. Covers a currency at 32 times its base price.
 const FUNDING_FEE_COUNT: u64 = 1_000_000;
 
@@ -122,8 +122,7 @@ impl Round {
             reference: String::new(),
         };
         let funding = [issuer, holder].map(|address| create_transfer(address, Asset::NATIVE, FUNDING_FEE_COUNT * fee));
-        let guard = Guard { locks: vec![Lock::new(7, true)], link: Link::First, ..Guard::default() };
-        let redemption = [create_transfer(issuer, currency, 280), Operation::Guard(guard)];
+        let redemption = [create_transfer(issuer, currency, 280)];
         let issue_step = vec![
             old_issuer.sign_operations(0, 0, &[create_transfer(holder, currency, 1_000 + round_index)]),
             old_issuer.sign_operations(0, 1, &[create_transfer(holder, currency, Amount::MAX)]),
@@ -206,7 +205,7 @@ async fn settle_transaction(run: &Run, transaction: &Transaction, mut node_index
 }
 
 /// Returns the height of the outcome, if any. Skips a node below `min_height`, which lacks the sender's funds or keys.
-async fn submit_transaction(
+pub(super) async fn submit_transaction(
     run: &Run,
     transaction: &Transaction,
     preferred_index: usize,

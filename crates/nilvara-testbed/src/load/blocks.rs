@@ -50,7 +50,7 @@ fn settle_block(run: &Run, node_index: usize, executed: &ExecutedBlock) {
     let (height, now) = (executed.block.header().height, run.get_elapsed_time());
     let (mut tracker, mut foreign_transactions) = (run.tracker.lock(), Vec::new());
     for (transaction, index) in executed.payload.iter().zip(0..) {
-        if !tracker.settle_slot(transaction.id(), executed.rejections.find_reason(index), height, now) {
+        if !tracker.settle_slot(transaction, executed.rejections.find_reason(index), height, now) {
             foreign_transactions.push(transaction);
         }
         if index % LOCK_BATCH_LENGTH == 0 {

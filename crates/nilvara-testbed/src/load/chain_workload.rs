@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nilvara_types::{Amount, AssetId, Operation, Transfer};
+use nilvara_types::{Amount, AssetId, Transfer};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::plan::{Delivery, Environment, Kind, Plan};
+use super::plan::{Delivery, Environment, Kind, Plan, Slot};
 
 pub(super) const CHAIN_LENGTH: u32 = 8;
 /// Not a multiple of a block interval, so that chains start in all phases of a block.
@@ -47,7 +47,7 @@ pub(super) fn plan_chains(environment: &Environment, chain_count: u32) -> Result
             };
             let (recipient, reference) =
                 (accounts[recipient_offset].address, format!("chain-{chain_index}.{payment_index}"));
-            let transfer = Operation::Transfer(Transfer { recipient, asset: ASSET.into(), amount, reference });
+            let transfer = Transfer { recipient, asset: ASSET.into(), amount, reference };
             let delivery = Delivery {
                 kind: Kind::Normal,
                 send_time: start_time + options.chain_spacing * payment_index,
@@ -55,11 +55,8 @@ pub(super) fn plan_chains(environment: &Environment, chain_count: u32) -> Result
                 recipient_nodes: get_nodes(recipient_offset),
                 chain_start_time: is_last.then_some(start_time),
             };
-            plans.push(Plan {
-                body: environment.build_body(sender_offset, 0, 0, vec![transfer]),
-                sender_offset,
-                delivery,
-            });
+            let slot = environment.needs_slot(delivery.kind).then_some(Slot { lane_offset: 0, sequence: 0 });
+            plans.push(Plan::new(sender_offset, slot, vec![transfer], delivery));
             sender_offset = recipient_offset;
         }
     }
@@ -78,8 +75,8 @@ mod tests {
         let plans = plan_chains(&environment, 20).unwrap();
         assert_eq!(plans.iter().filter(|plan| plan.delivery.chain_start_time.is_some()).count(), 20);
         for pair in plans.chunks(CHAIN_LENGTH as usize).flat_map(|chain| chain.windows(2)) {
-            let [Operation::Transfer(transfer)] = &pair[0].body.operations[..] else { panic!("expected one transfer") };
-            assert_eq!(transfer.recipient, pair[1].body.sender);
+            let [transfer] = &pair[0].transfers[..] else { panic!("expected one transfer") };
+            assert_eq!(transfer.recipient, environment.account_set.accounts[pair[1].sender_offset].address);
             let balances = &environment.account_set.accounts[pair[1].sender_offset].balances;
             assert!(balances.iter().all(|&(asset, balance)| asset != ASSET || balance < transfer.amount));
             let get_node = |plan: &Plan| plan.delivery.sender_nodes.list_candidates(4).next();

@@ -8,9 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use nilvara_config::{TableRow, read_table};
-use nilvara_types::{MAX_REFERENCE_BYTES, Operation, TransactionFormatError, Transfer};
+use nilvara_types::{MAX_REFERENCE_BYTES, TransactionFormatError, Transfer};
 
-use super::plan::{Delivery, Environment, Kind, Plan};
+use super::plan::{Delivery, Environment, Kind, Plan, Slot};
 
 const COLUMNS: [&str; 7] = ["time_ms", "sender_index", "recipient_index", "asset", "amount", "reference", "kind"];
 
@@ -21,7 +21,7 @@ struct Row {
     delivery: Delivery,
 }
 
-/// Returns the plans by ascending send time. Each sender uses one lane, so its rows execute in that order.
+/// Returns the plans by ascending send time. Plain transactions of a sender use one lane, so they execute in that order.
 pub(super) fn read_workload(path: &Path, environment: &Environment) -> Result<Vec<Plan>> {
     let mut rows = read_table(path, &COLUMNS, &[], |row| parse_row(row, environment))?;
     ensure!(!rows.is_empty(), "{}: the file has no transfer rows", path.display());
@@ -75,12 +75,14 @@ fn parse_row(row: &TableRow, environment: &Environment) -> Result<Row, String> {
     Ok(Row { number: row.number, sender_offset, transfer, delivery })
 }
 
-/// The maps hold indexes into `plans`.
+/// A map names a plan by its index in `plans`.
 #[derive(Default)]
 struct Planner {
     plans: Vec<Plan>,
-    /// By sender offset: the plan with its highest sequence number.
+    /// By sender offset: its latest plan.
     latest_plans: HashMap<usize, usize>,
+    /// By sender offset.
+    next_sequences: HashMap<usize, u64>,
     plans_by_reference: HashMap<String, usize>,
     /// By the reference without its suffix: the row number and the plan of a pair's first half.
     open_pairs: BTreeMap<String, (usize, usize)>,
@@ -98,35 +100,30 @@ impl Planner {
             return Ok(());
         }
 
-        let (latest_index, operation) =
-            (self.latest_plans.get(&row.sender_offset).copied(), Operation::Transfer(row.transfer));
-        let mut sequence = match latest_index {
-            None => 0,
-            Some(index) => {
-                let latest = &mut self.plans[index];
-                if [latest.delivery.kind, delivery.kind] == [Kind::Normal; 2]
-                    && latest.delivery.send_time == delivery.send_time
-                    && latest.body.operations.len() < environment.options.transfers_per_transaction
-                {
-                    latest.body.operations.push(operation);
-                    latest.body.fee += environment.genesis.operation_fee;
-                    self.plans_by_reference.insert(reference, index);
-                    return Ok(());
-                }
-                latest.body.sequence + 1
-            }
-        };
+        if let Some(&index) = self.latest_plans.get(&row.sender_offset)
+            && let latest = &mut self.plans[index]
+            && [latest.delivery.kind, delivery.kind] == [Kind::Normal; 2]
+            && latest.delivery.send_time == delivery.send_time
+            && latest.transfers.len() < environment.options.transfers_per_transaction
+        {
+            latest.transfers.push(row.transfer);
+            self.plans_by_reference.insert(reference, index);
+            return Ok(());
+        }
         let is_pair = delivery.kind == Kind::ConflictPair;
-        if let Some(rival) = if is_pair { self.match_pair(&reference, row.number)? } else { None } {
+        let slot = if let Some(rival) = if is_pair { self.match_pair(&reference, row.number)? } else { None } {
             ensure!(rival.sender_offset == row.sender_offset, "the two rows of a conflict pair have different senders");
-            sequence = rival.body.sequence;
             delivery.sender_nodes = delivery.sender_nodes.get_opposite_group(environment.node_count);
+            rival.slot
         } else {
             self.latest_plans.insert(row.sender_offset, self.plans.len());
-        }
+            environment.needs_slot(delivery.kind).then(|| {
+                let next_sequence = self.next_sequences.entry(row.sender_offset).or_default();
+                Slot { lane_offset: 0, sequence: std::mem::replace(next_sequence, *next_sequence + 1) }
+            })
+        };
         self.plans_by_reference.insert(reference, self.plans.len());
-        let body = environment.build_body(row.sender_offset, 0, sequence, vec![operation]);
-        self.plans.push(Plan { body, sender_offset: row.sender_offset, delivery });
+        self.plans.push(Plan::new(row.sender_offset, slot, vec![row.transfer], delivery));
         Ok(())
     }
 
@@ -152,7 +149,8 @@ mod tests {
     fn plan_rows(rows: &[&str]) -> Result<Vec<Plan>> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, format!("{}\n{}", COLUMNS.join(","), rows.join("\n"))).unwrap();
-        let options = LoadOptions { transfers_per_transaction: 2, ..LoadOptions::new("", 1.0, Duration::ZERO) };
+        let options =
+            LoadOptions { transfers_per_transaction: 2, is_plain: true, ..LoadOptions::new("", 1.0, Duration::ZERO) };
         read_workload(file.path(), &create_environment(options, 4))
     }
 
@@ -168,9 +166,9 @@ mod tests {
             "40,1,2,USD,9,e,normal",
         ])
         .unwrap();
-        assert_eq!(plans.iter().map(|plan| plan.body.sequence).collect::<Vec<_>>(), [0, 1, 2, 1, 3, 0]);
-        assert_eq!((plans[0].body.operations.len(), plans[0].body.fee), (2, 2 * plans[1].body.fee));
-        assert_eq!(plans[5].body, plans[0].body);
+        assert_eq!(plans.iter().map(|plan| plan.slot.unwrap().sequence).collect::<Vec<_>>(), [0, 1, 2, 1, 3, 0]);
+        assert_eq!(plans[0].transfers.len(), 2);
+        assert!(std::sync::Arc::ptr_eq(&plans[5].signed, &plans[0].signed));
         let get_node = |index: usize| plans[index].delivery.sender_nodes.list_candidates(4).next();
         assert!(get_node(0) != get_node(5) && get_node(1) != get_node(3));
     }

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use nilvara_types::{Amount, Operation, Transfer};
+use nilvara_types::{Amount, Transfer};
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{LogNormal, Zipf};
 use rayon::prelude::*;
 
-use super::plan::{Delivery, Environment, Kind, MAX_BROKER_NODE_COUNT, NodeGroup, Plan};
+use super::plan::{Delivery, Environment, Kind, MAX_BROKER_NODE_COUNT, NodeGroup, Plan, Slot};
 
 const MEDIAN_AMOUNT: f64 = 25_000.0;
 const AMOUNT_LOG_DEVIATION: f64 = 2.0;
@@ -119,7 +119,7 @@ impl GeneratedWorkload {
     }
 
     /// Returns the transfers of one transaction, and the nodes of the first recipient.
-    fn draw_transfers(&mut self, sender_offset: usize, kind: Kind) -> (Vec<Operation>, NodeGroup) {
+    fn draw_transfers(&mut self, sender_offset: usize, kind: Kind) -> (Vec<Transfer>, NodeGroup) {
         let accounts = &self.environment.account_set.accounts;
         let mut first_recipient = None;
         let draw_transfer = |_| {
@@ -134,11 +134,11 @@ impl GeneratedWorkload {
             };
             let reference = format!("load-{}", self.transfer_count);
             self.transfer_count += 1;
-            Operation::Transfer(Transfer { recipient: recipient.address, asset: asset.into(), amount, reference })
+            Transfer { recipient: recipient.address, asset: asset.into(), amount, reference }
         };
-        let operations = (0..self.environment.options.transfers_per_transaction).map(draw_transfer).collect();
+        let transfers = (0..self.environment.options.transfers_per_transaction).map(draw_transfer).collect();
         let nodes = self.environment.get_node_group(first_recipient.expect("a transaction has a transfer"));
-        (operations, nodes.rotate_preference(self.random.random()))
+        (transfers, nodes.rotate_preference(self.random.random()))
     }
 
     fn draw_plan(&mut self, send_time: Duration) -> Plan {
@@ -150,14 +150,16 @@ impl GeneratedWorkload {
         let account_offset = sender.account_offset;
         let sender_nodes = self.environment.get_node_group(&self.environment.account_set.accounts[account_offset]);
         let sender_nodes = sender_nodes.rotate_preference(self.random.random());
-        let next_sequence = &mut sender.next_sequences[usize::from(sender_nodes.preferred_offset)];
-        let sequence = std::mem::replace(next_sequence, *next_sequence + 1);
+        let slot = self.environment.needs_slot(kind).then(|| {
+            let lane_offset = sender_nodes.preferred_offset;
+            let next_sequence = &mut sender.next_sequences[usize::from(lane_offset)];
+            Slot { lane_offset, sequence: std::mem::replace(next_sequence, *next_sequence + 1) }
+        });
 
         let mut build_plan = |kind| {
-            let (operations, recipient_nodes) = self.draw_transfers(account_offset, kind);
-            let body = self.environment.build_body(account_offset, sender_nodes.preferred_offset, sequence, operations);
+            let (transfers, recipient_nodes) = self.draw_transfers(account_offset, kind);
             let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes, chain_start_time: None };
-            Plan { body, sender_offset: account_offset, delivery }
+            Plan::new(account_offset, slot, transfers, delivery)
         };
         let plan = build_plan(if kind == Kind::RetrySame { Kind::Normal } else { kind });
         let deferred_plan = match kind {
@@ -207,8 +209,8 @@ mod tests {
     fn workload_is_seeded_exact_and_skewed() {
         let plans = generate_plans(|_| ());
         assert_eq!(plans.len(), 10_000);
-        assert_eq!(plans[9_999].body, generate_plans(|_| ())[9_999].body);
-        assert_ne!(plans[9_999].body, generate_plans(|options| options.seed = 1)[9_999].body);
+        assert_eq!(plans[9_999].transfers, generate_plans(|_| ())[9_999].transfers);
+        assert_ne!(plans[9_999].transfers, generate_plans(|options| options.seed = 1)[9_999].transfers);
         let broker_counts = count_plans(&plans, |plan| plan.sender_offset % 300);
         assert!((4_800..5_400).contains(&broker_counts[..5].iter().sum::<usize>()));
     }
@@ -243,17 +245,32 @@ mod tests {
     }
 
     #[test]
+    fn only_conflict_pairs_consume_sequence_numbers_by_default() {
+        let plans = generate_plans(|options| options.conflict_share = 0.1);
+        assert!(plans.iter().all(|plan| plan.slot.is_some() == (plan.delivery.kind == Kind::ConflictPair)));
+        let slots = std::collections::BTreeSet::from_iter(
+            plans.iter().filter_map(|plan| Some((plan.sender_offset, plan.slot?))),
+        );
+        let has_predecessor = |&(offset, slot): &(usize, Slot)| {
+            slot.sequence.checked_sub(1).is_none_or(|sequence| slots.contains(&(offset, Slot { sequence, ..slot })))
+        };
+        assert!(slots.len() > 900 && slots.iter().all(has_predecessor));
+    }
+
+    #[test]
     fn conflicts_cross_the_network_and_retries_repeat_a_body() {
-        let plans = generate_plans(|options| (options.conflict_share, options.retry_share) = (0.1, 0.1));
+        let plans = generate_plans(|options| {
+            (options.conflict_share, options.retry_share, options.is_plain) = (0.1, 0.1, true)
+        });
         assert!(plans.is_sorted_by_key(|plan| plan.delivery.send_time));
         let get_node = |plan: &Plan| plan.delivery.sender_nodes.list_candidates(8).next().unwrap();
         let (mut slots, mut repeated_count) = (BTreeMap::new(), 0);
         for plan in &plans {
-            let Some(first) = slots.insert((plan.body.sender, plan.body.lane, plan.body.sequence), plan) else {
+            let Some(first) = slots.insert((plan.sender_offset, plan.slot), plan) else {
                 continue;
             };
             repeated_count += 1;
-            assert_eq!(plan.body == first.body, plan.delivery.kind == Kind::RetrySame);
+            assert_eq!(Arc::ptr_eq(&plan.signed, &first.signed), plan.delivery.kind == Kind::RetrySame);
             assert_ne!(get_node(plan), get_node(first));
             assert!(plan.delivery.kind == Kind::RetrySame || get_node(plan) / 4 != get_node(first) / 4);
         }

@@ -11,9 +11,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use indexmap::IndexMap;
-use nilvara_api::{ErrorCode, Position, Reason, Risk, Status, TransactionStatus, list_legs};
+use nilvara_api::{
+    ActionKind, ErrorCode, PaymentStatus, Position, Reason, Risk, Status, TransactionResult, TransactionStatus,
+    list_legs,
+};
 use nilvara_types::{
-    Asset, Domain, ExchangeTerms, ExecutedBlock, Hash, Link, Operation, PublicKey, Transaction, TransactionId,
+    Action, Asset, Content, Domain, ExchangeTerms, ExecutedBlock, Hash, Link, Operation, Payment, PlainTransaction,
+    PublicKey, Retention, SignedBatch, Transaction, TransactionId,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -22,7 +26,7 @@ use serde_json::{Value, json};
 use super::plan::{Environment, Kind};
 use crate::{Manifest, fault::FaultEvent, manifest::FAULT_LOG_FILE, system::get_unix_time};
 
-const HISTORY_VERSION: u32 = 2;
+const HISTORY_VERSION: u32 = 3;
 const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Serialize)]
@@ -84,6 +88,12 @@ impl From<&TransactionStatus> for StatusAnswer {
             (answer.risk.as_ref().map(RiskFigures::from), answer.error.as_ref().map(|error| error.code));
         Self { id, status, reason, position, risk, refusal }
     }
+}
+
+pub(super) fn describe_payment_status(answer: &PaymentStatus) -> BlockAnswer {
+    let PaymentStatus { payment_id, status, transaction_id, position, .. } = answer;
+    let fields = json!({"id": payment_id, "status": status, "transaction_id": transaction_id, "position": position});
+    BlockAnswer { fields, risk: answer.risk.as_ref().map(RiskFigures::from) }
 }
 
 /// Without `--history`, every method returns before it builds its record.
@@ -182,8 +192,7 @@ impl History {
 
     pub fn record_transaction(&self, transaction: &Transaction, kind: Kind) {
         self.record_event("transaction", || {
-            let body = transaction.body();
-            let transfers = list_legs(body).map(|leg| {
+            let transfers = list_legs(transaction).map(|leg| {
                 json!({
                     "sender": leg.sender,
                     "recipient": leg.recipient,
@@ -192,23 +201,19 @@ impl History {
                     "reference": leg.reference,
                 })
             });
-            let expiry_height = match body.operations.as_slice() {
-                [Operation::Exchange(exchange)] => body.expiry_height.min(exchange.terms.expiry_height),
-                _ => body.expiry_height,
-            };
             let mut record = json!({
                 "id": transaction.id(),
                 "kind": kind,
-                "sender": body.sender,
-                "lane": body.lane,
-                "sequence": body.sequence,
-                "expiry_height": expiry_height,
-                "fee": body.fee.to_string(),
+                "sender": transaction.sender(),
+                "fee": transaction.fee().to_string(),
                 "transfers": transfers.collect::<Vec<_>>(),
                 "byte_count": transaction.encoded_length(),
-                "operation_count": body.count_operations(),
+                "operation_count": transaction.count_operations(),
             });
-            add_details(&mut record, transaction);
+            match transaction.content() {
+                Content::Plain(plain) => add_plain_fields(&mut record, plain, transaction.id()),
+                Content::Batch(signed) => add_batch_fields(&mut record, signed),
+            }
             record
         });
     }
@@ -216,9 +221,18 @@ impl History {
     pub fn record_block(&self, node_index: usize, executed: &ExecutedBlock) {
         self.record_event("block", || {
             let transactions = executed.payload.iter().zip(0..).map(|(transaction, index)| {
-                let reason = executed.rejections.find_reason(index);
-                let status = if reason.is_some() { Status::Rejected } else { Status::Final };
-                json!({"id": transaction.id(), "status": status, "reason": reason})
+                let rejections = &executed.rejections;
+                let reason = TransactionResult { transaction, rejections: rejections.select_transaction(index) }
+                    .find_rejection();
+                let mut entry =
+                    json!({"id": transaction.id(), "status": Status::from_rejection(reason), "reason": reason});
+                if let Some(batch) = transaction.as_batch() {
+                    let payment_indexes = (0..=u8::MAX).take(batch.payments.len());
+                    let reasons =
+                        payment_indexes.map(|payment_index| rejections.find_payment_reason(index, payment_index));
+                    entry["payment_reasons"] = json!(Vec::from_iter(reasons));
+                }
+                entry
             });
             let mut rewards = IndexMap::<_, u32>::new();
             executed
@@ -233,6 +247,7 @@ impl History {
                 "hash": executed.block.hash(),
                 "parent_hash": executed.block.header().parent,
                 "version": executed.block.header().version,
+                "timestamp_ms": executed.block.header().timestamp_ms,
                 "rewards": Vec::from_iter(rewards),
                 "transactions": transactions.collect::<Vec<_>>(),
             })
@@ -258,15 +273,43 @@ impl History {
     }
 }
 
-/// Adds the fields that a plain transfer lacks.
-fn add_details(record: &mut Value, transaction: &Transaction) {
+fn add_batch_fields(record: &mut Value, SignedBatch { batch, sender_approvals, fee_payer_approvals }: &SignedBatch) {
+    let describe_payment = |payment: &Payment| {
+        let action = match &payment.action {
+            Action::SetPolicy(policy) => json!({"set_policy": policy}),
+            Action::Retain(Retention { account, id, duration_seconds }) => {
+                json!({"retain": {"account": account, "id": id, "duration_seconds": duration_seconds}})
+            }
+            action => json!(ActionKind::from(action)),
+        };
+        json!({"id": payment.id, "deadline_ms": payment.deadline_ms, "action": action})
+    };
+    let signers = sender_approvals.list_keys();
+    if signers != [batch.sender] {
+        record["signers"] = json!(signers);
+    }
+    record["batch"] = json!({
+        "checked_height": batch.checked_height,
+        "fee_payer": batch.fee_payer,
+        "fee_payer_signers": fee_payer_approvals.list_keys(),
+        "is_atomic": batch.is_atomic,
+        "is_long_lived": batch.is_long_lived,
+        "payments": Vec::from_iter(batch.payments.iter().map(describe_payment)),
+    });
+}
+
+fn add_plain_fields(record: &mut Value, plain: &PlainTransaction, id: &TransactionId) {
+    let body = &plain.body;
+    let offer_expiry_height = body.find_exchange().map_or(u64::MAX, |exchange| exchange.terms.expiry_height);
+    (record["lane"], record["sequence"]) = (body.lane.into(), body.sequence.into());
+    record["expiry_height"] = body.expiry_height.min(offer_expiry_height).into();
     let identify_offer = |terms: &ExchangeTerms| PublicKey(Hash::compute(Domain::OfferWithdrawal, terms).0);
-    if let Some(approvals) = transaction.approvals() {
+    if let Some(approvals) = plain.approvals() {
         record["signers"] = json!(approvals.sender.list_keys());
         record["maker_signers"] = json!(approvals.maker.list_keys());
     }
-    match transaction.body().operations.last() {
-        Some(Operation::Noop) => record["is_cancellation"] = transaction.body().is_cancellation().into(),
+    match body.operations.last() {
+        Some(Operation::Noop) => record["is_cancellation"] = body.is_cancellation().into(),
         Some(Operation::SetPolicy(policy)) => record["policy"] = json!(policy),
         Some(Operation::Exchange(exchange)) => record["offer"] = json!(identify_offer(&exchange.terms)),
         Some(Operation::WithdrawOffer(terms)) => {
@@ -279,7 +322,7 @@ fn add_details(record: &mut Value, transaction: &Transaction) {
                 "read_height": guard.read_height,
                 "owner": guard.owner,
                 "locks": Vec::from_iter(guard.locks.iter().map(|lock| lock.0)),
-                "link": (guard.link != Link::Unlinked).then(|| transaction.id().digest.get_prefix()),
+                "link": (guard.link != Link::Unlinked).then(|| id.digest.get_prefix()),
                 "predecessor": if let Link::After(prefix) = guard.link { Some(prefix) } else { None },
             });
         }

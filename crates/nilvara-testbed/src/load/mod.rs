@@ -12,11 +12,13 @@ mod history;
 mod metrics;
 mod node_tasks;
 mod options;
+mod payment_workload;
 mod plan;
 mod report;
 mod sampling;
 mod schedule;
 mod setup;
+mod signing;
 mod statistics;
 mod tracker;
 
@@ -129,6 +131,7 @@ pub async fn run_load(options: &LoadOptions, interruption: impl Future<Output = 
         let lane = setup::reserve_first_lane(&options.directory)?;
         for worker_index in 0..options.account_worker_count {
             account_tasks.spawn(account_workload::run_worker(run.clone(), worker_index, lane));
+            account_tasks.spawn(payment_workload::run_worker(run.clone(), worker_index));
         }
     }
     let mut metrics = MetricsCollector::new(run.clients.len());
@@ -211,6 +214,14 @@ async fn start_run(
 async fn resend_overdue_transactions(run: Arc<Run>) {
     loop {
         sleep(RESEND_SCAN_INTERVAL).await;
+        let renewals = run.tracker.lock().list_renewals();
+        let renewing_run = run.clone();
+        let renew_batch = move |(batch, sender_offset, kind)| {
+            let attempt = renewing_run.environment.sign_batch(sender_offset, batch);
+            renewing_run.history.record_transaction(&attempt, kind);
+            renewing_run.tracker.lock().replace_attempt(attempt);
+        };
+        tokio::task::spawn_blocking(|| renewals.into_iter().for_each(renew_batch)).await.ok();
         run.tracker.lock().resend_overdue(run.get_elapsed_time());
     }
 }

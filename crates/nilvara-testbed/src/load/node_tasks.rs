@@ -57,7 +57,7 @@ async fn submit_transactions(run: &Run, node_index: usize, outage_signal: &Notif
             let results = submit_batch(run, node_index, &transactions, outage_signal).await;
             let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
             for ((serial_number, transaction), result) in serial_numbers.into_iter().zip(&transactions).zip(&results) {
-                tracker.handle_submit_result(serial_number, transaction.id(), *result, now);
+                tracker.handle_submit_result(serial_number, transaction, *result, now);
             }
             results.iter().all(|result| matches!(result, SubmitResult::Accepted))
         });

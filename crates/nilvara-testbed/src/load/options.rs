@@ -46,6 +46,9 @@ pub struct LoadOptions {
     /// Transfers under one signature. In a file, only a sender's normal rows with equal time_ms are combined.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub transfers_per_transaction: usize,
+    /// Sends plain transactions with lanes instead of payments with ids.
+    #[arg(long = "plain")]
+    pub is_plain: bool,
     /// Determines senders, recipients and amounts.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -82,7 +85,7 @@ pub struct LoadOptions {
     /// Records requests and answers for `check-history`.
     #[arg(long = "history", value_name = "FILE")]
     pub history_file: Option<PathBuf>,
-    /// Adds N clients to the history, which issue currencies, replace keys, and cancel payments and offers.
+    /// Adds N clients to the history, which issue currencies, replace keys, and repeat and cancel payments and offers.
     #[arg(long = "account-workers", value_name = "N", default_value_t = 0, requires = "history_file")]
     pub account_worker_count: usize,
     /// Starts only once the network has a final block, which excludes a new devnet's start-up from the latency.

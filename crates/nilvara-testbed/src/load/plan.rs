@@ -1,8 +1,11 @@
 //! What a workload yields: unsigned transactions with their send times and nodes.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use nilvara_types::{Genesis, Operation, TransactionBody};
+use nilvara_types::{Genesis, NetworkId, Transaction, Transfer};
 use serde::Serialize;
 
 use super::LoadOptions;
@@ -15,7 +18,7 @@ pub(super) const MAX_BROKER_NODE_COUNT: usize = 3;
 #[serde(rename_all = "snake_case")]
 pub(super) enum Kind {
     Normal,
-    /// Repeats an earlier plan's body. Signing is deterministic, so the bytes are the same.
+    /// Repeats the signed bytes of an earlier plan.
     RetrySame,
     ConflictPair,
     Overdraft,
@@ -27,10 +30,28 @@ pub(super) enum Kind {
 
 #[derive(Clone, Debug)]
 pub(super) struct Plan {
-    pub body: TransactionBody,
     /// An index into the accounts of the devnet.
     pub sender_offset: usize,
+    /// `None` for a batch with random payment ids.
+    pub slot: Option<Slot>,
+    /// All settle, or none does.
+    pub transfers: Vec<Transfer>,
     pub delivery: Delivery,
+    /// Shared with the plan's retry.
+    pub signed: Arc<OnceLock<Transaction>>,
+}
+
+impl Plan {
+    pub fn new(sender_offset: usize, slot: Option<Slot>, transfers: Vec<Transfer>, delivery: Delivery) -> Self {
+        Self { sender_offset, slot, transfers, delivery, signed: Arc::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot {
+    /// From [`Environment::first_lane`].
+    pub lane_offset: u8,
+    pub sequence: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -77,6 +98,7 @@ impl NodeGroup {
 pub(super) struct Environment {
     pub options: LoadOptions,
     pub genesis: Genesis,
+    pub network_id: NetworkId,
     pub account_set: AccountSet,
     /// The number of honest nodes.
     pub node_count: usize,
@@ -97,7 +119,15 @@ impl Environment {
         let mut broker_indexes: Vec<_> = account_set.accounts.iter().map(|account| account.broker_index).collect();
         broker_indexes.sort_unstable();
         broker_indexes.dedup();
-        Self { options, genesis, account_set, node_count, first_lane, broker_indexes }
+        Self {
+            options,
+            network_id: genesis.compute_network_id(),
+            genesis,
+            account_set,
+            node_count,
+            first_lane,
+            broker_indexes,
+        }
     }
 
     /// Every three brokers have eight nodes. In a smaller network, brokers share nodes.
@@ -110,29 +140,14 @@ impl Environment {
             .rotate_preference(account.index)
     }
 
-    pub fn build_body(
-        &self,
-        sender_offset: usize,
-        lane_offset: u8,
-        sequence: u64,
-        operations: Vec<Operation>,
-    ) -> TransactionBody {
-        TransactionBody {
-            sender: self.account_set.accounts[sender_offset].address,
-            lane: self.first_lane + u16::from(lane_offset),
-            sequence,
-            expiry_height: u64::MAX,
-            fee: self.genesis.operation_fee * operations.len() as u64,
-            operations,
-            nonce: None,
-        }
+    /// Returns whether a transaction of `kind` consumes a sequence number. The two of a conflict pair compete for one.
+    pub fn needs_slot(&self, kind: Kind) -> bool {
+        self.options.is_plain || kind == Kind::ConflictPair
     }
 }
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::sync::Arc;
-
     use nilvara_types::Profile;
 
     use super::*;

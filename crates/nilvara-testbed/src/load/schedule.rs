@@ -60,7 +60,8 @@ impl Workload {
 #[derive(Default)]
 struct Batch {
     send_time: Duration,
-    transactions: Vec<(Transaction, Delivery)>,
+    /// Each with the offset of its sender.
+    transactions: Vec<(Transaction, Delivery, usize)>,
     skipped_transfer_count: u64,
 }
 
@@ -77,21 +78,21 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
         if run.history.is_enabled() {
             let entries = batch.transactions.par_iter().with_min_len(MIN_RECORDS_PER_THREAD);
             let new_entries = entries.filter(|entry| entry.1.kind != Kind::RetrySame);
-            new_entries.for_each(|(transaction, delivery)| run.history.record_transaction(transaction, delivery.kind));
+            new_entries
+                .for_each(|(transaction, delivery, _)| run.history.record_transaction(transaction, delivery.kind));
         }
         let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
         tracker.statistics.record_release(batch.send_time, now, batch.skipped_transfer_count);
-        for (transaction, delivery) in batch.transactions {
+        for (transaction, delivery, sender_offset) in batch.transactions {
             let nodes = [delivery.sender_nodes, delivery.recipient_nodes].map(|group| tracker.choose_node(group));
             run.samples.offer_transaction(transaction.id(), &delivery, nodes);
-            tracker.add_transaction(transaction, delivery);
+            tracker.add_transaction(transaction, delivery, sender_offset);
         }
         run.is_backlog_full.store(tracker.count_backlog() >= run.environment.options.max_backlog, Ordering::Relaxed);
     }
 }
 
 fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<oneshot::Receiver<Batch>>) {
-    let network_id = run.environment.genesis.compute_network_id();
     // In the global pool, a thread that waits for history records would start a signing job, and so delay the release.
     let signing_pool = rayon::ThreadPoolBuilder::new().build().expect("cannot start the signing threads");
     let mut items = std::iter::from_fn(|| workload.take_next(run.is_backlog_full.load(Ordering::Relaxed))).peekable();
@@ -108,15 +109,18 @@ fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<onesh
         if batches.blocking_send(signing_job).is_err() {
             return;
         }
+        let checked_heights = {
+            let tracker = run.tracker.lock();
+            let get_height = |plan: &Plan| tracker.get_final_height(tracker.choose_node(plan.delivery.sender_nodes));
+            Vec::from_iter(plans.iter().map(get_height))
+        };
         let environment = run.environment.clone();
         signing_pool.spawn_fifo(move || {
-            let account_set = &environment.account_set;
-            let sign_plan = |Plan { body, sender_offset, delivery }| {
-                let sender = &account_set.accounts[sender_offset];
-                let transaction = body.sign_with(&network_id, |message| account_set.sign_message(sender, message));
-                (transaction.expect("a workload yields well-formed bodies"), delivery)
+            let sign_plan = |(plan, checked_height): (Plan, u64)| {
+                let (delivery, sender_offset) = (plan.delivery, plan.sender_offset);
+                (environment.sign_plan(plan, checked_height), delivery, sender_offset)
             };
-            batch.transactions = plans.into_iter().map(sign_plan).collect();
+            batch.transactions = plans.into_iter().zip(checked_heights).map(sign_plan).collect();
             result_sender.send(batch).ok();
         });
     }

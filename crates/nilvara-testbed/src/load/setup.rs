@@ -13,6 +13,7 @@ use futures::future::join_all;
 use nilvara_api::NodeStatus;
 use nilvara_client::NodeClient;
 use nilvara_config::read_genesis;
+use nilvara_types::RETIRED_LANES;
 
 use super::{
     LoadOptions,
@@ -24,7 +25,7 @@ use crate::{AccountSet, manifest::GENESIS_FILE};
 const LANE_COUNTER_FILE: &str = "load-lanes";
 /// Lower lanes are left to the SDKs and the CLI.
 const FIRST_LOAD_LANE: u16 = 1_024;
-const LANE_GROUP_COUNT: u16 = (u16::MAX - FIRST_LOAD_LANE) / MAX_BROKER_NODE_COUNT as u16;
+const LANE_GROUP_COUNT: u16 = (RETIRED_LANES.start - FIRST_LOAD_LANE) / MAX_BROKER_NODE_COUNT as u16;
 const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) fn read_environment(options: &LoadOptions, node_count: usize) -> Result<Environment> {

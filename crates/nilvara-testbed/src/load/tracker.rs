@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use nilvara_api::{ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES};
-use nilvara_types::{Hash, LaneKey, RejectionReason, Transaction, TransactionId};
+use nilvara_types::{Batch, Hash, LaneKey, RejectionReason, Transaction, TransactionId};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 
@@ -34,11 +34,14 @@ enum SendState {
     /// In a node's queue, or in a request.
     Sending,
     Answered(Duration),
+    /// A node has refused the batch's `checked_height`.
+    Outdated,
 }
 
 struct Entry {
     transaction: Transaction,
     delivery: Delivery,
+    sender_offset: usize,
     serial_number: u64,
     node_index: usize,
     state: SendState,
@@ -53,19 +56,30 @@ struct Entry {
 #[derive(Default)]
 struct EntryTable(HashMap<(LaneKey, u64), SmallVec<[Entry; 1]>>);
 
+/// Returns the slot of a plain transaction. For a batch, returns its first payment id, which all its attempts share.
+fn get_slot(transaction: &Transaction) -> (LaneKey, u64) {
+    let id = transaction.id();
+    transaction.as_batch().map_or((id.lane_key, id.sequence), |batch| (LaneKey(batch.payments[0].id.0), 0))
+}
+
+fn is_same_payment(left: &Transaction, right: &Transaction) -> bool {
+    left.as_batch().is_some() || left.id() == right.id()
+}
+
 impl EntryTable {
     fn insert_entry(&mut self, entry: Entry) {
-        let id = entry.transaction.id();
-        self.0.entry((id.lane_key, id.sequence)).or_default().push(entry);
+        self.0.entry(get_slot(&entry.transaction)).or_default().push(entry);
     }
 
-    fn find_entry(&mut self, id: &TransactionId) -> Option<&mut Entry> {
-        self.0.get_mut(&(id.lane_key, id.sequence))?.iter_mut().find(|entry| entry.transaction.id() == id)
+    fn find_entry(&mut self, transaction: &Transaction) -> Option<&mut Entry> {
+        self.0
+            .get_mut(&get_slot(transaction))?
+            .iter_mut()
+            .find(|entry| is_same_payment(&entry.transaction, transaction))
     }
 
-    /// Removes the entries that have the lane and sequence number of `id`.
-    fn remove_slot(&mut self, id: &TransactionId) -> SmallVec<[Entry; 1]> {
-        self.0.remove(&(id.lane_key, id.sequence)).unwrap_or_default()
+    fn remove_slot(&mut self, slot: (LaneKey, u64)) -> SmallVec<[Entry; 1]> {
+        self.0.remove(&slot).unwrap_or_default()
     }
 }
 
@@ -158,7 +172,7 @@ impl Tracker {
         available.or_else(|| list_candidates().next()).expect("a group has a node")
     }
 
-    pub fn add_transaction(&mut self, transaction: Transaction, delivery: Delivery) {
+    pub fn add_transaction(&mut self, transaction: Transaction, delivery: Delivery, sender_offset: usize) {
         let serial_number = self.next_serial_number;
         self.next_serial_number += 1;
         let node_index = self.enqueue_transaction(serial_number, transaction.clone(), delivery.sender_nodes);
@@ -166,7 +180,7 @@ impl Tracker {
             self.statistics.counts.retry_count += 1;
             return;
         }
-        let transfer_count = transaction.body().operations.len() as u64;
+        let transfer_count = transaction.count_operations() as u64;
         self.statistics.record_submission(delivery.send_time, transfer_count);
         self.statistics.chain_latency.expected_count += u64::from(delivery.chain_start_time.is_some());
         self.backlog_count += transfer_count;
@@ -177,6 +191,7 @@ impl Tracker {
         let entry = Entry {
             transaction,
             delivery,
+            sender_offset,
             serial_number,
             node_index,
             state,
@@ -215,7 +230,7 @@ impl Tracker {
     pub fn handle_submit_result(
         &mut self,
         serial_number: u64,
-        id: &TransactionId,
+        transaction: &Transaction,
         result: SubmitResult,
         now: Duration,
     ) {
@@ -223,38 +238,72 @@ impl Tracker {
             increase_count(&mut self.statistics.counts.refusals, code, 1);
         }
         // A deliberate retry has a serial number of its own, and is sent only once.
-        let Some(entry) = self.entries.find_entry(id).filter(|entry| entry.serial_number == serial_number) else {
+        let Some(entry) = self.entries.find_entry(transaction).filter(|entry| entry.serial_number == serial_number)
+        else {
             return;
         };
         match result {
-            SubmitResult::Failed | SubmitResult::Refused(ErrorCode::Syncing) => self.resend_transaction(id, true),
+            SubmitResult::Failed | SubmitResult::Refused(ErrorCode::Syncing) => {
+                self.resend_transaction(transaction, true)
+            }
+            SubmitResult::Refused(ErrorCode::OutdatedBatch) => entry.state = SendState::Outdated,
             SubmitResult::Refused(code) if code.is_retryable() && !code.depends_on_state() => {
                 entry.refusal_count = (entry.refusal_count + 1) % REFUSALS_PER_FAILOVER;
                 let is_failover = entry.refusal_count == 0;
-                self.resend_transaction(id, is_failover);
+                self.resend_transaction(transaction, is_failover);
             }
             SubmitResult::Accepted | SubmitResult::Refused(_) => entry.state = SendState::Answered(now),
         }
     }
 
-    fn resend_transaction(&mut self, id: &TransactionId, is_failover: bool) {
-        let Some(entry) = self.entries.find_entry(id) else { return };
-        let (serial_number, transaction) = (entry.serial_number, entry.transaction.clone());
+    /// Sends the latest attempt of the entry of `transaction`.
+    fn resend_transaction(&mut self, transaction: &Transaction, is_failover: bool) {
+        let Some(entry) = self.entries.find_entry(transaction) else { return };
+        let (serial_number, attempt) = (entry.serial_number, entry.transaction.clone());
         let group = entry.delivery.sender_nodes.rotate_preference(is_failover.into());
-        let node_index = self.enqueue_transaction(serial_number, transaction, group);
-        let entry = self.entries.find_entry(id).expect("enqueueing removes no entry");
+        let node_index = self.enqueue_transaction(serial_number, attempt, group);
+        let entry = self.entries.find_entry(transaction).expect("enqueueing removes no entry");
         (entry.node_index, entry.delivery.sender_nodes, entry.state) = (node_index, group, SendState::Sending);
         self.statistics.counts.resend_count += 1;
     }
 
     /// `is_selected` receives an answered entry and the time of the answer.
     fn resend_selected(&mut self, mut is_selected: impl FnMut(&mut Entry, Duration) -> bool) {
-        let select_id = |entry: &mut Entry| match entry.state {
-            SendState::Answered(time) => is_selected(entry, time).then(|| *entry.transaction.id()),
-            SendState::Sending => None,
+        let select_transaction = |entry: &mut Entry| match entry.state {
+            SendState::Answered(time) => is_selected(entry, time).then(|| entry.transaction.clone()),
+            SendState::Sending | SendState::Outdated => None,
         };
-        let ids: Vec<_> = self.entries.0.values_mut().flatten().filter_map(select_id).collect();
-        ids.iter().for_each(|id| self.resend_transaction(id, true));
+        let transactions: Vec<_> = self.entries.0.values_mut().flatten().filter_map(select_transaction).collect();
+        transactions.iter().for_each(|transaction| self.resend_transaction(transaction, true));
+    }
+
+    /// Returns a new attempt, with its sender's offset and its kind, for each batch that no later block can contain. No settled
+    /// block has its ids, which is what a look-up would show.
+    pub fn list_renewals(&self) -> Vec<(Batch, usize, Kind)> {
+        let create_renewal = |entry: &Entry| {
+            let batch = entry.transaction.as_batch().filter(|batch| batch.checked_height < self.settled_height)?;
+            let is_outdated = match entry.state {
+                SendState::Outdated => true,
+                SendState::Answered(_) => batch.get_last_window_height() <= self.settled_height,
+                SendState::Sending => false,
+            };
+            is_outdated.then(|| {
+                (
+                    Batch { checked_height: self.settled_height, ..batch.clone() },
+                    entry.sender_offset,
+                    entry.delivery.kind,
+                )
+            })
+        };
+        self.entries.0.values().flatten().filter_map(create_renewal).collect()
+    }
+
+    /// Sends `attempt` instead of the earlier ones with its ids.
+    pub fn replace_attempt(&mut self, attempt: Transaction) {
+        if let Some(entry) = self.entries.find_entry(&attempt) {
+            entry.transaction = attempt.clone();
+            self.resend_transaction(&attempt, false);
+        }
     }
 
     pub fn resend_overdue(&mut self, now: Duration) {
@@ -297,7 +346,7 @@ impl Tracker {
     /// Chooses a node again for the node's queued transactions and its waiters.
     fn move_clients(&mut self, node_index: usize, now: Duration) {
         for (serial_number, transaction) in std::mem::take(&mut self.nodes[node_index].queue) {
-            self.handle_submit_result(serial_number, transaction.id(), SubmitResult::Failed, now);
+            self.handle_submit_result(serial_number, &transaction, SubmitResult::Failed, now);
         }
         for (height, waiters) in std::mem::take(&mut self.nodes[node_index].waiters) {
             for waiter in waiters {
@@ -349,31 +398,26 @@ impl Tracker {
         waiter.record_outcome(&mut self.statistics, time);
     }
 
-    /// Settles all entries in the slot that the transaction `id` consumed at `height`. Returns whether `id` was one.
+    /// Settles all entries in the slot that `transaction` consumed at `height`. Returns whether it was one of them.
     pub fn settle_slot(
         &mut self,
-        id: &TransactionId,
+        transaction: &Transaction,
         rejection: Option<RejectionReason>,
         height: u64,
         now: Duration,
     ) -> bool {
         let mut is_own = false;
-        for entry in self.entries.remove_slot(id) {
-            let entry_id = *entry.transaction.id();
-            is_own |= entry_id == *id;
-            self.settle_entry(
-                &entry,
-                if entry_id == *id { rejection } else { Some(RejectionReason::Conflict) },
-                height,
-                now,
-            );
+        for entry in self.entries.remove_slot(get_slot(transaction)) {
+            let is_winner = is_same_payment(&entry.transaction, transaction);
+            is_own |= is_winner;
+            self.settle_entry(&entry, if is_winner { rejection } else { Some(RejectionReason::Conflict) }, height, now);
         }
         is_own
     }
 
     fn settle_entry(&mut self, entry: &Entry, rejection: Option<RejectionReason>, height: u64, now: Duration) {
         let Delivery { kind, send_time, sender_nodes, recipient_nodes, chain_start_time } = entry.delivery;
-        let transfer_count = entry.transaction.body().operations.len() as u16;
+        let transfer_count = entry.transaction.count_operations() as u16;
         self.backlog_count -= u64::from(transfer_count);
         self.nodes[entry.node_index].queue.remove(&entry.serial_number);
         let observation = match (rejection, kind) {
@@ -412,7 +456,7 @@ impl Tracker {
 
     /// Settles a transaction that a node rejects because a block consumed its slot before it was first sent.
     pub fn settle_late_conflict(&mut self, id: &TransactionId, height: u64, now: Duration) {
-        for entry in self.entries.remove_slot(id) {
+        for entry in self.entries.remove_slot((id.lane_key, id.sequence)) {
             if entry.transaction.id() == id {
                 self.settle_entry(&entry, Some(RejectionReason::Conflict), height, now);
             } else {
@@ -432,7 +476,7 @@ impl Tracker {
 
 #[cfg(test)]
 mod tests {
-    use nilvara_types::{Operation, PublicKey, Signature, TransactionBody};
+    use nilvara_types::{Action, Operation, Payment, PaymentId, PublicKey, SecretKey, Signature, TransactionBody};
 
     use super::*;
 
@@ -443,17 +487,21 @@ mod tests {
     }
 
     /// The sender has nodes 0 and 1, and the recipient has 2 and 3. Node 0 accepts the transaction at time 0.
-    fn submit_transaction(tracker: &mut Tracker, sequence: u64, fee: u64, kind: Kind) -> TransactionId {
-        let (sender, operations) = (PublicKey::default(), vec![Operation::Noop]);
-        let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee, operations, nonce: None };
-        let id = body.compute_id();
+    fn add_transaction(tracker: &mut Tracker, transaction: &Transaction, kind: Kind) {
         let [sender_nodes, recipient_nodes] =
             [0, 2].map(|first_index| NodeGroup { first_index, size: 2, preferred_offset: 0 });
         let delivery =
             Delivery { kind, send_time: Duration::ZERO, sender_nodes, recipient_nodes, chain_start_time: None };
-        tracker.add_transaction(Transaction::new(body, Signature([0; 64])).unwrap(), delivery);
-        assert_eq!(answer_batch(tracker, 0, SubmitResult::Accepted, Duration::ZERO), [id]);
-        id
+        tracker.add_transaction(transaction.clone(), delivery, 0);
+        assert_eq!(answer_batch(tracker, 0, SubmitResult::Accepted, Duration::ZERO), [*transaction.id()]);
+    }
+
+    fn submit_transaction(tracker: &mut Tracker, sequence: u64, fee: u64, kind: Kind) -> Transaction {
+        let (sender, operations) = (PublicKey::default(), vec![Operation::Noop]);
+        let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee, operations, nonce: None };
+        let transaction = Transaction::new(body, Signature([0; 64])).unwrap();
+        add_transaction(tracker, &transaction, kind);
+        transaction
     }
 
     fn answer_batch(
@@ -464,7 +512,7 @@ mod tests {
     ) -> Vec<TransactionId> {
         let (serial_numbers, transactions) = tracker.take_batch(node_index);
         for (serial_number, transaction) in serial_numbers.into_iter().zip(&transactions) {
-            tracker.handle_submit_result(serial_number, transaction.id(), result, now);
+            tracker.handle_submit_result(serial_number, transaction, result, now);
         }
         transactions.iter().map(|transaction| *transaction.id()).collect()
     }
@@ -477,10 +525,10 @@ mod tests {
     #[test]
     fn latency_ends_at_each_nodes_own_report() {
         let mut tracker = create_tracker();
-        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        let transaction = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
         tracker.record_final_height(3, 1, 5 * SECOND);
         tracker.record_final_height(0, 1, 7 * SECOND);
-        assert!(tracker.settle_slot(&id, None, 1, 9 * SECOND));
+        assert!(tracker.settle_slot(&transaction, None, 1, 9 * SECOND));
         tracker.complete_height(1);
         assert_eq!(get_max_latencies(&tracker), [Some(7.0), None]);
         tracker.record_final_height(2, 1, 30 * SECOND);
@@ -492,10 +540,10 @@ mod tests {
     fn selection_follows_the_preferred_node_through_a_failover() {
         let mut tracker = create_tracker();
         tracker.statistics.selection = Some(crate::load::Selection::new(vec![true, false, false, true]));
-        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        let transaction = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
         tracker.mark_unavailable(0, SECOND);
         (1..4).for_each(|index| tracker.record_final_height(index, 1, 7 * SECOND));
-        tracker.settle_slot(&id, None, 1, 7 * SECOND);
+        tracker.settle_slot(&transaction, None, 1, 7 * SECOND);
         let report = tracker.statistics.build_report();
         let latencies = [report.selected_sender, report.selected_recipient];
         assert_eq!(latencies.map(|latency| latency.unwrap().max_seconds.map(f64::round)), [Some(7.0), None]);
@@ -522,12 +570,12 @@ mod tests {
     #[test]
     fn outage_moves_transactions_and_waiters() {
         let mut tracker = create_tracker();
-        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        let transaction = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
         tracker.mark_unavailable(0, 3 * SECOND);
-        assert_eq!(answer_batch(&mut tracker, 1, SubmitResult::Accepted, 3 * SECOND), [id]);
+        assert_eq!(answer_batch(&mut tracker, 1, SubmitResult::Accepted, 3 * SECOND), [*transaction.id()]);
         tracker.record_final_height(1, 1, 10 * SECOND);
         tracker.record_final_height(3, 1, 10 * SECOND);
-        tracker.settle_slot(&id, None, 1, 10 * SECOND);
+        tracker.settle_slot(&transaction, None, 1, 10 * SECOND);
         tracker.mark_unavailable(2, 12 * SECOND);
         assert_eq!(get_max_latencies(&tracker), [Some(10.0), Some(12.0)]);
     }
@@ -535,27 +583,51 @@ mod tests {
     #[test]
     fn clients_wait_briefly_for_their_own_node_after_a_total_outage() {
         let mut tracker = create_tracker();
-        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        let transaction = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
         (0..4).for_each(|index| tracker.mark_unavailable(index, SECOND));
         assert!((0..4).all(|index| tracker.take_batch(index).1.is_empty()));
         tracker.mark_available(2, 2 * SECOND);
         assert!(tracker.take_batch(2).1.is_empty());
         tracker.mark_available(2, 2 * SECOND + RETURN_TIMEOUT);
-        assert_eq!(answer_batch(&mut tracker, 2, SubmitResult::Accepted, 4 * SECOND), [id]);
+        assert_eq!(answer_batch(&mut tracker, 2, SubmitResult::Accepted, 4 * SECOND), [*transaction.id()]);
     }
 
     #[test]
     fn timeout_and_repeated_refusals_cause_a_failover() {
         let mut tracker = create_tracker();
-        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        let transaction = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
         tracker.resend_overdue(19 * SECOND);
         assert_eq!(tracker.statistics.counts.resend_count, 0);
         tracker.resend_overdue(20 * SECOND);
         for _ in 0..REFUSALS_PER_FAILOVER {
-            assert_eq!(answer_batch(&mut tracker, 1, SubmitResult::Refused(ErrorCode::Overloaded), 20 * SECOND), [id]);
+            assert_eq!(
+                answer_batch(&mut tracker, 1, SubmitResult::Refused(ErrorCode::Overloaded), 20 * SECOND),
+                [*transaction.id()]
+            );
         }
-        assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, 20 * SECOND), [id]);
+        assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, 20 * SECOND), [*transaction.id()]);
         assert_eq!(tracker.statistics.counts.refusals["overloaded"], u64::from(REFUSALS_PER_FAILOVER));
+    }
+
+    #[test]
+    fn batch_is_signed_again_after_its_window_and_keeps_its_send_time() {
+        let (mut tracker, key) = (create_tracker(), SecretKey::derive_insecure("tracker", 0));
+        let payments = vec![Payment { id: PaymentId([1; 16]), deadline_ms: None, action: Action::Cancel }];
+        let (sender, is_atomic, is_long_lived) = (key.address(), false, false);
+        let batch =
+            Batch { sender, fee_payer: None, checked_height: 4, fee: 1, nonce: 0, is_atomic, is_long_lived, payments };
+        add_transaction(&mut tracker, &batch.sign(&Hash::ZERO, &key).unwrap(), Kind::Normal);
+        tracker.complete_height(259);
+        assert!(tracker.list_renewals().is_empty());
+        tracker.complete_height(260);
+        let (renewal, ..) = tracker.list_renewals().remove(0);
+        assert_eq!(renewal.checked_height, 260);
+        let attempt = renewal.sign(&Hash::ZERO, &key).unwrap();
+        tracker.replace_attempt(attempt.clone());
+        assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, 80 * SECOND), [*attempt.id()]);
+        tracker.record_final_height(0, 261, 83 * SECOND);
+        assert!(tracker.settle_slot(&attempt, None, 261, 83 * SECOND));
+        assert_eq!(get_max_latencies(&tracker)[0], Some(83.0));
     }
 
     #[test]

@@ -1,0 +1,55 @@
+//! Turns plans into signed transactions.
+
+use nilvara_types::{
+    Action, Approval, ApprovalList, Batch, Operation, Payment, PaymentId, Role, SignedBatch, Transaction,
+    TransactionBody,
+};
+
+use super::plan::{Environment, Plan, Slot};
+
+impl Environment {
+    /// The ids of a batch are random, so no look-up is needed for `checked_height`.
+    pub fn sign_plan(&self, plan: Plan, checked_height: u64) -> Transaction {
+        let Plan { sender_offset, slot, transfers, signed, .. } = plan;
+        let account = &self.account_set.accounts[sender_offset];
+        let (sender, fee) = (account.address, self.genesis.operation_fee * transfers.len() as u64);
+        let sign_transfers = || {
+            let Some(Slot { lane_offset, sequence }) = slot else {
+                let create_payment = |transfer| Payment {
+                    id: PaymentId(rand::random()),
+                    deadline_ms: None,
+                    action: Action::Transfer(transfer),
+                };
+                let payments = Vec::from_iter(transfers.into_iter().map(create_payment));
+                let is_atomic = payments.len() > 1;
+                let batch = Batch {
+                    sender,
+                    fee_payer: None,
+                    checked_height,
+                    fee,
+                    nonce: 0,
+                    is_atomic,
+                    is_long_lived: false,
+                    payments,
+                };
+                return self.sign_batch(sender_offset, batch);
+            };
+            let (lane, operations) =
+                (self.first_lane + u16::from(lane_offset), transfers.into_iter().map(Operation::Transfer).collect());
+            TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations, nonce: None }
+                .sign_with(&self.network_id, |message| self.account_set.sign_message(account, message))
+                .expect("a workload yields well-formed transfers")
+        };
+        signed.get_or_init(sign_transfers).clone()
+    }
+
+    /// Replaces the nonce of `batch`.
+    pub fn sign_batch(&self, sender_offset: usize, batch: Batch) -> Transaction {
+        let batch = Batch { nonce: rand::random(), ..batch };
+        let message = Role::Sender.compute_signing_hash(&self.network_id, &batch.compute_id());
+        let signature = self.account_set.sign_message(&self.account_set.accounts[sender_offset], &message);
+        let sender_approvals = ApprovalList(vec![Approval { key: batch.sender, signature }]);
+        Transaction::from_batch(SignedBatch { sender_approvals, ..batch.into() })
+            .expect("a workload yields well-formed payments")
+    }
+}
