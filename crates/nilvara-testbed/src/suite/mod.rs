@@ -30,10 +30,18 @@ const MAX_LOAD_DURATION: Duration = Duration::from_secs(3 * 3_600);
 /// The backlog must be gone this long after the last submission. Finality that resumes but cannot keep up fails here.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The kinds of history evidence that every scenario must produce.
-const REQUIRED_EVIDENCE: [&str; 5] =
-    ["decided_double_spends", "replayed_rejections", "compared_accounts", "outcomes_from_several_nodes", "resends"];
+const REQUIRED_EVIDENCE: [&str; 6] = [
+    "payment_outcomes",
+    "decided_double_spends",
+    "replayed_rejections",
+    "compared_accounts",
+    "outcomes_from_several_nodes",
+    "resends",
+];
 /// The same for a load with account workers.
-const REQUIRED_ACCOUNT_EVIDENCE: [&str; 6] = [
+const REQUIRED_ACCOUNT_EVIDENCE: [&str; 8] = [
+    "expired_payments",
+    "decided_lookups",
     "multiple_signatures",
     "replaced_policies",
     "positive_reserves",
