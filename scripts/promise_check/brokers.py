@@ -4,9 +4,9 @@ import csv
 import json
 import random
 import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -14,6 +14,7 @@ from typing import TypeVar
 from nilvara import (
     Client,
     Offer,
+    PaymentStatus,
     RejectedError,
     RequestError,
     SecretKey,
@@ -24,19 +25,20 @@ from nilvara import (
     UnresolvedError,
     Wallet,
 )
-from nilvara.transaction import sign_transaction
+from nilvara.transaction import attach_batch_approvals
 
-from .network import HONEST_NODE_COUNT, HONEST_NODES, Network, wait_until
+from .network import HONEST_NODE_COUNT, HONEST_NODES, Network
 from .record import Json, Recorder
 
 ACCOUNT_NAMES = ("sdk", "cli", "pay", "double_spender", "maker", "taker", "recipient")
 OPERATION_TIMEOUT = 300.0
+LEDGER_TIME_LAG = 5.0
 
 Result = TypeVar("Result")
 
 
 def retry_request(request: Callable[[], Result]) -> Result:
-    """Repeats `request` after an error that means that nothing was signed."""
+    """Repeats `request` after an error that leaves no plain transaction to resend."""
     deadline = time.monotonic() + OPERATION_TIMEOUT
     while time.monotonic() < deadline:
         try:
@@ -152,7 +154,7 @@ class Brokers:
         self._record_signature(acceptance.id, kind, reference, legs, time.monotonic())
         if kind == "expired_offer":
             # `accept_offer` refuses an expired offer, so only a transaction that is signed directly tests the ledger.
-            wait_until(lambda: max(self.network.get_heights("final_height")) >= offer.expiry_height, OPERATION_TIMEOUT)
+            time.sleep(max(0.0, offer.deadline.timestamp() + LEDGER_TIME_LAG - time.time()))
             wallet.settle_transactions([acceptance], on_status=self._record_status)
             return
         command = ["exchange", "accept", offer_file, "--key", self.key_files["taker"]]
@@ -163,9 +165,10 @@ class Brokers:
             self._fetch_receipts(index, acceptance.id, anchor)
         self._submit_transaction(acceptance, HONEST_NODES)
 
-    def sign_acceptance(self, offer: Offer, lane_offset: int = 0, sequence_offset: int = 0) -> Transaction:
-        slot = (offer.taker_lane + lane_offset, offer.taker_sequence + sequence_offset, offer.expiry_height)
-        return sign_transaction(self.network.genesis, self.keys["taker"], *slot, [offer.to_operation()])
+    def sign_acceptance(self, offer: Offer) -> Transaction:
+        batch, key = offer.to_batch(), self.keys["taker"]
+        signature = key.sign_message(batch.compute_signing_hashes(self.network.genesis)[1])
+        return attach_batch_approvals(batch, offer.maker_approvals, {key.public_key: signature})
 
     def pay_file(self, index: int) -> None:
         """Pays 300 rows in a random order. The files of the two previous and the two next rounds overlap them."""
@@ -173,11 +176,12 @@ class Brokers:
         random.Random(f"{self.seed} rows {index}").shuffle(references)
         self.pay_rows(index, f"payments-{index}", references)
 
-    def pay_rows(self, index: int, name: str, references: list[str]) -> None:
+    def pay_rows(self, index: int, name: str, references: list[str], has_keys: bool = False) -> None:
         """Kills one run, and repeats it through the nodes of round `index + 4`."""
         path = self.network.directory / f"{name}.csv"
-        rows = [f"{self.recipient},USD,0.75,{reference}\n" for reference in references]
-        path.write_text("recipient,asset,amount,reference\n" + "".join(rows))
+        lines = ["recipient,asset,amount,reference" + ",idempotency_key" * has_keys]
+        lines += [f"{self.recipient},USD,0.75,{reference}" + f",{reference}" * has_keys for reference in references]
+        path.write_text("\n".join(lines) + "\n")
         command: list[object] = ["pay", path, "--key", self.key_files["pay"], "--raw-references"]
         self._run_and_kill(index, command)
         self.run_until_success(index + 4, command)
@@ -204,15 +208,20 @@ class Brokers:
 
     def cancel_payment(self, index: int) -> None:
         """Races a payment against its cancellation at a distant node. Either one can have a lead."""
-        wallet, group = self.create_wallet(self.keys["sdk"], index, 20_000 + index), f"cancellation-{index}"
-        transaction = self.sign_transfer(wallet, Transfer(self.recipient, "USD", "1.00", group), "cancellation", group)
-        node_index = index % HONEST_NODE_COUNT
-        timer = threading.Timer(index % 3 / 5, self._submit_transaction, [transaction, [node_index]])
-        timer.start()
-        command: list[object] = ["cancel", transaction.id, "--key", self.key_files["sdk"], "--json"]
-        output = self.run_until_success(index + 4, command, is_complete=lambda output: "is_cancelled" in output)
-        timer.join()
-        self.recorder.write_entry("cancellation", id=transaction.id, is_cancelled=json.loads(output)["is_cancelled"])
+        wallet, key = self.create_wallet(self.keys["sdk"], index, 0), f"cancellation-{index}"
+
+        def send_transfer() -> None:
+            time.sleep(index % 3 / 5)
+            with suppress(RejectedError):
+                transfer = Transfer(self.recipient, "USD", "1.00", key)
+                retry_request(lambda: wallet.send_transfer(transfer, idempotency_key=key))
+
+        command: list[object] = ["cancel", "--idempotency-key", key, "--key", self.key_files["sdk"], "--json"]
+        with ThreadPoolExecutor(1) as executor:
+            payment = executor.submit(send_transfer)
+            output = self.run_until_success(index + 4, command, is_complete=lambda output: "is_cancelled" in output)
+        payment.result()
+        self.recorder.write_entry("cancellation", reference=key, is_cancelled=json.loads(output)["is_cancelled"])
 
     def _spend_twice(self, index: int, kind: str, key: SecretKey, lanes: list[int]) -> None:
         """Sends two transfers of 10 USD to nodes that are half of the network apart."""
@@ -240,7 +249,7 @@ class Brokers:
         self.recorder.write_entry("signed", id=transaction_id, **fields)
         self.transaction_ids.append(transaction_id)
 
-    def _record_status(self, status: TransactionStatus) -> None:
+    def _record_status(self, status: PaymentStatus | TransactionStatus) -> None:
         fields = {name: getattr(status, name) for name in ("id", "status", "reason", "position")}
         self.recorder.write_entry("answer", source="sdk", **fields)
 

@@ -109,9 +109,9 @@ def check_pay_once(record: Record) -> Cases:
 
 
 def check_reported_payments(record: Record) -> Cases:
-    """Only the reported transaction has paid each reference, and the run has exercised the guards."""
+    """Only the reported transaction has paid each reference."""
     payment_ids = _index_payments(record)
-    yield any(entry["reason"] == "guard_conflict" for entry in record["ledger"]), "no guard has rejected a transaction"
+    yield bool(record["reported_payment"]), "no call has reported a payment"
     for payment in record["reported_payment"]:
         yield payment_ids[payment["reference"]] == [payment["id"]], (payment, payment_ids[payment["reference"]])
 
@@ -138,9 +138,9 @@ def check_issued_currencies(record: Record) -> Cases:
 
 
 def check_cancellations(record: Record) -> Cases:
-    final_ids = {entry["id"] for entry in record["ledger"] if entry["status"] == "final"}
+    payment_ids = _index_payments(record)
     for cancellation in record["cancellation"]:
-        yield cancellation["is_cancelled"] != (cancellation["id"] in final_ids), cancellation
+        yield len(payment_ids[cancellation["reference"]]) == (not cancellation["is_cancelled"]), cancellation
 
 
 def check_bad_input(record: Record) -> Cases:
@@ -249,7 +249,7 @@ def _list_changes(record: Record, address: object) -> list[tuple[int, str, str, 
     """Returns the height, transaction id, asset and amount of each change in the balances of `address`."""
     changes = []
     for entry in record["ledger"]:
-        amounts = [("NIL", -Decimal(entry["fee"]))] if entry["slot"][0] == address else []
+        amounts = [("NIL", -Decimal(entry["fee"]))] if entry["fee_payer"] == address else []
         for sender, recipient, asset, amount, _ in entry["legs"] if entry["status"] == "final" else []:
             if asset.endswith(f":{address}"):
                 continue

@@ -102,12 +102,13 @@ def _pay_during_partition(brokers: Brokers) -> None:
     keyed_transfers = [
         start_transfer("cli", "keyed", index, "--idempotency-key", "key-1", machine=f"side-{index}") for index in (0, 4)
     ]
-    # Both sides still have the same heights, so only the nonce distinguishes the two transactions.
+    # Both sides still have the same heights, so only the random id and nonce distinguish the two transactions.
     identical_transfers = [start_transfer("cli", "identical", index, machine=f"side-{index}") for index in (0, 4)]
     concurrent_transfers = [start_transfer("maker", "concurrent", 3) for _ in range(2)]
     running_transfer = start_transfer("taker", "overlapping", 2)
     wait_until(lambda: "Sending" in (network.directory / "overlapping.log").read_text(), OPERATION_TIMEOUT)
-    overlapping_transfers = [running_transfer, start_transfer("taker", "overlapping", 2, "--retry")]
+    exit_code = start_transfer("taker", "overlapping", 2, "--retry").wait(OPERATION_TIMEOUT)
+    recorder.write_entry("unknown_outcome", name="retry beside a running transfer", expected=4, actual=exit_code)
     interrupted_transfer = start_transfer("double_spender", "interrupted", 1)
     start_transfer("pay", "pending", 0, "--no-wait").wait(OPERATION_TIMEOUT)
     waiting_pay = start_pay("pending", 2)
@@ -124,12 +125,11 @@ def _pay_during_partition(brokers: Brokers) -> None:
     wait_until(lambda: client.find_transfers(brokers.recipient, "interrupted").events, OPERATION_TIMEOUT)
     exit_code = start_transfer("double_spender", "interrupted", 5).wait(OPERATION_TIMEOUT)
     recorder.write_entry("unknown_outcome", name="repeat of an abandoned final transfer", expected=4, actual=exit_code)
-    # Of the identical transfers on two machines, one can lose the sequence number.
     for reference, processes, payment_counts in [
-        ("identical", identical_transfers, [1, 2]),
+        ("identical", identical_transfers, [2]),
         ("concurrent", concurrent_transfers, [2]),
         ("keyed", keyed_transfers, [1]),
-        ("overlapping", overlapping_transfers, [1]),
+        ("overlapping", [running_transfer], [1]),
         ("interrupted", [start_transfer("double_spender", "interrupted", 5, "--retry")], [1]),
     ]:
         is_one_payment = payment_counts == [1]

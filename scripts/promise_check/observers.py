@@ -52,8 +52,7 @@ def read_final_ledger(brokers: Brokers) -> None:
                 if addresses & {view["sender"], *(leg["recipient"] for leg in view["transfers"])}:
                     fields = _convert_event(Event.from_json(view, network.genesis))
                     fee = network.genesis.currencies[0].to_major_units(view["fee"])
-                    slot = [view["sender"], view["lane"], view["sequence"]]
-                    recorder.write_entry("ledger", slot=slot, fee=fee, **fields)
+                    recorder.write_entry("ledger", fee_payer=view.get("fee_payer", view["sender"]), fee=fee, **fields)
     for url in network.urls:
         client = Client(url, network.genesis)
         for address in addresses:

@@ -34,9 +34,9 @@ def send_bad_input(brokers: Brokers) -> None:
         ("trailing byte", 400, valid.to_hex() + "00"),
         ("altered reference", 400, valid.encoding.replace(b"never", b"Never").hex()),
         ("unfunded fee", 402, unfunded.to_hex()),
-        ("offer replayed in another lane", 400, brokers.sign_acceptance(offer, lane_offset=-1).to_hex()),
-        ("offer replayed at the next sequence", 400, brokers.sign_acceptance(offer, sequence_offset=1).to_hex()),
-        ("offer with an altered slot", 400, brokers.sign_acceptance(replace(offer, taker_sequence=1)).to_hex()),
+        ("offer replayed with another id", 400, brokers.sign_acceptance(replace(offer, payment_id="0" * 32)).to_hex()),
+        ("offer replayed with another nonce", 400, brokers.sign_acceptance(replace(offer, nonce=0)).to_hex()),
+        ("offer with an altered height", 400, brokers.sign_acceptance(replace(offer, checked_height=1)).to_hex()),
     ]:
         send_request(name, expected, "transactions", json.dumps({"transaction": text}))
     for name, body in [

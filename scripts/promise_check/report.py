@@ -42,10 +42,6 @@ def settle_conflicts(entries: list[Json]) -> list[Json]:
     ]
 
 
-def ignore_guards(entries: list[Json]) -> list[Json]:
-    return [entry | {"status": "final"} if entry["reason"] == "guard_conflict" else entry for entry in entries]
-
-
 def drop_second_legs(entries: list[Json]) -> list[Json]:
     return [entry | {"legs": entry["legs"][:1]} for entry in entries]
 
@@ -83,7 +79,7 @@ MAINTENANCE_CHECKS: list[Check] = [
 ]
 DEGRADATION_CHECKS: list[Check] = [
     *FAULT_CHECKS,
-    (checks.check_reported_payments, "ledger", ignore_guards),
+    (checks.check_reported_payments, "ledger", repeat_payment("key-")),
     (checks.check_reported_payments, "reported_payment", set_fields(reference="lost")),
     (checks.check_old_history, "old_history", set_fields(lambda probe: "statement" in probe["name"], actual="other")),
     (checks.check_capacity, "capacity", set_fields(lambda probe: probe["name"] == "new accounts", actual=[0, 0])),

@@ -2,7 +2,6 @@
 
 import re
 import subprocess
-import tarfile
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
@@ -33,8 +32,8 @@ def start_node(stack: ExitStack, directory: Path, peer_address: str | None) -> t
 
 def start_backups(stack: ExitStack, directory: Path) -> str:
     """Starts all four nodes from the archive, and returns the URL of the first."""
-    with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(directory, filter="data")
+    directory.mkdir()
+    subprocess.run(["tar", "--extract", "--file", ARCHIVE, "--directory", directory], check=True)
     url, peer_address = start_node(stack, directory / "devnet/nodes/0", None)
     for index in range(1, 4):
         start_node(stack, directory / f"devnet/nodes/{index}", peer_address)
@@ -50,7 +49,9 @@ def wait_for_final_hash(url: str, height: int, timeout: float) -> str:
     return get_json(f"{url}/v1/blocks/{height}")["hash"]
 
 
-@pytest.mark.xfail(reason="restored backups of every signer look like a moved network that has not upgraded yet")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="restored backups of every signer look like a moved network that has not upgraded yet"
+)
 def test_backups_from_before_the_upgrade_finalize_no_second_history(tmp_path: Path) -> None:
     with ExitStack() as stack:
         url = start_backups(stack, tmp_path / "first")

@@ -7,8 +7,9 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
-from nilvara import Client, Genesis, SecretKey
+from nilvara import Client, Genesis, PaymentStatus, SecretKey, TransactionStatus, Transfer, Wallet
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[3]
 BINARY = os.environ.get("NILVARA_BINARY", str(ROOT_DIRECTORY / "target/debug/nilvara"))
@@ -24,7 +25,7 @@ class Devnet:
         self.urls = [node["api_url"] for node in self.nodes]
         self.key_files = [directory / f"account-keys/{index}.key" for index in range(4)]
         self.keys = [SecretKey.from_file(path) for path in self.key_files]
-        self.client = Client(self.urls, Genesis.from_file(directory / "genesis.json"))
+        self.client = Client(self.urls, Genesis.from_file(directory / "genesis.json"), state_directory=directory)
 
 
 def wait_until(condition: Callable[[], object], timeout: float = 180) -> None:
@@ -62,3 +63,24 @@ def run_devnet(parent_directory: Path, node_count: int = 4, *extra_options: obje
         finally:
             process.terminate()
             process.communicate()
+
+
+def run_transfer(devnet: Devnet, transfer: Transfer, *options: object, expected_exit_code: int = 0) -> Any:
+    """Runs `nilvara transfer` with the second key, and returns its JSON output, if any."""
+    arguments = ["--to", transfer.recipient, "--asset", transfer.asset, "--amount", transfer.amount]
+    arguments += ["--reference", transfer.reference, "--key", devnet.key_files[1], "--node", devnet.urls[3], "--json"]
+    return json.loads(run_command("transfer", *arguments, *options, expected_exit_code=expected_exit_code) or "null")
+
+
+def wait_for_all_nodes(devnet: Devnet, outcome: PaymentStatus | TransactionStatus) -> None:
+    for url in devnet.urls:
+        Client(url).wait_for_outcomes([outcome.id])
+
+
+def create_funded_keys(devnet: Devnet, key_count: int, native_amount: str = "5") -> list[SecretKey]:
+    keys, wallet = [SecretKey(os.urandom(32)) for _ in range(key_count)], Wallet(devnet.client, devnet.keys[0], 900)
+    transfers = [Transfer(key.address, *funds) for key in keys for funds in [("NIL", native_amount), ("USD", "100")]]
+    [outcome] = wallet.settle_transactions(wallet.sign_transfers(transfers, 256))
+    assert outcome.is_final
+    wait_for_all_nodes(devnet, outcome)
+    return keys

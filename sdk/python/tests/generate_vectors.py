@@ -1,19 +1,36 @@
-"""Rewrites sdk/test-vectors.json from a new devnet. Run it only after a deliberate change of a format."""
+"""Rewrites the computed parts of sdk/test-vectors.json. Run it only after a deliberate change of a format.
+
+The genesis, the offer of version 1, the checkpoint and the receipts were recorded from a release, and never change.
+"""
 
 import hashlib
 import json
-import tempfile
-from pathlib import Path
+from decimal import Decimal
 from typing import Any
 
-from devnet import LARGE_AMOUNT, VECTORS_FILE, Devnet, run_devnet, wait_until
-from nilvara import Genesis, SecretKey, Transfer, Wallet
+from devnet import LARGE_AMOUNT, VECTORS_FILE
+from nilvara import Genesis, Offer, SecretKey, SigningPolicy, Transfer
+from nilvara._batch import (
+    CANCEL,
+    CLOSE,
+    SET_POLICY_TAG,
+    Batch,
+    Payment,
+    compute_content_hash,
+    create_batch,
+    derive_payment_id,
+    encode_retention,
+)
 from nilvara._operations import NOOP_TAG
 from nilvara._signatures import ENCODED_BASE_POINT, GROUP_ORDER, PRIME
-from nilvara.transaction import sign_transaction
+from nilvara.exchange import OfferLeg
+from nilvara.transaction import sign_batch, sign_transaction
 
 SEED = bytes(range(32))
-KEY = SecretKey(SEED)
+FEE_PAYER_SEED = bytes(range(32, 64))
+KEY, FEE_PAYER = SecretKey(SEED), SecretKey(FEE_PAYER_SEED)
+IDEMPOTENCY_KEYS = ["order-7", "Order-7", "0", "a b", "~" * 255]
+DEADLINE_MS = 1_800_000_000_123
 
 
 def list_signature_vectors() -> list[dict[str, Any]]:
@@ -58,43 +75,60 @@ def build_transaction_vector(
     return inputs | {"nonce": nonce, "id": transaction.id, "encoding": transaction.to_hex()}
 
 
-def list_genesis_vectors() -> list[dict[str, Any]]:
-    """Keeps the vector of each genesis version, since a network id never changes."""
-    return json.loads(VECTORS_FILE.read_text())["genesis_versions"]
-
-
-def build_vectors(devnet: Devnet) -> dict[str, Any]:
-    client, genesis, maker = devnet.client, devnet.client.genesis, Wallet(devnet.client, devnet.keys[0])
-    wait_until(lambda: client.advance_anchor().checkpoint.epoch)
-    anchor = client.advance_anchor()
-    transfers = [
-        Transfer(KEY.address, "NIL", "1"),
-        Transfer(KEY.address, "eur", "100.000", "é" * 70),
-        Transfer(KEY.address, "USD", LARGE_AMOUNT, '=1+1 "Zürich" 💶\n'),
-    ]
-    transfer_id = maker.settle_transactions(maker.sign_transfers(transfers * 2))[-1].id
-    offer = maker.sign_offer(KEY.address, pay=("USD", "108.50"), receive=("EUR", 100), reference="trade 7")
-    exchange_receipt = json.loads(client.get_receipt(Wallet(client, KEY).accept_offer(offer).id, anchor))
+def build_batch_vector(genesis: Genesis, name: str, batch: Batch) -> dict[str, Any]:
+    sender_message, fee_payer_message = batch.compute_signing_hashes(genesis)
     return {
-        "genesis": genesis.document,
-        "network_id": genesis.network_id.hex(),
-        "genesis_versions": list_genesis_vectors(),
-        "seed": SEED.hex(),
-        "address": KEY.address,
-        "invalid_addresses": ["", KEY.address[:-1], KEY.address[:-6] + "qqqqqq", KEY.address.capitalize()],
-        "transactions": [
-            build_transaction_vector(genesis, 0, 0, 3600, transfers[:1]),
-            build_transaction_vector(genesis, 65_535, 2**53 + 1, 2**64 - 1, [*transfers, None]),
-            build_transaction_vector(genesis, 0, 0, 3600, transfers[:1], 2**63 + 5),
-        ],
+        "name": name,
+        "body": batch.to_bytes().hex(),
+        "id": batch.compute_id(),
+        "content_hashes": [compute_content_hash(payment.action) for payment in batch.payments],
+        "sender_message": sender_message.hex(),
+        "fee_payer_message": fee_payer_message.hex(),
+        "encoding": sign_batch(genesis, batch, KEY, FEE_PAYER if batch.fee_payer else None).to_hex(),
+    }
+
+
+def build_offer(genesis: Genesis) -> Offer:
+    legs = OfferLeg(KEY.address, "USD", Decimal("108.50")), OfferLeg(FEE_PAYER.address, "EUR", Decimal(100))
+    terms = ("trade 7", derive_payment_id("deal-7").hex(), DEADLINE_MS, 12, 2**63 + 5, genesis.operation_fee)
+    offer = Offer(genesis, *legs, *terms, {})
+    offer.maker_approvals[KEY.public_key] = KEY.sign_message(offer.to_batch().compute_signing_hashes(genesis)[0])
+    return offer
+
+
+def build_computed_vectors(genesis: Genesis) -> dict[str, Any]:
+    def build_batch(actions: list[bytes], fee_payer: bytes | None = None, deadline_ms: int | None = None) -> Batch:
+        payments = [Payment(id, deadline_ms, action) for id, action in zip(ids, actions, strict=False)]
+        batch = create_batch(
+            KEY.account_key, fee_payer, 2**53 + 1, payments, genesis.operation_fee, 1 + bool(fee_payer)
+        )
+        return batch._replace(nonce=2**63 + 5)
+
+    ids, offer = list(map(derive_payment_id, IDEMPOTENCY_KEYS)), build_offer(genesis)
+    transfers = [
+        Transfer(FEE_PAYER.address, "NIL", "1").to_operation(genesis),
+        Transfer(FEE_PAYER.address, f"EUR:{KEY.address}", "0.5", "é" * 70).to_operation(genesis),
+        Transfer(FEE_PAYER.address, "USD", LARGE_AMOUNT, "invoice 7").to_operation(genesis),
+    ]
+    batches = {
+        "one transfer": build_batch(transfers[:1]),
+        "atomic transfers with a deadline": build_batch(transfers, None, DEADLINE_MS)._replace(is_atomic=True),
+        "fee payer": build_batch(transfers[:2], FEE_PAYER.account_key),
+        "cancel, close and retain": build_batch([CANCEL, CLOSE, encode_retention(KEY.account_key, ids[4], 86_401)]),
+        "policy": build_batch([SET_POLICY_TAG + SigningPolicy(2, [KEY.signer, FEE_PAYER.signer]).to_bytes()]),
+        "exchange": offer.to_batch(),
+    }
+    return {
         "signatures": list_signature_vectors(),
-        "offer": json.loads(offer.to_json()),
-        "acceptance": exchange_receipt["proof"]["transaction"],
-        "checkpoint": json.loads(anchor.to_json()),
-        "receipts": [json.loads(client.get_receipt(transfer_id)), exchange_receipt],
+        "fee_payer_seed": FEE_PAYER_SEED.hex(),
+        "payment_ids": [{"key": key, "id": id.hex()} for key, id in zip(IDEMPOTENCY_KEYS, ids, strict=True)],
+        "invalid_idempotency_keys": ["", " a", "a ", "a\tb", "é", "~" * 256],
+        "batches": [build_batch_vector(genesis, name, batch) for name, batch in batches.items()],
+        "offer_v2": json.loads(offer.to_json()),
+        "offer_v2_acceptance": sign_batch(genesis, offer.to_batch(), KEY, FEE_PAYER).to_hex(),
     }
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as directory, run_devnet(Path(directory)) as running_devnet:
-        VECTORS_FILE.write_text(json.dumps(build_vectors(running_devnet), indent=2) + "\n")
+    vectors = json.loads(VECTORS_FILE.read_text())
+    VECTORS_FILE.write_text(json.dumps(vectors | build_computed_vectors(Genesis(vectors["genesis"])), indent=2) + "\n")

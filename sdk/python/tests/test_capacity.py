@@ -3,7 +3,6 @@
 import json
 from decimal import Decimal
 from pathlib import Path
-from unittest.mock import patch
 
 import pytest
 
@@ -11,7 +10,6 @@ from devnet import create_address, run_command, run_devnet
 from nilvara import (
     Account,
     Draft,
-    PermanentRefusalError,
     PoolUsage,
     RejectedError,
     SecretKey,
@@ -92,58 +90,3 @@ def test_policy_changes_conflict_while_the_lanes_fill_up(tmp_path: Path) -> None
         filler_account.submit_draft(prepare_change(filler, 1))
         with pytest.raises(UnresolvedError, match="no capacity for the new lane 65535"):
             filler_account.submit_draft(early_filler_change)
-
-
-def test_guard_conflict_is_the_outcome_if_a_full_ledger_has_no_lane_for_another_attempt(tmp_path: Path) -> None:
-    with run_devnet(tmp_path, 1, "--account-capacity", 800) as devnet:
-        client, filler, key = devnet.client, devnet.keys[0], SecretKey(bytes(range(32)))
-        wallet = Wallet(client, filler)
-        recipients = [*(create_address() for _ in range(512)), key.address]
-        wallet.settle_transactions(wallet.sign_transfers([Transfer(other, "NIL", "0.1") for other in recipients], 256))
-
-        def open_lanes(sender: SecretKey, lanes: range) -> None:
-            noops = [sign_transaction(client.genesis, sender, lane, 0, MAX_U64, [NOOP_TAG]) for lane in lanes]
-            wallet.settle_transactions(noops)
-
-        for sender in (key, filler):
-            open_lanes(sender, range(1, 10))
-        pool = client.get_prices().sender_cells
-        open_lanes(filler, range(10, 10 + pool.capacity - pool.count))
-
-        wallet, transfer = Wallet(client, key), Transfer(recipients[0], "NIL", "0.01", "b")
-        rivals = wallet.sign_transfers([transfer._replace(reference="a")])
-        with wallet._register_sequences(rivals), pytest.raises(UnresolvedError):
-            wallet.send_transfer(transfer, timeout=0)
-        assert wallet.settle_transactions(rivals)[0].is_final
-        with pytest.raises(RejectedError, match="guard_conflict"):
-            wallet.send_transfer(transfer, is_retry=True)
-        wallet.send_transfer(transfer)
-        assert client.get_balances(recipients[0])["NIL"] == Decimal("0.12")
-
-
-def test_payment_in_a_lane_that_can_never_open_leaves_the_journal(tmp_path: Path) -> None:
-    with run_devnet(tmp_path, 1, "--account-capacity", 8) as devnet:
-        client, key, recipient = devnet.client, devnet.keys[0], create_address()
-        noops = [sign_transaction(client.genesis, key, lane, 0, MAX_U64, [NOOP_TAG]) for lane in range(50)]
-        Wallet(client, key).settle_transactions(noops[:10])
-        pool = client.get_prices().sender_cells
-        Wallet(client, key).settle_transactions(noops[10 : 10 + pool.capacity - pool.count])
-        assert client.get_prices().sender_cells.reserve is None
-
-        # The three payments have the sequence numbers 0 to 2.
-        wallet, transfers = Wallet(client, key, lane=99), [Transfer(recipient, "USD", amount) for amount in (1, 2, 4)]
-        with pytest.raises(PermanentRefusalError, match="new lane 99"):
-            wallet.send_transfer(transfers[0])
-        for transfer in transfers[1:]:
-            with patch.object(wallet, "_settle_with_gap_filling", side_effect=OSError), pytest.raises(OSError):
-                wallet.send_transfer(transfer)
-
-        wallet = Wallet(client, key)
-        with pytest.raises(PermanentRefusalError, match="new lane 99"):
-            wallet.send_transfer(transfers[1], is_retry=True, timeout=60)
-        for transfer in transfers[:2]:
-            wallet.send_transfer(transfer)
-        arguments = ["--to", recipient, "--amount", 4, "--asset", "USD", "--devnet", devnet.directory]
-        run_command("transfer", "--key", devnet.key_files[0], *arguments, "--retry", expected_exit_code=1)
-        run_command("transfer", "--key", devnet.key_files[0], *arguments)
-        assert client.get_balances(recipient)["USD"] == 7

@@ -5,7 +5,7 @@ from typing import Any
 import pytest
 
 from nilvara import Client, Genesis, RequestError, UnresolvedError
-from nilvara._nodes import Node
+from nilvara._http import Node
 
 TRANSACTION_ID = "1" * 112
 FINAL_VIEW = {

@@ -11,7 +11,7 @@ import pytest
 from devnet import LARGE_AMOUNT
 from nilvara import Client, Currency, InvalidInputError, SecretKey
 from nilvara._address import SMALL_ORDER_POINTS, format_address, parse_recipient
-from nilvara._nodes import split_credentials
+from nilvara._http import split_credentials
 from nilvara._signatures import PRIME, decode_point, multiply_point
 
 USD = Currency(1, "USD", 2)

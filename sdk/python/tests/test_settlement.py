@@ -5,19 +5,16 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import replace
 from decimal import Decimal
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-import urllib3
 
 from devnet import LARGE_AMOUNT, Devnet, create_address, run_command
+from generate_vectors import FEE_PAYER, build_offer
 from nilvara import (
     Client,
     Genesis,
@@ -33,36 +30,28 @@ from nilvara import (
     Wallet,
     verify_receipt,
 )
+from servers import Request, run_server
 
 
 @contextmanager
 def run_faulty_proxy(node_url: str) -> Iterator[str]:
     """Forwards each request, but drops the response to a POST request, and ends a stream inside its second event."""
 
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            headers = {"Content-Type": self.headers["Content-Type"]}
-            urllib3.request("POST", node_url + self.path, body=body, headers=headers, timeout=60)
+    def handle_request(request: Request) -> None:
+        with request.forward_to(node_url, preload_content=False) as response:
+            if request.command == "POST":
+                return
+            request.send_response_only(response.status)
+            request.end_headers()
+            event_count = 0
+            for line in response:
+                request.wfile.write(line[:40] if event_count == 2 else line)
+                if event_count == 2:
+                    return
+                event_count += line == b"event: outcome\n"
 
-        def do_GET(self) -> None:
-            with urllib3.request("GET", node_url + self.path, preload_content=False, timeout=60) as response:
-                self.send_response(response.status)
-                self.end_headers()
-                event_count = 0
-                for line in response:
-                    if event_count == 2:
-                        self.wfile.write(line[:40])
-                        return
-                    self.wfile.write(line)
-                    event_count += line == b"event: outcome\n"
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+    with run_server(handle_request) as url:
+        yield url
 
 
 def test_example_pays_and_the_cli_verifies_its_receipt(devnet: Devnet, tmp_path: Path) -> None:
@@ -123,9 +112,9 @@ def test_restarted_wallet_fills_the_gap_and_resends(devnet: Devnet) -> None:
 def test_exchange_settles_once_while_the_first_node_is_paused(devnet: Devnet) -> None:
     client = Client(devnet.urls[::-1])
     maker, taker = Wallet(client, devnet.keys[1]), Wallet(client, devnet.keys[2])
-    balances, anchor = client.get_balances(maker.address), client.advance_anchor()
     text = maker.sign_offer(taker.address, pay=("USD", 108), receive=("EUR", 100)).to_json()
     offer = Offer.from_json(text, client.genesis)
+    balances, anchor = client.get_balances(maker.address), client.advance_anchor()
     with pytest.raises(VerificationError, match="can accept"):
         maker.accept_offer(offer)
     os.kill(devnet.nodes[-1]["pid"], signal.SIGSTOP)
@@ -165,7 +154,7 @@ def test_identical_payments_of_two_wallets_never_share_an_outcome(devnet: Devnet
 def test_repeated_acceptance_that_reaches_no_node_is_unresolved(devnet: Devnet) -> None:
     maker = Wallet(devnet.client, devnet.keys[1])
     with run_faulty_proxy(devnet.urls[0]) as proxy_url:
-        taker = Wallet(Client([proxy_url]), devnet.keys[2])
+        taker = Wallet(Client([proxy_url], failover_timeout=1), devnet.keys[2])
     offer = maker.sign_offer(taker.address, pay=("USD", 1), receive=("EUR", 1))
     outcome = Wallet(devnet.client, devnet.keys[2]).accept_offer(offer)
     with pytest.raises(UnresolvedError, match="no valid response") as failure:
@@ -173,18 +162,6 @@ def test_repeated_acceptance_that_reaches_no_node_is_unresolved(devnet: Devnet) 
     assert [status.id for status in failure.value.statuses] == [outcome.id]
 
 
-def test_acceptance_of_an_offer_of_another_network_is_unresolved(devnet: Devnet) -> None:
-    maker, taker = (Wallet(devnet.client, key) for key in devnet.keys[1:3])
-    offer = maker.sign_offer(taker.address, pay=("USD", 1), receive=("EUR", 1))
-    offer = replace(offer, genesis=Genesis(offer.genesis.document | {"name": "predecessor"}))
-    with pytest.raises(UnresolvedError, match=offer.genesis.network_id.hex()) as failure:
-        taker.accept_offer(offer)
-    assert [status.id for status in failure.value.statuses] == [offer.compute_transaction_id()]
-
-
-def test_offer_file_of_the_predecessor_is_unresolved_on_a_successor(devnet: Devnet) -> None:
-    offer = Wallet(devnet.client, devnet.keys[1]).sign_offer(create_address(), pay=("USD", 1), receive=("EUR", 1))
-    successor = Genesis(offer.genesis.document | {"name": f"devnet after {bytes(32).hex()}"})
-    with pytest.raises(UnresolvedError, match=offer.genesis.network_id.hex()) as failure:
-        Offer.from_json(offer.to_json(), successor)
-    assert [status.id for status in failure.value.statuses] == [offer.compute_transaction_id()]
+def test_offer_of_another_network_is_refused(devnet: Devnet, genesis: Genesis) -> None:
+    with pytest.raises(VerificationError, match="network_id"):
+        Wallet(devnet.client, FEE_PAYER).accept_offer(build_offer(genesis))

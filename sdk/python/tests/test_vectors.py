@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from devnet import LARGE_AMOUNT
-from generate_vectors import build_transaction_vector
+from generate_vectors import build_computed_vectors, build_transaction_vector
 from nilvara import (
     Genesis,
     InvalidInputError,
@@ -18,9 +18,11 @@ from nilvara import (
     Transaction,
     Transfer,
     TrustAnchor,
+    UnresolvedError,
     VerificationError,
     verify_receipt,
 )
+from nilvara._batch import derive_payment_id
 from nilvara._encoding import decode_hex
 from nilvara._proofs import FinalityProof
 from nilvara._signatures import is_valid_signature, satisfies_cofactored_equation
@@ -72,10 +74,25 @@ def test_signature_rules_match(vectors: Any) -> None:
         assert is_valid_signature(*claim) == satisfies_cofactored_equation(*claim) == vector["is_valid"], vector["name"]
 
 
+def test_payment_ids_and_batches_match(vectors: Any, genesis: Genesis) -> None:
+    assert vectors | build_computed_vectors(genesis) == vectors
+    for key in vectors["invalid_idempotency_keys"]:
+        with pytest.raises(InvalidInputError, match="idempotency_key"):
+            derive_payment_id(key)
+    for vector in vectors["batches"]:
+        transaction = Transaction.from_hex(vector["encoding"], genesis)
+        assert (transaction.id, transaction.get_body().hex()) == (vector["id"], vector["body"])
+
+
+def test_offer_of_a_release_names_its_transaction(vectors: Any, genesis: Genesis) -> None:
+    with pytest.raises(UnresolvedError, match=Transaction.from_hex(vectors["acceptance"], genesis).id):
+        Offer.from_json(json.dumps(vectors["offer"]), genesis)
+
+
 def test_offer_matches_and_every_alteration_fails(vectors: Any, genesis: Genesis) -> None:
-    offer = Offer.from_json(json.dumps(vectors["offer"]), genesis)
-    assert offer.compute_transaction_id() == Transaction.from_hex(vectors["acceptance"], genesis).id
-    for altered in generate_alterations(vectors["offer"]):
+    offer = Offer.from_json(json.dumps(vectors["offer_v2"]), genesis)
+    assert offer.compute_transaction_id() == Transaction.from_hex(vectors["offer_v2_acceptance"], genesis).id
+    for altered in generate_alterations(vectors["offer_v2"]):
         with pytest.raises(VerificationError):
             Offer.from_json(json.dumps(altered), genesis)
 

@@ -1,21 +1,26 @@
-"""Times the CLI and both SDKs on a new devnet. Arguments: any of cli, python, rust and latency."""
+"""Times the CLI and both SDKs on a new devnet. Arguments: any of cli, python, rust, latency and bulk."""
 
+import itertools
 import json
+import math
 import os
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import chdir, contextmanager
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 from devnet import BINARY, Devnet, create_address, run_command, run_devnet, wait_until
 from nilvara import Client, Transfer, Wallet, verify_receipt
 
 LARGE_COUNT = 100_000
+LATENCY_DURATION = 15
 
 
 @contextmanager
@@ -82,39 +87,51 @@ def time_python(devnet: Devnet, recipients: list[str]) -> None:
 def time_rust(devnet: Devnet, recipients: list[str]) -> None:
     example = Path(BINARY).parent / "examples/time_client"
     subprocess.run([example, devnet.urls[0], *devnet.key_files[2:4]], check=True)
-    # The example has left 200,000 transfers in the account's wallet lane.
-    Path("payments.csv").write_text(f"recipient,asset,amount,reference\n{recipients[0]},USD,1,INV-1\n")
-    for options in ["--dry-run", "--dry-run --ignore-other-transfers"] * 3:
-        with time_block(f"cli pay 1 {options}"):
-            run_command("pay", "payments.csv", *options.split(), "--key", devnet.key_files[2], "--node", devnet.urls[0])
 
 
 def time_latency(devnet: Devnet, recipients: list[str]) -> None:
-    """Calls `send_transfer` open-loop. 13 per second is an average broker's share of 4,000."""
+    """Sends open-loop from one account, alternately plain transactions and payments."""
     wallet = Wallet(Client(devnet.urls[:2]), devnet.keys[1], state_directory=".")
+    transfer, key_numbers = Transfer(recipients[0], "USD", 1, "invoice 7"), itertools.count()
+    wallet.send_transfer(transfer)
 
-    def time_payment(kind: str, name: str, scheduled_time: float) -> float:
-        transfer = Transfer(recipients[0], "USD", 1, name if "reference" in kind else "")
-        wallet.send_transfer(transfer, idempotency_key=name if "key" in kind else None)
-        return time.monotonic() - scheduled_time
+    def time_calls(kind: str, rate: int, start_call: Callable[[str], Future[Any]]) -> None:
+        latencies, start_time, start_cpu_time = list[float](), time.monotonic(), time.process_time()
 
-    for rate, count in [(13, 390), (50, 750)]:
-        for kind in ["plain", "reference", "key and reference"]:
-            start_time, futures = time.monotonic(), []
-            with ThreadPoolExecutor(count) as executor:
-                for index in range(count):
-                    time.sleep(max(0.0, start_time + index / rate - time.monotonic()))
-                    arguments = (kind, f"{kind} {rate} {index}", start_time + index / rate)
-                    futures.append(executor.submit(time_payment, *arguments))
-            latencies = sorted(future.result() for future in futures)
-            p50, p99, slowest = (latencies[index] for index in (count // 2, count * 99 // 100, -1))
-            print(f"latency {kind}, {rate}/s: p50 {p50:.2f} s, p99 {p99:.2f} s, slowest {slowest:.2f} s", flush=True)
+        def record_latency(scheduled_time: float, future: Future[Any]) -> None:
+            latencies.append(math.inf if future.exception() else time.monotonic() - scheduled_time)
+
+        for index in range(count := rate * LATENCY_DURATION):
+            time.sleep(max(0.0, start_time + index / rate - time.monotonic()))
+            start_call(str(next(key_numbers))).add_done_callback(partial(record_latency, start_time + index / rate))
+        wait_until(lambda: len(latencies) == count, 400)
+        p50, p99, slowest = (sorted(latencies)[index] for index in (count // 2, count * 99 // 100, -1))
+        usage = f"CPU {time.process_time() - start_cpu_time:.1f} s, load average {os.getloadavg()[0]:.0f}"
+        print(f"{kind}, {rate}/s: p50 {p50:.2f} s, p99 {p99:.2f} s, slowest {slowest:.2f} s, {usage}", flush=True)
+
+    with ThreadPoolExecutor(5_000) as executor:
+        start_thread = executor.submit
+        for _ in range(3):
+            time_calls(
+                "plain", 50, lambda _: start_thread(wallet.settle_transactions, wallet.sign_transfers([transfer]))
+            )
+            time_calls("futures", 1_200, lambda key: wallet.start_transfer(transfer, idempotency_key=key))
+            time_calls("keyless", 50, lambda _: start_thread(wallet.send_transfer, transfer))
+            time_calls("threads", 1_200, lambda key: start_thread(wallet.send_transfer, transfer, idempotency_key=key))
+
+
+def time_bulk(devnet: Devnet, recipients: list[str]) -> None:
+    wallet = Wallet(Client(devnet.urls[:2]), devnet.keys[1])
+    transfers = {f"bulk-{index}": Transfer(recipient, "USD", 1) for index, recipient in enumerate(recipients)}
+    for name in ("send_transfers", "send_transfers repeated"):
+        with time_block(f"python {name} {len(transfers)}"):
+            assert all(outcome.is_final for outcome in wallet.send_transfers(transfers).values())
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory, run_devnet(Path(directory)) as running_devnet, chdir(directory):
         addresses = [create_address() for _ in range(LARGE_COUNT)]
         wait_until(lambda: running_devnet.client.get_latest_cursor() != "1-0")
-        timers = {"cli": time_cli, "python": time_python, "rust": time_rust, "latency": time_latency}
+        timers = {"cli": time_cli, "python": time_python, "rust": time_rust, "latency": time_latency, "bulk": time_bulk}
         for argument in sys.argv[1:]:
             timers[argument](running_devnet, addresses)

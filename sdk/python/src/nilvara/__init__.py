@@ -5,10 +5,12 @@ from .client import Client
 from .currency import Supply, SupplyAudit
 from .draft import Draft
 from .errors import (
+    AbandonedPaymentError,
     AlreadyPaidError,
     AmbiguousRetryError,
     InvalidInputError,
     NilvaraError,
+    PaymentConflictError,
     PermanentRefusalError,
     RejectedError,
     RequestError,
@@ -22,11 +24,12 @@ from .keys import SecretKey
 from .policy import SigningPolicy
 from .prices import PoolUsage, Prices
 from .receipt import ReceiptSummary, TrustAnchor, verify_receipt
-from .status import Balances, Event, Freshness, Position, ReferenceMatches, Risk, TransactionStatus
+from .status import Balances, Event, Freshness, PaymentStatus, Position, ReferenceMatches, Risk, TransactionStatus
 from .transaction import Leg, Transaction, Transfer
 from .wallet import Wallet
 
 __all__ = [
+    "AbandonedPaymentError",
     "Account",
     "AlreadyPaidError",
     "AmbiguousRetryError",
@@ -44,6 +47,8 @@ __all__ = [
     "Leg",
     "NilvaraError",
     "Offer",
+    "PaymentConflictError",
+    "PaymentStatus",
     "PermanentRefusalError",
     "PoolUsage",
     "Position",

@@ -32,11 +32,15 @@ class Domain(IntEnum):
     EXCHANGE_AUTHORIZATION = 15
     MERKLE_NODE = 16
     REJECTIONS = 17
-    BULK_PAYMENT_LANE = 40
     IDEMPOTENCY_KEY = 42
     PAYMENT_JOURNAL = 43
     TRANSACTION_APPROVAL = 50
     EXCHANGE_APPROVAL = 51
+    BATCH = 60
+    BATCH_SENDER = 61
+    BATCH_FEE_PAYER = 62
+    PAYMENT_CONTENT = 63
+    BATCH_TAKER = 66
 
 
 def compute_hash(domain: Domain, data: bytes) -> bytes:
@@ -50,6 +54,10 @@ def encode_string(text: str) -> bytes:
 
 def encode_list(items: Sequence[bytes]) -> bytes:
     return len(items).to_bytes(4, "little") + b"".join(items)
+
+
+def encode_option(value: bytes | None) -> bytes:
+    return b"\0" if value is None else b"\1" + value
 
 
 class Reader:
@@ -79,6 +87,11 @@ class Reader:
 
     def read_string(self) -> str:
         return self.read_bytes(self.read_integer(4)).decode()
+
+    def read_bool(self) -> bool:
+        if (value := self.read_integer(1)) > 1:
+            raise InvalidInputError(f"a boolean or an option tag is {value}, expected 0 or 1")
+        return bool(value)
 
     def read_optional_hash(self) -> bytes | None:
         return self.read_bytes(32) if self.read_integer(1) else None

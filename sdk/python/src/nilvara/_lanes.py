@@ -3,16 +3,16 @@
 import math
 import secrets
 
-from ._address import parse_address, parse_recipient
+from ._address import parse_address
 from ._encoding import Json
 from ._nodes import NodePool
 from .errors import InvalidInputError
-from .exchange import EXCHANGE_LANES, Offer, OfferLeg
-from .genesis import Amount
 
-POLICY_LANE = EXCHANGE_LANES[-1]
-# An address, and the currency and amount that it pays.
-Payer = tuple[str, str, Amount]
+WALLET_LANES = range(31_744)
+# Earlier releases signed their keyed payments in these lanes. No block of version 4 contains them.
+RETIRED_LANES = range(WALLET_LANES.stop, 1 << 15)
+DRAFT_LANES = range(RETIRED_LANES.stop, 1 << 16)
+POLICY_LANE = DRAFT_LANES[-1]
 
 
 def fetch_account(pool: NodePool, address: str) -> Json:
@@ -22,11 +22,8 @@ def fetch_account(pool: NodePool, address: str) -> Json:
 
 
 def get_lane_state(pool: NodePool, address: str, lane: int) -> tuple[int, list[range]]:
-    return merge_lane_views(pool.fetch_from_all(f"accounts/{address}"), lane)
-
-
-def merge_lane_views(accounts: list[Json], lane: int) -> tuple[int, list[range]]:
     """Returns the next free sequence number, and the lower ones that no reachable node has, final or pending."""
+    accounts = pool.fetch_from_all(f"accounts/{address}")
     views = [view for account in accounts for view in account["lanes"] if view["lane"] == lane]
     next_sequence, gaps = max((view["next_sequence"] for view in views), default=0), []
     ranges = [(pending["first"], pending["last"]) for view in views for pending in view["pending_sequences"]]
@@ -38,11 +35,11 @@ def merge_lane_views(accounts: list[Json], lane: int) -> tuple[int, list[range]]
 
 
 def select_draft_lane(pool: NodePool, address: str) -> int | None:
-    """Returns a random lane that payments never use. In a full ledger, returns one that `address` has, if any."""
+    """Returns a random lane that wallets never use. In a full ledger, returns one that `address` has, if any."""
     account = fetch_account(pool, address)
     if not account["should_reuse_lanes"]:
-        return secrets.choice(range(EXCHANGE_LANES.start, POLICY_LANE))
-    lanes = [int(view["lane"]) for view in account["lanes"] if view["lane"] in EXCHANGE_LANES and view["next_sequence"]]
+        return secrets.choice(range(DRAFT_LANES.start, POLICY_LANE))
+    lanes = [int(view["lane"]) for view in account["lanes"] if view["lane"] in DRAFT_LANES and view["next_sequence"]]
     return secrets.choice(lanes) if lanes else None
 
 
@@ -52,20 +49,13 @@ def select_policy_slot(account: Json) -> tuple[int, int]:
     return lane, next((view["next_sequence"] for view in account["lanes"] if view["lane"] == lane), 0)
 
 
-def compute_expiry_height(pool: NodePool, validity: float) -> int:
-    """Returns the height that the chain reaches after `validity` seconds, at the measured rate."""
+def check_validity(validity: float) -> None:
     if not 0 < validity < 2**32:
         raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds below 2^32")
+
+
+def compute_expiry_height(pool: NodePool, validity: float) -> int:
+    """Returns the height that the chain reaches after `validity` seconds, at the measured rate."""
+    check_validity(validity)
     rate = max(pool.fetch_from_all("height-rate"), key=lambda view: view["tip_height"])
     return int(rate["tip_height"] + math.ceil(validity * 1000 / rate["height_interval_ms"]))
-
-
-def create_unsigned_offer(pool: NodePool, maker: Payer, taker: Payer, reference: str, validity: float) -> Offer:
-    def create_leg(address: str, asset: str, amount: Amount) -> OfferLeg:
-        parse_recipient(address)
-        currency = pool.genesis.get_currency(asset)
-        return OfferLeg(address.lower(), currency.code, currency.to_major_units(currency.to_minor_units(amount)))
-
-    legs, lane = (create_leg(*maker), create_leg(*taker)), select_draft_lane(pool, taker[0]) or EXCHANGE_LANES[0]
-    expiry_height = compute_expiry_height(pool, validity)
-    return Offer(pool.genesis, *legs, reference, lane, get_lane_state(pool, taker[0], lane)[0], expiry_height)

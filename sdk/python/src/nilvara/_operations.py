@@ -5,22 +5,24 @@ from typing import NamedTuple
 
 from ._address import format_address, parse_recipient
 from ._encoding import Domain, Json, Reader, compute_hash, encode_string
-from ._guard import GUARD_TAG, Guard
 from .errors import InvalidInputError, verify_condition
 from .genesis import ISSUED_ASSET_TAG, Amount, Genesis
 from .policy import SIGNATURE_LENGTH, Approvals, SigningPolicy, verify_approvals
 
 MAX_REFERENCE_BYTES = 140
+MAX_OPERATIONS = 256
 TRANSFER_TAG, EXCHANGE_TAG, NOOP_TAG, WITHDRAW_OFFER_TAG, SET_POLICY_TAG = b"\0", b"\1", b"\2", b"\3", b"\4"
+# Only transactions in blocks before version 4 have a guard.
+GUARD_TAG, LINKED_GUARD_TAG = b"\5", b"\2"
 ZERO_SIGNATURE = bytes(SIGNATURE_LENGTH)
 # taker_lane, taker_sequence, expiry_height
 EXCHANGE_SLOT_LAYOUT = struct.Struct("<HQQ")
-# In an encoded operation. The second applies to an exchange whose first asset is of the genesis.
-FIRST_ASSET_OFFSET, SECOND_ASSET_OFFSET = 33, 75
+# In an encoded transfer.
+ASSET_OFFSET = 33
 
 
 class Exchange(NamedTuple):
-    """Encoded terms, which start with the maker's address."""
+    """A plain exchange, as earlier releases signed it. The encoded terms start with the maker's address."""
 
     terms: bytes
     maker_signature: bytes = ZERO_SIGNATURE
@@ -49,9 +51,8 @@ class Operation(NamedTuple):
 
     legs: tuple[Json, ...] = ()
     exchange: Exchange | None = None
-    withdrawn_legs: tuple[Json, ...] = ()
     new_policy: SigningPolicy | None = None
-    guard: Guard | None = None
+    is_guard: bool = False
 
 
 def encode_funds(genesis: Genesis, address: str, asset: str, amount: Amount) -> bytes:
@@ -69,38 +70,57 @@ def encode_reference(reference: str) -> bytes:
 
 
 def requires_approvals(operation: bytes) -> bool:
-    """Returns whether only a version 3 transaction can contain `operation`."""
-    return (
-        operation.startswith((WITHDRAW_OFFER_TAG, SET_POLICY_TAG))
-        or (operation.startswith(ISSUED_ASSET_TAG, FIRST_ASSET_OFFSET) and not operation.startswith(GUARD_TAG))
-        or (operation.startswith(EXCHANGE_TAG) and operation.startswith(ISSUED_ASSET_TAG, SECOND_ASSET_OFFSET))
-    )
+    """Returns whether only a version 3 transaction can contain the transfer, no-op or policy `operation`."""
+    return operation.startswith(SET_POLICY_TAG) or operation.startswith(ISSUED_ASSET_TAG, ASSET_OFFSET)
+
+
+def check_operation_count(name: str, count: int) -> None:
+    if not 1 <= count <= MAX_OPERATIONS:
+        raise InvalidInputError(f"{name} is {count}, expected 1 to {MAX_OPERATIONS}")
+
+
+def _read_address(reader: Reader) -> str:
+    return format_address(reader.read_bytes(32))
+
+
+def _read_funds(reader: Reader, genesis: Genesis) -> Json:
+    return {"asset": genesis.read_currency(reader).code, "amount": str(reader.read_integer(8))}
+
+
+def _create_leg(index: int, kind: str, sender: str, recipient: str, funds: Json, reference: str) -> Json:
+    parties = {"sender": sender, "recipient": recipient}
+    return {"operation_index": index, "kind": kind, **parties, **funds, "reference": reference}
+
+
+def read_transfer_leg(reader: Reader, genesis: Genesis, sender: str, index: int) -> Json:
+    recipient, funds = _read_address(reader), _read_funds(reader, genesis)
+    return _create_leg(index, "transfer", sender, recipient, funds, reader.read_string())
+
+
+def read_exchange_legs(reader: Reader, genesis: Genesis, maker: str, index: int, slot_length: int = 0) -> list[Json]:
+    """A plain exchange has `slot_length` bytes before its reference."""
+    maker_funds, taker, taker_funds = _read_funds(reader, genesis), _read_address(reader), _read_funds(reader, genesis)
+    reader.read_bytes(slot_length)
+    reference, sides = reader.read_string(), [(maker, taker, maker_funds), (taker, maker, taker_funds)]
+    return [_create_leg(index, "exchange", *side, reference) for side in sides]
 
 
 def read_operation(reader: Reader, genesis: Genesis, sender: bytes, index: int) -> Operation:
-    def read_funds() -> tuple[str, Json]:
-        address, currency = format_address(reader.read_bytes(32)), genesis.read_currency(reader)
-        return address, {"asset": currency.code, "amount": str(reader.read_integer(8))}
-
-    def create_leg(kind: str, payer: str, recipient: str, funds: Json, reference: str) -> Json:
-        parties = {"sender": payer, "recipient": recipient}
-        return {"operation_index": index, "kind": kind, **parties, **funds, "reference": reference}
-
     tag, start_offset = reader.read_bytes(1), reader.offset
     if tag == TRANSFER_TAG:
-        return Operation((create_leg("transfer", format_address(sender), *read_funds(), reader.read_string()),))
+        return Operation((read_transfer_leg(reader, genesis, format_address(sender), index),))
     if tag in (EXCHANGE_TAG, WITHDRAW_OFFER_TAG):
-        (maker, maker_funds), (taker, taker_funds) = read_funds(), read_funds()
-        reader.read_fields(EXCHANGE_SLOT_LAYOUT)
-        reference, terms = reader.read_string(), reader.get_bytes_since(start_offset)
-        sides = (maker, taker, maker_funds), (taker, maker, taker_funds)
-        legs = tuple(create_leg("exchange", *side, reference) for side in sides)
+        legs = tuple(read_exchange_legs(reader, genesis, _read_address(reader), index, EXCHANGE_SLOT_LAYOUT.size))
         if tag == WITHDRAW_OFFER_TAG:
-            return Operation(withdrawn_legs=legs)
-        return Operation(legs, Exchange(terms, reader.read_bytes(SIGNATURE_LENGTH)))
+            return Operation()
+        return Operation(legs, Exchange(reader.get_bytes_since(start_offset), reader.read_bytes(SIGNATURE_LENGTH)))
     if tag == SET_POLICY_TAG:
         return Operation(new_policy=SigningPolicy.from_reader(reader))
     if tag == GUARD_TAG:
-        return Operation(guard=Guard.from_reader(reader))
+        # A height and an owner, a list of locks, and a link.
+        reader.read_bytes(12)
+        reader.read_bytes(2 * reader.read_integer(4))
+        reader.read_bytes(8 if reader.read_bytes(1) == LINKED_GUARD_TAG else 0)
+        return Operation(is_guard=True)
     verify_condition(tag == NOOP_TAG, f"operation tag is {tag[0]}, expected 0 to 5")
     return Operation()

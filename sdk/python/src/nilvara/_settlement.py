@@ -1,11 +1,11 @@
 """Drives signed transactions to their outcomes. Resends only the same bytes, so it cannot pay twice."""
 
-import random
 import time
 from collections.abc import Callable, Sequence
 
 from ._encoding import Json
-from ._nodes import REQUEST_TIMEOUT, Node, NodePool
+from ._http import TIMEOUT_PER_BYTE, Node, limit_requests
+from ._nodes import Failover, NodePool
 from .errors import InvalidInputError, RequestError, UnresolvedError
 from .status import TransactionStatus
 from .transaction import Transaction
@@ -13,23 +13,15 @@ from .transaction import Transaction
 StatusCallback = Callable[[TransactionStatus], object]
 
 DEFAULT_TIMEOUT = 300.0
-# The reads before a signature or after a cancellation get this long even if the call's timeout is shorter.
-MIN_PREPARATION_TIMEOUT = 5.0
 MIN_RISK = 1e-30
 MAX_BATCH_LENGTH = 4096
 MAX_BODY_BYTES = 4 << 20
 # How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
 POLL_WAIT = 0.75
-# The first timeout of a request, beyond its wait and its upload. It doubles once every node has failed, so that slow
-# nodes still succeed.
-MIN_RESPONSE_TIMEOUT = 1.0
-# The time that a request gets for each of its bytes, which corresponds to 2 Mbit/s.
-TIMEOUT_PER_BYTE = 4e-6
 # The size of an id and its status in JSON.
 STATUS_BYTES = 1000
-MIN_BACKOFF, MAX_BACKOFF = 0.025, 1.0
-# A request that starts just before the deadline still gets this long.
-MIN_REQUEST_TIMEOUT = 1.0
+# How long the last round of a call may exceed its timeout.
+TIMEOUT_MARGIN = 1.0
 # A node that gives another reason cannot report outcomes now.
 ORDINARY_REASONS = {"awaiting_block", "awaiting_certificate", "awaiting_votes", "not_seen", "rival_votes"}
 # These errors are retryable, but usually last until the sender acts, so a call reports them before its timeout.
@@ -42,6 +34,10 @@ HALT_MESSAGE = (
 def check_max_risk(max_risk: float) -> None:
     if not MIN_RISK <= max_risk <= 1:
         raise InvalidInputError(f"max_risk is {max_risk}, expected {MIN_RISK} to 1")
+
+
+def is_lasting_refusal(refusal: RequestError) -> bool:
+    return not refusal.is_retryable or refusal.code in STATE_ERROR_CODES
 
 
 class Settlement:
@@ -69,34 +65,31 @@ class Settlement:
         self._delivered_ids: set[str] = set()
         self._refusing_nodes: set[Node] = set()
         self._complete_ids: set[str] = set()
-        self._response_timeout, self._transport_failure_count = MIN_RESPONSE_TIMEOUT, 0
+        self._failover = Failover(pool)
         self._previous_node: Node | None = None
-        # A successor reuses the sequence numbers, so its nodes could report a conflict for an older transaction.
-        for transaction in transactions if pool.genesis.is_successor else []:
-            try:
-                Transaction.from_hex(transaction.to_hex(), pool.genesis)
-            except InvalidInputError as error:
-                cause = "it was not signed for this network, so it may have settled on the one that this has replaced"
-                raise self._create_error(transaction.id, cause) from error
 
     def wait_for_outcomes(self, on_stall: Callable[[], None] | None = None) -> list[TransactionStatus]:
         """Calls `on_stall` after each round that brings no outcome."""
-        backoff, progress_time = MIN_BACKOFF, time.monotonic()
+        with limit_requests(self._deadline + TIMEOUT_MARGIN):
+            self._run_rounds(on_stall)
+        return [self._statuses[id] for id in self._ids]
+
+    def _run_rounds(self, on_stall: Callable[[], None] | None) -> None:
         while self._open_ids:
             node, open_count, last_error = self._pool.current_node, len(self._open_ids), None
             try:
-                self._run_round(node.confirm_network(self._pool.genesis, self._compute_timeout(0)))
+                self._run_round(self._pool.confirm_node(node, self._failover.response_timeout))
             except RequestError as error:
                 last_error = error
-                if error.code is None:
-                    self._record_transport_failure(node)
             self._open_ids = [id for id in self._open_ids if not self._is_complete(id)]
             if not self._open_ids:
                 break
             statuses = [self._statuses[id] for id in self._open_ids]
             # After a halt, another node's outcome would be misleading.
             if (last_error and last_error.code == "halted") or any(status.reason == "halted" for status in statuses):
-                raise self._create_error(self._open_ids[0], HALT_MESSAGE) from last_error
+                raise self._create_error(
+                    self._open_ids[0], f"{HALT_MESSAGE} ({last_error})" if last_error else HALT_MESSAGE
+                ) from last_error
             # A lagging node may not see the funds for the fee yet, so one refusal is not enough.
             if len(self._refusing_nodes) == len(self._pool.nodes):
                 raise self._create_error(self._open_ids[0], str(last_error)) from last_error
@@ -104,21 +97,11 @@ class Settlement:
                 cause = "the timeout has passed" + (f"; {last_error}" if last_error else "")
                 raise self._create_error(self._open_ids[0], cause) from last_error
             if len(self._open_ids) < open_count:
-                backoff, progress_time = MIN_BACKOFF, time.monotonic()
+                self._failover.record_progress()
             elif on_stall and not (last_error and last_error.code is None):
                 on_stall()
             is_unfit = any(not status.is_outcome and status.reason not in ORDINARY_REASONS for status in statuses)
-            if last_error or is_unfit or time.monotonic() - progress_time > self._pool.failover_timeout:
-                self._pool.switch_node(node)
-                time.sleep(min(backoff * random.uniform(0.5, 1), self._get_remaining_time()))
-                backoff, progress_time = min(2 * backoff, MAX_BACKOFF), time.monotonic()
-        return [self._statuses[id] for id in self._ids]
-
-    def _record_transport_failure(self, node: Node) -> None:
-        self._pool.mark_silent(node)
-        self._transport_failure_count += 1
-        if self._transport_failure_count % len(self._pool.nodes) == 0:
-            self._response_timeout = min(2 * self._response_timeout, REQUEST_TIMEOUT)
+            self._failover.end_round(node, last_error, is_unfit, self._get_remaining_time())
 
     def _run_round(self, node: Node) -> None:
         previous_node, self._previous_node = self._previous_node, node
@@ -139,15 +122,15 @@ class Settlement:
         for start in range(0, len(ids), batch_length):
             batch_ids, body = ids[start : start + batch_length], b"".join(encodings[start : start + batch_length])
             try:
-                views = self._update_statuses(node, batch_ids, "transactions", {}, body, len(body) * TIMEOUT_PER_BYTE)
+                views = self._update_statuses(node, batch_ids, "transactions", {}, body, 0)
             except RequestError:
                 self._delivered_ids.update(batch_ids)
                 raise
             if refused := next((view for view in views if "error" in view), None):
-                needs_action = not refused["error"]["retryable"] or refused["error"]["code"] in STATE_ERROR_CODES
-                if needs_action and refused["id"] not in self._delivered_ids:
+                refusal = node.convert_refusal(refused["error"])
+                if is_lasting_refusal(refusal) and refused["id"] not in self._delivered_ids:
                     self._refusing_nodes.add(node)
-                return node.convert_refusal(refused["error"])
+                return refusal
         return None
 
     def _poll_statuses(self, node: Node, wait: float) -> None:
@@ -165,12 +148,13 @@ class Settlement:
                     self._complete_ids.add(view["id"])
 
     def _update_statuses(
-        self, node: Node, ids: list[str], path: str, query: Json, body: bytes | Json, extra_time: float
+        self, node: Node, ids: list[str], path: str, query: Json, body: bytes | Json, wait: float
     ) -> list[Json]:
-        timeout = self._compute_timeout(extra_time + len(ids) * STATUS_BYTES * TIMEOUT_PER_BYTE)
+        timeout = self._failover.response_timeout + wait + len(ids) * STATUS_BYTES * TIMEOUT_PER_BYTE
         views: list[Json] = node.fetch_json(path, query, body, timeout).get("results", [])
         if [view["id"] for view in views] != ids:
             raise RequestError(f"the results from {node.url} do not match the requested transactions")
+        self._pool.record_outcomes(node, views, self._failover.response_timeout)
         for status in map(TransactionStatus.from_json, views):
             previous = self._statuses[status.id]
             # An outcome stays if the next node lags. Only a halt withdraws it.
@@ -190,9 +174,6 @@ class Settlement:
 
     def _get_remaining_time(self) -> float:
         return max(0.0, self._deadline - time.monotonic())
-
-    def _compute_timeout(self, extra_time: float) -> float:
-        return min(self._response_timeout + extra_time, self._get_remaining_time() + MIN_REQUEST_TIMEOUT)
 
     def _create_error(self, id: str, cause: str) -> UnresolvedError:
         message = f"transaction {id} is {self._statuses[id]}: {cause}. Resend it, but do not sign the payment again"

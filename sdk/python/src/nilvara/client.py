@@ -4,20 +4,25 @@ import re
 import time
 from collections.abc import Sequence
 
+from ._address import parse_address
+from ._batch import select_payment_id
 from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
-from ._history import format_cursor, scan_history
+from ._history import format_cursor, search_history
 from ._lanes import fetch_account
+from ._long_lived import settle_long_lived_batch
 from ._nodes import SYNC_POLL_INTERVAL, NodePool
-from ._payment_key import unquote_reference
+from ._payment_engine import look_up_payments
 from ._proofs import FinalityProof
 from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
+from ._state import PathName, find_state_directory
 from .currency import Supply, SupplyAudit, audit_supply, fetch_supply
-from .errors import InvalidInputError, RequestError, UnresolvedError, verify_condition
+from .errors import InvalidInputError, RequestError, verify_condition
+from .exchange import Offer
 from .follower import EventFollower
 from .genesis import Genesis
 from .prices import Prices
 from .receipt import TrustAnchor, build_receipt, select_states
-from .status import Balances, Event, Freshness, ReferenceMatches, TransactionStatus
+from .status import Balances, Event, Freshness, PaymentStatus, PaymentTransactionId, ReferenceMatches, TransactionStatus
 
 TRANSACTION_ID_PATTERN = re.compile("[0-9a-fA-F]{112}")
 
@@ -26,13 +31,21 @@ class Client:
     """Reads the ledger. Trusts what the nodes at `urls` report, so they should be the caller's own. Thread-safe.
 
     Without `genesis`, takes it from the first node that answers. A node of another network is never used. A node that
-    answers but makes no progress for `failover_timeout` seconds is replaced with the next.
+    answers but makes no progress for `failover_timeout` seconds is replaced with the next. `state_directory` holds the
+    last block that a call has seen final. A node whose history lacks that block is not used.
     """
 
     def __init__(
-        self, urls: str | Sequence[str], genesis: Genesis | None = None, *, failover_timeout: float = 20.0
+        self,
+        urls: str | Sequence[str],
+        genesis: Genesis | None = None,
+        *,
+        failover_timeout: float = 20.0,
+        state_directory: PathName | None = None,
     ) -> None:
-        self.pool = NodePool([urls] if isinstance(urls, str) else urls, genesis, failover_timeout)
+        self.pool = NodePool(
+            [urls] if isinstance(urls, str) else urls, genesis, failover_timeout, find_state_directory(state_directory)
+        )
         self.genesis = self.pool.genesis
 
     def get_balances(self, address: str) -> Balances:
@@ -56,6 +69,28 @@ class Client:
         """Sums every issue and redemption of `CODE:ISSUER`. Needs a node that stores the whole history."""
         return audit_supply(self.pool, currency)
 
+    def get_payment(
+        self,
+        address: str,
+        idempotency_key: str | None = None,
+        *,
+        payment_id: str | None = None,
+        from_height: int | None = None,
+    ) -> PaymentStatus:
+        """Returns the status of one payment of the sender `address`, without waiting.
+
+        Raises `RequestError` if every node lacks the account's history from `from_height` on.
+        """
+        parse_address(address)
+        return look_up_payments(self.pool, address, [select_payment_id(idempotency_key, payment_id)], from_height)[1][0]
+
+    def wait_for_offer(
+        self, offer: Offer, *, timeout: float = DEFAULT_TIMEOUT, max_risk: float = 1.0, from_height: int | None = None
+    ) -> PaymentStatus:
+        """Returns once `offer` is final or never will be, as after its withdrawal or its deadline."""
+        self.genesis.verify_network_id(offer.genesis.network_id.hex())
+        return settle_long_lived_batch(self.pool, offer.to_batch(), None, from_height, timeout, max_risk)
+
     def get_transaction(self, transaction_id: str) -> TransactionStatus:
         """Returns the most advanced status that any node reports, without waiting. `halted` overrides an outcome."""
         try:
@@ -76,22 +111,12 @@ class Client:
         )
 
     def find_transfers(self, address: str, reference: str, *, from_height: int | None = None) -> ReferenceMatches:
-        """Scans the history of `address` for transfers, sent or received, with any spelling of `reference`.
-
-        On a successor, raises `UnresolvedError` if none is final, unless `from_height` excludes the replaced network.
-        """
-        account, reference, events = fetch_account(self.pool, address), unquote_reference(reference), []
+        """Searches the history of `address` for transfers, sent or received, with any spelling of `reference`."""
+        account = fetch_account(self.pool, address)
         if from_height is not None and from_height > account["height"] + 1:
             raise InvalidInputError(f"from_height is {from_height}, expected at most {account['height'] + 1}")
-        for view in scan_history(self.pool, address, from_height or 1, account["height"]):
-            if transfers := [leg for leg in view["transfers"] if unquote_reference(leg["reference"]) == reference]:
-                events.append(Event.from_json(view | {"transfers": transfers}, self.genesis))
-        outcomes = [event.outcome for event in events]
-        if from_height is None and self.genesis.is_successor and not any(outcome.is_final for outcome in outcomes):
-            message = (
-                "the transfer may have settled on the network that this one has replaced; from_height=1 ignores that"
-            )
-            raise UnresolvedError(message, outcomes, [])
+        views = list(search_history(self.pool, address, reference, from_height or 1, account["height"]))
+        events = [Event.from_json(view, self.genesis) for view in reversed(views)]
         return ReferenceMatches(events, Freshness.from_json(account))
 
     def wait_for_outcomes(
@@ -131,19 +156,26 @@ class Client:
         """Follows every outcome that involves the addresses, outgoing and rejected ones too."""
         return EventFollower(self.pool, addresses, cursor, is_incoming_only=False)
 
-    def get_receipt(self, transaction_id: str, anchor: TrustAnchor | None = None) -> str:
-        """Returns the content of a verified receipt file that starts at `anchor`, or at the genesis."""
-        anchor, transaction_id = anchor or TrustAnchor.from_genesis(self.genesis), _normalize_id(transaction_id)
+    def get_receipt(self, outcome: PaymentStatus | TransactionStatus | str, anchor: TrustAnchor | None = None) -> str:
+        """Returns the content of a verified receipt file that starts at `anchor`, or at the genesis.
+
+        `outcome` can also be a transaction id, which must have only one payment unless a call has returned that `id`.
+        """
+        anchor, payment_index = anchor or TrustAnchor.from_genesis(self.genesis), None
+        transaction_id = outcome if isinstance(outcome, str) else outcome.id
+        if isinstance(transaction_id, PaymentTransactionId):
+            payment_index = transaction_id.payment_index
+        transaction_id = _normalize_id(transaction_id)
         proof = self.pool.fetch_from_any(f"transactions/{transaction_id}/proof")
         first_epoch, epoch_proofs, byte_count = anchor.checkpoint.epoch, [], 0
         for epoch in range(first_epoch, decode_hex(proof["finality"], FinalityProof.from_reader).statement.epoch):
             epoch_proofs.append(self._get_epoch_proof(epoch))
             byte_count += len(epoch_proofs[-1])
             verify_condition(byte_count <= MAX_FILE_BYTES * 2 // 3, "the receipt is too large; use a later anchor")
-        receipt, signer_risk = build_receipt(anchor, proof, first_epoch, epoch_proofs)
+        receipt, signer_risk = build_receipt(anchor, proof, first_epoch, epoch_proofs, (), payment_index)
         if signer_risk > receipt["summary"]["signer_risk"]:
             state_proofs = select_states(anchor, proof, epoch_proofs, self._find_state_proof)
-            receipt, _ = build_receipt(anchor, proof, first_epoch, epoch_proofs, state_proofs)
+            receipt, _ = build_receipt(anchor, proof, first_epoch, epoch_proofs, state_proofs, payment_index)
         verify_condition(receipt["summary"]["transaction_id"] == transaction_id, "the proof is of another transaction")
         return format_json(receipt)
 

@@ -34,7 +34,7 @@ class SupplyAudit(NamedTuple):
     state: Supply
     issued: Decimal
     redeemed: Decimal
-    # The supply that the history does not explain. It is 0, except for what a successor network inherited.
+    # The supply that the history does not explain. It is 0, unless the genesis has opening balances of the currency.
     opening_supply: Decimal
 
 

@@ -1,46 +1,61 @@
-"""Transactions and offers that collect their signatures on other machines, which need no network."""
+"""Transactions and offers that collect their signatures on other machines."""
 
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Literal, Self
 
 from ._address import format_address
+from ._batch import CANCEL, Batch
 from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
+from ._long_lived import check_open_payment
+from .client import Client
 from .errors import InvalidInputError, VerificationError, verify_condition
 from .exchange import Offer, OfferLeg
 from .genesis import Genesis
 from .keys import SecretKey
 from .policy import Approvals, SigningPolicy, encode_approvals, read_approvals, verify_approvals
-from .transaction import Body, Leg, Transaction, attach_approvals, compute_approval_hash, hash_body
+from .transaction import (
+    Body,
+    Leg,
+    Transaction,
+    attach_approvals,
+    attach_batch_approvals,
+    compute_approval_hash,
+    hash_body,
+)
 
-DraftKind = Literal["transaction", "offer"]
+# A draft of version 1 has a plain transaction.
+BATCH_DRAFT_VERSION = 2
+DraftKind = Literal["transaction", "offer", "acceptance"]
 
 
 @dataclass(frozen=True, slots=True)
 class Draft:
     """The content of a file of `nilvara draft`. `Account` prepares one.
 
-    `transfers`, `withdrawn_transfers`, `new_policy` and `fee` come from the signed bytes: check them before signing.
+    `transfers`, `new_policy`, `payment_id`, `is_cancellation`, `deadline` and `fee` come from the signed bytes: check
+    them before signing.
     """
 
     genesis: Genesis = field(repr=False, compare=False)
-    # The sender's keys sign a transaction, and the maker's keys an offer.
+    # The taker's keys sign an acceptance, and the sender's or the maker's keys any other draft.
     kind: DraftKind
     # Of the signing account, when the draft was prepared.
     policy: SigningPolicy
-    body: Body = field(repr=False)
+    body: Body | Batch = field(repr=False)
     sender_approvals: Approvals = field(default_factory=dict, repr=False)
-    maker_approvals: Approvals = field(default_factory=dict, repr=False)
+    counterparty_approvals: Approvals = field(default_factory=dict, repr=False)
 
     @classmethod
     def from_json(cls, text: str | bytes) -> Self:
         """Reads a draft file, and verifies its signatures so far."""
         with convert_errors("draft", VerificationError):
-            document = parse_versioned_json(text)
+            document = parse_versioned_json(text, (FORMAT_VERSION, BATCH_DRAFT_VERSION))
             genesis, kind = Genesis(document["genesis"]), document["kind"]
-            body = decode_hex(document["body"], lambda reader: Body.from_reader(reader, genesis))
-            is_offer = kind == "offer" and body.exchange is not None
-            verify_condition(kind == "transaction" or is_offer, f"kind {kind!r} does not match the body")
+            body_type = Body if document["version"] == FORMAT_VERSION else Batch
+            body: Body | Batch = decode_hex(document["body"], lambda reader: body_type.from_reader(reader, genesis))
+            verify_condition(kind in _list_kinds(body), f"kind {kind!r} does not match the body; prepare a new draft")
             approvals = decode_hex(document["approvals"], lambda reader: [read_approvals(reader) for _ in range(2)])
             draft = cls(genesis, kind, SigningPolicy.from_json(document["policy"]), body, *approvals)
             if signatures := draft._get_signatures():
@@ -52,11 +67,13 @@ class Draft:
     @property
     def id(self) -> str:
         """The transaction id, which does not depend on which keys sign."""
-        return hash_body(self.genesis, self.body.encoding)[0]
+        return (
+            self.body.compute_id() if isinstance(self.body, Batch) else hash_body(self.genesis, self.body.encoding)[0]
+        )
 
     @property
     def account(self) -> str:
-        return self.transfers[0].sender if self.kind == "offer" else format_address(self.body.sender)
+        return self.transfers[1].sender if self.kind == "acceptance" else format_address(self.body.sender)
 
     @property
     def fee(self) -> Decimal:
@@ -68,21 +85,41 @@ class Draft:
         return [Leg.from_json(view, self.genesis) for view in self.body.list_legs()]
 
     @property
-    def withdrawn_transfers(self) -> list[Leg]:
-        return [Leg.from_json(view, self.genesis) for view in self.body.operations[0].withdrawn_legs]
+    def new_policy(self) -> SigningPolicy | None:
+        return (self.body.payments if isinstance(self.body, Batch) else self.body.operations)[0].new_policy
 
     @property
-    def new_policy(self) -> SigningPolicy | None:
-        return self.body.operations[0].new_policy
+    def payment_id(self) -> str | None:
+        """None for a plain transaction."""
+        return self.body.payments[0].id.hex() if isinstance(self.body, Batch) else None
+
+    @property
+    def is_cancellation(self) -> bool:
+        """Whether the draft cancels `payment_id`, as the withdrawal of an offer does."""
+        return isinstance(self.body, Batch) and self.body.payments[0].action == CANCEL
+
+    @property
+    def deadline(self) -> datetime | None:
+        deadline_ms = self.body.payments[0].deadline_ms if isinstance(self.body, Batch) else None
+        return None if deadline_ms is None else datetime.fromtimestamp(deadline_ms / 1000, UTC)
 
     @property
     def signers(self) -> list[str]:
         return [format_address(key) for key in sorted(self._get_signatures())]
 
-    def add_signature(self, key: SecretKey) -> Self:
-        """Signing again has no effect."""
+    def add_signature(self, key: SecretKey, client: Client | None = None, *, from_height: int | None = None) -> Self:
+        """Signing again has no effect. `client` confirms that `payment_id` is neither settled nor cancelled.
+
+        A keyed transfer or policy needs that, because whoever prepared the draft could otherwise make a key pay twice.
+        """
         if key.signer not in self.policy.keys:
             raise InvalidInputError(f"key {key.signer} is not in the signing policy of account {self.account}")
+        if isinstance(batch := self.body, Batch) and not self.is_cancellation:
+            if client:
+                client.genesis.verify_network_id(self.genesis.network_id.hex())
+                check_open_payment(client.pool, batch.sender, batch.payments[0], from_height, batch.checked_height)
+            elif self.kind == "transaction":
+                raise InvalidInputError("client is None, but each signer of a keyed draft must look its payment id up")
         self._get_signatures()[key.public_key] = key.sign_message(self._compute_signing_hash())
         return self
 
@@ -97,40 +134,58 @@ class Draft:
         return format_json(self._build_document())
 
     def to_transaction(self) -> Transaction:
-        return attach_approvals(
-            self.id, self.body.encoding, self._select_signatures("transaction"), self.maker_approvals
-        )
+        if self.kind == "offer":
+            raise InvalidInputError("the draft's kind is offer, expected transaction or acceptance")
+        signatures = self._select_signatures()
+        if isinstance(self.body, Body):
+            return attach_approvals(self.id, self.body.encoding, signatures, self.counterparty_approvals)
+        approvals = (self.sender_approvals, signatures) if self.kind == "acceptance" else (signatures, {})
+        return attach_batch_approvals(self.body, *approvals)
 
     def to_offer(self) -> Offer:
         """Returns the offer to hand to the taker."""
-        approvals, body = self._select_signatures("offer"), self.body
+        if not (self.kind == "offer" and isinstance(batch := self.body, Batch)):
+            raise InvalidInputError(f"the draft's kind is {self.kind}, expected offer")
         maker, taker = (OfferLeg(leg.sender, leg.asset, leg.amount) for leg in self.transfers)
-        slot = (body.lane, body.sequence, body.expiry_height)
-        return Offer(self.genesis, maker, taker, self.transfers[0].reference, *slot, maker_approvals=approvals)
+        terms = (self.transfers[0].reference, batch.payments[0].id.hex(), batch.payments[0].deadline_ms or 0)
+        fields = (batch.checked_height, batch.nonce, batch.fee)
+        return Offer(self.genesis, maker, taker, *terms, *fields, self._select_signatures())
 
-    def _select_signatures(self, expected_kind: DraftKind) -> Approvals:
+    def _select_signatures(self) -> Approvals:
         """The fee covers exactly `threshold` signatures."""
-        if self.kind != expected_kind:
-            raise InvalidInputError(f"the draft's kind is {self.kind}, expected {expected_kind}")
         signatures, threshold = sorted(self._get_signatures().items()), self.policy.threshold
         if len(signatures) < threshold:
             raise InvalidInputError(f"the signing policy needs {threshold} signatures, but there are {len(signatures)}")
         return dict(signatures[:threshold])
 
     def _get_signatures(self) -> Approvals:
-        return self.maker_approvals if self.kind == "offer" else self.sender_approvals
+        return self.counterparty_approvals if self.kind == "acceptance" else self.sender_approvals
 
     def _compute_signing_hash(self) -> bytes:
-        if self.kind == "offer" and self.body.exchange:
-            return self.body.exchange.compute_approval_hash(self.genesis)
-        return compute_approval_hash(self.genesis, self.id, self.maker_approvals)
+        if isinstance(self.body, Batch):
+            return self.body.compute_signing_hashes(self.genesis)[self.kind == "acceptance"]
+        return compute_approval_hash(self.genesis, self.id, self.counterparty_approvals)
 
     def _build_document(self) -> Json:
+        approvals = encode_approvals(self.sender_approvals) + encode_approvals(self.counterparty_approvals)
         return {
-            "version": FORMAT_VERSION,
+            "version": BATCH_DRAFT_VERSION if isinstance(self.body, Batch) else FORMAT_VERSION,
             "kind": self.kind,
             "policy": self.policy._asdict(),
-            "body": self.body.encoding.hex(),
-            "approvals": (encode_approvals(self.sender_approvals) + encode_approvals(self.maker_approvals)).hex(),
+            "body": (self.body.to_bytes() if isinstance(self.body, Batch) else self.body.encoding).hex(),
+            "approvals": approvals.hex(),
             "genesis": self.genesis.document,
         }
+
+
+def _list_kinds(body: Body | Batch) -> list[DraftKind]:
+    """Returns none for a batch whose properties would not show a signer everything that it does."""
+    if isinstance(body, Body):
+        return ["transaction"]
+    payment, is_complete = body.payments[0], len(body.payments) == 1 and body.is_long_lived and not body.is_atomic
+    if not is_complete or payment.deadline_ms is None:
+        return []
+    if body.is_exchange:
+        return ["offer", "acceptance"]
+    is_visible = payment.legs or payment.new_policy or payment.action == CANCEL
+    return ["transaction"] if is_visible and not body.fee_payer else []

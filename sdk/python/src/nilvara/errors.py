@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from .status import TransactionStatus
+    from .status import PaymentStatus, TransactionStatus
     from .transaction import Transaction
 
 
@@ -30,54 +32,80 @@ class RequestError(NilvaraError):
         self.is_retryable = is_retryable
 
 
-class RejectedError(NilvaraError):
-    """The transaction will never move funds. A new payment is safe, unless the reason is `guard_conflict`."""
+class PaymentConflictError(InvalidInputError):
+    """The idempotency key belongs to a final or pending payment with other content, which `status` shows."""
 
-    def __init__(self, status: TransactionStatus) -> None:
-        super().__init__(f"transaction {status.id} is {status}")
+    def __init__(self, status: PaymentStatus) -> None:
+        super().__init__(
+            f"the idempotency key belongs to a different payment, which is {status.status} in transaction {status.id}"
+        )
+        self.status = status
+
+
+class RejectedError(NilvaraError):
+    """The call never moves funds: `status` is `rejected`, `expired` or `cancelled`."""
+
+    def __init__(self, status: PaymentStatus | TransactionStatus) -> None:
+        payment_id = getattr(status, "payment_id", None)
+        super().__init__(f"payment {payment_id} is {status}" if payment_id else f"transaction {status.id} is {status}")
         self.status = status
 
 
 class PermanentRefusalError(NilvaraError):
-    """The lane of the refused transaction can never open, or the transaction has expired outside a block."""
+    """An earlier release has signed the abandoned payment in a form that no block can contain any more."""
 
-    def __init__(self, transaction_id: str, cause: RequestError) -> None:
+    def __init__(self, transaction_id: str) -> None:
         super().__init__(
-            f"the payment was not made, and can be sent again, because transaction {transaction_id} can never move "
-            f"funds: {cause}"
+            f"the payment was not made, and can be sent again, because transaction {transaction_id} of an earlier "
+            "release can never move funds"
         )
 
 
-class AlreadyPaidError(NilvaraError):
-    """The call can be a retry or a further payment, and has paid nothing. `status` is the earlier payment's outcome."""
+class AbandonedPaymentError(NilvaraError):
+    """An identical call without a key has ended without an outcome, so this one has paid nothing.
 
-    def __init__(self, status: TransactionStatus) -> None:
+    `status` is that of the earlier payment.
+    """
+
+    def __init__(self, status: PaymentStatus, path: Path) -> None:
         super().__init__(
-            "no new payment was made: an identical one, whose call ended without an outcome, is final as transaction "
-            f"{status.id}. Repeat the call with is_retry=True to acknowledge it. Later calls make new payments"
+            f"no new payment was made: an identical call has left {path} without an outcome, and its payment "
+            f"{status.payment_id or status.id} is {status.status}. Repeat the call with is_retry=True to resume it"
         )
         self.status = status
 
 
-class AmbiguousRetryError(NilvaraError):
-    """The retry can belong to several identical calls, and has paid nothing."""
+class AlreadyPaidError(AbandonedPaymentError):
+    """The payment `status` is final, and this call has paid nothing. `path` is its journal entry, if it has one."""
 
-    def __init__(self, transaction_id: str) -> None:
+    def __init__(self, status: PaymentStatus, path: Path | None = None) -> None:
+        if path:
+            super().__init__(status, path)
+        else:
+            NilvaraError.__init__(self, f"payment {status.payment_id} is already final in transaction {status.id}")
+            self.status = status
+
+
+class AmbiguousRetryError(NilvaraError):
+    """The retry has found no abandoned payment, and has paid nothing."""
+
+    def __init__(self) -> None:
         super().__init__(
-            "no new payment was made: this retry can repeat either the call that has signed transaction "
-            f"{transaction_id}, or another identical call. Once all of them have ended, compare the account's history "
-            "with the intended payments, and send a missing one as a new payment. A killed SDK process counts as such "
-            "a call until you delete its file `returned-*` below the state directory"
+            "no new payment was made: the retry has no abandoned payment to resume. The first call still runs, has "
+            "reported its outcome, or has sent nothing. Once it has ended, look for the payment in the account's "
+            "history, and send a missing one without is_retry"
         )
 
 
 class UnresolvedError(NilvaraError):
-    """A transaction has settled or may still settle. Resend `transactions`, but never sign the payment again.
+    """The outcome is unknown. Repeat a payment's call. Resend plain `transactions`, but never sign them again.
 
-    `statuses` holds the last known status of each transaction, in the order of the call.
+    `statuses` holds the last known status of each payment or transaction, in the order of the call.
     """
 
-    def __init__(self, message: str, statuses: list[TransactionStatus], transactions: list[Transaction]) -> None:
+    def __init__(
+        self, message: str, statuses: Sequence[PaymentStatus | TransactionStatus], transactions: list[Transaction]
+    ) -> None:
         super().__init__(message)
         self.statuses = statuses
         self.transactions = transactions

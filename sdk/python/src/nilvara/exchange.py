@@ -1,20 +1,24 @@
 """Offers of an atomic exchange. `Wallet.sign_offer` creates one, and `Wallet.accept_offer` settles it."""
 
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from decimal import Decimal
 from typing import NamedTuple, Self
 
-from ._address import format_address, parse_address
+from ._address import format_address, parse_address, parse_recipient
+from ._batch import EXCHANGE_TAG, Batch, Payment, select_payment_id
 from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
-from ._operations import EXCHANGE_SLOT_LAYOUT, ZERO_SIGNATURE, Exchange, encode_funds, encode_reference
-from .errors import UnresolvedError, VerificationError, verify_condition
-from .genesis import Genesis
-from .policy import Approvals, encode_approvals, read_approvals
+from ._operations import EXCHANGE_SLOT_LAYOUT, Exchange, encode_funds, encode_reference
+from .errors import InvalidInputError, UnresolvedError, VerificationError, verify_condition
+from .genesis import Amount, Genesis
+from .policy import Approvals, encode_approvals, read_approvals, verify_approvals
 from .status import TransactionStatus
 from .transaction import encode_body, hash_body
 
-# An offer may name only these lanes of the taker, so it never competes with the taker's own payments.
-EXCHANGE_LANES = range(1 << 15, 1 << 16)
+OFFER_VERSION = 2
+NUMBER_FIELDS = ("deadline_ms", "checked_height", "nonce", "fee")
+# An address, and the currency and amount that it pays.
+Party = tuple[str, str, Amount]
 
 
 class OfferLeg(NamedTuple):
@@ -34,85 +38,92 @@ class OfferLeg(NamedTuple):
         return {"address": self.address, "pays_asset": self.asset, "pays_amount": str(minor_units)}
 
 
+def encode_trade(genesis: Genesis, maker: Party, taker: Party, reference: str) -> bytes:
+    if parse_recipient(maker[0]) == parse_recipient(taker[0]):
+        raise InvalidInputError(f"taker is the maker {maker[0]}, expected another account")
+    # The maker is the batch's sender, so the action omits its address.
+    return (
+        EXCHANGE_TAG + encode_funds(genesis, *maker)[32:] + encode_funds(genesis, *taker) + encode_reference(reference)
+    )
+
+
 @dataclass(frozen=True, slots=True)
 class Offer:
-    """Exchange terms that the maker has signed. They settle at most once, and not above `expiry_height`."""
+    """A payment of the maker that lacks only the taker's signature. It settles at most once, by `deadline`."""
 
     genesis: Genesis = field(repr=False, compare=False)
     maker: OfferLeg
     taker: OfferLeg
     reference: str
-    taker_lane: int
-    taker_sequence: int
-    expiry_height: int
-    maker_signature: bytes = field(default=ZERO_SIGNATURE, repr=False)
-    # Replace `maker_signature` if the keys of a signing policy have signed.
-    maker_approvals: Approvals = field(default_factory=dict, repr=False, hash=False)
+    # It belongs to the maker's account.
+    payment_id: str
+    deadline_ms: int
+    checked_height: int
+    nonce: int = field(repr=False)
+    # In minor units of the native currency. The taker pays it.
+    fee: int
+    maker_approvals: Approvals = field(repr=False, hash=False)
 
     @classmethod
     def from_json(cls, text: str | bytes, genesis: Genesis) -> Self:
-        """Reads an offer file, and verifies the maker's signature.
-
-        On a successor, raises `UnresolvedError` for an offer of another network, where it may have settled.
-        """
+        """Reads an offer file, and verifies the maker's signatures."""
         with convert_errors("offer", VerificationError):
-            document = parse_versioned_json(text)
-            if not genesis.is_successor:
-                genesis.verify_network_id(document["network_id"])
+            document = parse_versioned_json(text, (FORMAT_VERSION, OFFER_VERSION))
+            genesis.verify_network_id(document["network_id"])
             maker, taker = (OfferLeg.from_json(document[party], genesis) for party in ("maker", "taker"))
-            slot = (int(document["taker_lane"]), int(document["taker_sequence"]), int(document["expiry_height"]))
-            approvals = decode_hex(document["maker_approvals"], read_approvals) if "maker_approvals" in document else {}
-            signature = bytes.fromhex(document["maker_signature"])
-            offer = cls(genesis, maker, taker, document["reference"], *slot, signature, approvals)
-            check_offer_network(offer, bytes.fromhex(document["network_id"]), genesis)
-            offer.to_exchange().verify_maker(genesis, approvals)
-            verify_condition(offer.taker_lane in EXCHANGE_LANES, f"taker_lane {offer.taker_lane} is a payment lane")
+            if document["version"] == FORMAT_VERSION:
+                raise _create_old_offer_error(document, genesis, maker, taker)
+            deadline_ms, checked_height, nonce, fee = (int(document[name]) for name in NUMBER_FIELDS)
+            approvals = decode_hex(document["maker_approvals"], read_approvals)
+            terms = (document["reference"], select_payment_id(None, document["payment_id"]).hex(), deadline_ms)
+            offer = cls(genesis, maker, taker, *terms, checked_height, nonce, fee, approvals)
+            verify_approvals(approvals, offer.to_batch().compute_signing_hashes(genesis)[0], "maker")
             verify_condition(is_same_json(document, offer._build_document()), "a field is unknown or not canonical")
             return offer
+
+    @property
+    def deadline(self) -> datetime:
+        return datetime.fromtimestamp(self.deadline_ms / 1000, UTC)
 
     def to_json(self) -> str:
         return format_json(self._build_document())
 
     def list_signers(self) -> list[str]:
         """The offer settles only if these keys satisfy the maker's signing policy."""
-        return list(map(format_address, self.maker_approvals)) or [self.maker.address]
-
-    def to_operation(self) -> bytes:
-        return self.to_exchange().to_operation()
-
-    def compute_signing_hash(self) -> bytes:
-        return self.to_exchange().compute_signing_hash(self.genesis)
+        return list(map(format_address, self.maker_approvals))
 
     def compute_transaction_id(self) -> str:
-        """Returns the id of the acceptance that the SDKs and the CLI sign, for which the maker can wait."""
-        return hash_body(self.genesis, self.encode_acceptance())[0]
+        return self.to_batch().compute_id()
 
-    def encode_acceptance(self) -> bytes:
-        slot = (parse_address(self.taker.address), self.taker_lane, self.taker_sequence)
-        return encode_body(self.genesis, *slot, self.expiry_height, [self.to_operation()])
-
-    def to_exchange(self) -> Exchange:
-        funds = encode_funds(self.genesis, *self.maker) + encode_funds(self.genesis, *self.taker)
-        slot = EXCHANGE_SLOT_LAYOUT.pack(self.taker_lane, self.taker_sequence, self.expiry_height)
-        return Exchange(funds + slot + encode_reference(self.reference), self.maker_signature)
+    def to_batch(self) -> Batch:
+        action = encode_trade(self.genesis, self.maker, self.taker, self.reference)
+        maker, taker = parse_address(self.maker.address), parse_address(self.taker.address)
+        payment = Payment(bytes.fromhex(self.payment_id), self.deadline_ms, action)
+        return Batch(maker, taker, self.checked_height, self.fee, self.nonce, False, True, [payment])
 
     def _build_document(self) -> Json:
         return {
-            "version": FORMAT_VERSION,
+            "version": OFFER_VERSION,
             "network_id": self.genesis.network_id.hex(),
             "maker": self.maker.to_json(self.genesis),
             "taker": self.taker.to_json(self.genesis),
             "reference": self.reference,
-            "expiry_height": str(self.expiry_height),
-            "taker_lane": self.taker_lane,
-            "taker_sequence": self.taker_sequence,
-            "maker_signature": self.maker_signature.hex(),
-        } | ({"maker_approvals": encode_approvals(self.maker_approvals).hex()} if self.maker_approvals else {})
+            "payment_id": self.payment_id,
+            **{name: str(getattr(self, name)) for name in NUMBER_FIELDS},
+            "maker_approvals": encode_approvals(self.maker_approvals).hex(),
+        }
 
 
-def check_offer_network(offer: Offer, network_id: bytes, genesis: Genesis) -> None:
-    """Raises `UnresolvedError` unless `network_id`, for which `offer` was signed, is that of `genesis`."""
-    if network_id != genesis.network_id:
-        actual, expected = network_id.hex(), genesis.network_id.hex()
-        message = f"the offer's network_id is {actual}, expected {expected}; it may have settled on that network"
-        raise UnresolvedError(message, [TransactionStatus(offer.compute_transaction_id(), "unknown", "not_seen")], [])
+def _create_old_offer_error(document: Json, genesis: Genesis, maker: OfferLeg, taker: OfferLeg) -> UnresolvedError:
+    """An offer of version 1 names a slot of the taker, and an earlier release may have accepted it."""
+    lane, sequence, expiry_height = (int(document[name]) for name in ("taker_lane", "taker_sequence", "expiry_height"))
+    terms = encode_funds(genesis, *maker) + encode_funds(genesis, *taker)
+    terms += EXCHANGE_SLOT_LAYOUT.pack(lane, sequence, expiry_height) + encode_reference(document["reference"])
+    operations = [Exchange(terms, bytes.fromhex(document["maker_signature"])).to_operation()]
+    body = encode_body(genesis.operation_fee, parse_address(taker.address), lane, sequence, expiry_height, operations)
+    status = TransactionStatus(hash_body(genesis, body)[0], "unknown", "not_seen")
+    message = (
+        f"the offer has version 1, which this SDK does not accept. Unless transaction {status.id} has settled it by "
+        f"height {expiry_height}, ask for a new offer"
+    )
+    return UnresolvedError(message, [status], [])

@@ -1,7 +1,6 @@
 """Follows the outcomes of accounts across disconnections and nodes."""
 
 import math
-import re
 import time
 from collections.abc import Generator, Sequence
 from typing import Self
@@ -9,10 +8,10 @@ from typing import Self
 from ._address import format_address, parse_address
 from ._encoding import Json
 from ._fork import register_fork_handler
-from ._nodes import REQUEST_TIMEOUT, Node, NodePool
+from ._http import REQUEST_TIMEOUT, Node
+from ._nodes import NodePool
 from .errors import InvalidInputError, RequestError
 from .status import Event
-from .transaction import Leg
 
 RECONNECT_DELAY = 0.2
 # How long every node must refuse before a follower fails, unless the failover timeout is shorter. A proxy that is being
@@ -57,10 +56,10 @@ class EventFollower:
     def receive_event(self, timeout: float = math.inf) -> Event:
         """Raises `TimeoutError` at the first message or connection failure after `timeout` seconds, losing no event.
 
-        Raises `RequestError` only if its node has halted, if only a successor has executed the next block, if the
-        cursor is of another network, or if every node refuses permanently for 10 s, as when none stores the history at
-        the cursor or accepts the password. After any exception, such as that of a signal handler, the next call
-        continues before the event that this one has not returned.
+        Raises `RequestError` only if its node has halted, if the cursor is of another network, or if every node refuses
+        permanently for 10 s, as when none stores the history at the cursor or accepts the password. After any
+        exception, such as that of a signal handler, the next call continues before the event that this one has not
+        returned.
         """
         deadline = time.monotonic() + timeout
         last_error: RequestError | None = None
@@ -72,14 +71,12 @@ class EventFollower:
                 last_error = None
             except RequestError as error:
                 self.close()
-                # Another node may still deliver either of the conflicting histories. A replaced network has lost nodes,
-                # which never refuse.
-                if error.code == "halted" or (error.code == "network_replaced" and self._confirm_replacement()):
+                # Another node may still deliver either of the conflicting histories.
+                if error.code == "halted":
                     raise
                 self._refusing_nodes = [] if error.is_retryable else [*self._refusing_nodes, self._node]
                 has_own_tag = self.cursor.endswith(f"-{self._pool.genesis.network_id[:4].hex()}")
-                is_refused = error.code != "network_replaced" and self._do_all_nodes_refuse()
-                if is_refused or (error.code == "invalid_cursor" and not has_own_tag):
+                if self._do_all_nodes_refuse() or (error.code == "invalid_cursor" and not has_own_tag):
                     self._refusing_nodes = []
                     raise
                 self._message_timeout = min(2 * self._message_timeout, REQUEST_TIMEOUT)
@@ -102,14 +99,6 @@ class EventFollower:
             self._stream.close()
         self._stream, self._stall_duration = None, 0.0
 
-    def _confirm_replacement(self) -> bool:
-        """Returns whether no reachable node has finalized the next block. A network can resume beside a successor."""
-        try:
-            statuses = self._pool.fetch_from_all("status")
-        except RequestError:
-            return False
-        return all(status["final_height"] < max(1, int(self.cursor.partition("-")[0])) for status in statuses)
-
     def _do_all_nodes_refuse(self) -> bool:
         attempt_count = min(REFUSAL_DURATION, self._pool.failover_timeout) / RECONNECT_DELAY
         return len(self._refusing_nodes) >= attempt_count and set(self._refusing_nodes) == set(self._pool.nodes)
@@ -118,7 +107,7 @@ class EventFollower:
         if not self._stream:
             self._node = self._pool.current_node
             query = {"account": ",".join(self._addresses), "cursor": self.cursor}
-            self._node.confirm_network(self._pool.genesis, self._message_timeout)
+            self._pool.confirm_node(self._node, self._message_timeout)
             self._stream = self._node.stream_events(query, lambda: self._message_timeout)
         # An exception such as KeyboardInterrupt ends the generator, so it is kept only after a successful read.
         stream, self._stream, start_time = self._stream, None, time.monotonic()
@@ -131,6 +120,8 @@ class EventFollower:
             return None
         name, view = message
         event = self._select_transfers(Event.from_json(view, self._pool.genesis)) if name == "outcome" else None
+        if event:
+            self._pool.record_outcomes(self._node, [view], self._message_timeout)
         if view["cursor"] != self.cursor:
             self._message_timeout = MIN_MESSAGE_TIMEOUT
         self.cursor, self._stall_duration = view["cursor"], 0.0
@@ -140,13 +131,4 @@ class EventFollower:
         if not self._is_incoming_only:
             return event
         transfers = [transfer for transfer in event.transfers if transfer.recipient in self._addresses]
-        transfers = [transfer for transfer in transfers if not self._is_padding(transfer)]
         return event._replace(transfers=transfers) if transfers and event.outcome.is_final else None
-
-    def _is_padding(self, transfer: Leg) -> bool:
-        """`pay` adds such a transfer only to raise a guard's lock limit."""
-        return (
-            transfer.sender == transfer.recipient
-            and re.fullmatch("guard [0-9a-f]{16}", transfer.reference) is not None
-            and transfer.amount == self._pool.genesis.get_currency(transfer.asset).to_major_units(1)
-        )

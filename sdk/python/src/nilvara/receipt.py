@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Self
 
+from ._batch import Batch
 from ._encoding import (
     FORMAT_VERSION,
     Domain,
@@ -29,7 +30,7 @@ from ._proofs import Checkpoint, FinalityProof, StateProof, is_valid_merkle_path
 from ._window_work import WindowWork
 from .errors import VerificationError, verify_condition
 from .genesis import Genesis
-from .transaction import Leg, read_transaction
+from .transaction import Leg, Transaction, read_transaction
 
 # Version 1 states the `risk_bound` of the genesis file. This version exists only for blocks under another bound.
 UPGRADED_VERSION = 2
@@ -42,7 +43,7 @@ MAX_FETCHED_STATE_COUNT = 8
 # A checkpoint file of version 1 has no history.
 WORK_HISTORY_VERSION = 2
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
-# transaction index, reason
+# The transaction index in three bytes and the payment index in the fourth, then the reason.
 REJECTION_LAYOUT = struct.Struct("<IB")
 
 
@@ -155,7 +156,8 @@ def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> Receipt
         anchor.genesis.verify_network_id(document["network_id"])
         first_epoch, epoch_proofs = int(document["first_epoch"]), list(document["epoch_proofs"])
         state_proofs = list(document["state_proofs"]) if document["version"] == STATE_PROOF_VERSION else []
-        proven, signer_risk = build_receipt(anchor, document["proof"], first_epoch, epoch_proofs, state_proofs)
+        index = next((int(leg["operation_index"]) for leg in document["summary"]["transfers"]), None)
+        proven, signer_risk = build_receipt(anchor, document["proof"], first_epoch, epoch_proofs, state_proofs, index)
         if document["version"] == FORMAT_VERSION:
             proven["version"], proven["summary"]["risk_bound"] = FORMAT_VERSION, anchor.genesis.parameters["risk_bound"]
         verify_condition(is_same_json(document, proven), "a field is unknown or differs from what the proof shows")
@@ -164,9 +166,17 @@ def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> Receipt
 
 
 def build_receipt(
-    anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proofs: list[str], state_proofs: Sequence[str] = ()
+    anchor: TrustAnchor,
+    proof: Json,
+    first_epoch: int,
+    epoch_proofs: list[str],
+    state_proofs: Sequence[str] = (),
+    payment_index: int | None = None,
 ) -> tuple[Json, float]:
-    """Verifies the proofs. Returns the canonical receipt that they yield, and the `signer_risk` that applies."""
+    """Verifies the proofs. Returns the canonical receipt that they yield, and the `signer_risk` that applies.
+
+    The receipt of a batch proves only the payment at `payment_index`.
+    """
     anchor, is_chain_unique = anchor.verify_epochs(first_epoch, epoch_proofs, state_proofs)
     genesis, checkpoint = anchor.genesis, anchor.checkpoint
     header = decode_hex(proof["finality"], checkpoint.verify_finality)
@@ -178,8 +188,12 @@ def build_receipt(
     rejections = decode_hex(proof["rejections"], lambda reader: reader.read_records(REJECTION_LAYOUT))
     rejections_hash = compute_hash(Domain.REJECTIONS, bytes.fromhex(proof["rejections"]))
     verify_condition(rejections_hash == header.rejections_hash, "the rejections do not match the block")
-    is_settled = all(rejected_index != index for rejected_index, _ in rejections)
-    verify_condition(is_settled, "the transaction was rejected and moved no funds")
+    result_key = index
+    if transaction.is_batch:
+        payment_index, transfers = _select_payment(transaction, transfers, payment_index, genesis)
+        result_key |= payment_index << 24
+    is_settled = all(rejected_key != result_key for rejected_key, _ in rejections)
+    verify_condition(is_settled, "the transaction or its payment was rejected or skipped, and moved no funds")
     # Existing receipts of earlier block versions state the table's figure, whatever its largest key.
     signer_risk = compute_reported_risk(genesis, checkpoint) if header.version >= 3 else checkpoint.table.signer_risk
     risk_bound = genesis.get_risk_bound(header.version)
@@ -203,6 +217,18 @@ def build_receipt(
     if state_proofs:
         receipt |= {"version": STATE_PROOF_VERSION, "state_proofs": list(state_proofs)}
     return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], is_chain_unique) else 1.0
+
+
+def _select_payment(
+    transaction: Transaction, legs: list[Json], index: int | None, genesis: Genesis
+) -> tuple[int, list[Json]]:
+    if index is None:
+        count = len(Batch.from_reader(Reader(transaction.get_body()), genesis).payments)
+        verify_condition(count == 1, f"the transaction has {count} payments; pass the outcome of one instead of the id")
+        index = 0
+    selected_legs = [leg for leg in legs if leg["operation_index"] == index]
+    verify_condition(bool(selected_legs), f"payment {index} of the transaction moves no funds")
+    return index, selected_legs
 
 
 def select_states(

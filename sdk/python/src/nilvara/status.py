@@ -1,5 +1,6 @@
 """What nodes report about transactions."""
 
+from collections.abc import Callable
 from decimal import Decimal
 from typing import Literal, NamedTuple, Self
 
@@ -48,7 +49,10 @@ class Position(NamedTuple):
 
 
 class TransactionStatus(NamedTuple):
-    """`final` and `rejected` are permanent, and have a `position` and a `risk`. All but `final` have a `reason`."""
+    """`final` and `rejected` are permanent, and have a `position` and a `risk`. All but `final` have a `reason`.
+
+    A batch is `final` if any of its payments took effect, so look a payment up by its own id.
+    """
 
     id: str
     status: Literal["unknown", "pending", "final", "rejected"]
@@ -82,18 +86,88 @@ class TransactionStatus(NamedTuple):
         return f"{state} at height {self.position.height}, {self.risk}" if self.position else state
 
 
+class PaymentTransactionId(str):
+    """A transaction id that also names one payment of its batch, so that `get_receipt` proves only that payment."""
+
+    payment_index: int | None = None
+
+
+class PaymentStatus(NamedTuple):
+    """The state of one payment id. An outcome has a `position` and a `risk`.
+
+    `final` and `cancelled` are permanent. After `rejected` or `expired`, a call with the same key is a new attempt.
+    """
+
+    payment_id: str
+    status: Literal["unknown", "not_found", "pending", "final", "cancelled", "rejected", "expired"]
+    reason: str | None = None
+    # The batch of the outcome or of the pending attempt. Its other payments have outcomes of their own.
+    transaction_id: str | None = None
+    position: Position | None = None
+    risk: Risk | None = None
+    payment_index: int | None = None
+    content_hash: str | None = None
+
+    @classmethod
+    def from_json(cls, view: Json) -> Self:
+        fields = (view["payment_id"], view["status"], view["reason"], view["transaction_id"])
+        if view["position"] is None:
+            return cls(*fields, content_hash=view["content_hash"])
+        position, risk = Position.from_json(view["position"]), Risk.from_json(view)
+        return cls(*fields, position, risk, view["payment_index"], view["content_hash"])
+
+    @property
+    def id(self) -> str:
+        """`transaction_id`, or an empty string."""
+        id = PaymentTransactionId(self.transaction_id or "")
+        id.payment_index = self.payment_index
+        return id
+
+    @property
+    def is_final(self) -> bool:
+        return self.status == "final"
+
+    @property
+    def is_permanent(self) -> bool:
+        return self.status in ("final", "cancelled")
+
+    @property
+    def is_outcome(self) -> bool:
+        return self.status in ("final", "cancelled", "rejected", "expired")
+
+    def withdraw_outcome(self) -> Self:
+        return type(self)(self.payment_id, "pending", "halted", self.transaction_id)
+
+    def __str__(self) -> str:
+        state = f"{self.status} ({self.reason})" if self.reason not in (None, self.status) else self.status
+        return f"{state} at height {self.position.height}, {self.risk}" if self.position else state
+
+
+PaymentStatusCallback = Callable[[PaymentStatus], object]
+
+
 class Event(NamedTuple):
-    """One transaction of a final block. `cursor` resumes after it. If `outcome` is rejected, no funds moved."""
+    """One transaction of a final block. `cursor` resumes after it. If `outcome` is rejected, no funds moved.
+
+    If it is final, `transfers` has only the settled payments of a batch. `payments` has each outcome.
+    """
 
     cursor: str
     outcome: TransactionStatus
     timestamp_ms: int
     transfers: list[Leg]
+    payments: list[PaymentStatus]
 
     @classmethod
     def from_json(cls, view: Json, genesis: Genesis) -> Self:
         transfers = [Leg.from_json(transfer, genesis) for transfer in view["transfers"]]
-        return cls(view["cursor"], TransactionStatus.from_json(view), view["timestamp_ms"], transfers)
+        outcome = TransactionStatus.from_json(view)
+        block = (outcome.id, outcome.position, outcome.risk)
+        payments = [
+            PaymentStatus(entry["payment_id"], entry["status"], entry["reason"], *block, entry["payment_index"])
+            for entry in view.get("payments", [])
+        ]
+        return cls(view["cursor"], outcome, view["timestamp_ms"], transfers, payments)
 
 
 class Freshness(NamedTuple):

@@ -6,18 +6,19 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Literal, NamedTuple, Self
 
+from ._batch import BATCH_PREFIX, Batch
 from ._encoding import Domain, Json, Reader, compute_hash, convert_errors, decode_hex, encode_list
-from ._guard import GUARD_TAG, Guard
 from ._operations import (
+    MAX_OPERATIONS,
     TRANSFER_TAG,
-    Exchange,
     Operation,
+    check_operation_count,
     encode_funds,
     encode_reference,
     read_operation,
     requires_approvals,
 )
-from .errors import InvalidInputError, verify_condition
+from .errors import verify_condition
 from .genesis import Amount, Genesis
 from .keys import SecretKey
 from .policy import SIGNATURE_LENGTH, Approvals, encode_approvals, read_approvals, verify_approvals
@@ -26,7 +27,6 @@ VERSION_WITHOUT_NONCE, VERSION_WITH_NONCE = 1, 2
 # Precedes a body of version 1 or 2 that has approvals instead of a signature.
 VERSION_3_PREFIX = b"\3"
 NONCE_LENGTH = 8
-MAX_OPERATIONS = 256
 # version, sender, lane, sequence, expiry_height, fee
 HEADER_LAYOUT = struct.Struct("<B32sHQQQ")
 
@@ -54,17 +54,24 @@ class Leg(NamedTuple):
     asset: str
     amount: Decimal
     reference: str
+    # Set in a batch. It belongs to the batch's sender, in both legs of an exchange.
+    payment_id: str | None = None
 
     @classmethod
     def from_json(cls, view: Json, genesis: Genesis) -> Self:
         asset, parties = view["asset"], (view["sender"], view["recipient"])
         amount = genesis.get_currency(asset).to_major_units(view["amount"])
-        return cls(view["operation_index"], view["kind"], *parties, asset, amount, view["reference"])
+        return cls(
+            view["operation_index"], view["kind"], *parties, asset, amount, view["reference"], view.get("payment_id")
+        )
 
 
 @dataclass(frozen=True, slots=True)
 class Transaction:
-    """A signed transaction. Resending it any number of times, to any node, settles it at most once."""
+    """A signed transaction. Resending it any number of times, to any node, settles it at most once.
+
+    A batch has no lane, and its `lane` and `sequence` are 0.
+    """
 
     id: str
     sender_key: bytes = field(repr=False)
@@ -80,19 +87,12 @@ class Transaction:
             return decode_hex(text.strip(), lambda reader: read_transaction(reader, genesis))[0]
 
     @property
-    def expiry_height(self) -> int:
-        return int(HEADER_LAYOUT.unpack_from(self.get_body())[4])
-
-    @property
-    def nonce(self) -> int | None:
-        body = self.get_body()
-        return int.from_bytes(body[-NONCE_LENGTH:], "little") if body[0] == VERSION_WITH_NONCE else None
+    def is_batch(self) -> bool:
+        return self.encoding.startswith(BATCH_PREFIX)
 
     def get_body(self) -> bytes:
-        return self.encoding[: self.signatures_offset].removeprefix(VERSION_3_PREFIX)
-
-    def read_guard(self, genesis: Genesis) -> Guard | None:
-        return Body.from_reader(Reader(self.get_body()), genesis).operations[-1].guard
+        """Returns the signed part."""
+        return self.encoding[: self.signatures_offset].removeprefix(BATCH_PREFIX if self.is_batch else VERSION_3_PREFIX)
 
     def to_hex(self) -> str:
         return self.encoding.hex()
@@ -124,21 +124,17 @@ class Body(NamedTuple):
         operation_count = reader.read_integer(4)
         indexes = range(min(operation_count, MAX_OPERATIONS + 1))
         operations = [read_operation(reader, genesis, sender, index) for index in indexes]
-        check_operation_count("operation_count", operation_count - bool(operations and operations[-1].guard))
+        check_operation_count("operation_count", operation_count - bool(operations and operations[-1].is_guard))
         if version == VERSION_WITH_NONCE:
             reader.read_bytes(NONCE_LENGTH)
         return cls(reader.get_bytes_since(start_offset), sender, lane, sequence, expiry_height, fee, operations)
-
-    @property
-    def exchange(self) -> Exchange | None:
-        return self.operations[0].exchange
 
     def list_legs(self) -> list[Json]:
         return [leg for operation in self.operations for leg in operation.legs]
 
 
 def encode_body(
-    genesis: Genesis,
+    operation_fee: int,
     sender: bytes,
     lane: int,
     sequence: int,
@@ -148,8 +144,7 @@ def encode_body(
     signature_count: int = 1,
 ) -> bytes:
     """Returns the signed part of a transaction with the minimum fee."""
-    guard_count = bool(operations and operations[-1].startswith(GUARD_TAG))
-    fee = genesis.operation_fee * (len(operations) - guard_count + signature_count - 1)
+    fee = operation_fee * (len(operations) + signature_count - 1)
     version = VERSION_WITHOUT_NONCE if nonce is None else VERSION_WITH_NONCE
     body = HEADER_LAYOUT.pack(version, sender, lane, sequence, expiry_height, fee) + encode_list(operations)
     return body if nonce is None else body + nonce.to_bytes(NONCE_LENGTH, "little")
@@ -163,28 +158,36 @@ def sign_transaction(
     expiry_height: int,
     operations: Sequence[bytes],
     nonce: int | None = None,
-    maker_approvals: Approvals | None = None,
+    operation_fee: int | None = None,
 ) -> Transaction:
-    """Uses version 3 only if the operations, `key` or `maker_approvals` need it."""
-    body = encode_body(genesis, key.account_key, lane, sequence, expiry_height, operations, nonce)
+    """Uses version 3 only if the operations or `key` need it. `operation_fee` defaults to that of the genesis."""
+    fee = genesis.operation_fee if operation_fee is None else operation_fee
+    body = encode_body(fee, key.account_key, lane, sequence, expiry_height, operations, nonce)
+    if key.public_key != key.account_key or any(map(requires_approvals, operations)):
+        return approve_body(genesis, key, body)
     transaction_id, message = hash_body(genesis, body)
-    if key.public_key == key.account_key and not (maker_approvals or any(map(requires_approvals, operations))):
-        return Transaction(transaction_id, key.account_key, lane, sequence, body + key.sign_message(message), len(body))
-    return _approve_alone(genesis, key, transaction_id, body, maker_approvals or {})
+    return Transaction(transaction_id, key.account_key, lane, sequence, body + key.sign_message(message), len(body))
 
 
-def renew_signature(genesis: Genesis, key: SecretKey, transaction: Transaction) -> Transaction:
-    """Returns a payment with the same id that `key` has signed, because the key that signed it may be replaced."""
-    if key.public_key == key.account_key and not transaction.encoding.startswith(VERSION_3_PREFIX):
-        return transaction
-    return _approve_alone(genesis, key, transaction.id, transaction.get_body(), {})
+def approve_body(genesis: Genesis, key: SecretKey, body: bytes) -> Transaction:
+    """Returns the transaction of version 3 with the one signature of `key`."""
+    transaction_id, _ = hash_body(genesis, body)
+    signature = key.sign_message(compute_approval_hash(genesis, transaction_id, {}))
+    return attach_approvals(transaction_id, body, {key.public_key: signature}, {})
 
 
-def _approve_alone(
-    genesis: Genesis, key: SecretKey, transaction_id: str, body: bytes, maker_approvals: Approvals
-) -> Transaction:
-    signature = key.sign_message(compute_approval_hash(genesis, transaction_id, maker_approvals))
-    return attach_approvals(transaction_id, body, {key.public_key: signature}, maker_approvals)
+def sign_batch(genesis: Genesis, batch: Batch, key: SecretKey, fee_payer: SecretKey | None = None) -> Transaction:
+    sender_message, payer_message = batch.compute_signing_hashes(genesis)
+    payer_approvals = {fee_payer.public_key: fee_payer.sign_message(payer_message)} if fee_payer else {}
+    return attach_batch_approvals(batch, {key.public_key: key.sign_message(sender_message)}, payer_approvals)
+
+
+def attach_batch_approvals(batch: Batch, approvals: Approvals, payer_approvals: Approvals) -> Transaction:
+    prefix, signatures = (
+        BATCH_PREFIX + batch.to_bytes(),
+        encode_approvals(approvals) + encode_approvals(payer_approvals),
+    )
+    return Transaction(batch.compute_id(), batch.sender, 0, 0, prefix + signatures, len(prefix))
 
 
 def compute_approval_hash(genesis: Genesis, transaction_id: str, maker_approvals: Approvals) -> bytes:
@@ -204,6 +207,8 @@ def read_transaction(reader: Reader, genesis: Genesis) -> tuple[Transaction, lis
 
     Only the ledger knows whether the keys that have signed control the accounts.
     """
+    if reader.data.startswith(BATCH_PREFIX, reader.offset):
+        return _read_batch_transaction(reader, genesis)
     start_offset, has_approvals = reader.offset, reader.data.startswith(VERSION_3_PREFIX, reader.offset)
     reader.read_bytes(len(VERSION_3_PREFIX) if has_approvals else 0)
     body, signatures_offset = Body.from_reader(reader, genesis), reader.offset - start_offset
@@ -220,9 +225,16 @@ def read_transaction(reader: Reader, genesis: Genesis) -> tuple[Transaction, lis
     return Transaction(transaction_id, *slot, encoding, signatures_offset), body.list_legs()
 
 
-def check_operation_count(name: str, count: int) -> None:
-    if not 1 <= count <= MAX_OPERATIONS:
-        raise InvalidInputError(f"{name} is {count}, expected 1 to {MAX_OPERATIONS}")
+def _read_batch_transaction(reader: Reader, genesis: Genesis) -> tuple[Transaction, list[Json]]:
+    reader.read_bytes(len(BATCH_PREFIX))
+    batch = Batch.from_reader(reader, genesis)
+    approvals, payer_approvals = read_approvals(reader), read_approvals(reader)
+    sender_message, payer_message = batch.compute_signing_hashes(genesis)
+    verify_approvals(approvals, sender_message, "sender")
+    verify_condition(bool(batch.fee_payer) or not payer_approvals, "a batch without a fee payer has its approvals")
+    if batch.fee_payer:
+        verify_approvals(payer_approvals, payer_message, "fee payer")
+    return attach_batch_approvals(batch, approvals, payer_approvals), batch.list_legs()
 
 
 def hash_body(genesis: Genesis, body: bytes) -> tuple[str, bytes]:

@@ -1,0 +1,170 @@
+"""The canonical encoding of batches: transactions of version 4, whose payments have ids."""
+
+import re
+import secrets
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+from ._address import format_address
+from ._encoding import Domain, Json, Reader, compute_hash, encode_list, encode_option
+from ._operations import MAX_OPERATIONS, TRANSFER_TAG, check_operation_count, read_exchange_legs, read_transfer_leg
+from .errors import InvalidInputError, verify_condition
+from .genesis import Genesis
+from .policy import SigningPolicy
+
+BATCH_PREFIX = b"\4"
+EXCHANGE_TAG, SET_POLICY_TAG, CANCEL, CLOSE, RETAIN_TAG = b"\1", b"\2", b"\3", b"\4", b"\5"
+PAYMENT_ID_LENGTH = 16
+# A batch that is not long-lived is valid for this many heights after its `checked_height`.
+WINDOW_HEIGHTS = 256
+SECONDS_PER_DAY = 86_400
+MAX_RETENTION_SECONDS = 366 * SECONDS_PER_DAY
+RETENTION_FEE_UNITS_PER_DAY = 100
+
+
+def derive_payment_id(idempotency_key: str) -> bytes:
+    """Accepts only ASCII, which no editor or encoding rewrites."""
+    key = idempotency_key
+    if not isinstance(key, str):
+        raise TypeError(f"idempotency_key is the {type(key).__name__} {key!r}, expected a str")
+    if not re.fullmatch("[ -~]{1,255}", key) or key != key.strip():
+        raise InvalidInputError(
+            f"idempotency_key is {key!r:.80}, expected 1 to 255 printable ASCII characters, with no space at either end"
+        )
+    digest = compute_hash(Domain.IDEMPOTENCY_KEY, key.encode())
+    return digest[-8:] + digest[:8]
+
+
+def generate_payment_id() -> bytes:
+    return secrets.token_bytes(PAYMENT_ID_LENGTH)
+
+
+def select_payment_id(idempotency_key: str | None, payment_id: str | None) -> bytes:
+    if idempotency_key is not None and payment_id is None:
+        return derive_payment_id(idempotency_key)
+    if idempotency_key is not None or payment_id is None:
+        raise InvalidInputError("expected exactly one of idempotency_key and payment_id")
+    if not re.fullmatch("[0-9a-fA-F]{32}", payment_id):
+        raise InvalidInputError(f"payment_id is {payment_id!r:.80}, expected 32 hexadecimal digits")
+    return bytes.fromhex(payment_id)
+
+
+def compute_content_hash(action: bytes) -> str:
+    return compute_hash(Domain.PAYMENT_CONTENT, action)[:16].hex()
+
+
+def encode_retention(account: bytes, payment_id: bytes, duration_seconds: int) -> bytes:
+    return RETAIN_TAG + account + payment_id + duration_seconds.to_bytes(4, "little")
+
+
+def is_batch_id(transaction_id: str) -> bool:
+    return transaction_id[-64:].startswith(transaction_id[:32])
+
+
+class Payment(NamedTuple):
+    """`action` is encoded. `legs` and `new_policy` are set by decoding."""
+
+    id: bytes
+    deadline_ms: int | None
+    action: bytes
+    legs: tuple[Json, ...] = ()
+    new_policy: SigningPolicy | None = None
+
+    @classmethod
+    def from_reader(cls, reader: Reader, genesis: Genesis, sender: bytes, index: int) -> Self:
+        id, deadline_ms = reader.read_bytes(PAYMENT_ID_LENGTH), reader.read_integer(8) if reader.read_bool() else None
+        start_offset, tag, legs, policy = reader.offset, reader.read_bytes(1), list[Json](), None
+        if tag == TRANSFER_TAG:
+            legs = [read_transfer_leg(reader, genesis, format_address(sender), index)]
+        elif tag == EXCHANGE_TAG:
+            legs = read_exchange_legs(reader, genesis, format_address(sender), index)
+        elif tag == SET_POLICY_TAG:
+            policy = SigningPolicy.from_reader(reader)
+        elif tag == RETAIN_TAG:
+            reader.read_bytes(32 + PAYMENT_ID_LENGTH + 4)
+        else:
+            verify_condition(tag in (CANCEL, CLOSE), f"action tag is {tag[0]}, expected 0 to 5")
+        views = tuple(leg | {"payment_id": id.hex()} for leg in legs)
+        return cls(id, deadline_ms, reader.get_bytes_since(start_offset), views, policy)
+
+    def to_bytes(self) -> bytes:
+        deadline = None if self.deadline_ms is None else self.deadline_ms.to_bytes(8, "little")
+        return self.id + encode_option(deadline) + self.action
+
+    def count_fee_units(self) -> int:
+        if not self.action.startswith(RETAIN_TAG):
+            return 1
+        return RETENTION_FEE_UNITS_PER_DAY * -(-int.from_bytes(self.action[-4:], "little") // SECONDS_PER_DAY)
+
+
+class Batch(NamedTuple):
+    """The signed part. `checked_height` asserts that no id was settled or cancelled at that height."""
+
+    sender: bytes
+    fee_payer: bytes | None
+    checked_height: int
+    fee: int
+    nonce: int
+    is_atomic: bool
+    is_long_lived: bool
+    payments: Sequence[Payment]
+
+    @classmethod
+    def from_reader(cls, reader: Reader, genesis: Genesis) -> Self:
+        sender, fee_payer = reader.read_bytes(32), reader.read_bytes(32) if reader.read_bool() else None
+        checked_height, fee, nonce = (reader.read_integer(8) for _ in range(3))
+        is_atomic, is_long_lived, payment_count = reader.read_bool(), reader.read_bool(), reader.read_integer(4)
+        check_operation_count("payment_count", payment_count)
+        payments = [Payment.from_reader(reader, genesis, sender, index) for index in range(payment_count)]
+        return cls(sender, fee_payer, checked_height, fee, nonce, is_atomic, is_long_lived, payments)
+
+    def to_bytes(self) -> bytes:
+        numbers = b"".join(number.to_bytes(8, "little") for number in (self.checked_height, self.fee, self.nonce))
+        flags, payments = bytes([self.is_atomic, self.is_long_lived]), [entry.to_bytes() for entry in self.payments]
+        return self.sender + encode_option(self.fee_payer) + numbers + flags + encode_list(payments)
+
+    @property
+    def is_exchange(self) -> bool:
+        return self.payments[0].action.startswith(EXCHANGE_TAG)
+
+    def list_legs(self) -> list[Json]:
+        return [leg for payment in self.payments for leg in payment.legs]
+
+    def compute_id(self) -> str:
+        digest = compute_hash(Domain.BATCH, self.to_bytes())
+        return (digest[:16] + self.checked_height.to_bytes(8, "little") + digest).hex()
+
+    def compute_signing_hashes(self, genesis: Genesis) -> tuple[bytes, bytes]:
+        """Returns the messages of the sender's keys, and of the fee payer's or the taker's keys."""
+        data = genesis.network_id + compute_hash(Domain.BATCH, self.to_bytes())
+        payer_domain = Domain.BATCH_TAKER if self.is_exchange else Domain.BATCH_FEE_PAYER
+        return compute_hash(Domain.BATCH_SENDER, data), compute_hash(payer_domain, data)
+
+
+def create_batch(
+    sender: bytes,
+    fee_payer: bytes | None,
+    checked_height: int,
+    payments: Sequence[Payment],
+    operation_fee: int,
+    signature_count: int,
+) -> Batch:
+    """Returns a batch with the minimum fee and a random nonce. `signature_count` covers both roles."""
+    batch = Batch(sender, fee_payer, checked_height, operation_fee, secrets.randbits(64), False, False, payments)
+    if batch.is_exchange:
+        return batch
+    return batch._replace(fee=operation_fee * (sum(map(Payment.count_fee_units, payments)) + signature_count - 1))
+
+
+def pack_payments(payments: Sequence[Payment]) -> list[list[int]]:
+    """Returns the indexes of `payments` for each batch. No batch repeats an id, and a new policy has its own."""
+    batches: list[dict[bytes, int]] = []
+    open_batch: dict[bytes, int] = {}
+    for index, payment in enumerate(payments):
+        if payment.action.startswith(SET_POLICY_TAG):
+            batches.append({payment.id: index})
+            continue
+        if not 0 < len(open_batch) < MAX_OPERATIONS or payment.id in open_batch:
+            batches.append(open_batch := {})
+        open_batch[payment.id] = index
+    return [list(batch.values()) for batch in batches]

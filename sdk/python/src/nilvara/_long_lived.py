@@ -1,0 +1,123 @@
+"""Batches of one payment that collect signatures for longer than the ledger's window: offers and keyed drafts."""
+
+import math
+import time
+
+from ._address import format_address
+from ._batch import (
+    CANCEL,
+    MAX_RETENTION_SECONDS,
+    Batch,
+    Payment,
+    compute_content_hash,
+    create_batch,
+    encode_retention,
+    generate_payment_id,
+)
+from ._encoding import Reader
+from ._nodes import NodePool
+from ._payment_call import Attempt, LedgerHead, PaymentCall
+from ._payment_engine import PaymentEngine, PaymentRun, look_up_payments
+from ._settlement import DEFAULT_TIMEOUT
+from .errors import (
+    AlreadyPaidError,
+    InvalidInputError,
+    PaymentConflictError,
+    RejectedError,
+    RequestError,
+    UnresolvedError,
+)
+from .status import PaymentStatus, PaymentStatusCallback
+from .transaction import Transaction
+
+
+def check_open_payment(
+    pool: NodePool, sender: bytes, payment: Payment, from_height: int | None, min_height: int = 0
+) -> LedgerHead:
+    """Returns a final block of at least `min_height` at which `payment` is neither settled nor cancelled."""
+    head, [status] = look_up_payments(pool, format_address(sender), [payment.id], from_height, min_height)
+    if status.is_final:
+        is_same_payment = payment.action == CANCEL or status.content_hash == compute_content_hash(payment.action)
+        raise AlreadyPaidError(status) if is_same_payment else PaymentConflictError(status)
+    if status.is_permanent and payment.action != CANCEL:
+        raise RejectedError(status)
+    return head
+
+
+def retain_payment(
+    pool: NodePool, sender: bytes, payment: Payment, from_height: int | None, validity: float, payer: PaymentEngine
+) -> tuple[int, Payment]:
+    """Retains the id for `validity` seconds. Returns the height to sign, and `payment` with its deadline."""
+    if not 0 < validity <= MAX_RETENTION_SECONDS:
+        raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds up to 366 days")
+    head = check_open_payment(pool, sender, payment, from_height)
+    deadline_ms = max(head.ledger_time_ms, time.time_ns() // 1_000_000) + math.ceil(validity * 1000)
+    duration_seconds = min(math.ceil((deadline_ms - head.ledger_time_ms) / 1000), MAX_RETENTION_SECONDS)
+    call = PaymentCall(generate_payment_id(), encode_retention(sender, payment.id, duration_seconds), DEFAULT_TIMEOUT)
+    call.from_height = head.checked_height
+    try:
+        retention = payer.run_call(call)
+    except UnresolvedError as error:
+        raise RequestError(f"cannot extend the ledger's memory of the payment id: {error}") from error
+    if not (retention.is_final and retention.position):
+        raise RequestError(f"cannot extend the ledger's memory of the payment id: the retention is {retention}")
+    head = check_open_payment(pool, sender, payment, from_height, retention.position.height)
+    return head.checked_height, payment._replace(deadline_ms=deadline_ms)
+
+
+def create_long_lived_batch(
+    pool: NodePool, sender: bytes, taker: bytes | None, checked_height: int, payment: Payment, signature_count: int
+) -> Batch:
+    batch = create_batch(sender, taker, checked_height, [payment], pool.get_operation_fee(), signature_count)
+    return Batch.from_reader(Reader(batch._replace(is_long_lived=True).to_bytes()), pool.genesis)
+
+
+class PresignedCall(PaymentCall):
+    """Waits for one long-lived batch, which nobody can sign again. Without `transaction`, it sends nothing."""
+
+    def __init__(self, batch: Batch, transaction: Transaction | None, timeout: float, max_risk: float) -> None:
+        super().__init__(batch.payments[0].id, batch.payments[0].action, timeout, max_risk)
+        self._batch, self._may_submit = batch, False
+        self.record_attempt(
+            Attempt(batch.compute_id(), transaction.encoding if transaction else b"", batch.checked_height)
+        )
+
+    def _is_result(self, status: PaymentStatus) -> bool:
+        return status.is_permanent or self._is_above_attempt(status)
+
+    def _report_outcome(self, status: PaymentStatus, meets_max_risk: bool) -> None:
+        # Only an offer's own transaction makes its taker pay.
+        is_own = status.transaction_id in self._own_ids
+        if not is_own and ((self._batch.is_exchange and status.is_final) or not status.is_permanent):
+            status = status._replace(status="rejected", reason="duplicate")
+        super()._report_outcome(status, meets_max_risk)
+
+    def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> None:
+        # Only now has a look-up confirmed `checked_height`, which is just the assertion of whoever prepared the batch.
+        self._may_submit = True
+        if head.ledger_time_ms > (self._batch.payments[0].deadline_ms or 0) and status.status != "pending":
+            if self.action == CANCEL:
+                self.fail("the draft of the cancellation has expired")
+            else:
+                self.finish(self.status._replace(status="expired", reason="expired"))
+
+    def needs_submission(self) -> bool:
+        return self._may_submit and bool(self.attempt and self.attempt.encoding) and super().needs_submission()
+
+
+def settle_long_lived_batch(
+    pool: NodePool,
+    batch: Batch,
+    transaction: Transaction | None,
+    from_height: int | None,
+    timeout: float,
+    max_risk: float,
+    on_status: PaymentStatusCallback | None = None,
+) -> PaymentStatus:
+    """Returns the outcome, whichever it is."""
+    call, results = PresignedCall(batch, transaction, timeout, max_risk), list[PaymentStatus | Exception]()
+    call.from_height, call.on_result, call.on_status = from_height, results.append, on_status
+    PaymentRun(pool, format_address(batch.sender), [call], None).complete_calls()
+    if isinstance(result := results[0], Exception):
+        raise result
+    return result

@@ -1,0 +1,112 @@
+"""Resolves the entries that earlier releases and `nilvara transfer --lane` leave in `payments-v1`.
+
+Each holds one signed plain transaction.
+"""
+
+import unicodedata
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from ._address import format_address
+from ._encoding import Json, Reader, convert_errors, parse_versioned_json
+from ._http import Node
+from ._lanes import RETIRED_LANES
+from ._nodes import NodePool
+from ._operations import read_operation
+from ._payment_engine import look_up_payments
+from ._state import lock_file
+from .errors import InvalidInputError, RequestError, UnresolvedError
+from .genesis import Genesis
+from .status import PaymentStatus, TransactionStatus
+from .transaction import VERSION_3_PREFIX, Body, Transaction, hash_body
+
+
+class OldEntry(NamedTuple):
+    path: Path
+    transaction_id: str
+    body: Body
+
+    @property
+    def can_settle(self) -> bool:
+        """No block of version 4 contains a guard or a retired lane."""
+        return not self.body.operations[-1].is_guard and self.body.lane not in RETIRED_LANES
+
+    def create_error(self, cause: object) -> UnresolvedError:
+        message = (
+            f"the outcome of transaction {self.transaction_id}, which an earlier release has signed for this payment, "
+            f"is unknown: {cause}. Retry, or look the payment up in your statements and then delete {self.path}"
+        )
+        return UnresolvedError(message, [TransactionStatus(self.transaction_id, "unknown", "not_seen")], [])
+
+
+def _list_terms(leg: Json) -> list[object]:
+    """Those releases also ignored the letter case, the spacing and the leading zeros of a reference."""
+    text = " ".join(unicodedata.normalize("NFKC", leg["reference"]).casefold().lstrip("' ").split())
+    return [leg["sender"], leg["recipient"], leg["asset"], leg["amount"], int(text) if text.isdecimal() else text]
+
+
+def _is_reported(path: Path) -> bool:
+    """An entry stays open if only a cancellation has reported its outcome."""
+    call_id = path.stem.rpartition("-")[2]
+    return path.with_name(f"{call_id}.reported").exists() and not any(path.parent.glob(f"{call_id}.*.cancel.retry"))
+
+
+def find_old_entry(
+    state_directory: Path, genesis: Genesis, sender: bytes, action: bytes, stack: ExitStack, *, is_exclusive: bool
+) -> OldEntry | None:
+    """Returns an abandoned entry for the transfer `action`, also one of a network that this one has replaced."""
+    for path in sorted(state_directory.glob("payments-v1/*.json")):
+        # An entry without a complete transaction belongs to a call that has sent nothing.
+        with ExitStack() as lock, suppress(InvalidInputError), convert_errors("journal entry"):
+            if not (file := lock.enter_context(lock_file(path, is_exclusive=is_exclusive))):
+                continue
+            text = parse_versioned_json(file.read())["transaction"]
+            encoding = bytes.fromhex(text)
+            body = Body.from_reader(Reader(encoding.removeprefix(VERSION_3_PREFIX)), genesis)
+            [expected_leg] = read_operation(Reader(action), genesis, sender, 0).legs
+            if list(map(_list_terms, body.list_legs())) == [_list_terms(expected_leg)] and not _is_reported(path):
+                entry = OldEntry(path, hash_body(genesis, body.encoding)[0], body)
+                stack.push(lock.pop_all())
+                break
+    else:
+        return None
+    try:
+        Transaction.from_hex(text, genesis)
+    except InvalidInputError as error:
+        raise entry.create_error("it was signed for another network, which this one may have replaced") from error
+    return entry
+
+
+def look_up_old_entry(pool: NodePool, entry: OldEntry) -> PaymentStatus:
+    """Returns the outcome, or `not_found` if no block contains the transaction so far. Sends nothing."""
+    min_height = 0
+    try:
+        if not entry.can_settle:
+            # After a conflict, the client signed again in the retired lane that the nonce selects. This id names both.
+            payment_id = entry.body.encoding[-8:][::-1] * 2
+            # Only a node that has finalized the upgrade answers, so the transaction has no later outcome.
+            head, [repetition] = look_up_payments(pool, format_address(entry.body.sender), [payment_id], 1)
+            if repetition.is_final:
+                return repetition
+            min_height = head.checked_height
+        body = {"ids": [entry.transaction_id], "are_computed": True}
+        views = pool.call_all_nodes(partial(_fetch_status, body, min_height))
+    except RequestError as error:
+        raise entry.create_error(error) from error
+    status = max(views, key=lambda status: status.is_outcome)
+    return convert_status(status) if status.is_outcome else PaymentStatus("", "not_found", None, status.id)
+
+
+def _fetch_status(body: Json, min_height: int, node: Node, timeout: float) -> TransactionStatus:
+    if node.fetch_json("status", timeout=timeout)["final_height"] < min_height:
+        raise RequestError(f"the final height of {node.url} is below {min_height}", "syncing")
+    status = TransactionStatus.from_json(node.fetch_json("transactions/lookup", None, body, timeout)["results"][0])
+    if status.reason in ("history_unavailable", "halted", "syncing"):
+        raise RequestError(f"{node.url} answers {status}", status.reason, status.reason != "history_unavailable")
+    return status
+
+
+def convert_status(status: TransactionStatus) -> PaymentStatus:
+    return PaymentStatus("", status.status, status.reason, status.id, status.position, status.risk)

@@ -1,0 +1,160 @@
+"""Decides the next step of one payment from a look-up of its id. Does no I/O. `docs/payments.md` has the rules."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from ._batch import CANCEL, CLOSE, WINDOW_HEIGHTS, Payment, compute_content_hash
+from ._encoding import Json
+from ._http import MIN_CALL_DURATION, Node, check_timeout
+from ._settlement import TIMEOUT_MARGIN, check_max_risk
+from .errors import NilvaraError, PaymentConflictError, UnresolvedError
+from .status import PaymentStatus, PaymentStatusCallback
+
+# These actions claim or void an id, so their hashes say nothing about the payment's content.
+NEUTRAL_CONTENT_HASHES = {None, compute_content_hash(CANCEL), compute_content_hash(CLOSE)}
+
+Result = PaymentStatus | NilvaraError
+
+
+class LedgerHead(NamedTuple):
+    """The final block at which a look-up holds."""
+
+    checked_height: int
+    ledger_time_ms: int
+
+
+@dataclass(eq=False)
+class Attempt:
+    """A signed batch. The calls whose payments it contains share it."""
+
+    transaction_id: str
+    encoding: bytes
+    checked_height: int
+    # Whether a node has accepted it, or a submission got no response.
+    is_delivered: bool = False
+    refusing_nodes: set[Node] = field(default_factory=set)
+
+
+class PaymentCall:
+    """One call for one payment id. `on_result` receives its outcome or its error, once.
+
+    The payment's deadline is `deadline_ms`, or else `validity` seconds after the first look-up.
+    """
+
+    def __init__(self, id: bytes, action: bytes, timeout: float, max_risk: float = 1.0) -> None:
+        check_timeout(timeout)
+        check_max_risk(max_risk)
+        self.action, self.max_risk = action, max_risk
+        self.deadline_ms: int | None = None
+        self.validity: float | None = None
+        self.from_height: int | None = None
+        self.on_result: Callable[[Result], object] = lambda _: None
+        self.on_status: PaymentStatusCallback | None = None
+        self.assign_id(id)
+        self.attempt: Attempt | None = None
+        self.is_done = self.has_answer = self._is_closing = False
+        self.start_time = time.monotonic()
+        self.timeout_time = self.start_time + timeout
+        # The nodes that cannot answer for this id.
+        self.failed_nodes: set[Node] = set()
+        self._content_hash, self._own_ids = compute_content_hash(action), set[str]()
+
+    def assign_id(self, id: bytes) -> None:
+        self.id, self.status = id, PaymentStatus(id.hex(), "unknown", "not_seen")
+
+    def get_end_time(self) -> float:
+        """Returns the `time.monotonic()` after which the call signs nothing."""
+        return self.timeout_time if self.has_answer else max(self.timeout_time, self.start_time + MIN_CALL_DURATION)
+
+    def get_request_deadline(self) -> float:
+        return max(self.get_end_time(), self.timeout_time + TIMEOUT_MARGIN)
+
+    def handle_lookup(self, view: Json, head: LedgerHead) -> Payment | None:
+        """Returns the payment to sign at `head`, if the call needs a new attempt. `view` must not be `unknown`."""
+        status, is_late = PaymentStatus.from_json(view), time.monotonic() > self.get_end_time()
+        self.has_answer = True
+        if self._is_result(status):
+            self._report_outcome(status, bool(view.get("meets_max_risk")))
+            return None
+        # The node can lag behind one that has answered before.
+        if self.status.is_outcome:
+            return None
+        if self.attempt:
+            self.update_status(status if status.status == "pending" else self._create_unknown_status())
+            if head.checked_height < self.attempt.checked_height:
+                return None
+        return None if is_late else self._select_payment(status, head)
+
+    def _is_result(self, status: PaymentStatus) -> bool:
+        """Another attempt's rejection is no result, because a later attempt of that caller may settle."""
+        return status.is_permanent or (status.transaction_id in self._own_ids and self._is_above_attempt(status))
+
+    def _is_above_attempt(self, status: PaymentStatus) -> bool:
+        return bool(self.attempt and status.position and status.position.height > self.attempt.checked_height)
+
+    def _has_other_content(self, status: PaymentStatus) -> bool:
+        return self.action != CANCEL and status.content_hash not in {self._content_hash, *NEUTRAL_CONTENT_HASHES}
+
+    def _report_outcome(self, status: PaymentStatus, meets_max_risk: bool) -> None:
+        if status.is_final and self._has_other_content(status):
+            self.finish(PaymentConflictError(status))
+            return
+        self.update_status(status)
+        if self.max_risk == 1 or meets_max_risk:
+            self.finish(status)
+        elif status.risk and status.risk.signer_risk > self.max_risk:
+            self.fail(f"waiting cannot lower signer_risk to max_risk {self.max_risk}")
+
+    def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> Payment | None:
+        attempt, now_ms = self.attempt, max(head.ledger_time_ms, time.time_ns() // 1_000_000)
+        is_attempt_valid = (
+            attempt is not None
+            and not self._is_above_attempt(status)
+            and head.checked_height < attempt.checked_height + WINDOW_HEIGHTS
+        )
+        if not is_attempt_valid and status.status == "pending" and self._has_other_content(status):
+            self.finish(PaymentConflictError(status))
+            return None
+        if self.deadline_ms is None and self.validity is not None:
+            self.deadline_ms = now_ms + round(self.validity * 1000)
+        is_overdue = self.deadline_ms is not None and now_ms > self.deadline_ms
+        if is_attempt_valid and (self._is_closing or not is_overdue):
+            return None
+        self._is_closing |= is_overdue
+        return Payment(self.id, None, CLOSE) if self._is_closing else Payment(self.id, self.deadline_ms, self.action)
+
+    def record_attempt(self, attempt: Attempt) -> None:
+        self.attempt = attempt
+        self._own_ids.add(attempt.transaction_id)
+        self.status = self._create_unknown_status()
+
+    def needs_submission(self) -> bool:
+        """Returns whether the node of the last look-up may lack the attempt."""
+        if self.is_done or not self.attempt or self.status.is_outcome:
+            return False
+        return (self.status.status, self.status.transaction_id) != ("pending", self.attempt.transaction_id)
+
+    def _create_unknown_status(self) -> PaymentStatus:
+        return PaymentStatus(
+            self.id.hex(), "unknown", "not_seen", self.attempt.transaction_id if self.attempt else None
+        )
+
+    def update_status(self, status: PaymentStatus) -> None:
+        if status != self.status:
+            self.status = status
+            if self.on_status:
+                self.on_status(status)
+
+    def finish(self, result: Result) -> None:
+        if not self.is_done:
+            self.is_done = True
+            self.on_result(result)
+
+    def fail(self, cause: str, source: BaseException | None = None) -> None:
+        error = UnresolvedError(
+            f"payment {self.id.hex()} is {self.status}: {cause}. Repeat the call", [self.status], []
+        )
+        error.__cause__ = source
+        self.finish(error)

@@ -1,0 +1,287 @@
+"""Runs payments: look up, sign, submit, wait. Concurrent calls share their requests and their batches."""
+
+import math
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from queue import SimpleQueue
+
+from ._address import format_address
+from ._batch import Payment, create_batch, pack_payments
+from ._encoding import Json
+from ._fork import register_fork_handler
+from ._http import TIMEOUT_PER_BYTE, Node, limit_requests
+from ._nodes import Failover, NodePool
+from ._payment_call import Attempt, LedgerHead, PaymentCall, Result
+from ._settlement import HALT_MESSAGE, MAX_BATCH_LENGTH, POLL_WAIT, STATUS_BYTES, is_lasting_refusal
+from .errors import RejectedError, RequestError
+from .keys import SecretKey
+from .status import PaymentStatus, PaymentStatusCallback
+from .transaction import Transaction, sign_batch
+
+# The shortest time between the starts of two runs. It bounds the number of threads, and the added latency.
+RUN_INTERVAL = 0.04
+UNKNOWN_HISTORY_MESSAGE = (
+    "no node has the account's complete history, so an earlier attempt may have settled. Add a node that has it, or "
+    "set from_height, which lets a key from below that height pay again"
+)
+
+Signer = Callable[[Sequence[Payment], int], Transaction]
+
+
+def _read_head(node: Node, answer: Json, ids: list[str]) -> LedgerHead:
+    if [view["payment_id"] for view in answer.get("results", [])] != ids:
+        raise RequestError(f"the results from {node.url} do not match the requested payment ids")
+    if "halted" in (answer["withheld_reason"], *(view["reason"] for view in answer["results"])):
+        raise RequestError(f"{node.url} has halted on conflicting certificates", "halted")
+    return LedgerHead(answer["checked_height"], answer["ledger_time_ms"])
+
+
+def look_up_payments(
+    pool: NodePool, address: str, payment_ids: list[bytes], from_height: int | None, min_height: int = 0
+) -> tuple[LedgerHead, list[PaymentStatus]]:
+    """Returns the answer with the highest `checked_height`, which is at least `min_height`. No status is `unknown`."""
+    ids = [id.hex() for id in payment_ids]
+
+    def fetch_statuses(node: Node, timeout: float) -> tuple[LedgerHead, list[PaymentStatus]]:
+        body = {"ids": ids, "from_height": from_height}
+        answer = node.fetch_json(f"accounts/{address}/payments/lookup", None, body, timeout)
+        head, statuses = _read_head(node, answer, ids), list(map(PaymentStatus.from_json, answer["results"]))
+        reasons = {status.reason for status in statuses if status.status == "unknown"}
+        if "history_unavailable" in reasons:
+            raise RequestError(f"{node.url} answers unknown: {UNKNOWN_HISTORY_MESSAGE}", "history_unavailable", False)
+        is_stale = answer["withheld_reason"] == "syncing" and not all(status.is_permanent for status in statuses)
+        if reasons or is_stale or head.checked_height < min_height:
+            raise RequestError(f"{node.url} is behind, at height {head.checked_height}; retry later", "syncing")
+        return head, statuses
+
+    return max(pool.call_all_nodes(fetch_statuses), key=lambda answer: answer[0])
+
+
+class PaymentRun:
+    """Completes up to `MAX_BATCH_LENGTH` calls of one sender, with equal `max_risk` and `from_height`."""
+
+    def __init__(self, pool: NodePool, address: str, calls: list[PaymentCall], sign_payments: Signer | None) -> None:
+        self._pool, self._address, self._calls, self._sign_payments = pool, address, calls, sign_payments
+        self._failover = Failover(pool)
+        # The node of the last round, if that has submitted everything.
+        self._current_node: Node | None = None
+        self._request_deadline = math.inf
+
+    def complete_calls(self) -> None:
+        while calls := [call for call in self._calls if not call.is_done]:
+            self._calls = calls
+            self._run_round(self._pool.current_node)
+
+    def complete_calls_in_background(self) -> None:
+        """No caller would see an exception of this thread, so it becomes the result of each open call."""
+        try:
+            self.complete_calls()
+        except Exception as error:
+            for call in self._calls:
+                call.fail(f"unexpected {error!r}", error)
+
+    def _run_round(self, node: Node) -> None:
+        error, is_unfit = None, False
+        try:
+            is_unfit = self._look_up_and_sign(node)
+            self._submit_attempts(node)
+        except RequestError as request_error:
+            error = request_error
+        self._current_node = None if error else node
+        for call in self._calls:
+            if not call.is_done:
+                self._check_failure(call, node, error)
+        if any(call.is_done for call in self._calls):
+            self._failover.record_progress()
+        if end_times := [call.get_end_time() for call in self._calls if not call.is_done]:
+            self._failover.end_round(node, error, is_unfit, min(end_times) - time.monotonic())
+
+    def _check_failure(self, call: PaymentCall, node: Node, error: RequestError | None) -> None:
+        node_count, now = len(self._pool.nodes), time.monotonic()
+        if error and not error.is_retryable and not call.attempt:
+            call.failed_nodes.add(node)
+        # After a halt, another node's outcome would be misleading.
+        if error and error.code == "halted":
+            call.update_status(call.status.withdraw_outcome())
+            call.fail(f"{HALT_MESSAGE} ({error})", error)
+        elif len(call.failed_nodes) == node_count or (call.attempt and len(call.attempt.refusing_nodes) == node_count):
+            call.fail(str(error or UNKNOWN_HISTORY_MESSAGE), error)
+        elif now >= call.get_end_time():
+            call.fail("the timeout has passed" + (f"; {error}" if error else ""), error)
+        elif error and not call.has_answer and now > call.start_time + self._pool.failover_timeout:
+            call.fail(str(error), error)
+
+    def _fetch_json(self, node: Node, path: str, query: Json, body: bytes | Json, wait: float) -> Json:
+        timeout = self._failover.response_timeout
+        with limit_requests(self._request_deadline):
+            self._pool.confirm_node(node, timeout)
+            return node.fetch_json(
+                path, query, body, timeout + wait + len(self._calls) * STATUS_BYTES * TIMEOUT_PER_BYTE
+            )
+
+    def _look_up_and_sign(self, node: Node) -> bool:
+        """Returns whether `node` is unfit, because it withholds finality or cannot answer for an id."""
+        calls, ids = self._calls, list(dict.fromkeys(call.id.hex() for call in self._calls))
+        remaining_time = min(call.get_end_time() for call in calls) - time.monotonic()
+        wait = max(0.0, min(POLL_WAIT, remaining_time)) if node is self._current_node else 0.0
+        body = {
+            "ids": ids,
+            "after_height": min((call.attempt.checked_height for call in calls if call.attempt), default=None),
+            "from_height": calls[0].from_height,
+        }
+        query = {"wait": f"{wait * 1000:.0f}ms", "max_risk": calls[0].max_risk}
+        self._request_deadline = min(call.get_request_deadline() for call in calls)
+        path = f"accounts/{self._address}/payments/lookup"
+        answer = self._fetch_json(node, path, query, body, wait)
+        head, views = _read_head(node, answer, ids), dict(zip(ids, answer["results"], strict=True))
+        with limit_requests(self._request_deadline):
+            self._pool.record_outcomes(node, answer["results"], self._failover.response_timeout)
+        unsigned: dict[Payment, list[PaymentCall]] = defaultdict(list)
+        for call in calls:
+            view = views[call.id.hex()]
+            if view["status"] == "unknown":
+                if view["reason"] == "history_unavailable":
+                    call.failed_nodes.add(node)
+            elif not call.is_done and (payment := call.handle_lookup(view, head)):
+                unsigned[payment].append(call)
+        payments = list(unsigned)
+        for indexes in pack_payments(payments):
+            assert self._sign_payments
+            batch = [payments[index] for index in indexes]
+            with limit_requests(self._request_deadline):
+                transaction = self._sign_payments(batch, head.checked_height)
+            attempt = Attempt(transaction.id, transaction.encoding, head.checked_height)
+            for call in (call for payment in batch for call in unsigned[payment]):
+                call.record_attempt(attempt)
+        return answer["withheld_reason"] is not None or any(view["status"] == "unknown" for view in views.values())
+
+    def _submit_attempts(self, node: Node) -> None:
+        """Raises the first refusal. A refusal is no outcome, because another node may accept the same bytes."""
+        attempts: dict[Attempt, list[PaymentCall]] = defaultdict(list)
+        for call in self._calls:
+            if call.attempt and call.needs_submission():
+                attempts[call.attempt].append(call)
+        if not attempts:
+            return
+        body = b"".join(attempt.encoding for attempt in attempts)
+        try:
+            views = self._fetch_json(node, "transactions", {}, body, 0).get("results", [])
+            if [view["id"] for view in views] != [attempt.transaction_id for attempt in attempts]:
+                raise RequestError(f"the results from {node.url} do not match the submitted transactions")
+        except RequestError:
+            for attempt in attempts:
+                attempt.is_delivered = True
+            raise
+        refusals = []
+        for (attempt, calls), view in zip(attempts.items(), views, strict=True):
+            if "error" not in view:
+                attempt.is_delivered = True
+                for call in calls if view["status"] == "pending" else []:
+                    call.update_status(PaymentStatus(call.id.hex(), "pending", view["reason"], view["id"]))
+            # The next look-up shows the outcome or the height that has outdated a batch.
+            elif (refusal := node.convert_refusal(view["error"])).code != "outdated_batch":
+                refusals.append(refusal)
+                if is_lasting_refusal(refusal) and not attempt.is_delivered:
+                    attempt.refusing_nodes.add(node)
+        if refusals:
+            raise refusals[0]
+
+
+class PaymentEngine:
+    """Collects the calls of one sender into runs, each on a thread of its own. Thread-safe.
+
+    Only those threads send requests, so an exception in a caller's thread never affects another call.
+    """
+
+    def __init__(self, pool: NodePool, key: SecretKey, fee_payer: SecretKey | None = None) -> None:
+        self._pool, self._key = pool, key
+        self._fee_payer = None if fee_payer and fee_payer.account_key == key.account_key else fee_payer
+        self._reset_queue()
+        register_fork_handler(self, PaymentEngine._reset_queue)
+
+    def _reset_queue(self) -> None:
+        self._lock, self._queue = threading.Lock(), list[PaymentCall]()
+        self._is_scheduled, self._last_start_time = False, -math.inf
+
+    def run_calls(self, calls: list[PaymentCall], on_status: PaymentStatusCallback | None = None) -> list[Result]:
+        """Returns the result of each call. Runs `on_status` in this thread. An exception here ends the calls."""
+        # Unlike a future, this queue has no lock that an exception of a signal handler could leave acquired.
+        messages, results = SimpleQueue[tuple[int | None, Result]](), dict[int, Result]()
+        for call_index, call in enumerate(calls):
+            call.on_result = lambda result, index=call_index: messages.put((index, result))  # type: ignore[misc]
+            call.on_status = (lambda status: messages.put((None, status))) if on_status else None
+        try:
+            self._enqueue_calls(calls)
+            while len(results) < len(calls):
+                index, message = messages.get()
+                if index is not None:
+                    results[index] = message
+                elif on_status and isinstance(message, PaymentStatus):
+                    on_status(message)
+        finally:
+            for call in calls:
+                call.is_done = True
+        return [results[index] for index in range(len(calls))]
+
+    def run_call(self, call: PaymentCall, on_status: PaymentStatusCallback | None = None) -> PaymentStatus:
+        """Returns the outcome, whichever it is."""
+        [result] = self.run_calls([call], on_status)
+        if isinstance(result, Exception):
+            raise result
+        return result
+
+    def start_call(self, call: PaymentCall) -> Future[PaymentStatus]:
+        """The future has `RejectedError` for any outcome but `final`."""
+        future = Future[PaymentStatus]()
+
+        def resolve_future(result: Result) -> None:
+            if isinstance(result, PaymentStatus) and result.is_final:
+                future.set_result(result)
+            else:
+                future.set_exception(RejectedError(result) if isinstance(result, PaymentStatus) else result)
+
+        future.set_running_or_notify_cancel()
+        call.on_result = resolve_future
+        self._enqueue_calls([call])
+        return future
+
+    def _enqueue_calls(self, calls: list[PaymentCall]) -> None:
+        with self._lock:
+            self._queue += calls
+            # The flag is set after the start, so that an exception in between leaves at most a spare thread.
+            if self._is_scheduled or _try_start_thread(self._dispatch_queue):
+                self._is_scheduled = True
+                return
+        self._dispatch_queue()
+
+    def _dispatch_queue(self) -> None:
+        time.sleep(max(0.0, self._last_start_time + RUN_INTERVAL - time.monotonic()))
+        with self._lock:
+            calls, self._queue, self._is_scheduled, self._last_start_time = self._queue, [], False, time.monotonic()
+        groups: dict[object, list[PaymentCall]] = defaultdict(list)
+        for call in calls:
+            groups[call.max_risk, call.from_height].append(call)
+        address = format_address(self._key.account_key)
+        for group in groups.values():
+            for start in range(0, len(group), MAX_BATCH_LENGTH):
+                run = PaymentRun(self._pool, address, group[start : start + MAX_BATCH_LENGTH], self._sign_payments)
+                if not _try_start_thread(run.complete_calls_in_background):
+                    run.complete_calls_in_background()
+
+    def _sign_payments(self, payments: Sequence[Payment], checked_height: int) -> Transaction:
+        genesis, payer = self._pool.genesis, self._fee_payer
+        accounts = (self._key.account_key, payer.account_key if payer else None)
+        batch = create_batch(*accounts, checked_height, payments, self._pool.get_operation_fee(), 2 if payer else 1)
+        return sign_batch(genesis, batch, self._key, payer)
+
+
+def _try_start_thread(target: Callable[[], None]) -> bool:
+    try:
+        threading.Thread(target=target, name="nilvara-payments", daemon=True).start()
+    except RuntimeError:
+        # Python 3.12 starts no thread during the interpreter's shutdown.
+        return False
+    return True

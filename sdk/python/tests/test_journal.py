@@ -1,0 +1,211 @@
+"""Payments without a key: each reported outcome has one payment, and no retry makes another."""
+
+import multiprocessing
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from devnet import ROOT_DIRECTORY, Devnet, create_address, run_transfer, wait_for_all_nodes, wait_until
+from nilvara import (
+    AbandonedPaymentError,
+    AlreadyPaidError,
+    AmbiguousRetryError,
+    Client,
+    InvalidInputError,
+    PermanentRefusalError,
+    RejectedError,
+    RequestError,
+    Transfer,
+    UnresolvedError,
+    Wallet,
+    wallet,
+)
+from servers import create_refusal, run_proxy
+
+# Runs with a release's SDK. It ends once the entry is saved, or with the last argument once that is final.
+RELEASE_SCRIPT = """
+import os, sys
+from nilvara import Client, SecretKey, Transfer, Wallet
+url, key_file, recipient, reference, lane, should_settle = sys.argv[1:]
+wallet = Wallet(Client(url), SecretKey.from_file(key_file), int(lane))
+save_transaction = wallet._journal.save_transaction
+def save_and_exit(entry, transaction):
+    save_transaction(entry, transaction)
+    if should_settle:
+        wallet.settle_transactions([transaction])
+    os._exit(0)
+wallet._journal.save_transaction = save_and_exit
+wallet.send_transfer(Transfer(recipient, "USD", 1, reference))
+"""
+
+
+def interrupt_call(_: object) -> None:
+    raise KeyboardInterrupt
+
+
+def list_entries(state_directory: Path) -> list[Path]:
+    return list(state_directory.glob("payments-v*/**/*-*.json"))
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_abandoned_payment_is_reported_only_to_a_retry(devnet: Devnet, tmp_path: Path, is_killed: bool) -> None:
+    client, transfer = devnet.client, Transfer(create_address(), "USD", 1, "rent")
+    sender = Wallet(client, devnet.keys[1])
+    if is_killed:
+        options = {"on_status": lambda _: os.kill(os.getpid(), signal.SIGKILL)}
+        process = multiprocessing.get_context("fork").Process(
+            target=sender.send_transfer, args=[transfer], kwargs=options
+        )
+        process.start()
+        process.join()
+    else:
+        with pytest.raises(KeyboardInterrupt):
+            sender.send_transfer(transfer, on_status=interrupt_call)
+    with pytest.raises(AbandonedPaymentError, match="no new payment"):
+        sender.send_transfer(transfer)
+    wait_until(lambda: client.get_balances(transfer.recipient)["USD"])
+    with pytest.raises(AlreadyPaidError, match=list_entries(tmp_path)[0].name):
+        sender.send_transfer(transfer)
+    with pytest.raises(AmbiguousRetryError):
+        sender.send_transfer(transfer._replace(amount=2), is_retry=True)
+    for is_retry, expected in [(True, 1), (False, 2)]:
+        sender.send_transfer(transfer, is_retry=is_retry)
+        assert client.get_balances(transfer.recipient)["USD"] == expected
+    assert not list_entries(tmp_path)
+
+
+def test_retry_pays_nothing_before_during_or_after_the_first_call(devnet: Devnet) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
+
+    def retry_payment(_: object = None) -> None:
+        with pytest.raises(AmbiguousRetryError):
+            sender.send_transfer(transfer, is_retry=True)
+
+    retry_payment()
+    sender.send_transfer(transfer, on_status=retry_payment)
+    retry_payment()
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_three_identical_calls_report_three_payments(devnet: Devnet) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
+
+    def start_calls(call_count: int) -> None:
+        """Each call starts while the earlier ones run, and all are interrupted."""
+        sender.send_transfer(transfer, on_status=lambda _: start_calls(call_count - 1) if call_count > 1 else 1 / 0)
+
+    with pytest.raises(ZeroDivisionError):
+        start_calls(3)
+    assert len({sender.send_transfer(transfer, is_retry=True).payment_id for _ in range(3)}) == 3
+    with pytest.raises(AmbiguousRetryError):
+        sender.send_transfer(transfer, is_retry=True)
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 3
+
+
+def test_call_that_ends_after_removing_its_entry_pays_once(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
+    monkeypatch.setattr(wallet, "_require_final", interrupt_call)
+    with pytest.raises(KeyboardInterrupt):
+        sender.send_transfer(transfer)
+    with pytest.raises(AmbiguousRetryError):
+        sender.send_transfer(transfer, is_retry=True)
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_journal_is_shared_with_the_command_line(devnet: Devnet, tmp_path: Path) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1, "Gebühr")
+    run_transfer(devnet, transfer, "--timeout", "0s", expected_exit_code=3)
+    with pytest.raises(AbandonedPaymentError) as refusal:
+        sender.send_transfer(transfer)
+    with pytest.raises(KeyboardInterrupt):
+        sender.send_transfer(transfer, is_retry=True, on_status=interrupt_call)
+    run_transfer(devnet, transfer, expected_exit_code=4)
+    view = run_transfer(devnet, transfer, "--retry")
+    assert (view["payment_id"], list_entries(tmp_path)) == (refusal.value.status.payment_id, [])
+    matches = devnet.client.find_transfers(transfer.recipient, "GEBU\u0308HR")
+    assert [event.outcome.id for event in matches.events] == [view["id"]]
+
+
+def test_retry_reports_a_cancellation(devnet: Devnet, tmp_path: Path) -> None:
+    transfer = Transfer(create_address(), "USD", 1)
+
+    def hide_look_ups(path: str, document: Any) -> Any:
+        return create_refusal("syncing", is_retryable=True) if "/lookup" in path else document
+
+    with run_proxy(devnet.urls[0], hide_look_ups) as url, pytest.raises(RequestError, match="nothing was sent"):
+        Wallet(Client(url, failover_timeout=0), devnet.keys[1]).send_transfer(transfer)
+    assert not list_entries(tmp_path)
+    sender = Wallet(devnet.client, devnet.keys[1])
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(sender._engine, "_enqueue_calls", interrupt_call)
+        sender.send_transfer(transfer)
+    with pytest.raises(AbandonedPaymentError) as refusal:
+        sender.send_transfer(transfer)
+    assert sender.cancel_payment(payment_id=refusal.value.status.payment_id)
+    with pytest.raises(RejectedError, match="cancelled"):
+        sender.send_transfer(transfer, is_retry=True)
+    assert not list_entries(tmp_path)
+
+
+def test_unusable_state_directory_sends_nothing(devnet: Devnet, tmp_path: Path) -> None:
+    (tmp_path / "file").touch()
+    with pytest.raises(InvalidInputError, match="NILVARA_STATE_DIRECTORY"):
+        Wallet(devnet.client, devnet.keys[1], state_directory=tmp_path / "file").send_transfer(
+            Transfer(create_address(), "USD", 1)
+        )
+
+
+@pytest.fixture(scope="module", params=["c5a38ba", "9d47542"])
+def release_sdk(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """The first release has no journal."""
+    command, directory = ["git", "archive", f"{request.param}:sdk/python/src"], tmp_path_factory.mktemp("sdk")
+    if (archive := subprocess.run(command, cwd=ROOT_DIRECTORY, capture_output=True)).returncode:
+        pytest.skip("a shallow clone lacks the release")
+    subprocess.run(["tar", "--extract"], input=archive.stdout, cwd=directory, check=True)
+    return directory
+
+
+def leave_old_entry(devnet: Devnet, sdk: Path, transfer: Transfer, lane: int, should_settle: bool = False) -> None:
+    arguments = [devnet.urls[0], devnet.key_files[1], transfer.recipient, transfer.reference, str(lane)]
+    command = [sys.executable, "-c", RELEASE_SCRIPT, *arguments, "1" * should_settle]
+    subprocess.run(command, env=os.environ | {"PYTHONPATH": str(sdk)}, check=True)
+
+
+@pytest.mark.parametrize("has_settled", [False, True])
+def test_open_entry_of_a_release_pays_once(
+    devnet: Devnet, release_sdk: Path, tmp_path: Path, has_settled: bool
+) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
+    leave_old_entry(devnet, release_sdk, transfer, 470, has_settled)
+    with pytest.raises(AbandonedPaymentError, match="payments-v1") as refusal:
+        sender.send_transfer(transfer)
+    assert isinstance(refusal.value, AlreadyPaidError) == has_settled
+    outcome = sender.send_transfer(transfer, is_retry=True)
+    assert (outcome.id, devnet.client.get_balances(transfer.recipient)["USD"]) == (refusal.value.status.id, 1)
+    assert not any(path.stat().st_size for path in list_entries(tmp_path))
+    wait_for_all_nodes(devnet, outcome)
+
+
+def test_guarded_entry_of_a_release_is_unpaid_only_if_a_node_has_its_history(devnet: Devnet, release_sdk: Path) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1, "INV-7")
+    leave_old_entry(devnet, release_sdk, transfer, 471)
+    with pytest.raises(AbandonedPaymentError):
+        sender.send_transfer(transfer._replace(reference="inv-7 "))
+
+    def prune_history(path: str, document: Any) -> Any:
+        with suppress(KeyError):
+            document["results"][0] |= {"reason": "history_unavailable"} if "transactions/lookup" in path else {}
+        return document
+
+    with run_proxy(devnet.urls[0], prune_history) as url, pytest.raises(UnresolvedError, match="payments-v1"):
+        Wallet(Client(url), devnet.keys[1]).send_transfer(transfer, is_retry=True)
+    with pytest.raises(PermanentRefusalError):
+        sender.send_transfer(transfer, is_retry=True)
+    sender.send_transfer(transfer)
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 1
