@@ -1,0 +1,108 @@
+//! The model's rules for batches. It never forgets an outcome, so it skips by the complete history.
+
+use nilvara_types::*;
+
+use super::state::ModelState;
+use crate::fixture::*;
+
+impl ModelState {
+    pub fn begin_block(&mut self, header: &BlockHeader) {
+        if header.version >= 4 {
+            self.last_legacy_height.get_or_insert(header.height - 1);
+        }
+        self.retentions.retain(|_, &mut (_, expiry_ms)| expiry_ms >= header.timestamp_ms);
+    }
+
+    fn is_skipped(&self, batch: &Batch, payment: &Payment) -> bool {
+        self.outcome_heights.get(&(batch.sender, payment.id)) > Some(&batch.checked_height)
+    }
+
+    /// Returns whether the ids and the checked height of `batch` keep it out of the block at `height`, and of later ones.
+    pub fn is_obsolete(&self, batch: &Batch, height: u64) -> bool {
+        let is_retained = |payment: &Payment| {
+            let retention = self.retentions.get(&(batch.sender, payment.id));
+            retention.is_some_and(|&(retained_height, _)| retained_height <= batch.get_last_window_height())
+        };
+        let skip_count = batch.payments.iter().filter(|payment| self.is_skipped(batch, payment)).count();
+        (height > batch.get_last_window_height() && !(batch.is_long_lived && batch.payments.iter().all(is_retained)))
+            || Some(batch.checked_height) < self.last_legacy_height
+            || skip_count >= if batch.is_atomic { 1 } else { batch.payments.len() }
+    }
+
+    /// Returns `None` if the block with `header` cannot contain `transaction` here.
+    pub fn execute_batch(&mut self, transaction: &Transaction, header: &BlockHeader) -> Option<Vec<Option<Outcome>>> {
+        let Content::Batch(SignedBatch { batch, sender_approvals, fee_payer_approvals }) = transaction.content() else {
+            panic!("expected a batch");
+        };
+        if header.version < 4
+            || batch.checked_height >= header.height
+            || self.is_obsolete(batch, header.height)
+            || sender_approvals.0[0].key != self.get_signer(batch.sender)
+            || batch.fee_payer.is_some_and(|key| fee_payer_approvals.0[0].key != self.get_signer(key))
+        {
+            return None;
+        }
+        let mut next = self.clone();
+        next.open_account(batch.sender);
+        *self = next.charge_fee(transaction, self)?;
+        let atomic_result = batch.is_atomic.then(|| self.execute_payments(batch, &batch.payments, header));
+        let execute_payment = |payment: &Payment| {
+            if self.is_skipped(batch, payment) {
+                return None;
+            }
+            let result =
+                atomic_result.unwrap_or_else(|| self.execute_payments(batch, std::slice::from_ref(payment), header));
+            let outcome = match result {
+                Ok(()) if payment.action == Action::Cancel => Outcome::Cancelled,
+                Ok(()) => Outcome::Settled,
+                Err(reason) => Outcome::Rejected(reason),
+            };
+            let (id, height, content_hash) = (payment.id, header.height, payment.action.compute_content_hash());
+            self.outcome_heights.insert((batch.sender, id), height);
+            self.open_account(batch.sender).chain.append_record(&OutcomeRecord { id, height, outcome, content_hash });
+            Some(outcome)
+        };
+        Some(batch.payments.iter().map(execute_payment).collect())
+    }
+
+    fn execute_payments(
+        &mut self,
+        batch: &Batch,
+        payments: &[Payment],
+        header: &BlockHeader,
+    ) -> Result<(), RejectionReason> {
+        let (mut next, time_ms) = (self.clone(), header.timestamp_ms);
+        if payments
+            .iter()
+            .any(|payment| payment.action != Action::Cancel && payment.deadline_ms.unwrap_or(time_ms) < time_ms)
+        {
+            return Err(RejectionReason::Expired);
+        }
+        for payment in payments {
+            match &payment.action {
+                Action::Transfer(transfer) => {
+                    next.move_funds(batch.sender, transfer.recipient, &transfer.asset, transfer.amount)?
+                }
+                Action::Exchange(trade) => {
+                    next.move_funds(batch.sender, trade.taker, &trade.maker_asset, trade.maker_amount)?;
+                    next.move_funds(trade.taker, batch.sender, &trade.taker_asset, trade.taker_amount)?;
+                }
+                Action::SetPolicy(policy) => next.set_policy(batch.sender, policy),
+                Action::Cancel => {}
+                Action::Close => return Err(RejectionReason::Expired),
+                Action::Retain(retention) => {
+                    let entry = next.retentions.entry((retention.account, retention.id)).or_insert((header.height, 0));
+                    entry.1 = entry.1.max(time_ms + 1_000 * u64::from(retention.duration_seconds));
+                }
+            }
+        }
+        next.charge_growth(*batch.get_paying_account(), self, 0)?;
+        *self = next;
+        Ok(())
+    }
+
+    /// Returns `account`, or the account whose key its policy has.
+    pub fn find_signer_index(&self, account: u32) -> u32 {
+        account + u32::from(self.get_signer(derive_key(account)) != derive_key(account))
+    }
+}
