@@ -38,6 +38,9 @@ struct Arguments {
     transfers_per_block: usize,
     #[arg(long, default_value_t = 1)]
     transfers_per_transaction: usize,
+    /// Sends batches of payments with ids instead of plain transactions. The window is full after 256 blocks.
+    #[arg(long, conflicts_with = "fill_lanes")]
+    payment_ids: bool,
     /// Eight accounts send half of the transactions, and this many send the rest. Default: all accounts.
     #[arg(long)]
     senders: Option<usize>,
@@ -64,21 +67,44 @@ fn create_transaction(
     arguments: &Arguments,
     sequences: &mut [u32],
     lane_index: usize,
+    checked_height: u64,
     rng: &mut ChaCha8Rng,
 ) -> Transaction {
-    let operations = (0..arguments.transfers_per_transaction).map(|_| {
+    let transfers = (0..arguments.transfers_per_transaction).map(|_| {
         let recipient = rng.random_range(0..arguments.accounts);
         let asset = Asset::Genesis(rng.random_range(1..=arguments.currencies));
         let (amount, reference) = (rng.random_range(1..1000), "INVOICE-00000001".into());
-        Operation::Transfer(Transfer { recipient: derive_key(recipient), asset, amount, reference })
+        (PaymentId(rng.random()), Transfer { recipient: derive_key(recipient), asset, amount, reference })
     });
+    let sender = derive_key(lane_index / usize::from(arguments.lanes));
+    let fee = 10 * arguments.transfers_per_transaction as u64;
+    if arguments.payment_ids {
+        let payments = transfers.map(|(id, transfer)| Payment {
+            id,
+            deadline_ms: Some(u64::MAX),
+            action: Action::Transfer(transfer),
+        });
+        let (payments, fee_payer) = (payments.collect(), None);
+        let batch = Batch {
+            sender,
+            fee_payer,
+            checked_height,
+            fee,
+            nonce: 0,
+            is_atomic: false,
+            is_long_lived: false,
+            payments,
+        };
+        let sender_approvals = ApprovalList(vec![Approval { key: sender, signature: Signature::ZERO }]);
+        return Transaction::from_batch(SignedBatch { sender_approvals, ..batch.into() }).unwrap();
+    }
     let body = TransactionBody {
-        sender: derive_key(lane_index / usize::from(arguments.lanes)),
+        sender,
         lane: (lane_index % usize::from(arguments.lanes)) as u16,
         sequence: sequences[lane_index].into(),
         expiry_height: u64::MAX,
-        fee: 10 * arguments.transfers_per_transaction as u64,
-        operations: operations.collect(),
+        fee,
+        operations: transfers.map(|(_, transfer)| Operation::Transfer(transfer)).collect(),
         nonce: None,
     };
     sequences[lane_index] += 1;
@@ -168,7 +194,7 @@ fn main() {
         let arguments = Arguments { transfers_per_transaction: 1, ..arguments };
         let lane_indexes = (first_index..lane_count).take(FILL_BLOCK_LENGTH);
         let transactions: Vec<_> =
-            lane_indexes.map(|index| create_transaction(&arguments, &mut sequences, index, &mut rng)).collect();
+            lane_indexes.map(|index| create_transaction(&arguments, &mut sequences, index, 0, &mut rng)).collect();
         let built = ledger.build_payload(
             BlockContext::new(tip.hash(), tip.height() + 1, 0),
             &[],
@@ -185,7 +211,7 @@ fn main() {
             let draw_transaction = |_| {
                 let sender_count = if rng.random() { 8 } else { arguments.senders.unwrap_or(arguments.accounts) };
                 let lane_index = rng.random_range(0..sender_count * usize::from(arguments.lanes));
-                create_transaction(&arguments, &mut sequences, lane_index, &mut rng)
+                create_transaction(&arguments, &mut sequences, lane_index, ledger.final_height(), &mut rng)
             };
             let transactions: Vec<_> = (0..transaction_count).map(draw_transaction).collect();
             let results =

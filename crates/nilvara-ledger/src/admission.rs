@@ -25,6 +25,9 @@ pub const MAX_PAYMENT_ATTEMPTS: usize = 16;
 const MAX_CHECKED_HEIGHT_LEAD: u64 = 64;
 /// A batch with a greater lead is limited like a transaction that follows a gap.
 const MAX_EXECUTABLE_LEAD: u64 = 16;
+/// A batch is admitted only while it stays valid for this many further blocks. One that becomes outdated before a leader
+/// includes it pays no fee, and would load the network for free.
+pub const WINDOW_MARGIN_HEIGHTS: u64 = 16;
 
 /// The memory of one payment in the index of pending batches.
 const PAYMENT_OVERHEAD_BYTES: usize = 16;
@@ -247,7 +250,11 @@ fn check_height_range(tables: &Tables, batch: &Batch) -> Result<(), AdmissionErr
     if checked_height > final_height + MAX_CHECKED_HEIGHT_LEAD {
         return Err(AdmissionError::CheckedHeightAhead { checked_height, final_height });
     }
-    let window_start = if batch.is_long_lived { 0 } else { (final_height + 1).saturating_sub(PAYMENT_WINDOW_HEIGHTS) };
+    let window_start = if batch.is_long_lived {
+        0
+    } else {
+        (final_height + 1 + WINDOW_MARGIN_HEIGHTS).saturating_sub(PAYMENT_WINDOW_HEIGHTS)
+    };
     let min_checked_height = window_start.max(tables.last_legacy_height.unwrap_or(0));
     if checked_height < min_checked_height {
         return Err(AdmissionError::OutdatedBatch { checked_height, min_checked_height });
@@ -255,7 +262,7 @@ fn check_height_range(tables: &Tables, batch: &Batch) -> Result<(), AdmissionErr
     Ok(())
 }
 
-/// Checks the rules that keep every honest leader from including the transaction after the final block.
+/// Checks the rules for which the final state suffices, apart from the signers and the funds.
 #[inline]
 pub fn check_includable(
     genesis: &Genesis,

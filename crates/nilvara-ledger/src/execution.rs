@@ -16,7 +16,7 @@ use crate::{
     operations::Failure,
     prefetch::split_batches,
     pricing::{
-        PriceSchedule, compute_byte_reserve, compute_max_growth_units, compute_max_operation_count,
+        PriceSchedule, RETENTION_UNITS, compute_byte_reserve, compute_max_growth_units, compute_max_operation_count,
         compute_max_payment_count, compute_minimum_fee,
     },
     state::{Delta, DeltaWriter, Savepoint, State},
@@ -136,7 +136,9 @@ pub struct Executor<'a> {
     height: u64,
     clock: LedgerClock,
     prices: PriceSchedule,
-    /// The limit on [`DeltaWriter::growth_units`].
+    /// The number of retention records before the first transaction.
+    initial_retention_count: usize,
+    /// The limit on [`Self::count_growth_units`].
     max_growth_units: u64,
     free_operation_count: u64,
     free_payment_count: u64,
@@ -185,6 +187,7 @@ impl<'a> Executor<'a> {
         };
         Self {
             genesis,
+            initial_retention_count: writer.payments.retentions.len(),
             writer,
             version,
             height,
@@ -235,7 +238,7 @@ impl<'a> Executor<'a> {
         self.writer.roll_back(before_fee);
         if matches!(result, Err(InclusionError::GrowthLimit)) {
             // A leader's later candidates then fail at their first new row, instead of after hundreds.
-            self.max_growth_units = self.writer.growth_units();
+            self.max_growth_units = self.count_growth_units();
         }
         result
     }
@@ -354,8 +357,13 @@ impl<'a> Executor<'a> {
         Ok(self.raise_reserve(sender, start, 0).err().map(|reason| (reason, &body.sender)))
     }
 
+    fn count_growth_units(&self) -> u64 {
+        let new_retention_count = self.writer.payments.retentions.len() - self.initial_retention_count;
+        self.writer.growth_units() + RETENTION_UNITS * new_retention_count as u64
+    }
+
     fn check_growth(&self) -> Result<(), InclusionError> {
-        if self.writer.growth_units() > self.max_growth_units { Err(InclusionError::GrowthLimit) } else { Ok(()) }
+        if self.count_growth_units() > self.max_growth_units { Err(InclusionError::GrowthLimit) } else { Ok(()) }
     }
 
     /// Adds `byte_reserve` and the price of the rows since `start` to the reserve of `account`. If there is either, its

@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use crate::{
     Admission, AdmissionError, BlockContext, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin,
     PayloadError, Selection, SnapshotError, SnapshotExport, SnapshotImporter,
-    admission::{check_includable, is_admissible_signer},
+    admission::{WINDOW_MARGIN_HEIGHTS, check_includable, is_admissible_signer},
     arrival_order::Arrival,
     block_tree::{BlockTree, TentativeBlock},
     execution::{ExecutionResults, Executor, count_payload_bytes},
@@ -133,7 +133,7 @@ impl Ledger {
             transactions
                 .filter(|entry| {
                     check_includable(&self.genesis, &tables, None, entry).is_err()
-                        || self.check_window(&tables, entry).is_err()
+                        || self.check_window(&tables, entry, 0).is_err()
                 })
                 .cloned()
                 .collect()
@@ -185,7 +185,7 @@ impl Ledger {
     ) -> Result<Admission, AdmissionError> {
         let tip = &self.state.tip;
         let sender_state = check_includable(&self.genesis, tables, Some(tip), transaction)?;
-        self.check_window(tables, transaction)?;
+        self.check_window(tables, transaction, WINDOW_MARGIN_HEIGHTS)?;
         if !is_admissible_signer(tables, tip, transaction) {
             return Err(AdmissionError::Unauthorized);
         }

@@ -58,14 +58,14 @@ impl PaymentState {
             return Err(outdated);
         }
         let is_skipped = |id: &PaymentId| {
-            let last_height = if needs_retention {
+            let mut last_height = sender
+                .and_then(|sender| self.window.find_last_height(&create_window_key(sender, id), max_outcome_height));
+            if needs_retention {
                 let record = self.retentions.find_record(&(batch.sender, *id));
                 let record = record.filter(|record| record.min_checked_height <= checked_height).ok_or(outdated)?;
-                Some(record.last_outcome_height).filter(|&last_height| last_height <= max_outcome_height)
-            } else {
-                sender
-                    .and_then(|sender| self.window.find_last_height(&create_window_key(sender, id), max_outcome_height))
-            };
+                last_height =
+                    last_height.max(Some(record.last_outcome_height).filter(|&height| height <= max_outcome_height));
+            }
             Ok(last_height > Some(checked_height))
         };
         let skips = batch.payments.iter().map(|payment| is_skipped(&payment.id)).collect::<Result<SmallVec<_>, _>>()?;

@@ -13,7 +13,6 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     SnapshotError,
-    outcome_chain::CHAIN_CELL_COUNT,
     payment_chunks::{PaymentChunk, capture_payment_chunks, decode_payment_chunks},
     payment_state::PaymentState,
     state::{InitialState, State},
@@ -322,8 +321,14 @@ impl SnapshotImporter {
             return Err(SnapshotError::MissingChunk(index));
         }
         let counts = self.manifest.count_rows();
-        let payment_chunks = self.chunks.split_off(list_chunk_ranges(counts).count()).into_iter().flatten();
+        let table_chunk_count = list_chunk_ranges(counts).count();
+        let payment_chunks = self.chunks.split_off(table_chunk_count).into_iter().flatten();
         let payments = decode_payment_chunks(payment_chunks, self.height, self.manifest.last_legacy_height)?;
+        let payment_hashes =
+            capture_payment_chunks(&payments, self.height).into_iter().map(|chunk| chunk.compute_hash());
+        if !payment_hashes.eq(self.manifest.chunk_hashes[table_chunk_count..].iter().copied()) {
+            return Err(SnapshotError::Malformed("the payment chunks are not canonical"));
+        }
         let count_bytes = |(column, rows): ChunkRange| rows.len() * column.count_row_bytes();
         if !list_chunk_ranges(counts).map(count_bytes).eq(self.list_chunks().map(Vec::len)) {
             return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
@@ -385,7 +390,7 @@ fn append_keys(
         }
         decode_keys(tables, column, new_bytes)?;
     }
-    if tables.chain_cells.values().any(|&cell| cell as usize + usize::from(CHAIN_CELL_COUNT) > counts.cells) {
+    if !tables.has_complete_outcome_chains() {
         return Err(SnapshotError::Malformed("an outcome chain lacks cells"));
     }
     Ok(())

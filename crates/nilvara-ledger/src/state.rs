@@ -238,10 +238,6 @@ impl DeltaWriter<'_> {
         self.growth_units
     }
 
-    pub fn add_growth_units(&mut self, unit_count: u64) {
-        self.growth_units += unit_count;
-    }
-
     pub fn find_or_create_account(&mut self, key: &PublicKey) -> AccountIndex {
         self.find_account(key).unwrap_or_else(|| {
             self.growth_units += ACCOUNT_UNITS;

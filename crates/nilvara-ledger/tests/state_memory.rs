@@ -6,15 +6,34 @@ mod fixture;
 
 use fixture::*;
 use nilvara_ledger::Ledger;
-use nilvara_types::{NATIVE_ASSET, Operation};
+use nilvara_types::{Action, NATIVE_ASSET, Operation, PAYMENT_WINDOW_HEIGHTS};
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-/// Lanes are the largest cells, and most of those of a full state.
 #[test]
-fn a_lane_takes_at_most_40_bytes() {
+fn a_lane_and_a_payment_id_take_at_most_40_bytes() {
+    check_lane_bytes();
+    check_window_bytes();
+}
+
+/// Fills the window twice, so the result includes what removals leave behind.
+fn check_window_bytes() {
+    const BATCH_COUNT: u32 = 4;
+    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 1 << 40)]).create_chain();
+    let (initial_bytes, mut ids) = (ALLOCATOR.current_usage(), 0..);
+    for height in 0..2 * PAYMENT_WINDOW_HEIGHTS {
+        let mut list_payments = || Vec::from_iter(ids.by_ref().take(256).map(|id| create_payment(id, Action::Cancel)));
+        chain.settle_all(&Vec::from_iter((0..BATCH_COUNT).map(|_| create_batch(0, height, &list_payments()))));
+    }
+    let id_bytes = (ALLOCATOR.current_usage() - initial_bytes) as f64 / f64::from(ids.start / 2);
+    println!("an id in the window takes {id_bytes:.1} bytes");
+    assert!(id_bytes <= 40.0, "an id takes {id_bytes} bytes");
+}
+
+/// Lanes are the largest cells, and most of those of a full state.
+fn check_lane_bytes() {
     for (account_count, lanes_per_account) in [(2, 60_000), (2_000, 60)] {
         let setup = Setup::new(&Vec::from_iter((0..account_count).map(|account| (account, NATIVE_ASSET, 1 << 40))));
         let mut chain = setup.create_chain();

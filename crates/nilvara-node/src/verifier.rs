@@ -413,7 +413,8 @@ mod tests {
 
     #[test]
     fn batches_of_large_transactions_are_bounded_by_memory_and_keep_their_order() {
-        let (queue, body) = (VerifierQueue::new(Duration::ZERO), sign_transaction(0, &Hash::ZERO).body().clone());
+        let (queue, body) =
+            (VerifierQueue::new(Duration::ZERO), sign_transaction(0, &Hash::ZERO).as_plain().unwrap().body.clone());
         let expected = Vec::from_iter((0..1_000).map(|sequence| {
             let body = TransactionBody { sequence, operations: vec![Operation::Noop; 256], ..body.clone() };
             Transaction::new(body, Signature::ZERO).unwrap()

@@ -419,7 +419,7 @@ async fn a_finalization_of_a_replaced_engine_reaches_the_new_one() {
 #[tokio::test]
 async fn conflicting_gossip_does_not_exhaust_the_budget_of_its_peer() {
     let node = Node::start();
-    let (body, network_id) = (node.history.blocks[&1].payload[0].body(), node.context.network_id);
+    let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
     let sign_candidate = |fee| TransactionBody { fee, ..body.clone() }.sign(&network_id, &create_key()).unwrap();
     let mut transactions = Vec::from_iter((body.fee..).take(5).map(sign_candidate));
     assert!(verify_transactions(&network_id, &transactions));
@@ -437,7 +437,7 @@ async fn gossip_above_the_candidate_limit_of_its_slot_is_not_verified() {
     let node = Node::start();
     let (context, submissions) = (node.context.clone(), node.submissions.clone());
     thread::spawn(move || run_verifier(&context, &submissions));
-    let (body, network_id) = (node.history.blocks[&1].payload[0].body(), node.context.network_id);
+    let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
     let mut fees = body.fee..;
     let recipient = create_key().public_key();
     let transfer =
@@ -471,7 +471,7 @@ async fn gossip_of_a_pending_transaction_is_not_verified_again() {
     let node = Node::start();
     let (context, submissions) = (node.context.clone(), node.submissions.clone());
     thread::spawn(move || run_verifier(&context, &submissions));
-    let (body, network_id) = (node.history.blocks[&1].payload[0].body(), node.context.network_id);
+    let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
     for expected in [true, false] {
         let transaction = body.clone().sign(&network_id, &create_key()).unwrap();
         let (reply, admission) = tokio::sync::oneshot::channel();
@@ -490,8 +490,9 @@ async fn unfunded_gossip_exhausts_the_budget_of_its_peer_and_duplicates_do_not()
     let node = Node::start();
     let (key, network_id) = (SecretKey::derive_insecure("unfunded", 0), node.context.network_id);
     let funded = node.history.blocks[&1].payload[0].clone();
-    let unfunded =
-        TransactionBody { sender: key.public_key(), ..funded.body().clone() }.sign(&network_id, &key).unwrap();
+    let unfunded = TransactionBody { sender: key.public_key(), ..funded.as_plain().unwrap().body.clone() }
+        .sign(&network_id, &key)
+        .unwrap();
     for (peer, transaction, expected) in [(PeerId(0), unfunded, false), (PeerId(1), funded, true)] {
         assert!(verify_transactions(&network_id, std::slice::from_ref(&transaction)));
         let create_gossip =
@@ -513,7 +514,8 @@ async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an
         Transfer { recipient: key.public_key(), asset: Asset::NATIVE, amount: 1, reference: "r".repeat(140) };
     let operations = vec![Operation::Transfer(transfer); MAX_OPERATIONS];
     let fee = node.context.genesis.operation_fee * MAX_OPERATIONS as u64;
-    let body = TransactionBody { operations, fee, ..node.history.blocks[&1].payload[0].body().clone() };
+    let body =
+        TransactionBody { operations, fee, ..node.history.blocks[&1].payload[0].as_plain().unwrap().body.clone() };
     let sign_body = |sequence| TransactionBody { sequence, ..body.clone() }.sign(&network_id, &key).unwrap();
     let transaction_count = max_bytes / 2 / sign_body(0).encoded_length() as u64 + 1;
     let submit_transactions = async |sequences: std::ops::Range<u64>| {

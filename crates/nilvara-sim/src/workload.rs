@@ -297,7 +297,8 @@ impl Workload {
     pub fn admit_transactions(&self, now: Duration, mempool: &mut Mempool, transactions: &mut Vec<Transaction>) {
         let batch_counts: BatchCounts = std::array::from_fn(|index| mempool.count_batches(index, now));
         transactions.retain(|transaction| {
-            let (index, sequence) = (usize::from(transaction.body().lane), transaction.body().sequence);
+            let Some(plain) = transaction.as_plain() else { return false };
+            let (index, sequence) = (usize::from(plain.body.lane), plain.body.sequence);
             let batch = self.lanes.get(index).and_then(|lane| lane.batches.get(batch_counts[index]));
             batch.is_some_and(|batch| batch.first_sequence <= sequence) && mempool.sequences[index].insert(sequence)
         });

@@ -214,6 +214,7 @@ pub struct OutcomeChain {
 
 impl OutcomeChain {
     pub fn append_record(&mut self, record: &OutcomeRecord) {
-        *self = Self { count: self.count + 1, hash: Hash::compute(Domain::OutcomeChain, &(self.hash, record)) };
+        *self =
+            Self { count: self.count.wrapping_add(1), hash: Hash::compute(Domain::OutcomeChain, &(self.hash, record)) };
     }
 }

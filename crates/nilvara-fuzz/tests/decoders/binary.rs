@@ -19,7 +19,12 @@ fn fuzz_type<T: BorshSerialize + BorshDeserialize>(samples: &[T], mut check_valu
 fn list_transactions() -> Vec<Transaction> {
     let texts = read_vector::<Vec<Value>>("/transactions").into_iter().map(|vector| vector["encoding"].clone());
     let decode_text = |text: Value| decode_canonical(&hex::decode(text.as_str().unwrap()).unwrap()).unwrap();
-    texts.chain([read_vector("/acceptance")]).map(decode_text).chain(sign_version_3_samples()).collect()
+    texts
+        .chain([read_vector("/acceptance")])
+        .map(decode_text)
+        .chain(sign_version_3_samples())
+        .chain(sign_batch_samples())
+        .collect()
 }
 
 /// Returns an issue of a currency and a change of the signing policy.
@@ -38,10 +43,47 @@ fn sign_version_3_samples() -> [Transaction; 2] {
     })
 }
 
+/// Returns batches with every action, a fee payer and each flag. Their senders are each other's counterparties.
+fn sign_batch_samples() -> Vec<Transaction> {
+    let (genesis, keys) = (read_genesis_vector(), [2, 3].map(|index| SecretKey::derive_insecure("fuzz", index)));
+    let (network_id, [first, second]) = (genesis.compute_network_id(), keys.each_ref().map(SecretKey::address));
+    let transfer = Action::Transfer(Transfer { recipient: first, asset: 1.into(), amount: 5, reference: "A-1".into() });
+    let (maker_asset, taker_asset) = (IssuedCurrency::new("USD", first).unwrap().into(), Asset::NATIVE);
+    let trade =
+        Trade { maker_asset, maker_amount: 7, taker: second, taker_asset, taker_amount: 9, reference: String::new() };
+    let retention = Retention { account: first, id: PaymentId([3; 16]), duration_seconds: 60 };
+    let samples = [
+        (0, None, vec![transfer.clone(), Action::Cancel, Action::Close, Action::Retain(retention)]),
+        (1, Some(Role::FeePayer), vec![transfer.clone(), transfer]),
+        (0, Some(Role::Taker), vec![Action::Exchange(trade.into())]),
+        (1, None, vec![Action::SetPolicy(SigningPolicy::new(1, vec![first, second]).unwrap())]),
+    ];
+    let mut ids = (0..).map(|byte| PaymentId([byte; 16]));
+    let sign_sample = |(index, role, actions): (usize, Option<Role>, Vec<Action>)| {
+        let create_payment = |(action, id)| Payment { id, deadline_ms: role.map(|_| 1_000), action };
+        let mut batch = Batch {
+            sender: keys[index].address(),
+            fee_payer: role.map(|_| keys[1 - index].address()),
+            checked_height: 0,
+            fee: 0,
+            nonce: 1,
+            is_atomic: role == Some(Role::FeePayer),
+            is_long_lived: role == Some(Role::Taker),
+            payments: actions.into_iter().zip(&mut ids).map(create_payment).collect(),
+        };
+        batch.fee = genesis.operation_fee * batch.count_fee_units(2);
+        let mut signed = SignedBatch::from(batch);
+        signed.add_signature(&network_id, Role::Sender, &keys[index]);
+        role.into_iter().for_each(|role| signed.add_signature(&network_id, role, &keys[1 - index]));
+        Transaction::from_batch(signed).unwrap()
+    };
+    samples.map(sign_sample).into()
+}
+
 /// Returns a ledger in which each sender of `transactions` holds every asset.
 fn create_ledger(mut genesis: Genesis, transactions: &[Transaction]) -> Ledger {
     let list_balances = |account| (0..3).map(move |asset| OpeningBalance { account, asset, amount: 1 << 56 });
-    let balances: Vec<_> = transactions.iter().flat_map(|sample| list_balances(sample.body().sender)).collect();
+    let balances: Vec<_> = transactions.iter().flat_map(|sample| list_balances(*sample.sender())).collect();
     genesis.opening_balances_hash = compute_opening_balances_hash(&balances);
     Ledger::from_genesis(genesis.into(), &balances, MempoolLimits::default()).unwrap()
 }
@@ -122,11 +164,24 @@ fn signing_records_have_one_encoding() {
 #[test]
 fn mutated_ledger_snapshots_are_refused_or_usable() {
     let (genesis, transactions) = (Arc::new(read_genesis_vector()), list_transactions());
-    let export = create_ledger((*genesis).clone(), &transactions).export_snapshot();
-    let manifest = SnapshotManifest { chunk_hashes: Vec::new(), ..*export.manifest() };
-    fuzz_type(&[(manifest, export.into_chunks().collect::<Vec<_>>())], |(mut manifest, chunks)| {
+    let export_sample = |ledger: &mut Ledger| {
+        let export = ledger.export_snapshot();
+        (SnapshotManifest { chunk_hashes: Vec::new(), ..*export.manifest() }, Vec::from_iter(export.into_chunks()))
+    };
+    let mut ledger = create_ledger((*genesis).clone(), &transactions);
+    let (genesis_sample, batches, parent) = (export_sample(&mut ledger), sign_batch_samples(), ledger.final_hash());
+    let built = ledger.build_payload(BlockContext::new(parent, 1, 0), &[], Selection::Given(&batches)).unwrap();
+    let header = BlockHeader {
+        version: BLOCK_VERSION,
+        height: 1,
+        parent,
+        payload: built.commitment(),
+        ..BlockHeader::default()
+    };
+    ledger.apply_final(&Block::from_header(header), batches.into()).unwrap();
+    fuzz_type(&[genesis_sample, export_sample(&mut ledger)], |(mut manifest, chunks)| {
         manifest.chunk_hashes = chunks.iter().map(|chunk| Hash::compute_raw(Domain::LedgerChunk, chunk)).collect();
-        let mut header = BlockHeader::default();
+        let mut header = BlockHeader { height: 1, ..BlockHeader::default() };
         header.payload.state_root = Some(manifest.compute_root());
         let Ok(mut importer) = SnapshotImporter::new(&header, manifest.clone()) else { return false };
         chunks.iter().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, chunk).unwrap());
@@ -134,6 +189,6 @@ fn mutated_ledger_snapshots_are_refused_or_usable() {
             return false;
         };
         assert!(ledger.export_snapshot().into_chunks().eq(chunks));
-        ledger.build_payload(BlockContext::new(ledger.final_hash(), 1, 0), &[], Selection::Given(&transactions)).is_ok()
+        ledger.build_payload(BlockContext::new(ledger.final_hash(), 2, 0), &[], Selection::Given(&transactions)).is_ok()
     });
 }

@@ -129,7 +129,11 @@ fn signed_boundary_values_get_an_answer_before_and_after_their_block() {
     {
         for amount in &values[1..] {
             let transfer = Transfer { asset: 0.into(), ..create_transfer(1, *amount) };
-            let body = TransactionBody { lane, fee, ..node.sign_transfer(0, sequence, transfer).body().clone() };
+            let body = TransactionBody {
+                lane,
+                fee,
+                ..node.sign_transfer(0, sequence, transfer).as_plain().unwrap().body.clone()
+            };
             let transaction = body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
             let request = fixture.client.post(format!("{}/v1/transactions", node.url()));
             fixture.send_request(request.header("content-type", "application/octet-stream").body(encode(&transaction)));

@@ -7,11 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Execution, Executor, Overdraft};
 use crate::{
-    InclusionError,
-    operations::Failure,
-    pricing::{RETENTION_UNITS, compute_byte_reserve},
-    state::Savepoint,
-    tables::AccountIndex,
+    InclusionError, operations::Failure, pricing::compute_byte_reserve, state::Savepoint, tables::AccountIndex,
 };
 
 /// A batch, with the rows of its sender and of its paying account.
@@ -125,11 +121,10 @@ impl Executor<'_> {
 
     fn retain_id(&mut self, retention: &Retention) -> Result<(), RejectionReason> {
         let retentions = &self.writer.payments.retentions;
-        if retentions.find_record(&(retention.account, retention.id)).is_none() {
-            if retentions.len() as u64 >= self.prices.capacity.get_retention_limit() {
-                return Err(RejectionReason::StateFull);
-            }
-            self.writer.add_growth_units(RETENTION_UNITS);
+        if retentions.find_record(&(retention.account, retention.id)).is_none()
+            && retentions.len() as u64 >= self.prices.capacity.get_retention_limit()
+        {
+            return Err(RejectionReason::StateFull);
         }
         let expiry_ms = self.clock.read_exact_time().saturating_add(1_000 * u64::from(retention.duration_seconds));
         let account = self.writer.find_account(&retention.account);

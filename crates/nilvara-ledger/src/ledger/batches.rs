@@ -6,11 +6,16 @@ use super::Ledger;
 use crate::{payment_state::WindowError, tables::Tables};
 
 impl Ledger {
-    /// Checks a batch against the outcomes of the final state. Accepts any plain transaction.
-    pub(super) fn check_window(&self, tables: &Tables, transaction: &Transaction) -> Result<(), WindowError> {
+    /// Checks a batch against the final outcomes, for a block `margin` heights above the next. Accepts a plain transaction.
+    pub(super) fn check_window(
+        &self,
+        tables: &Tables,
+        transaction: &Transaction,
+        margin: u64,
+    ) -> Result<(), WindowError> {
         let Some(batch) = transaction.as_batch() else { return Ok(()) };
         let (sender, final_height) = (tables.find_account(&batch.sender), tables.final_height);
-        self.state.payments.list_skips(batch, sender, final_height + 1, final_height).map(drop)
+        self.state.payments.list_skips(batch, sender, final_height + 1 + margin, final_height).map(drop)
     }
 
     /// Removes the waiting batches that the final block, which has `transactions`, has decided or outdated.
@@ -20,7 +25,7 @@ impl Ledger {
             .saturating_sub(PAYMENT_WINDOW_HEIGHTS)
             .max(tables.last_legacy_height.unwrap_or(0));
         let mut batches = self.mempool.read().list_affected_batches(transactions, min_checked_height);
-        batches.retain(|transaction| self.check_window(&tables, transaction).is_err());
+        batches.retain(|transaction| self.check_window(&tables, transaction, 0).is_err());
         drop(tables);
         self.update_mempool(&batches, |mempool, transaction| mempool.remove_transaction(transaction.id()));
     }

@@ -104,6 +104,38 @@ fn existing_accounts_pay_each_other_in_a_full_ledger() {
 }
 
 #[test]
+fn an_account_without_a_prepaid_cell_sends_a_batch_in_a_full_ledger_for_its_fee() {
+    let mut chain = create_setup().create_chain();
+    fill_state(&mut chain);
+    let (height, payments) = (chain.ledger.final_height(), [create_transfer_payment(1, 513, USD, 1)]);
+    let sponsor = |sender| {
+        let batch = Batch { fee_payer: Some(derive_key(0)), ..draft_batch(sender, height, &payments) };
+        approve_batch(batch, &[sender], &[0])
+    };
+    assert_eq!(chain.admit_one(&sponsor(CAPACITY)), Err(AdmissionError::UnknownSender));
+    let expected = PayloadError::Transaction { index: 0, cause: InclusionError::AccountCapacity };
+    assert_eq!(chain.check_settlement(BLOCK_VERSION, &[sponsor(CAPACITY)]), Err(expected));
+    let batches = [create_batch(512, height, &payments), sponsor(900)];
+    chain.admit_at(0, &batches);
+    assert_eq!(chain.settle_all(&batches), []);
+    assert_eq!(chain.get_account(512).reserve, 0);
+}
+
+#[test]
+fn retention_records_have_a_capacity_that_their_expiry_frees() {
+    let mut chain = create_setup().create_chain();
+    let create_retention = |id| {
+        let retention = Retention { account: derive_key(id), id: PaymentId([0; 16]), duration_seconds: 1 };
+        create_payment(id, Action::Retain(retention))
+    };
+    let payments = Vec::from_iter((0..=CAPACITY / 4).map(create_retention));
+    let rejections = chain.append_final(&[], Selection::Given(&[create_batch(0, 0, &payments)])).rejections;
+    assert_eq!(rejections.0, [Rejection { transaction_index: 0, payment_index: 240, reason: StateFull }]);
+    assert_eq!(chain.settle_all(&[create_batch(0, 1, &payments[240..])]), [(0, StateFull)]);
+    assert_eq!(chain.settle_all(&[create_batch(0, 2, &payments[240..])]), []);
+}
+
+#[test]
 fn policy_lane_changes_only_once_the_previous_one_cannot_be_opened() {
     let mut chain = create_setup().create_chain();
     let reader = chain.ledger.reader();

@@ -197,6 +197,16 @@ impl Chain {
         self.ledger.admit_transactions(std::slice::from_ref(transaction), Origin::Local, START)[0]
     }
 
+    pub fn admit_at(&mut self, time_ms: u64, transactions: &[Transaction]) {
+        let results = self.ledger.admit_transactions(transactions, Origin::Peer, Duration::from_millis(time_ms));
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+    }
+
+    /// Finalizes a block with the transactions that arrived by `time_ms`.
+    pub fn append_block(&mut self, time_ms: u64, max_bytes: u64) -> ExecutedPayload {
+        self.append_final(&[], Selection::Mempool { arrived_by: Duration::from_millis(time_ms), max_bytes })
+    }
+
     pub fn propose_on(
         &mut self,
         parent: &Block,

@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public interface.
 
+mod batch_mempool;
 mod batches;
 mod blocks;
 mod cancellation;

@@ -6,16 +6,7 @@ use rand::{SeedableRng, seq::SliceRandom};
 
 use crate::fixture::*;
 
-fn admit_at(chain: &mut Chain, time_ms: u64, transactions: &[Transaction]) {
-    let results = chain.ledger.admit_transactions(transactions, Origin::Peer, Duration::from_millis(time_ms));
-    assert!(results.iter().all(Result::is_ok), "{results:?}");
-}
-
-fn append_block(chain: &mut Chain, time_ms: u64, max_bytes: u64) -> ExecutedPayload {
-    chain.append_final(&[], Selection::Mempool { arrived_by: Duration::from_millis(time_ms), max_bytes })
-}
-
-fn create_payment(sender: u32, sequence: u64, recipient: u32, amount: Amount) -> Transaction {
+fn create_usd_transfer(sender: u32, sequence: u64, recipient: u32, amount: Amount) -> Transaction {
     create_transaction(sender, 0, sequence, &[create_transfer(recipient, USD, amount)])
 }
 
@@ -27,13 +18,13 @@ fn create_setup() -> Setup {
 #[test]
 fn a_leader_leaves_out_only_the_local_transactions_that_it_has_not_sent() {
     let (mut chain, payments) =
-        (create_setup().create_chain(), [0, 1, 2].map(|sequence| create_payment(0, sequence, 1, 1)));
+        (create_setup().create_chain(), [0, 1, 2].map(|sequence| create_usd_transfer(0, sequence, 1, 1)));
     for (index, origin, seconds) in [(0, Origin::Local, 1), (1, Origin::Peer, 3), (2, Origin::Local, 3)] {
         chain.ledger.admit_transactions(&payments[index..=index], origin, Duration::from_secs(seconds));
     }
     for (unsent_time, expected) in [(Some(Duration::from_secs(2)), &payments[..2]), (None, &payments[2..])] {
         chain.ledger.exclude_unsent(unsent_time);
-        assert_eq!(*append_block(&mut chain, 4_000, u64::MAX).transactions, expected);
+        assert_eq!(*chain.append_block(4_000, u64::MAX).transactions, expected);
     }
 }
 
@@ -43,14 +34,14 @@ fn chain_of_eight_in_any_order_has_settled_in_the_first_block_after_its_last_arr
     // With two or three accounts, the funds return to a lane that has later payments pending.
     for account_count in [2, 3, 9].repeat(40) {
         let create_link = |index: u32| {
-            create_payment(index % account_count, (index / account_count).into(), (index + 1) % account_count, 100)
+            create_usd_transfer(index % account_count, (index / account_count).into(), (index + 1) % account_count, 100)
         };
         let (mut chain, mut payments) = (create_setup().create_chain(), Vec::from_iter((0..8).map(create_link)));
         let (mut validator, mut settled_count) = (create_setup().create_ledger().unwrap(), 0);
         payments.shuffle(&mut rng);
         for (payment, time_ms) in payments.chunks(1).zip((0..).step_by(200)) {
-            admit_at(&mut chain, time_ms, payment);
-            let executed = append_block(&mut chain, time_ms, u64::MAX);
+            chain.admit_at(time_ms, payment);
+            let executed = chain.append_block(time_ms, u64::MAX);
             assert_eq!(executed.rejections.0, []);
             settled_count += executed.transactions.len();
             validator.apply_final(&chain.final_block, executed.transactions).unwrap();
@@ -62,22 +53,20 @@ fn chain_of_eight_in_any_order_has_settled_in_the_first_block_after_its_last_arr
 #[test]
 fn overdraft_is_rejected_after_the_funding_timeout_and_pays_one_fee() {
     let mut chain = create_setup().create_chain();
-    admit_at(&mut chain, 1_000, &[create_payment(0, 0, 1, 101)]);
-    assert_eq!(*append_block(&mut chain, 3_999, u64::MAX).transactions, []);
-    assert_eq!(
-        append_block(&mut chain, 4_000, u64::MAX).rejections.0,
-        [nilvara_types::Rejection::new(0, InsufficientFunds)]
-    );
+    chain.admit_at(1_000, &[create_usd_transfer(0, 0, 1, 101)]);
+    assert_eq!(*chain.append_block(3_999, u64::MAX).transactions, []);
+    assert_eq!(chain.append_block(4_000, u64::MAX).rejections.0, [nilvara_types::Rejection::new(0, InsufficientFunds)]);
     assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 1_000_000 - FEE), (USD, 100)]);
 }
 
 #[test]
 fn overdraft_delays_a_funded_payment_of_its_lane_for_half_a_second() {
     let mut chain = create_setup().create_chain();
-    let payments = [create_payment(0, 0, 1, 101), create_payment(0, 1, 1, 102), create_payment(0, 2, 1, 100)];
-    admit_at(&mut chain, 0, &payments);
-    assert_eq!(*append_block(&mut chain, 499, u64::MAX).transactions, []);
-    let executed = append_block(&mut chain, 500, u64::MAX);
+    let payments =
+        [create_usd_transfer(0, 0, 1, 101), create_usd_transfer(0, 1, 1, 102), create_usd_transfer(0, 2, 1, 100)];
+    chain.admit_at(0, &payments);
+    assert_eq!(*chain.append_block(499, u64::MAX).transactions, []);
+    let executed = chain.append_block(500, u64::MAX);
     assert_eq!(*executed.transactions, payments);
     assert_eq!(executed.rejections.0, [0, 1].map(|index| nilvara_types::Rejection::new(index, InsufficientFunds)));
 }
@@ -85,13 +74,13 @@ fn overdraft_delays_a_funded_payment_of_its_lane_for_half_a_second() {
 #[test]
 fn backlog_neither_expires_a_dependent_payment_nor_starves_a_rejection() {
     let mut chain = create_setup().create_chain();
-    let (dependent, overdraft) = (create_payment(1, 0, 2, 100), create_payment(3, 0, 2, 1));
-    admit_at(&mut chain, 0, &[dependent, overdraft.clone()]);
-    admit_at(&mut chain, 2_000, &[create_transaction(0, 0, 0, &vec![create_transfer(1, USD, 10); 10])]);
-    (0..100).for_each(|sequence| admit_at(&mut chain, sequence * 100, &[create_noop(4, sequence)]));
+    let (dependent, overdraft) = (create_usd_transfer(1, 0, 2, 100), create_usd_transfer(3, 0, 2, 1));
+    chain.admit_at(0, &[dependent, overdraft.clone()]);
+    chain.admit_at(2_000, &[create_transaction(0, 0, 0, &vec![create_transfer(1, USD, 10); 10])]);
+    (0..100).for_each(|sequence| chain.admit_at(sequence * 100, &[create_noop(4, sequence)]));
     let mut rejected = Vec::new();
     while chain.ledger.reader().get_mempool_usage().pending_count > 50 {
-        let executed = append_block(&mut chain, 60_000, 700);
+        let executed = chain.append_block(60_000, 700);
         rejected.extend(
             executed.rejections.0.iter().map(|entry| executed.transactions[entry.transaction_index as usize].clone()),
         );
@@ -103,10 +92,10 @@ fn backlog_neither_expires_a_dependent_payment_nor_starves_a_rejection() {
 #[test]
 fn busy_sender_gets_a_quarter_of_a_full_block_and_any_remaining_bytes() {
     let mut chain = create_setup().create_chain();
-    admit_at(&mut chain, 0, &Vec::from_iter((0..100).map(|sequence| create_noop(0, sequence))));
-    admit_at(&mut chain, 1, &Vec::from_iter((1..9).map(|sender| create_noop(sender, 0))));
+    chain.admit_at(0, &Vec::from_iter((0..100).map(|sequence| create_noop(0, sequence))));
+    chain.admit_at(1, &Vec::from_iter((1..9).map(|sender| create_noop(sender, 0))));
     for expected in [[0, 0, 1, 2, 3, 4, 5, 6], [0, 0, 7, 8, 0, 0, 0, 0]] {
-        let executed = append_block(&mut chain, 1, 8 * create_noop(0, 0).encoded_length() as u64);
+        let executed = chain.append_block(1, 8 * create_noop(0, 0).encoded_length() as u64);
         assert!(executed.transactions.iter().map(|entry| entry.get_body().sender).eq(expected.map(derive_key)));
     }
 }
@@ -115,9 +104,9 @@ fn busy_sender_gets_a_quarter_of_a_full_block_and_any_remaining_bytes() {
 fn transaction_above_max_bytes_gets_a_payload_to_itself() {
     let mut chain = create_setup().create_chain();
     let transactions = [create_noop(0, 0), create_noop(1, 0)];
-    admit_at(&mut chain, 0, &transactions);
-    assert_eq!(*append_block(&mut chain, 0, 0).transactions, []);
-    assert_eq!(*append_block(&mut chain, 0, 1).transactions, transactions[..1]);
+    chain.admit_at(0, &transactions);
+    assert_eq!(*chain.append_block(0, 0).transactions, []);
+    assert_eq!(*chain.append_block(0, 1).transactions, transactions[..1]);
 }
 
 #[test]
@@ -138,12 +127,12 @@ fn dependent_payment_does_not_expire_while_its_funding_waits_for_a_block_limit()
         setup.genesis.parameters.max_payload_bytes = max_payload_bytes;
         let mut chain = setup.create_chain();
         let create_filler = |sequence| create_transaction(3, 0, sequence, &create_operations(sequence));
-        admit_at(&mut chain, 0, &Vec::from_iter((0..10).map(create_filler)));
+        chain.admit_at(0, &Vec::from_iter((0..10).map(create_filler)));
         // The funding creates an account, and has more operations than the dependent payment.
         let funding = create_transaction(0, 0, 0, &[create_transfer(1, USD, 99), create_transfer(50, USD, 1)]);
-        admit_at(&mut chain, 1, &[funding, create_payment(1, 0, 0, 99)]);
+        chain.admit_at(1, &[funding, create_usd_transfer(1, 0, 0, 99)]);
         while chain.ledger.reader().get_mempool_usage().pending_count > 0 {
-            assert_eq!(append_block(&mut chain, 60_000, u64::MAX).rejections.0, []);
+            assert_eq!(chain.append_block(60_000, u64::MAX).rejections.0, []);
         }
     }
 }
@@ -152,10 +141,10 @@ fn dependent_payment_does_not_expire_while_its_funding_waits_for_a_block_limit()
 fn chain_settles_after_a_stall_however_many_credits_an_account_needs() {
     for credit_count in [4, 5, 100] {
         let mut chain = create_setup().create_chain();
-        let mut payments = vec![create_payment(2, 0, 3, credit_count), create_payment(1, 0, 2, credit_count)];
-        payments.extend((0..credit_count).map(|sequence| create_payment(0, sequence, 1, 1)));
-        admit_at(&mut chain, 0, &payments);
-        let executed = append_block(&mut chain, 8_000, u64::MAX);
+        let mut payments = vec![create_usd_transfer(2, 0, 3, credit_count), create_usd_transfer(1, 0, 2, credit_count)];
+        payments.extend((0..credit_count).map(|sequence| create_usd_transfer(0, sequence, 1, 1)));
+        chain.admit_at(0, &payments);
+        let executed = chain.append_block(8_000, u64::MAX);
         assert_eq!((executed.transactions.len(), &executed.rejections.0[..]), (payments.len(), &[][..]));
     }
 }
@@ -166,6 +155,6 @@ fn overdrafts_that_pay_each_other_are_rejected_in_one_block() {
     let create_overdraft = |lane: u16| {
         create_transaction(1 + u32::from(lane % 2), lane, 0, &[create_transfer(2 - u32::from(lane % 2), USD, 1)])
     };
-    admit_at(&mut chain, 0, &Vec::from_iter((0..400).map(create_overdraft)));
-    assert_eq!(append_block(&mut chain, 8_000, u64::MAX).rejections.0.len(), 400);
+    chain.admit_at(0, &Vec::from_iter((0..400).map(create_overdraft)));
+    assert_eq!(chain.append_block(8_000, u64::MAX).rejections.0.len(), 400);
 }
