@@ -7,6 +7,7 @@ mod history;
 mod idempotency;
 mod journal_interleavings;
 mod known_issues;
+mod last_final_block;
 mod policy_changes;
 mod proxy;
 mod receipt;
