@@ -8,7 +8,6 @@ use std::{convert::Infallible, fmt::Display, io::Write, sync::Arc, time::Duratio
 use axum::{
     body::Body,
     extract::State,
-    http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
@@ -106,7 +105,9 @@ async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Curso
         }
     });
     let chunks = stream::iter([opening]).chain(chunks).take_until(shutdown).map(Ok::<_, Infallible>);
-    Ok(([(CONTENT_TYPE, "text/event-stream")], Body::from_stream(chunks)).into_response())
+    // A proxy must pass on each event at once.
+    Ok(([("content-type", "text/event-stream"), ("x-accel-buffering", "no")], Body::from_stream(chunks))
+        .into_response())
 }
 
 /// Returns the next messages from `cursor`, or a keep-alive comment, and the cursor after them.
