@@ -4,7 +4,7 @@ use anyhow::Result;
 use nilvara_api::{Reason, Status, list_legs};
 use nilvara_types::{ExecutedBlock, Genesis};
 
-use crate::{ReferenceFormat, payment_file::create_csv_writer};
+use crate::{ReferenceFormat, payment_results::create_csv_writer};
 
 const COLUMNS: [&str; 10] =
     ["id", "height", "index", "status", "reason", "sender", "recipient", "asset", "amount", "reference"];

@@ -1,24 +1,26 @@
 //! Bulk payments from CSV, and account statements.
 
 mod adopted_outcomes;
-mod encoding_damage;
+mod calendar_names;
+mod funds_check;
 mod payment_file;
-mod payment_matching;
+mod payment_results;
 mod payment_run;
 mod pending_transfers;
 mod predecessor;
-mod reference;
-mod reserve_estimate;
-mod row_journal;
-mod row_locks;
-mod sent_history;
+mod reconciliation;
+mod row_identity;
+mod stable_cell;
 mod statement;
 mod truncation;
 
 pub use adopted_outcomes::format_outcomes;
 pub use payment_file::*;
+pub use payment_results::*;
 pub use payment_run::*;
 pub use pending_transfers::{PendingTransferError, wait_for_pending_transactions};
 pub use predecessor::*;
-pub use reference::ReferenceFormat;
+pub use reconciliation::RowErrors;
+pub use row_identity::compute_row_id;
+pub use stable_cell::ReferenceFormat;
 pub use statement::*;

@@ -1,151 +1,65 @@
-//! Settles each payment of a file at most once, which needs no local state.
-//!
-//! A payment's identity fixes its lane. A run signs only the next sequence number of a lane, and only after it has read
-//! every earlier transaction of that lane from the final history. The ledger accepts one transaction per sequence
-//! number, so each transaction is a compare-and-swap on its lane. Its guard covers the other lanes. See
-//! `journal/bulk-payments.md` and `journal/payment-guards.md`.
+//! Settles each row of a file at most once. The ledger enforces that by the rows' ids, so a run keeps no state.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-    time::Duration,
-};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
-use nilvara_api::{Account, Reason, Status, TransactionStatus};
-use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, PaymentKey, WaitOptions};
-use nilvara_types::{
-    Amount, Asset, Guard, LaneKey, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody,
-};
-use tokio::time::Instant;
+use futures::StreamExt;
+use jiff::Timestamp;
+use nilvara_api::{Account, PaymentState};
+use nilvara_client::{Client, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet};
+use nilvara_types::{Action, Payment, SecretKey};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors,
-    payment_matching::{RowErrors, format_row_errors},
-    pending_transfers::AccountPoller,
-    reserve_estimate::estimate_reserve,
-    row_journal::{RoundRecord, RowJournal, SignedRow, hash_row},
-    row_locks::{estimate_padding_cost, find_native_padding, list_row_locks, list_settled_locks, pad_transfers},
-    sent_history::scan_settled_transactions,
-    truncation::{UNTERMINATED_ROW_FEE, has_unterminated_row},
+    PaymentFile, PaymentRow, RowResult, RowStatus, funds_check::check_funds, reconciliation::Reconciliation,
+    row_identity::list_retired_lanes,
 };
 
-/// How long a transaction of an interrupted run can still settle.
-const VALIDITY: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Without `max_risk`, the risk of an earlier transfer is only information, and a pruned node may never report it.
+const RISK_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A row is not signed again after this many guard conflicts, because each costs its fee.
-const MAX_GUARD_CONFLICT_COUNT: u8 = 16;
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// Its timeout covers the whole run.
+    pub wait: WaitOptions,
+    /// Accepts nodes that lack the history below this height, so a row that was paid there can be paid again.
+    pub from_height: Option<u64>,
+    /// Pays a keyed row although its recipient, asset and reference have settled under another id.
+    pub allows_repeated_references: bool,
+    /// Looks up the references at once, so a transfer that has not reached the nodes yet can pay a row too.
+    pub skips_propagation: bool,
+    /// Pays the rows that an earlier release may have cancelled. A cancelled id is never paid.
+    pub ignores_cancellations: bool,
+}
 
-/// Rows that resemble a settled payment without being equal to it.
+/// The nodes cannot tell yet whether a row is paid.
 #[derive(Debug, thiserror::Error)]
-#[error("earlier payments contradict {row_count} of the rows:{lines}")]
-pub struct ContradictionError {
-    row_count: usize,
-    lines: String,
-}
-
-/// The part of the final history in which a run looks for earlier payments of its rows.
-#[derive(Clone, Copy, Debug)]
-pub struct HistoryScope {
-    pub from_height: u64,
-    /// Also reads the other lanes and locks the references, so that `transfer` or an SDK cannot pay a row too.
-    /// Default true.
-    pub includes_other_lanes: bool,
-    /// With `includes_other_lanes`, first waits for a new final block and then for the network's delay bound, so that
-    /// the transfers which other nodes have accepted arrive. Default true. A run that will send nothing can omit it.
-    pub awaits_propagation: bool,
-    /// With `includes_other_lanes`, how long to wait for that block and for pending transfers. Default 5 minutes.
-    pub pending_timeout: Duration,
-}
-
-impl Default for HistoryScope {
-    fn default() -> Self {
-        Self {
-            from_height: 1,
-            includes_other_lanes: true,
-            awaits_propagation: true,
-            pending_timeout: WaitOptions::default().timeout,
-        }
-    }
-}
+#[error("the timeout has passed, and {0}")]
+pub struct UncertainRows(String);
 
 pub struct PaymentRun {
     client: Client,
     key: SecretKey,
     file: PaymentFile,
-    scope: HistoryScope,
-    /// By lane, the sequence number below which every transaction has been read.
-    next_sequences: HashMap<u16, u64>,
-    /// The final height that `next_sequences` covers.
-    read_height: u64,
-    /// The locks of the settled rows without an idempotency key.
-    used_locks: BTreeSet<Lock>,
-    /// The lane and sequence number of each settled transaction without transfers.
-    cancelled_slots: HashSet<(u16, u64)>,
+    options: RunOptions,
+    start_time: Instant,
+    /// See [`Reconciliation::checked_height`].
+    checked_height: u64,
 }
 
 impl PaymentRun {
-    /// Marks the payments that the history contains once the pending transfers have outcomes, and checks the balances.
-    /// Sends nothing.
-    pub async fn prepare(
-        client: Client,
-        key: SecretKey,
-        file: PaymentFile,
-        scope: HistoryScope,
-        predecessors: &Predecessors,
-    ) -> Result<Self> {
-        let start_time = Instant::now();
-        predecessors.check_coverage(client.genesis(), &key.address())?;
-        let mut account = client.get_account(&key.address()).await?;
-        let (from_height, next_height) = (scope.from_height, account.height + 1);
-        ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
-        let mut run = Self {
-            client,
-            key,
-            file,
-            scope,
-            next_sequences: HashMap::default(),
-            read_height: 0,
-            used_locks: BTreeSet::new(),
-            cancelled_slots: HashSet::default(),
-        };
-        let mut errors = RowErrors::new();
-        predecessors.histories.iter().for_each(|history| run.file.record_predecessor(history, &mut errors));
-        let mut cancellation_times = run.read_history(&account, errors).await?;
-        if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
-            let mut poller = AccountPoller::new(&run.client, account.address, account.height, scope.pending_timeout);
-            if scope.awaits_propagation {
-                poller.wait_for_propagation().await?;
-            }
-            account = poller.wait_for_pending_transfers(..FIRST_EXCHANGE_LANE).await?;
-            run.read_new_history(&account).await?;
+    /// Marks the rows that are paid or cancelled, and checks that all others can be paid. Sends nothing.
+    pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, options: RunOptions) -> Result<Self> {
+        // A later balance could lack the amounts of rows that the look-up still shows as unpaid.
+        let (start_time, account) = (Instant::now(), client.get_account(&key.address()).await?);
+        let mut run = Self { client, key, file, options, start_time, checked_height: 0 };
+        run.check_rows().await?;
+        if run.file.count_rows(RowStatus::Unpaid) > 0 {
+            check_signing_policy(&account, &run.key)?;
+            check_funds(&run.client, &account, &Vec::from_iter(run.file.list_rows(RowStatus::Unpaid))).await?;
         }
-        if run.file.count_payments(PaymentStatus::Unpaid) > 0 {
-            if account.freshness.withheld_reason.is_some() {
-                let timeout = scope.pending_timeout.saturating_sub(start_time.elapsed());
-                account = AccountPoller::new(&run.client, account.address, account.height, timeout)
-                    .get_current_account()
-                    .await?;
-                run.read_new_history(&account).await?;
-            }
-            // Saving the file after a cancellation confirms its remaining rows.
-            for &(lane, time_ms) in predecessors.histories.iter().flat_map(|history| &history.cancellations) {
-                let last_time_ms = cancellation_times.entry(lane).or_default();
-                *last_time_ms = time_ms.max(*last_time_ms);
-            }
-            cancellation_times.retain(|_, &mut time_ms| time_ms >= run.file.modification_time_ms);
-            if !run.file.ignores_cancellations {
-                run.mark_cancelled_rows(&cancellation_times);
-                run.read_recorded_slots().await?;
-                run.mark_recorded_cancellations(predecessors)?;
-            }
-            run.file.check_last_asset(run.client.genesis())?;
-            run.file.check_ambiguities()?;
-            run.check_balances(&account)?;
-            run.check_reserves(&account).await?;
-        }
-        run.prune_journal();
         Ok(run)
     }
 
@@ -153,396 +67,228 @@ impl PaymentRun {
         &self.file
     }
 
-    /// Pays every unpaid payment. `report_progress` receives estimates of the numbers of accepted payments and of
-    /// payments with an outcome. After an error, pending payments may still settle.
-    pub async fn settle_payments(
-        &mut self,
-        options: WaitOptions,
-        report_progress: impl FnMut(usize, usize),
-    ) -> Result<()> {
-        let start_time = Instant::now();
-        let get_timeout = || options.timeout.saturating_sub(start_time.elapsed());
-        let settlement = async {
-            self.settle_rounds(get_timeout, report_progress).await?;
-            self.confirm_rejections(get_timeout).await
-        };
-        if let Err(error) = settlement.await {
-            for row in self.file.payments.iter_mut().filter(|row| row.result.status == PaymentStatus::Rejected) {
-                row.result.status = PaymentStatus::Pending;
-            }
-            return Err(error);
-        }
-        // The signers that have won these conflicts may hold the same rows, and need any number of further rounds.
-        for Payment { result, .. } in &mut self.file.payments {
-            if (result.status, result.reason) == (PaymentStatus::Rejected, Some(Reason::GuardConflict)) {
-                result.status = PaymentStatus::Pending;
+    /// Pays every unpaid row. `report_progress` receives the number of rows with an outcome. After an error, the pending
+    /// rows may still settle.
+    pub async fn settle_rows(&mut self, mut report_progress: impl FnMut(usize)) -> Result<()> {
+        let wallet = Wallet::open(self.client.clone(), self.key.clone(), 0).await?;
+        while self.file.count_rows(RowStatus::Unpaid) > 0 {
+            self.send_rows(&wallet, &mut report_progress).await?;
+            if self.file.count_rows(RowStatus::Unpaid) > 0 {
+                self.check_rows().await?;
             }
         }
-        let pending_count = self.file.count_payments(PaymentStatus::Pending);
-        ensure!(
-            pending_count == 0,
-            "{pending_count} rows have had {MAX_GUARD_CONFLICT_COUNT} guard conflicts with concurrent runs or transfers, \
-             which may still pay them"
-        );
-        if options.max_risk.is_some() {
-            self.wait_for_risk(WaitOptions { timeout: get_timeout(), ..options }).await?;
-        }
-        Ok(())
+        self.confirm_rejections().await?;
+        self.read_risks().await
     }
 
-    /// A rejected transaction does not show that its rows are unpaid, because a concurrent run may have signed them again.
-    /// Reads the history after the pending transactions, and repeats that while rejected rows settle.
-    async fn confirm_rejections(&mut self, get_timeout: impl Fn() -> Duration) -> Result<()> {
-        let first_lane = if self.scope.includes_other_lanes { 0 } else { FIRST_BULK_LANE };
-        let mut previous_count = usize::MAX;
-        while (1..previous_count).contains(&self.file.count_payments(PaymentStatus::Rejected)) {
-            previous_count = self.file.count_payments(PaymentStatus::Rejected);
-            let rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Rejected);
-            let min_height = rows.filter_map(|row| row.result.height).fold(self.read_height, u64::max);
-            let mut poller = AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout());
-            poller.wait_for_block_above_tips().await?;
-            let account = poller.wait_for_pending_transfers(first_lane..FIRST_EXCHANGE_LANE).await?;
-            self.read_new_history(&account).await?;
+    fn get_wait_options(&self) -> WaitOptions {
+        WaitOptions {
+            timeout: self.options.wait.timeout.saturating_sub(self.start_time.elapsed()),
+            ..self.options.wait
         }
-        Ok(())
     }
 
-    /// Signs and settles rounds until no payment is unpaid.
-    async fn settle_rounds(
-        &mut self,
-        get_timeout: impl Fn() -> Duration,
-        mut report_progress: impl FnMut(usize, usize),
-    ) -> Result<()> {
-        let mut guard_conflict_counts = vec![0; self.file.payments.len()];
-        while self.file.count_payments(PaymentStatus::Unpaid) > 0 {
-            let closed_count = self.file.payments.len() - self.file.count_payments(PaymentStatus::Unpaid);
-            let (transactions, batches) = self.sign_round().await?;
-            let record_path = self.record_round(&transactions, &batches);
-            let round_count: usize = batches.iter().map(Vec::len).sum();
-            let estimate_count = |transaction_count| closed_count + round_count * transaction_count / batches.len();
-            let round_options = WaitOptions { timeout: get_timeout(), max_risk: None };
-            let settlement = self.client.settle_transactions(&transactions, round_options, |progress| {
-                report_progress(estimate_count(progress.accepted_count), estimate_count(progress.outcome_count));
-            });
-            let result = settlement.await;
-            for (indexes, status) in batches.iter().zip(result.as_ref().unwrap_or_else(|error| &error.statuses)) {
-                indexes.iter().for_each(|&index| self.file.payments[index].result = convert_status(status));
+    /// Waits until the ledger shows for each unpaid row whether it has settled, and fails if one must not be sent.
+    async fn check_rows(&mut self) -> Result<()> {
+        let (sender, mut min_height) = (self.key.address(), 0);
+        loop {
+            let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options).await?;
+            if self.file.count_rows(RowStatus::Unpaid) == 0 {
+                return Ok(());
             }
-            let mut min_height = self.read_height;
-            let statuses = result?;
-            if let Some(path) = record_path.filter(|_| statuses.iter().all(|status| status.conflicting_id.is_none())) {
-                let _ = std::fs::remove_file(path);
+            if min_height == 0 && open_rows.needs_references() && !self.options.skips_propagation {
+                min_height = self.wait_for_propagation().await?;
             }
-            for (indexes, status) in batches.iter().zip(statuses) {
-                if let (Some(Reason::Conflict | Reason::GuardConflict), Some(position)) =
-                    (status.reason, status.position)
-                {
-                    min_height = min_height.max(position.height);
-                    for &index in indexes {
-                        guard_conflict_counts[index] += u8::from(status.reason == Some(Reason::GuardConflict));
-                    }
-                }
-            }
-            // Only the rows of conflicts are still pending. The history shows whether the winner has paid them.
-            if self.file.count_payments(PaymentStatus::Unpaid) + self.file.count_payments(PaymentStatus::Pending) > 0 {
-                let poller = AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout());
-                self.read_new_history(&poller.get_account().await?).await?;
-            }
-            for (index, Payment { result, .. }) in self.file.payments.iter_mut().enumerate() {
-                match result.status {
-                    PaymentStatus::Pending if guard_conflict_counts[index] < MAX_GUARD_CONFLICT_COUNT => {
-                        *result = PaymentResult::UNPAID
-                    }
-                    PaymentStatus::Pending => result.status = PaymentStatus::Rejected,
-                    _ => {}
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Signs one transaction for each lane with unpaid payments, and returns the payment indexes of each.
-    pub async fn sign_round(&self) -> Result<(Vec<Transaction>, Vec<Vec<usize>>)> {
-        let expiry_height = self.client.compute_expiry_height(VALIDITY).await?;
-        let mut batches = BTreeMap::<u16, Vec<usize>>::new();
-        for (index, payment) in self.file.payments.iter().enumerate() {
-            if payment.result.status == PaymentStatus::Unpaid {
-                batches.entry(payment.lane).or_default().push(index);
-            }
-        }
-        let (sender, mut transactions) = (self.key.address(), Vec::new());
-        let (read_height, owner) = (self.read_height, rand::random_range(1..=u32::MAX));
-        for (&lane, indexes) in &mut batches {
-            // A transaction has one nonce, so a row with an idempotency key is alone in it.
-            let nonce = self.file.payments[indexes[0]].nonce;
-            indexes.retain(|&index| self.file.payments[index].nonce == nonce);
-            indexes.truncate(MAX_OPERATIONS);
-            let sequence = self.next_sequences.get(&lane).copied().unwrap_or_default();
-            let rows = indexes.iter().map(|&index| &self.file.payments[index]);
-            let locks = list_row_locks(rows.clone(), self.scope.includes_other_lanes);
-            let transfers = pad_transfers(sender, rows.clone().map(|row| row.transfer.clone()).collect(), locks.len());
-            let guard = Operation::Guard(Guard { read_height, owner, locks, link: Link::Unlinked });
-            let padding_fee = self.client.genesis().operation_fee * (transfers.len() - indexes.len()) as Amount;
-            let fee = self.compute_fee(rows).saturating_add(padding_fee);
-            let operations = transfers.into_iter().map(Operation::Transfer).chain([guard]).collect();
-            let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce };
-            transactions.push(body.sign(self.client.network_id(), &self.key)?);
-        }
-        Ok((transactions, batches.into_values().collect()))
-    }
-
-    fn compute_fee<'a>(&self, rows: impl Iterator<Item = &'a Payment>) -> Amount {
-        let surcharges = rows.map(|row| if row.is_unterminated { UNTERMINATED_ROW_FEE } else { 0 });
-        surcharges
-            .flat_map(|surcharge| [self.client.genesis().operation_fee, surcharge])
-            .fold(0, Amount::saturating_add)
-    }
-
-    fn estimate_total_fee<'a>(&self, rows: impl Iterator<Item = &'a Payment> + Clone) -> i128 {
-        let locking_rows = rows.clone().filter(|_| self.scope.includes_other_lanes);
-        i128::from(self.compute_fee(rows)) + estimate_padding_cost(locking_rows, self.client.genesis().operation_fee)
-    }
-
-    fn open_journal(&self) -> Option<RowJournal> {
-        Some(RowJournal::new(self.file.state_directory.as_ref()?, &self.key.address()))
-    }
-
-    /// Saves the slot of each row of a round, and returns the record's path.
-    fn record_round(&self, transactions: &[Transaction], batches: &[Vec<usize>]) -> Option<PathBuf> {
-        let (journal, mut rows) = (self.open_journal()?, Vec::new());
-        for (transaction, indexes) in transactions.iter().zip(batches) {
-            let &TransactionBody { lane, sequence, .. } = transaction.body();
-            let hashes = indexes.iter().map(|&index| hash_row(&self.file.payments[index].transfer));
-            rows.extend(hashes.map(|hash| SignedRow { lane, sequence, hash }));
-        }
-        journal.add_record(&RoundRecord { network_id: *self.client.network_id(), rows }).ok()
-    }
-
-    /// Reads the final slots for which unpaid rows were signed, because `from_height` can hide their cancellations.
-    async fn read_recorded_slots(&mut self) -> Result<()> {
-        let Some(journal) = self.open_journal().filter(|_| self.scope.from_height > 1) else { return Ok(()) };
-        let unpaid_rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid);
-        let row_numbers: HashMap<_, _> = unpaid_rows.map(|row| (hash_row(&row.transfer), row.row_number)).collect();
-        let mut slots = BTreeMap::new();
-        for (_, record) in journal.list_records().filter(|(_, record)| record.network_id == *self.client.network_id()) {
-            for SignedRow { lane, sequence, hash } in record.rows {
-                if self.next_sequences.get(&lane).is_some_and(|&next_sequence| sequence < next_sequence) {
-                    slots.extend(row_numbers.get(&hash).map(|row_number| ((lane, sequence), row_number)));
-                }
-            }
-        }
-        for ((lane, sequence), row_number) in slots {
-            let (sender, ranges) = (self.key.address(), vec![(lane, sequence..sequence + 1)]);
-            let scan = scan_settled_transactions(&self.client, &sender, ranges, 1, |_, event| {
-                self.cancelled_slots.extend(event.transfers.is_empty().then_some((lane, sequence)));
-            });
-            scan.await.with_context(|| {
-                format!(
-                    "row {row_number} was signed by an earlier run, and may be paid or cancelled below from_height; add \
-                     a node with that history, or pay it with --ignore-cancellations"
-                )
-            })?;
-        }
-        Ok(())
-    }
-
-    /// Marks the unpaid rows that an earlier run has signed for a cancelled slot, on this network or a predecessor.
-    fn mark_recorded_cancellations(&mut self, predecessors: &Predecessors) -> Result<()> {
-        let Some(journal) = self.open_journal() else { return Ok(()) };
-        let (sender, mut hashes, mut ambiguous_hashes) = (self.key.address(), HashSet::default(), HashSet::default());
-        for (_, RoundRecord { network_id, rows }) in journal.list_records() {
-            if network_id == *self.client.network_id() {
-                let cancelled_rows = rows.iter().filter(|row| self.cancelled_slots.contains(&(row.lane, row.sequence)));
-                hashes.extend(cancelled_rows.map(|row| row.hash));
+            let mut reconciliation =
+                self.file.look_up_references(&self.client, &sender, &self.options, open_rows).await?;
+            let mut errors = std::mem::take(&mut reconciliation.errors);
+            let lag = (reconciliation.reference_height < min_height).then(|| describe_lag(min_height));
+            if let Some(cause) = reconciliation.uncertainty.take().or(lag)
+                && errors.0.is_empty()
+                && self.file.count_rows(RowStatus::Unpaid) > 0
+            {
+                self.wait_for_next_poll(cause).await?;
                 continue;
             }
-            // Sequence numbers start again on each network.
-            let histories = predecessors.list_histories(network_id);
-            let slot_sets: Vec<_> = histories.iter().map(|history| history.list_cancelled_slots()).collect();
-            for row in rows {
-                let slot = (LaneKey::new(&sender, row.lane), row.sequence);
-                let match_count = slot_sets.iter().filter(|slots| slots.contains(&slot)).count();
-                if match_count > 0 {
-                    let target = if match_count == slot_sets.len() { &mut hashes } else { &mut ambiguous_hashes };
-                    target.insert(row.hash);
+            for row in self.file.list_rows(RowStatus::Unpaid) {
+                if let Some(cause) = self.find_obstacle(row, &reconciliation) {
+                    errors.0.entry(row.number).or_insert(cause);
                 }
             }
-        }
-        if hashes.is_empty() && ambiguous_hashes.is_empty() {
+            ensure!(errors.0.is_empty(), errors);
+            self.checked_height = reconciliation.checked_height;
             return Ok(());
         }
-        for row in self.file.payments.iter_mut().filter(|row| row.result.status == PaymentStatus::Unpaid) {
-            let hash = hash_row(&row.transfer);
-            if hashes.contains(&hash) {
-                row.result.status = PaymentStatus::Cancelled;
-            } else {
-                ensure!(
-                    !ambiguous_hashes.contains(&hash),
-                    "row {} may be cancelled in a predecessor history of version 1, which does not name its network; \
-                     export the histories again, or pay it with --ignore-cancellations",
-                    row.row_number
-                );
-            }
+    }
+
+    /// Ids do not exclude a transfer with another id. So this waits for the delay bound, after which a connected node holds
+    /// every earlier transfer, and then for a new final block, which shows that it is connected. Returns that block's height.
+    async fn wait_for_propagation(&self) -> Result<u64> {
+        sleep_until(self.start_time + Duration::from_millis(self.client.genesis().parameters.delay_bound_ms)).await;
+        let get_final_height = async || {
+            let statuses = self.client.list_node_statuses().await?;
+            anyhow::Ok(statuses.iter().map(|status| status.final_height).max().unwrap_or_default())
+        };
+        let min_height = get_final_height().await? + 1;
+        // The wait survives the restart of a node.
+        while !get_final_height().await.is_ok_and(|height| height >= min_height) {
+            self.wait_for_next_poll(describe_lag(min_height)).await?;
         }
+        Ok(min_height)
+    }
+
+    async fn wait_for_next_poll(&self, cause: String) -> Result<(), UncertainRows> {
+        if self.get_wait_options().timeout.is_zero() {
+            return Err(UncertainRows(cause));
+        }
+        sleep(POLL_INTERVAL).await;
         Ok(())
     }
 
-    /// Removes the recorded rows whose slots are final and not cancelled. Only the complete history shows that.
-    fn prune_journal(&self) {
-        let Some(journal) = self.open_journal().filter(|_| self.scope.from_height <= 1) else { return };
-        for (path, mut record) in journal.list_records() {
-            let row_count = record.rows.len();
-            record.rows.retain(|&SignedRow { lane, sequence, .. }| {
-                self.next_sequences.get(&lane).is_none_or(|&next_sequence| sequence >= next_sequence)
-                    || self.cancelled_slots.contains(&(lane, sequence))
-            });
-            if record.network_id == *self.client.network_id() && record.rows.len() < row_count {
-                let _ = record.save_file(&path);
-            }
+    fn find_obstacle(&self, row: &PaymentRow, reconciliation: &Reconciliation) -> Option<String> {
+        let Reconciliation { ledger_time_ms, cancelled_lanes, .. } = reconciliation;
+        let is_future = |time: &Timestamp| i128::from(time.as_millisecond()) > i128::from(*ledger_time_ms);
+        if let Some(time) = row.value_time.filter(is_future) {
+            return Some(format!("its value date starts at {time}, after the ledger's time; pay the row then"));
         }
+        let may_be_cancelled = !(self.options.ignores_cancellations || cancelled_lanes.is_empty())
+            && list_retired_lanes(&row.transfer, row.has_key.then_some(row.id))
+                .any(|lane| cancelled_lanes.contains(&lane));
+        let cause = "an earlier release has cancelled a transaction that may have had this row; remove the rows that were \
+                     cancelled, and pay the others with --ignore-cancellations";
+        row.defect.clone().or(may_be_cancelled.then(|| cause.into()))
     }
 
-    /// Reads what has become final during the run.
-    async fn read_new_history(&mut self, account: &Account) -> Result<()> {
-        let cancellation_times = self.read_history(account, RowErrors::new()).await?;
-        self.mark_cancelled_rows(&cancellation_times);
-        Ok(())
-    }
-
-    /// A cancellation does not name its rows, and its target may be from an earlier run, so it applies to every unpaid
-    /// row of its lane.
-    fn mark_cancelled_rows(&mut self, cancellation_times: &HashMap<u16, u64>) {
-        for Payment { lane, nonce, transfer, result, .. } in &mut self.file.payments {
-            // Release `c5a38ba` selected the lane by the reference with its quotation marks.
-            let compute_previous_lane = || PaymentKey::new(transfer.recipient, &transfer.reference).compute_lane();
-            if !cancellation_times.is_empty()
-                && matches!(result.status, PaymentStatus::Unpaid | PaymentStatus::Pending)
-                && (cancellation_times.contains_key(lane)
-                    || (nonce.is_none() && cancellation_times.contains_key(&compute_previous_lane())))
-            {
-                result.status = PaymentStatus::Cancelled;
-            }
-        }
-    }
-
-    /// Reads the unread transactions of each lane in scope, and returns the timestamp of each lane's last cancellation.
-    /// Fails if any of `errors` remains.
-    ///
-    /// Every bulk lane is in scope: a damaged reference selects another lane, and so did a reference with invisible
-    /// characters or in a decomposed form before those were normalized.
-    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<HashMap<u16, u64>> {
-        let (client, scope, mut ranges) = (self.client.clone(), self.scope, Vec::new());
-        let lanes = if scope.includes_other_lanes { 0..=u16::MAX } else { FIRST_BULK_LANE..=FIRST_EXCHANGE_LANE - 1 };
-        let mut cancellation_times = HashMap::default();
-        for view in account.lanes.iter().filter(|view| lanes.contains(&view.lane)) {
-            let first_sequence = self.next_sequences.get(&view.lane).copied().unwrap_or_default();
-            ranges.push((view.lane, first_sequence..view.next_sequence.max(first_sequence)));
-        }
-        scan_settled_transactions(
-            &client,
-            &account.address,
-            ranges.clone(),
-            scope.from_height,
-            |transaction, event| {
-                self.file.record_transaction(&transaction, Some(event), &mut errors);
-                let is_unterminated = has_unterminated_row(client.genesis(), event.fee, event.transfers.len());
-                self.file.check_truncation(&transaction, is_unterminated, &mut errors);
-                if event.transfers.is_empty() {
-                    self.cancelled_slots.insert((event.lane, event.sequence));
-                    // A lane is read newest first.
-                    cancellation_times.entry(event.lane).or_insert(event.timestamp_ms);
+    /// Leaves a row unpaid if its look-up has become too old to sign.
+    async fn send_rows(&mut self, wallet: &Wallet, report_progress: &mut impl FnMut(usize)) -> Result<()> {
+        let indexes = self.file.list_indexes(RowStatus::Unpaid);
+        let payments = indexes.iter().map(|&index| &self.file.rows[index]).map(|row| Payment {
+            id: row.id,
+            deadline_ms: None,
+            action: Action::Transfer(row.transfer.clone()),
+        });
+        let options = PaymentOptions {
+            from_height: self.options.from_height,
+            max_checked_height: Some(self.checked_height),
+            ..self.get_wait_options().into()
+        };
+        let mut results = wallet.send_payments(payments.collect(), options);
+        let (mut outcome_count, mut first_error) = (self.file.rows.len() - indexes.len(), None);
+        while let Some((payment_index, result)) = results.next().await {
+            let row = &mut self.file.rows[indexes[payment_index]];
+            match result {
+                Ok(outcome) => {
+                    (row.result, outcome_count) = (convert_outcome(&outcome), outcome_count + 1);
+                    report_progress(outcome_count);
                 }
-                if event.nonce.is_none() && (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&event.lane) {
-                    self.used_locks.extend(list_settled_locks(event.sender, &transaction.transfers, event.lane));
+                // The next look-up explains other content. A pending attempt with it must get its outcome first.
+                Err(error) if matches!(error.cause, PaymentFailure::OutdatedCheck(_) | PaymentFailure::KeyReuse(_)) => {
+                    if self.start_time.elapsed() >= self.options.wait.timeout {
+                        first_error.get_or_insert(error);
+                    }
                 }
-                if let Some(nonce) = event.nonce {
-                    self.file.check_key(IdempotencyKey { lane: event.lane, nonce }, &transaction, &mut errors);
+                Err(error) => {
+                    let status = error.last_status.as_deref();
+                    let (reason, transaction_id) =
+                        status.map_or((None, None), |last| (last.reason, last.transaction_id));
+                    row.result =
+                        RowResult { status: RowStatus::Pending, reason, transaction_id, ..RowResult::default() };
+                    first_error.get_or_insert(error);
                 }
-            },
-        )
-        .await?;
-        self.next_sequences.extend(ranges.into_iter().map(|(lane, sequences)| (lane, sequences.end)));
-        self.read_height = self.read_height.max(account.height);
-        let lines = format_row_errors(&errors);
-        ensure!(errors.is_empty(), ContradictionError { row_count: errors.len(), lines });
-        Ok(cancellation_times)
-    }
-
-    fn check_balances(&self, account: &Account) -> Result<()> {
-        let genesis = self.client.genesis();
-        let mut totals = self.file.sum_amounts(PaymentStatus::Unpaid);
-        let rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid);
-        if self.scope.includes_other_lanes
-            && let Some(amount) = find_native_padding(&account.address, rows.clone())
-        {
-            totals.entry(Asset::NATIVE).or_insert(amount.into());
-        }
-        // The reserve can pay fees, but no transfer.
-        totals.entry(Asset::NATIVE).and_modify(|total| *total += i128::from(account.reserve));
-        *totals.entry(Asset::NATIVE).or_default() += self.estimate_total_fee(rows);
-        let mut shortfalls = Vec::new();
-        for (asset, total) in totals.into_iter().filter(|(asset, _)| !asset.is_issued_by(&account.address)) {
-            let currency = genesis.get_currency(&asset);
-            let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
-            if total > balance.into() {
-                let (total, balance) = (currency.format_total(total), currency.format_amount(balance));
-                shortfalls.push(format!("{total} {}, but the balance is {balance}", currency.code));
             }
         }
-        ensure!(shortfalls.is_empty(), "insufficient funds: the unpaid rows and fees need {}", shortfalls.join("; "));
+        if let Some(error) = first_error {
+            bail!("{} rows have no outcome, for example: {error}", self.file.rows.len() - outcome_count);
+        }
+        if outcome_count < self.file.rows.len() {
+            sleep(POLL_INTERVAL).await;
+        }
         Ok(())
     }
 
-    async fn check_reserves(&self, account: &Account) -> Result<()> {
-        let genesis = self.client.genesis();
-        let rows: Vec<_> = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid).collect();
-        let currency = genesis.get_currency(&Asset::NATIVE);
-        let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
-        let committed = self.file.sum_amounts(PaymentStatus::Unpaid).get(&Asset::NATIVE).copied().unwrap_or_default()
-            + self.estimate_total_fee(rows.iter().copied())
-            + i128::from(account.reserve);
-        let available = (i128::from(balance) - committed).max(0);
-        let locks_references = self.scope.includes_other_lanes;
-        let paid_rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::AlreadyPaid);
-        let paid_locks = list_row_locks(paid_rows, locks_references);
-        let mut new_locks = list_row_locks(rows.iter().copied(), locks_references);
-        new_locks.retain(|lock| !self.used_locks.contains(lock) && paid_locks.binary_search(lock).is_err());
-        let reserve = estimate_reserve(&self.client, account, &rows, new_locks.len(), available).await?;
-        ensure!(
-            reserve <= available,
-            "insufficient funds: the unpaid rows, fees and reserves need up to {} {}, but the balance is {}",
-            currency.format_total(committed + reserve),
-            currency.code,
-            currency.format_amount(balance)
-        );
+    /// A rejection ends only this run's attempt. Waits for the attempts of concurrent runs that the nodes hold.
+    async fn confirm_rejections(&mut self) -> Result<()> {
+        let mut indexes = self.file.list_indexes(RowStatus::Rejected);
+        while !indexes.is_empty() {
+            indexes.iter().for_each(|&index| self.file.rows[index].result.status = RowStatus::Pending);
+            let ids = Vec::from_iter(indexes.iter().map(|&index| self.file.rows[index].id));
+            let list = self.client.look_up_payments(&self.key.address(), &ids, self.options.from_height).await?;
+            for (&index, status) in indexes.iter().zip(&list.results) {
+                let row = &mut self.file.rows[index];
+                if !row.record_status(status) && status.status != PaymentState::Pending {
+                    row.result.status = RowStatus::Rejected;
+                }
+            }
+            indexes = self.file.list_indexes(RowStatus::Pending);
+            if !indexes.is_empty() {
+                self.wait_for_next_poll(format!(
+                    "another run's attempts of {} rejected rows are pending",
+                    indexes.len()
+                ))
+                .await?;
+            }
+        }
         Ok(())
     }
 
-    async fn wait_for_risk(&mut self, options: WaitOptions) -> Result<()> {
-        let is_on_this_network = |payment: &&mut Payment| payment.result.status != PaymentStatus::PaidOnPredecessor;
-        let payments: Vec<_> = self.file.payments.iter_mut().filter(is_on_this_network).collect();
-        let ids: HashSet<_> = payments.iter().filter_map(|payment| payment.result.transaction_id).collect();
-        let statuses = self.client.wait_for_outcomes(&Vec::from_iter(ids), options).await?;
-        let risks: HashMap<_, _> = statuses.iter().map(|status| (status.id, convert_status(status).risk)).collect();
-        for payment in payments {
-            payment.result.risk = payment.result.transaction_id.and_then(|id| risks[&id]);
+    /// Reads the risk of the rows that a look-up by reference has found, and awaits `max_risk` for all earlier payments.
+    async fn read_risks(&mut self) -> Result<()> {
+        let options = self.get_wait_options();
+        let needs_risk = |result: &RowResult| {
+            result.status == RowStatus::AlreadyPaid && (result.risk.is_none() || options.max_risk.is_some())
+        };
+        let results =
+            Vec::from_iter(self.file.rows.iter_mut().map(|row| &mut row.result).filter(|result| needs_risk(result)));
+        let ids = Vec::from_iter(HashSet::from_iter(results.iter().filter_map(|result| result.transaction_id)));
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let timeout = if options.max_risk.is_some() { options.timeout } else { RISK_TIMEOUT };
+        let statuses = match self.client.wait_for_outcomes(&ids, WaitOptions { timeout, ..options }).await {
+            Err(error) if options.max_risk.is_none() => error.statuses,
+            statuses => statuses?,
+        };
+        let risks =
+            HashMap::from_iter(statuses.iter().filter_map(|status| Some((status.id, status.risk.as_ref()?.risk))));
+        for result in results {
+            result.risk = result.transaction_id.and_then(|id| risks.get(&id).copied());
         }
         Ok(())
     }
 }
 
-fn convert_status(transaction: &TransactionStatus) -> PaymentResult {
-    let status = match (transaction.status, transaction.reason) {
-        (Status::Rejected, Some(Reason::Conflict | Reason::GuardConflict)) => PaymentStatus::Pending,
-        (Status::Rejected, _) => PaymentStatus::Rejected,
-        (Status::Final, _) => PaymentStatus::Paid,
-        (Status::Pending | Status::Unknown, _) => PaymentStatus::Pending,
+fn describe_lag(min_height: u64) -> String {
+    format!(
+        "no node reports height {min_height} as final, so they may lack a transfer that has paid a row; check `nilvara status`"
+    )
+}
+
+fn check_signing_policy(account: &Account, key: &SecretKey) -> Result<()> {
+    let (address, policy) = (account.address, &account.signing_policy);
+    ensure!(
+        policy.threshold <= 1,
+        "account {address} needs {} of {} signatures, and `pay` signs with one key; use `nilvara draft`, or fund an account \
+         with one key and pay from that",
+        policy.threshold,
+        policy.keys.len()
+    );
+    ensure!(
+        policy.is_satisfied_by(&[key.public_key()]),
+        "this key no longer controls account {address}; use its current key"
+    );
+    Ok(())
+}
+
+fn convert_outcome(outcome: &PaymentOutcome) -> RowResult {
+    let status = match outcome.status {
+        PaymentState::Final if outcome.is_repeated => RowStatus::AlreadyPaid,
+        PaymentState::Final => RowStatus::Paid,
+        PaymentState::Cancelled => RowStatus::Cancelled,
+        PaymentState::Rejected | PaymentState::Expired => RowStatus::Rejected,
+        PaymentState::Unknown | PaymentState::NotFound | PaymentState::Pending => RowStatus::Pending,
     };
-    PaymentResult {
-        status,
-        reason: transaction.reason,
-        transaction_id: Some(transaction.id),
-        height: transaction.position.map(|position| position.height),
-        risk: transaction.risk.as_ref().map(|risk| risk.risk),
+    RowResult {
+        reason: outcome.reason,
+        ..RowResult::new(status, Some(outcome.id), outcome.position, outcome.risk.as_ref())
     }
 }

@@ -52,32 +52,6 @@ impl<'a> AccountPoller<'a> {
         Self { client, sender, min_height, start_time: Instant::now(), timeout }
     }
 
-    /// Returns the account at `min_height` or later.
-    pub async fn get_account(&self) -> Result<Account, PendingTransferError> {
-        let accounts = self.poll_current_views().await?;
-        Ok(accounts.into_iter().max_by_key(|account| account.height).expect("a node has answered"))
-    }
-
-    /// Like [`Self::get_account`], but also waits until finality advances, so that no final payment is missing.
-    pub async fn get_current_account(&self) -> Result<Account, PendingTransferError> {
-        loop {
-            let account = self.get_account().await?;
-            if account.freshness.withheld_reason.is_none() {
-                return Ok(account);
-            }
-            self.wait_for_next_poll(PendingTransferError::StalledNodes { min_height: account.height + 1 }).await?;
-        }
-    }
-
-    /// Waits until a node finalizes another block, and then for the delay bound. A node that was partitioned within
-    /// the last delay bound can pass; the guards of the rows cover that case.
-    pub async fn wait_for_propagation(&mut self) -> Result<(), PendingTransferError> {
-        self.min_height += 1;
-        self.poll_current_views().await?;
-        sleep(Duration::from_millis(self.client.genesis().parameters.delay_bound_ms)).await;
-        Ok(())
-    }
-
     /// Waits for the delay bound, and then for a final block above `min_height` and every node's tip.
     ///
     /// A partitioned node can still finalize the blocks up to its tip. Only a later one proves that the node was

@@ -7,13 +7,13 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use nilvara_api::{Event, Freshness, Reason, Status, TransferKind};
 use nilvara_client::{Client, NodeClient};
-use nilvara_types::{Amount, Asset, Genesis, ISSUED_ASSET_TAG, OpeningBalance, PublicKey};
+use nilvara_types::{Amount, Asset, Genesis, ISSUED_ASSET_TAG, OpeningBalance, PaymentId, PublicKey};
 use serde::Serialize;
 
-use crate::{ReferenceFormat, payment_file::create_csv_writer};
+use crate::{ReferenceFormat, payment_results::create_csv_writer};
 
 const MAX_STATEMENT_ROW_COUNT: usize = 5_000_000;
 /// The end of the year 9999, the last that RFC 3339 can express.
@@ -39,12 +39,14 @@ pub struct Statement {
 /// One fee, or one side of a transfer.
 struct Entry<'a> {
     kind: &'static str,
+    reason: Option<Reason>,
     asset: Asset,
     amount: Amount,
     /// The effect on the balance, which is 0 for a rejected transfer, and for an issuer in its own currency.
     change: i128,
     counterparty: Option<PublicKey>,
     reference: &'a str,
+    payment_id: Option<PaymentId>,
 }
 
 #[derive(Default, Serialize)]
@@ -62,6 +64,7 @@ struct StatementRow<'a> {
     reference: &'a str,
     risk: Option<f64>,
     transaction_id: &'a str,
+    payment_id: Option<PaymentId>,
 }
 
 impl Statement {
@@ -73,10 +76,6 @@ impl Statement {
     pub async fn read(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Result<Self> {
         let (genesis, account) = (client.genesis().clone(), client.get_account(&address).await?);
         let (from_height, to_height) = (1.max(*heights.start()), account.height.min(*heights.end()));
-        // Without an end, a statement claims only the blocks up to the final height.
-        if to_height < *heights.end() && *heights.end() != u64::MAX {
-            check_no_adopted_blocks(&account.freshness)?;
-        }
         ensure!(from_height <= to_height + 1, "from_height is {from_height}, but the statement ends at {to_height}");
         let read_balances = async |height| {
             let read_node = |node: NodeClient| async move {
@@ -122,11 +121,6 @@ impl Statement {
         })
     }
 
-    /// Fails if the statement is open, and a successor network has adopted later blocks.
-    pub fn check_adopted_blocks(&self) -> Result<()> {
-        if self.is_closed { Ok(()) } else { check_no_adopted_blocks(&self.freshness) }
-    }
-
     pub fn heights(&self) -> &RangeInclusive<u64> {
         &self.heights
     }
@@ -163,13 +157,14 @@ impl Statement {
                     time,
                     kind: entry.kind,
                     status: Some(event.status),
-                    reason: event.reason,
+                    reason: entry.reason,
                     amount: &self.genesis.get_currency(&entry.asset).format_amount(entry.amount),
                     counterparty: entry.counterparty,
                     reference: &format.format_reference(entry.reference),
                     // A node's own figure keeps falling below the network's bound, and would change the statement.
                     risk: Some(event.risk.risk.max(self.genesis.parameters.risk_bound)),
                     transaction_id,
+                    payment_id: entry.payment_id,
                     ..StatementRow::default()
                 };
                 write_row(&entry.asset, entry.change, row)?;
@@ -184,15 +179,6 @@ impl Statement {
         }
         Ok(writer.flush()?)
     }
-}
-
-fn check_no_adopted_blocks(freshness: &Freshness) -> Result<()> {
-    let Freshness { final_height, adopted_height: Some(adopted_height), .. } = freshness else { return Ok(()) };
-    bail!(
-        "a successor network has adopted the blocks up to height {adopted_height}, but this node's final height is \
-         {final_height}; end the statement with --to-height {final_height}, and take the later transfers from the \
-         successor's outcomes.csv"
-    )
 }
 
 pub fn format_timestamp(timestamp_ms: u64) -> String {
@@ -227,6 +213,11 @@ fn list_entries<'a>(genesis: &Genesis, address: PublicKey, event: &'a Event) -> 
             TransferKind::Transfer => ("outgoing", "incoming"),
             TransferKind::Exchange => ("exchange_outgoing", "exchange_incoming"),
         };
+        // The payments of a rejected batch can differ in their reasons.
+        let payment = event
+            .payments
+            .iter()
+            .find(|payment| event.reason.is_some() && Some(payment.payment_id) == transfer.payment_id);
         let sides = [
             (transfer.sender, debit_kind, -credit, Some(transfer.recipient)),
             (transfer.recipient, credit_kind, credit, Some(transfer.sender)),
@@ -234,6 +225,8 @@ fn list_entries<'a>(genesis: &Genesis, address: PublicKey, event: &'a Event) -> 
         for (_, kind, change, counterparty) in sides.into_iter().filter(|side| side.0 == address) {
             entries.push(Entry {
                 kind,
+                reason: payment.map_or(event.reason, |payment| payment.reason),
+                payment_id: transfer.payment_id,
                 asset: asset.clone(),
                 amount,
                 change,
@@ -242,9 +235,19 @@ fn list_entries<'a>(genesis: &Genesis, address: PublicKey, event: &'a Event) -> 
             });
         }
     }
-    if event.sender == address {
+    if event.fee_payer.unwrap_or(event.sender) == address {
         let (asset, change) = (Asset::NATIVE, -i128::from(event.fee));
-        entries.push(Entry { kind: "fee", asset, amount: event.fee, change, counterparty: None, reference: "" });
+        let counterparty = event.fee_payer.and(Some(event.sender));
+        entries.push(Entry {
+            kind: "fee",
+            reason: event.reason,
+            asset,
+            amount: event.fee,
+            change,
+            counterparty,
+            reference: "",
+            payment_id: None,
+        });
     }
     Ok(entries)
 }

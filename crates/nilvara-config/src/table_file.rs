@@ -83,19 +83,10 @@ impl TableRow<'_> {
         self.header.find_index(column).and_then(|index| self.reader.record.get(index)).unwrap_or_default().trim()
     }
 
-    pub fn is_comma_separated(&self) -> bool {
-        self.header.separator == b','
-    }
-
     /// Returns whether a column's name ends in another separator. A spreadsheet that splits at that one appends it to
     /// the shorter rows.
     pub fn has_padded_header(&self) -> bool {
         self.header.record.iter().any(|name| name.trim_end().ends_with([',', ';']))
-    }
-
-    pub fn is_quoted(&self, column: &str) -> bool {
-        let are_quoted = self.reader.check_quotes(usize::MAX).unwrap_or_default();
-        self.header.find_index(column).is_some_and(|index| are_quoted.get(index) == Some(&true))
     }
 
     /// Parses the cell of `column`. The error names the column and the value.
@@ -104,9 +95,10 @@ impl TableRow<'_> {
         text.parse().map_err(|error| format!("{column} is {text:?}: {error}"))
     }
 
-    /// Returns whether the file ends in the cell of `column`, without a closing quotation mark or a line break.
+    /// Returns whether the file ends without a line break before the cell of `column`, or in it without a closing quotation
+    /// mark.
     pub fn may_be_truncated(&self, column: &str) -> bool {
-        self.reader.is_unterminated() && self.header.find_index(column) == Some(self.reader.record.len() - 1)
+        self.header.find_index(column).is_some_and(|index| index >= self.reader.count_complete_cells())
     }
 
     /// Like [`Self::get_text`], but reads the comma after the amount as a part of it, which shifts all later cells left.

@@ -46,8 +46,13 @@ impl<'a> RowReader<'a> {
         }
     }
 
-    pub fn is_unterminated(&self) -> bool {
-        !self.row_text.ends_with(['\n', '"'])
+    /// Returns the number of cells that no continuation of the text can change. After a line break, that includes absent ones.
+    pub fn count_complete_cells(&self) -> usize {
+        match self.row_text.chars().next_back() {
+            Some('\n') => usize::MAX,
+            Some('"') if !self.record.iter().next_back().is_some_and(|cell| cell.ends_with('"')) => self.record.len(),
+            _ => self.record.len() - 1,
+        }
     }
 
     /// Returns whether each cell is quoted. `min_cell_count` is the number of cells in the shortest valid row.

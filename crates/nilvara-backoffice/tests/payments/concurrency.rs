@@ -1,122 +1,226 @@
-//! A run beside transactions that it has not read.
+//! A run beside other runs and transfers, and after its own interruption.
 
-use nilvara_api::Reason;
-use nilvara_backoffice::ContradictionError;
-use nilvara_client::Wallet;
-use nilvara_types::{Guard, Operation};
+use nilvara_backoffice::{RowErrors, UncertainRows};
+use nilvara_types::{PAYMENT_WINDOW_HEIGHTS, PendingReason};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
-#[tokio::test]
-async fn row_and_an_unseen_batch_or_draft_settle_once_in_either_order() {
-    for (is_draft, is_row_first) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (node, key) = (TestNode::start(), derive_account_key(0));
-        let client = create_client(&[&node]);
-        let transfers =
-            [create_transfer(1, 1), Transfer { reference: "inv-0".into(), ..create_transfer(FIRST_RECIPIENT, 100) }];
-        let unseen = if is_draft {
-            let operations = transfers.map(Operation::Transfer).into();
-            let mut draft = client.prepare_draft(key.address(), operations, Duration::from_secs(9_999)).await.unwrap();
-            draft.add_signature(&key).unwrap();
-            vec![draft.to_transaction().unwrap()]
-        } else {
-            Wallet::open(client.clone(), key, 0).await.unwrap().sign_transfers(&transfers, 2).await.unwrap()
-        };
-        let mut run = prepare_run(&[&node], &format_rows(0..2)).await.unwrap();
-        if !is_row_first {
-            node.finalize_transactions(&unseen);
+/// Ends `run` once it has signed every unpaid row, and returns its transactions, which `node` has lost.
+async fn kill_run(node: &TestNode, mut run: PaymentRun) -> Vec<Transaction> {
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    node.set_submit_hook(move |transaction| sender.send(transaction.clone()).is_ok().then_some(Ok(())));
+    let mut unsigned_ids =
+        std::collections::HashSet::<_>::from_iter(run.file().list_rows(RowStatus::Unpaid).map(|row| row.id));
+    let (mut transactions, mut settlement) = (Vec::new(), std::pin::pin!(run.settle_rows(|_| {})));
+    while !unsigned_ids.is_empty() {
+        tokio::select! {
+            result = &mut settlement => panic!("the run has ended without a block: {result:?}"),
+            Some(transaction) = receiver.recv() => {
+                for payment in &transaction.as_batch().unwrap().payments {
+                    unsigned_ids.remove(&payment.id);
+                }
+                transactions.push(transaction);
+            }
         }
-        assert_eq!(settle_run(&node, &mut run).await, if is_row_first { [2, 0, 0] } else { [1, 1, 0] });
-        let outcomes = node.finalize_until(client.settle_transactions(&unseen, WaitOptions::default(), |_| {})).await;
-        assert_eq!(outcomes.unwrap()[0].reason, is_row_first.then_some(Reason::GuardConflict));
-        assert_paid_once(&node, 2).await;
+    }
+    transactions
+}
+
+/// Each run signs a different subset of the rows and is killed. Any of its transactions arrives at any later time.
+#[tokio::test]
+async fn delayed_transactions_of_killed_runs_pay_no_row_twice() {
+    const ROW_COUNT: u64 = 600;
+    for seed in 0..3 {
+        let (node, mut random, mut signed) = (start_node(), ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        let mut indexes: Vec<_> = (0..ROW_COUNT).collect();
+        let deliver_transactions = async |transactions: &[Transaction]| {
+            submit_transactions(&node, transactions).await;
+            node.finalize_mempool();
+        };
+        for _ in 0..8 {
+            indexes.shuffle(&mut random);
+            let rows = format_rows(indexes[..random.random_range(1..indexes.len())].to_vec());
+            signed.extend(kill_run(&node, prepare_run(&node, &rows).await.unwrap()).await);
+            signed.shuffle(&mut random);
+            deliver_transactions(&signed[..signed.len() / 10]).await;
+        }
+        let mut run = prepare_run(&node, &format_rows(indexes)).await.unwrap();
+        deliver_transactions(&signed[..signed.len() / 3]).await;
+        let [paid_count, already_paid_count, _] = settle_run(&node, &mut run).await;
+        assert!(paid_count > 0 && already_paid_count > 0 && paid_count + already_paid_count == ROW_COUNT as usize);
+        deliver_transactions(&signed).await;
+        assert_paid_once(&node, ROW_COUNT).await;
     }
 }
 
 #[tokio::test]
-async fn clean_and_damaged_copies_that_run_together_pay_once() {
-    let pairs = [["März", "Mrz"], ["März", "M‰rz"], ["счёт 7", "СЃС‡С‘С‚ 7"]];
-    for [first, second] in pairs.into_iter().flat_map(|[clean, damaged]| [[clean, damaged], [damaged, clean]]) {
-        let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
-        let mut run = prepare_run(&[&node], &format!("{recipient},USD,1,{second}")).await.unwrap();
-        assert_eq!(pay_rows(&node, &format!("{recipient},USD,1,{first}")).await, [1, 0, 0]);
-        let error = node.finalize_until(run.settle_payments(WaitOptions::default(), |_, _| {})).await.unwrap_err();
-        assert!(error.is::<ContradictionError>() && error.to_string().contains("text encoding"), "{error}");
+async fn rerun_after_a_timeout_pays_only_the_added_rows() {
+    let node = start_node();
+    let mut run = prepare_run_with(&[&node], &format_rows(0..5), create_options_with_timeout(500)).await.unwrap();
+    assert!(run.settle_rows(|_| {}).await.is_err());
+    assert_eq!(run.file().count_rows(RowStatus::Pending), 5);
+    pay_rows(&node, &format_rows((0..5).rev())).await;
+    assert_eq!(pay_rows(&node, &format_rows(0..7)).await, [2, 5, 0]);
+    assert_paid_once(&node, 7).await;
+}
+
+#[tokio::test]
+async fn lagging_and_pruned_nodes_hide_no_payment() {
+    let (node, lagging_node, rows) = (start_node(), start_node(), format_rows(0..3));
+    node.finalize_transactions(&kill_run(&node, prepare_run(&node, &rows).await.unwrap()).await);
+    submit_transactions(&node, &kill_run(&lagging_node, prepare_run(&lagging_node, &rows).await.unwrap()).await).await;
+    for _ in 2..EPOCH_LENGTH {
+        node.finalize_mempool();
+    }
+    assert_paid_once(&node, 3).await;
+
+    lagging_node.install_snapshot(&node);
+    assert_refused(prepare_run(&lagging_node, &rows).await, "--from-height");
+    let run = prepare_run_with(&[&lagging_node, &node], &rows, create_options()).await.unwrap();
+    assert_eq!(run.file().count_rows(RowStatus::AlreadyPaid), 3);
+    let options = RunOptions { from_height: Some(EPOCH_LENGTH + 1), ..create_options() };
+    for expected in [[1, 0, 0], [0, 1, 0]] {
+        let mut run = prepare_run_with(&[&lagging_node], &format_rows(3..4), options).await.unwrap();
+        assert_eq!(settle_run(&lagging_node, &mut run).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn pending_transfers_are_awaited() {
+    let node = start_node();
+    // Row 0 settles, and row 1 is rejected.
+    let transfers = [create_row_transfer(0), Transfer { amount: u64::MAX, ..create_row_transfer(1) }];
+    let transactions =
+        Vec::from_iter((0..).zip(transfers).map(|(index, transfer)| node.sign_transfer(0, index, transfer)));
+    submit_transactions(&node, &transactions).await;
+    let run = prepare_run_with(&[&node], &format_rows(0..2), create_options_with_timeout(300)).await;
+    assert!(run.is_err_and(|error| error.is::<UncertainRows>()));
+    let finalize_transfers = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        node.finalize_transactions(&transactions);
+    };
+    let rows = format_rows(0..2);
+    let mut run = tokio::join!(prepare_run(&node, &rows), finalize_transfers).0.unwrap();
+    assert_eq!(settle_run(&node, &mut run).await, [1, 1, 0]);
+    assert!(run.file().rows().iter().all(|row| row.result.risk.is_some()));
+    assert_paid_once(&node, 2).await;
+}
+
+#[tokio::test]
+async fn pending_row_with_another_key_is_awaited_and_an_unrelated_one_is_not() {
+    for [first_key, second_key] in [["a", ""], ["", "a"], ["a", "b"]] {
+        let node = start_node();
+        let run = prepare_run(&node, &format!("@,USD,1,INV-1,{first_key}\n")).await.unwrap();
+        submit_transactions(&node, &kill_run(&node, run).await).await;
+        let prepare_row = async |reference| {
+            prepare_run_with(&[&node], &format!("@,USD,1,{reference},{second_key}\n"), create_options_with_timeout(0))
+                .await
+        };
+        assert_refused(prepare_row("INV-1").await, "no outcome yet");
+        assert!(prepare_row("INV-2").await.is_ok());
+    }
+}
+
+#[tokio::test]
+async fn transfer_that_is_still_propagating_is_recognized_by_default() {
+    let (node, rows) = (start_node(), format_rows(0..1));
+    let deliver_transfer = async {
+        tokio::time::sleep(Duration::from_millis(node.genesis().parameters.delay_bound_ms / 2)).await;
+        node.finalize_transactions(&[node.sign_transfer(0, 0, create_row_transfer(0))]);
+    };
+    let nodes = [&node];
+    let preparation = node.finalize_until(prepare_run_with(&nodes, &rows, RunOptions::default()));
+    let run = tokio::join!(deliver_transfer, preparation).1.unwrap();
+    assert_eq!(run.file().count_rows(RowStatus::AlreadyPaid), 1);
+}
+
+#[tokio::test]
+async fn state_of_a_partitioned_node_is_not_trusted() {
+    let (node, rows) = (start_node(), format_rows(0..1));
+    let options = RunOptions { skips_propagation: false, ..create_options_with_timeout(300) };
+    assert!(prepare_run_with(&[&node], &rows, options).await.is_err_and(|error| error.is::<UncertainRows>()));
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    let run = prepare_run_with(&[&node], &rows, create_options_with_timeout(300)).await;
+    assert!(run.is_err_and(|error| error.is::<UncertainRows>()));
+}
+
+#[tokio::test]
+async fn concurrent_runs_with_one_identity_pay_it_once() {
+    for ([first, second], is_same_payment) in [
+        (["1,INV-1", "1,inv-1"], true),
+        (["1,INV-1,a", "1,INV-1,a"], true),
+        (["1,INV-1", "2,INV-1"], false),
+        (["1,INV-1,a", "1,INV-2,a"], false),
+    ] {
+        let node = start_node();
+        let mut run = prepare_run(&node, &format!("@,USD,{second}\n")).await.unwrap();
+        assert_eq!(pay_rows(&node, &format!("@,USD,{first}\n")).await, [1, 0, 0]);
+        let result = node.finalize_until(run.settle_rows(|_| {})).await;
+        assert_eq!(result.err().map(|error| error.is::<RowErrors>()), (!is_same_payment).then_some(true), "{second}");
+        assert_eq!(run.file().count_rows(RowStatus::AlreadyPaid), usize::from(is_same_payment));
         assert_paid_once(&node, 1).await;
     }
 }
 
 #[tokio::test]
-async fn rows_of_one_run_with_one_exclusive_lock_settle_in_one_block() {
-    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
-    let rows: String = (0..50).map(|index| format!("{recipient},USD,0.02,März {index}\n")).collect();
-    node.finalize_transactions(&prepare_run(&[&node], &rows).await.unwrap().sign_round().await.unwrap().0);
-    assert_paid_once(&node, 1).await;
+async fn run_that_was_suspended_beyond_the_window_checks_its_references_again() {
+    let node = start_node();
+    let mut run = prepare_run(&node, &format_rows(0..2)).await.unwrap();
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_row_transfer(0))]);
+    for _ in 0..PAYMENT_WINDOW_HEIGHTS {
+        node.finalize_mempool();
+    }
+    assert_eq!(settle_run(&node, &mut run).await, [1, 1, 0]);
+    assert_paid_once(&node, 2).await;
 }
 
 #[tokio::test]
-async fn run_does_not_sign_a_cancelled_row_again() {
-    let (node, key) = (TestNode::start(), derive_account_key(0));
-    let mut run = prepare_run(&[&node], &format_rows(0..2)).await.unwrap();
-    let lane = nilvara_client::PaymentKey::from_transfer(&run.file().payments()[1].transfer).compute_lane();
-    let body = TransactionBody::create_cancellation(key.address(), lane, 0, node.genesis().operation_fee);
-    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
+async fn cancelled_row_stays_unpaid_in_a_running_run_and_in_every_copy_of_its_file() {
+    let node = start_node();
+    let mut run = prepare_run(&node, &format_rows(0..2)).await.unwrap();
+    node.finalize_transactions(&[sign_action(&node, run.file().rows()[1].id, Action::Cancel).await]);
     assert_eq!(settle_run(&node, &mut run).await, [1, 0, 0]);
-    assert_eq!(run.file().payments()[1].result.status, PaymentStatus::Cancelled);
-    let account = create_client(&[&node]).get_account(&derive_address(FIRST_RECIPIENT + 1)).await.unwrap();
-    assert_eq!(account.balances["USD"], 0);
+    assert_eq!(run.file().rows()[1].result.status, RowStatus::Cancelled);
+    let from_height = Some(node.finalize_mempool().block.height());
+    let options = RunOptions { ignores_cancellations: true, from_height, ..create_options() };
+    let mut copy = prepare_run_with(&[&node], &format_rows(0..3).replace("INV-1", "inv-1"), options).await.unwrap();
+    node.finalize_until(copy.settle_rows(|_| {})).await.unwrap();
+    let statuses = Vec::from_iter(copy.file().rows().iter().map(|row| row.result.status));
+    assert_eq!(statuses, [RowStatus::AlreadyPaid, RowStatus::Cancelled, RowStatus::Paid]);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT + 1).await, 0);
 }
 
 #[tokio::test]
 async fn row_is_not_rejected_while_a_copy_of_its_file_pays_it() {
     for (is_copy_final, has_further_blocks, expected) in [
-        (true, true, PaymentStatus::AlreadyPaid),
-        (false, true, PaymentStatus::AlreadyPaid),
-        (false, false, PaymentStatus::Pending),
+        (true, true, RowStatus::AlreadyPaid),
+        (false, true, RowStatus::AlreadyPaid),
+        (false, false, RowStatus::Pending),
     ] {
-        let node = TestNode::start();
-        let (client, mut run) = (create_client(&[&node]), prepare_run(&[&node], &format_rows(0..1)).await.unwrap());
+        let node = start_node();
+        let options = create_options_with_timeout(if has_further_blocks { 300_000 } else { 5_000 });
+        let mut run = prepare_run_with(&[&node], &format_rows(0..1), options).await.unwrap();
+        let (client, id) = (create_client(&[&node]), run.file().rows()[0].id);
         node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE))]);
-        let timeout = Duration::from_secs(if has_further_blocks { 300 } else { 5 });
-        let mut settlement = Box::pin(run.settle_payments(WaitOptions { timeout, max_risk: None }, |_, _| {}));
-        let wait_for_submission =
-            async { while client.get_account(&derive_address(0)).await.unwrap().lanes.len() < 2 {} };
+        let mut settlement = Box::pin(run.settle_rows(|_| {}));
+        let find_attempt =
+            async || client.look_up_payments(&derive_address(0), &[id], None).await.unwrap().results[0].transaction_id;
         tokio::select! {
             result = &mut settlement => panic!("the run has ended before its transaction's block: {result:?}"),
-            () = wait_for_submission => {}
+            () = async { while find_attempt().await.is_none() {} } => {}
         }
         // The run is suspended while its transaction is rejected, the funds return, and the copy starts.
-        node.finalize_mempool();
+        while node.finalize_mempool().payload.is_empty() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         node.finalize_transactions(&[node.sign_transfer(1, 0, create_transfer(0, 100))]);
-        let copy = prepare_run(&[&node], &format_rows(0..1)).await.unwrap().sign_round().await.unwrap().0;
-        assert_eq!(copy[0].body().sequence, 1);
-        client.submit_transactions(&copy, Duration::from_secs(60)).await.unwrap();
+        submit_transactions(&node, &[sign_action(&node, id, Action::Transfer(create_row_transfer(0))).await]).await;
         if is_copy_final {
             node.finalize_mempool();
         }
         let result = if has_further_blocks { node.finalize_until(settlement).await } else { settlement.await };
-        assert_eq!((run.file().payments()[0].result.status, result.is_ok()), (expected, has_further_blocks));
+        assert_eq!((run.file().rows()[0].result.status, result.is_ok()), (expected, has_further_blocks));
     }
-}
-
-#[tokio::test]
-async fn row_that_reaches_the_limit_of_guard_conflicts_stays_pending() {
-    let (node, key) = (TestNode::start(), derive_account_key(0));
-    let mut run = prepare_run(&[&node], &format_rows(0..1)).await.unwrap();
-    let lock = nilvara_client::PaymentKey::from_transfer(&run.file().payments()[0].transfer).compute_lock(false);
-    let finalize_rivals = async {
-        for sequence in 0.. {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-            let mut body = node.sign_transfer(0, sequence, create_transfer(1, 1)).body().clone();
-            body.operations.push(Operation::Guard(Guard { locks: vec![lock], ..Guard::default() }));
-            node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
-            node.finalize_mempool();
-        }
-    };
-    let result = tokio::select! {
-        result = run.settle_payments(WaitOptions::default(), |_, _| {}) => result,
-        () = finalize_rivals => unreachable!(),
-    };
-    assert_eq!(run.file().payments()[0].result.status, PaymentStatus::Pending);
-    assert!(result.unwrap_err().to_string().contains("16 guard conflicts"));
 }

@@ -1,114 +1,96 @@
-//! Files that end inside their last reference.
+//! Files that end without a line break.
 
 use super::*;
 
-/// Returns a row with the reference `INV-123`, and its copy that ends after `INV-12`.
-fn format_copies() -> [String; 2] {
-    ["INV-123\n", "INV-12"].map(|end| format!("{},USD,1.00,{end}", derive_address(FIRST_RECIPIENT)))
+fn state_totals(totals: &[&str]) -> FileOptions {
+    FileOptions { totals: totals.iter().map(|&total| total.into()).collect(), ..FileOptions::default() }
 }
 
 #[tokio::test]
-async fn file_that_is_truncated_inside_its_last_reference_does_not_pay_the_row_twice() {
-    let [complete, truncated] = format_copies();
-    for (first, second) in [(&truncated, &complete), (&complete, &truncated)] {
-        let node = TestNode::start();
-        let mut concurrent_run = prepare_run(&[&node], second).await.unwrap();
-        assert_eq!(pay_rows(&node, first).await, [1, 0, 0]);
-        assert!(get_error(&node, second).await.contains("may be truncated"));
-        let result = node.finalize_until(concurrent_run.settle_payments(WaitOptions::default(), |_, _| {})).await;
-        assert!(result.unwrap_err().to_string().contains("may be truncated"));
-        assert_eq!(pay_rows(&node, first).await, [0, 1, 0]);
-        assert_paid_once(&node, 1).await;
-        assert_eq!(pay_rows(&node, &format!("{complete}{truncated}")).await, [1, 1, 0]);
-    }
-}
-
-#[tokio::test]
-async fn reference_before_a_line_break_is_complete() {
-    let [longer, shorter] = format_copies();
-    let [longer, shorter] = [longer.trim_end(), &format!("{shorter}\n")];
-    for files in [[shorter, longer], [longer, shorter]] {
-        let node = TestNode::start();
-        for rows in files {
-            assert_eq!(pay_rows(&node, rows).await, [1, 0, 0]);
+async fn no_prefix_of_a_row_is_accepted_as_another_payment() {
+    let (node, options, issuer) = (start_node(), FileOptions::default(), derive_address(0));
+    for (header, row) in [
+        ("recipient,asset,amount,reference", "@,USD,1.00,INV-123"),
+        ("recipient,asset,amount,reference", "@,USD,1.00,\"INV-123\""),
+        ("recipient,asset,amount,reference,note,idempotency_key", "@,USD,1.00,INV-1,\"rent\",order-12"),
+        ("recipient,reference,asset,amount", "@,INV-1,USD,1.250.000"),
+        ("recipient,reference,asset,amount", "@,INV-1,USD,1.250.000.000"),
+        ("recipient,reference,asset,amount", "@,INV-1,USD,1250.55"),
+        ("recipient,reference,asset,amount", "@,INV-1,NIL,0.123456"),
+        ("recipient;reference;asset;amount", "@;INV-1;USD;12.500,00"),
+        ("recipient;reference;asset;amount", "@;INV-1;USD;$1,250,000.25"),
+        ("recipient;reference;asset;amount", "@;INV-1;EUR;1 250 000,5 €"),
+        ("recipient,reference,amount,asset", &format!("@,INV-1,1.00,USD:{issuer}")),
+    ] {
+        let read_payment = async |row: &str| {
+            let run = prepare_file(&node, &format!("{header}\n{row}"), &options).await.ok()?;
+            run.file().rows().first().map(|row| (row.id, row.transfer.clone()))
+        };
+        let expected = read_payment(&format!("{row}\n")).await.expect(row);
+        for (length, _) in row.char_indices() {
+            assert!(read_payment(&row[..length]).await.is_none_or(|payment| payment == expected), "{}", &row[..length]);
         }
     }
 }
 
 #[tokio::test]
-async fn successor_recognizes_a_truncated_row_of_its_predecessor() {
-    let (node, [complete, truncated]) = (TestNode::start(), format_copies());
-    node.finalize_transactions(&prepare_run(&[&node], &truncated).await.unwrap().sign_round().await.unwrap().0);
-    for old_node in [&node, &TestNode::start()] {
-        let (read_history, successor) = replace_network(&node, old_node).await;
-        let predecessors = Predecessors { histories: vec![read_history()], allows_missing_history: false };
-        let run = prepare_successor_run(&[&successor], &complete, create_scope(), &predecessors).await;
-        assert!(run.is_err_and(|error| error.to_string().contains("may be truncated")));
+async fn complete_last_cell_needs_no_line_break() {
+    let (node, options) = (start_node(), FileOptions::default());
+    let amounts = ["0.50", "1000.00", "1,000.00", "12.50 USD", "\"12\""];
+    let mut contents = Vec::from(amounts.map(|amount| format!("recipient;reference;asset;amount\n@;a;USD;{amount}")));
+    let others = [
+        "recipient,asset,amount,reference\n@,USD,1,\"INV-1\"",
+        "recipient,asset,amount,reference,note\n@,USD,1,INV-1,any",
+        "reference,asset,amount,recipient\nINV-1,USD,1,@",
+    ];
+    contents.extend(others.map(Into::into));
+    for content in contents {
+        assert!(prepare_file(&node, &content, &options).await.is_ok(), "{content}");
     }
 }
 
 #[tokio::test]
-async fn truncated_reference_is_recognized_in_an_equivalent_spelling() {
-    for references in [
-        ["0012", "123\n"],
-        ["00", "123\n"],
-        ["00123\n", "12"],
-        ["inv-12", "INV-123\n"],
-        ["Zürich 1", "Zu\u{308}rich 12\n"],
-        ["Zu", "Zürich\n"],
-        ["ΛΟΓΑΡΙΑΣ", "λογαριασμος\n"],
+async fn total_confirms_an_amount_an_asset_or_a_keyed_row() {
+    let node = start_node();
+    for content in [
+        "recipient,reference,asset,amount\n@,a,USD,1.25",
+        "recipient,reference,amount,asset\n@,a,1.25,USD",
+        "idempotency_key,recipient,asset,amount,reference\norder-1,@,USD,1.25,a",
+        "recipient,asset,amount,reference,idempotency_key\n@,USD,1.25,a,order-1",
     ] {
-        let node = TestNode::start();
-        let [first, second] = references.map(|end| format!("{},USD,1.00,{end}", derive_address(FIRST_RECIPIENT)));
-        assert_eq!(pay_rows(&node, &first).await, [1, 0, 0]);
-        assert!(get_error(&node, &second).await.contains("may be truncated"), "{references:?}");
+        assert_refused(prepare_file(&node, content, &state_totals(&[])).await, "add a line break or pass --total");
+        assert!(prepare_file(&node, content, &state_totals(&["USD=1.25"])).await.is_ok(), "{content}");
+    }
+    for content in [
+        "recipient,asset,amount,reference\n@,USD,1.25,INV-1",
+        "recipient,asset,amount,reference,value_date\n@,USD,1.25,a,",
+    ] {
+        assert_refused(prepare_file(&node, content, &state_totals(&["USD=1.25"])).await, "may be truncated");
     }
 }
 
 #[tokio::test]
-async fn last_asset_that_starts_the_name_of_another_currency_needs_a_line_break() {
-    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
-    let prepare_assets = async |assets: &[(u8, &str)]| {
-        let rows = assets.iter().map(|(index, asset)| format!("\n{},INV-{index},1.00,{asset}", derive_address(1)));
-        std::fs::write(&file, format!("recipient,reference,amount,asset{}", String::from_iter(rows))).unwrap();
-        reruns::prepare_file(&node, file.path(), &Predecessors::default()).await
-    };
-    let is_refused = |run: Result<PaymentRun>| run.is_err_and(|error| error.to_string().contains("may be truncated"));
-    let issued = format!("USD:{}", derive_address(0));
-    assert!(is_refused(prepare_assets(&[(2, "USD")]).await), "the row may be a truncated first issue");
-    assert!(is_refused(prepare_assets(&[(1, &issued), (2, "USD")]).await));
-    assert_eq!(settle_run(&node, &mut prepare_assets(&[(1, &issued)]).await.unwrap()).await, [1, 0, 0]);
-    assert!(is_refused(prepare_assets(&[(2, "USD")]).await));
-    assert!(prepare_assets(&[(2, "\"USD\"")]).await.is_ok());
-    assert_eq!(settle_run(&node, &mut prepare_assets(&[(2, "USD\n")]).await.unwrap()).await, [1, 0, 0]);
-    assert!(prepare_assets(&[(2, "USD")]).await.is_ok(), "a paid row sends nothing");
+async fn totals_must_match_in_every_asset() {
+    let (node, content) = (start_node(), format!("{HEADER}@,USD,1.25,a\n@,USD,1000,b\n@,EUR,2,c\n"));
+    for (totals, expected) in [
+        (&["USD=1001.26", "EUR=2"][..], "the rows add up to 1001.25 USD, but --total states 1001.26"),
+        (&["USD=1001.25"], "2.00 EUR, but --total states 0.00"),
+        (&["USD=1001.25", "EUR=2", "NIL=1"], "0.000000 NIL"),
+        (&["USD=1", "usd=1001.25"], "twice"),
+        (&["1001.25"], "expected ASSET=AMOUNT"),
+    ] {
+        assert_refused(prepare_file(&node, &content, &state_totals(totals)).await, expected);
+    }
+    assert!(prepare_file(&node, &content, &state_totals(&["EUR=2", "USD=1,001.25"])).await.is_ok());
 }
 
 #[tokio::test]
-async fn truncated_row_is_recognized_without_the_other_rows_of_its_file_and_at_the_same_width() {
-    for [previous, truncated, complete] in [["INV-9", "INV-1", "INV-10"], ["0999", "0123", "1234"]] {
-        let (node, start) = (TestNode::start(), format!("{},USD,1.00", derive_address(FIRST_RECIPIENT)));
-        assert_eq!(pay_rows(&node, &format!("{start},{previous}\n{start},{truncated}")).await, [2, 0, 0]);
-        assert!(get_error(&node, &format!("{start},{complete}\n")).await.contains("may be truncated"));
+async fn paid_row_needs_no_line_break_and_blocks_no_longer_reference() {
+    for [shorter, longer] in [["INV-1", "INV-10"], ["12", "125"]] {
+        let (node, row) = (start_node(), format!("@,USD,1,{shorter}"));
+        assert_refused(prepare_run(&node, &row).await, "may be truncated in the reference");
+        assert_eq!(pay_rows(&node, &format!("{row}\n")).await, [1, 0, 0]);
+        assert_eq!(pay_rows(&node, &row).await, [0, 1, 0]);
+        assert_eq!(pay_rows(&node, &format!("@,USD,1,{longer}\n")).await, [1, 0, 0]);
     }
-}
-
-#[tokio::test]
-async fn last_amount_that_can_end_inside_a_thousands_group_needs_a_line_break() {
-    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
-    let prepare_amounts = async |amounts: &[&str]| {
-        let format_row = |(index, amount)| format!("\n{};INV-{index};USD;{amount}", derive_address(FIRST_RECIPIENT));
-        let rows = String::from_iter(amounts.iter().enumerate().map(format_row));
-        std::fs::write(&file, format!("recipient;reference;asset;amount{rows}")).unwrap();
-        reruns::prepare_file(&node, file.path(), &Predecessors::default()).await
-    };
-    for amounts in [&["12.50"][..], &["1,25"], &["$1,25"], &["7,00", "12.50"], &["7", "12.50"]] {
-        let run = prepare_amounts(amounts).await;
-        assert!(run.is_err_and(|error| error.to_string().contains("may be truncated")), "{amounts:?}");
-    }
-    for amounts in [&["0.50"][..], &["1000.00"], &["1,000.00"], &["12.50 USD"], &["7.00", "7", "12.50"]] {
-        assert!(prepare_amounts(amounts).await.is_ok(), "{amounts:?}");
-    }
-    assert_eq!(settle_run(&node, &mut prepare_amounts(&["12.50\n"]).await.unwrap()).await, [1, 0, 0]);
-    assert!(prepare_amounts(&["12.50"]).await.is_ok(), "a paid row sends nothing");
 }

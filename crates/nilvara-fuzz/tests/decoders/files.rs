@@ -65,7 +65,7 @@ fn mutated_csv_files_cause_no_panic() {
         read_balances_table(path, Default::default(), &genesis).is_ok()
     });
     fuzz_file("payment table", Format::Text, &samples, |path| {
-        PaymentFile::read(path, Default::default(), &genesis).is_ok()
+        PaymentFile::read(path, &Default::default(), &genesis).is_ok()
     });
 }
 

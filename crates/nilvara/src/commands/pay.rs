@@ -8,11 +8,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use jiff::tz::TimeZone;
 use nilvara_backoffice::{
-    ChecksummedFile, ContradictionError, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PendingTransferError,
-    PredecessorHistory, Predecessors,
+    FileOptions, PaymentFile, PaymentRun, RowErrors, RowStatus, RunOptions, UncertainRows, sum_amounts,
 };
-use nilvara_client::get_default_state_directory;
 use nilvara_config::{TextEncoding, read_key_file};
 use nilvara_types::Genesis;
 use serde_json::json;
@@ -25,11 +24,14 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-#[command(after_help = "A recipient, an asset and a reference identify a payment. Repeating the command pays \
-    only the rows that the ledger lacks.\n\
-    Exit codes: 0 all rows are paid, 1 invalid input, or rejected or cancelled rows, 3 outcome unknown.")]
+#[command(
+    after_help = "A row's idempotency_key identifies its payment, or else its recipient, asset and reference. Repeating \
+    the command pays only the rows that the ledger lacks.\n\
+    Exit codes: 0 all rows are paid, 1 invalid input, or rejected or cancelled rows, 3 outcome unknown."
+)]
 pub struct Arguments {
-    /// A CSV file with the columns recipient, asset, amount (in major units), reference and (optional) idempotency_key.
+    /// A CSV file with the columns recipient, asset, amount (in major units), reference and, optionally,
+    /// idempotency_key and value_date.
     #[arg(value_name = "FILE")]
     payments_file: PathBuf,
     /// The sender's key file.
@@ -38,30 +40,34 @@ pub struct Arguments {
     /// The encoding of the file, such as windows-1252.
     #[arg(long, default_value = "utf-8")]
     encoding: TextEncoding,
+    /// Refuses the file unless its rows in each asset add up to this, as in USD=1250.50. Repeat it for each asset.
+    #[arg(long = "total", value_name = "ASSET=AMOUNT")]
+    totals: Vec<String>,
+    /// The time zone of value dates, such as Europe/Zurich.
+    #[arg(long, value_name = "NAME", value_parser = TimeZone::get, default_value = "UTC")]
+    time_zone: TimeZone,
     /// Checks the file, the history and the balances, and sends nothing.
     #[arg(long)]
     dry_run: bool,
     /// Receives the result of each row. Default: FILE with the extension results.csv, or none for a dry run.
     #[arg(long = "results", value_name = "FILE")]
     results_file: Option<PathBuf>,
-    /// Ignores the history below this height, as a pruned node requires. A row that was paid below it is paid again.
-    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
-    from_height: u64,
-    /// Neither reads, awaits nor excludes the sender's other transfers, which saves 2 s, more on a busy account, and
-    /// rejects none of them. Off because `transfer` or an SDK can then pay a row too. Use it if they never pay these
-    /// rows. See journal/bulk-payments.md.
+    /// Accepts nodes that lack the history below this height, or that of a replaced network. A row that was paid there can
+    /// be paid again.
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u64>,
+    /// Pays a row with an idempotency_key although its recipient, asset and reference were paid without that key. Off
+    /// because a row whose key has changed is then paid again. Use it if references recur. See journal/row-identity.md.
+    #[arg(long)]
+    allow_repeated_references: bool,
+    /// Does not wait for the sender's other transfers to reach the nodes, which saves 2 s. Off because `transfer` or an SDK
+    /// may just have sent a row. Use it if they never pay these rows. See journal/row-identity.md.
     #[arg(long)]
     ignore_other_transfers: bool,
-    /// Also pays the rows that were cancelled before this run. Off because a repeated run would undo a cancellation.
+    /// Pays the rows that an earlier release may have cancelled. Off because it can undo such a cancellation. Use it once
+    /// the file lacks those rows. A cancelled payment id is never paid. See journal/row-identity.md.
     #[arg(long)]
     ignore_cancellations: bool,
-    /// On a successor network: the sender's file from `successor history`, once for each replaced network.
-    #[arg(long = "predecessor-history", value_name = "FILE")]
-    predecessor_files: Vec<PathBuf>,
-    /// Runs on a successor network without every --predecessor-history. Off because a row that was paid on a replaced
-    /// network is then paid again. Use it if all rows are newer. See journal/successor-network.md.
-    #[arg(long)]
-    allow_missing_predecessor: bool,
     #[command(flatten)]
     references: ReferenceArguments,
     #[command(flatten)]
@@ -72,7 +78,7 @@ pub struct Arguments {
     output: Output,
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main(worker_threads = 4)]
 pub async fn run(mut arguments: Arguments) -> Result<()> {
     if !arguments.dry_run {
         arguments.results_file.get_or_insert(arguments.payments_file.with_extension("results.csv"));
@@ -81,41 +87,31 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let results_file = arguments.results_file.as_deref().map(check_results_file).transpose()?;
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
-    let file = PaymentFile::read(&arguments.payments_file, arguments.encoding, client.genesis())
-        .context("nothing was sent")?
-        .with_state_directory(&get_default_state_directory());
-    let file = if arguments.ignore_cancellations { file.ignore_cancellations() } else { file };
-    let predecessors = Predecessors {
-        histories: (arguments.predecessor_files.iter().map(|path| PredecessorHistory::read_file(path)))
-            .collect::<Result<_>>()?,
-        allows_missing_history: arguments.allow_missing_predecessor,
+    let file_options = FileOptions {
+        encoding: arguments.encoding,
+        time_zone: arguments.time_zone.clone(),
+        totals: arguments.totals.clone(),
     };
+    let file =
+        PaymentFile::read(&arguments.payments_file, &file_options, client.genesis()).context("nothing was sent")?;
 
-    let progress_bar = ProgressBar::new(file.payments().len() as u64)
-        .with_style(ProgressStyle::with_template("{elapsed:>3} {wide_bar} {human_pos}/{human_len} final, {msg}")?)
+    let progress_bar = ProgressBar::new(file.rows().len() as u64)
+        .with_style(ProgressStyle::with_template("{elapsed:>3} {wide_bar} {human_pos}/{human_len} {msg}")?)
         .with_message("checking earlier and pending transfers")
         .with_finish(ProgressFinish::AndClear);
     progress_bar.enable_steady_tick(Duration::from_millis(200));
-    let scope = HistoryScope {
+    let options = RunOptions {
+        wait: arguments.wait.to_options(),
         from_height: arguments.from_height,
-        includes_other_lanes: !arguments.ignore_other_transfers,
-        awaits_propagation: !arguments.dry_run,
-        pending_timeout: arguments.wait.to_options().timeout,
+        allows_repeated_references: arguments.allow_repeated_references,
+        skips_propagation: arguments.dry_run || arguments.ignore_other_transfers,
+        ignores_cancellations: arguments.ignore_cancellations,
     };
-    let preparation = PaymentRun::prepare(client.clone(), key, file, scope, &predecessors);
-    let mut run = preparation
-        .await
-        .context("nothing was sent")
-        .map_err(|error| if error.is::<PendingTransferError>() { UnresolvedOutcome(error).into() } else { error })?;
-    let report_progress = |accepted_count, outcome_count| {
-        progress_bar.set_message(format!("{accepted_count} accepted"));
-        progress_bar.set_position(outcome_count as u64);
-    };
-    let settlement = if arguments.dry_run {
-        Ok(())
-    } else {
-        run.settle_payments(arguments.wait.to_options(), report_progress).await
-    };
+    let mut run = (PaymentRun::prepare(client.clone(), key, file, options).await.context("nothing was sent"))
+        .map_err(|error| if error.is::<UncertainRows>() { UnresolvedOutcome(error).into() } else { error })?;
+    progress_bar.set_message("final");
+    let report_progress = |outcome_count| progress_bar.set_position(outcome_count as u64);
+    let settlement = if arguments.dry_run { Ok(()) } else { run.settle_rows(report_progress).await };
     progress_bar.finish_and_clear();
 
     let (file, genesis) = (run.file(), client.genesis());
@@ -125,20 +121,23 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     // The exit code must reflect the payments even if standard output is closed.
     let _ = print_summary(&arguments, file, genesis);
     if let Err(error) = settlement.and(write_result) {
-        if error.is::<ContradictionError>() {
+        if error.is::<RowErrors>() {
             return Err(error.context("the run has stopped"));
         }
         eprintln!("To resume, repeat this command. It pays no row twice.");
         return Err(UnresolvedOutcome(error).into());
     }
-    let rejected_count = file.count_payments(PaymentStatus::Rejected);
-    let cancelled_count = file.count_payments(PaymentStatus::Cancelled);
+    let (rejected_count, cancelled_count) =
+        (file.count_rows(RowStatus::Rejected), file.count_rows(RowStatus::Cancelled));
     ensure!(
         cancelled_count == 0,
-        "{cancelled_count} rows were cancelled; remove them from the file, or pay them with --ignore-cancellations"
+        "{cancelled_count} rows were cancelled; remove them from the file, or give each a new idempotency_key to pay it"
     );
-    let reasons: BTreeSet<_> =
-        file.payments().iter().filter_map(|payment| payment.result.reason).map(|reason| reason.to_string()).collect();
+    let reasons: BTreeSet<_> = file
+        .list_rows(RowStatus::Rejected)
+        .filter_map(|row| row.result.reason)
+        .map(|reason| reason.to_string())
+        .collect();
     ensure!(
         rejected_count == 0,
         "{rejected_count} rows were rejected ({}); remove the cause and repeat this command",
@@ -149,18 +148,17 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
 
 fn print_summary(arguments: &Arguments, file: &PaymentFile, genesis: &Genesis) -> Result<()> {
     let results_file = arguments.results_file.as_ref().map(|path| path.display().to_string());
-    let mut summary = json!({ "row_count": file.payments().len(), "results_file": results_file });
-    let mut fields = vec![("Rows", file.payments().len().to_string())];
+    let mut summary = json!({ "row_count": file.rows().len(), "results_file": results_file });
+    let mut fields = vec![("Rows", file.rows().len().to_string())];
     for (status, name, label) in [
-        (PaymentStatus::Paid, "paid", "Paid now"),
-        (PaymentStatus::AlreadyPaid, "already_paid", "Already paid"),
-        (PaymentStatus::PaidOnPredecessor, "paid_on_predecessor", "Paid on predecessor"),
-        (PaymentStatus::Pending, "pending", "Pending"),
-        (PaymentStatus::Rejected, "rejected", "Rejected"),
-        (PaymentStatus::Cancelled, "cancelled", "Cancelled"),
-        (PaymentStatus::Unpaid, "unpaid", if arguments.dry_run { "Would pay" } else { "Unpaid" }),
+        (RowStatus::Paid, "paid", "Paid now"),
+        (RowStatus::AlreadyPaid, "already_paid", "Already paid"),
+        (RowStatus::Pending, "pending", "Pending"),
+        (RowStatus::Rejected, "rejected", "Rejected"),
+        (RowStatus::Cancelled, "cancelled", "Cancelled"),
+        (RowStatus::Unpaid, "unpaid", if arguments.dry_run { "Would pay" } else { "Unpaid" }),
     ] {
-        let (count, totals) = (file.count_payments(status), file.sum_amounts(status));
+        let (count, totals) = (file.count_rows(status), sum_amounts(file.list_rows(status)));
         let totals = totals.iter().map(|(asset, &total)| (genesis.get_currency(asset), total));
         let minor_totals: BTreeMap<_, _> =
             totals.clone().map(|(currency, total)| (currency.into_owned().code, total.to_string())).collect();
@@ -170,7 +168,7 @@ fn print_summary(arguments: &Arguments, file: &PaymentFile, genesis: &Genesis) -
             totals.map(|(currency, total)| format!("{} {}", currency.format_total(total), currency.code)).collect();
         fields.extend((count > 0).then(|| (label, format!("{count} ({})", texts.join(", ")))));
     }
-    let max_risk = file.payments().iter().filter_map(|payment| payment.result.risk).reduce(f64::max);
+    let max_risk = file.rows().iter().filter_map(|row| row.result.risk).reduce(f64::max);
     summary["max_risk"] = json!(max_risk);
     fields.extend(max_risk.map(|risk| ("Risk", format!("at most {risk:.1e} per block"))));
     fields.extend(results_file.map(|path| ("Results", path)));

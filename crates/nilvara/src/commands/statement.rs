@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use nilvara_api::HeightView;
-use nilvara_backoffice::Statement;
+use nilvara_backoffice::{Statement, parse_date};
 use nilvara_client::Client;
 use nilvara_config::read_opening_balances;
 
@@ -84,10 +84,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let mut statement = Statement::read(&client, address, from_height..=to_height).await?;
     statement.is_closed &= is_period_over;
-    let has_end = arguments.to_date.is_some() || arguments.to_height.is_some();
-    if has_end && arguments.to_height != Some(*statement.heights().end()) {
-        statement.check_adopted_blocks()?;
-    }
     if let Some(path) = &arguments.genesis_file {
         statement.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
     }
@@ -107,11 +103,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             Ok(())
         }
     }
-}
-
-/// Refuses a time of day, which `Date::from_str` would drop.
-fn parse_date(text: &str) -> Result<Date> {
-    text.parse().ok().filter(|date: &Date| date.to_string() == text).context("expected a date such as 2027-01-31")
 }
 
 async fn find_height_before(client: &Client, time: Timestamp) -> Result<HeightView> {

@@ -6,14 +6,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use nilvara_backoffice::{AdoptedBlocks, ChecksummedFile, PredecessorHistory, format_outcomes};
+use nilvara_backoffice::{AdoptedBlocks, ChecksummedFile, format_outcomes};
 use nilvara_config::{NodeConfig, read_genesis, write_genesis};
 use nilvara_node::{RetirementReport, StoppedNode, Successor};
 use nilvara_storage::initialize_signing_state;
 use serde_json::json;
 
 use crate::{
-    client_arguments::{AccountArguments, NodeArguments},
     files::create_file,
     output::{Output, format_fields},
 };
@@ -39,25 +38,6 @@ enum Command {
     },
     /// Derives the successor network from a stopped node's state and the survivors' reports.
     Create(CreateArguments),
-    /// Writes what an account paid on the old network, which `pay` needs on the successor. --node is an old node.
-    History(HistoryArguments),
-}
-
-#[derive(clap::Args)]
-struct HistoryArguments {
-    #[command(flatten)]
-    account: AccountArguments,
-    /// The file adopted.blocks that `successor create` has written.
-    #[arg(long = "adopted-blocks", value_name = "FILE")]
-    adopted_blocks_file: PathBuf,
-    /// The history file to create.
-    #[arg(long = "output", value_name = "FILE")]
-    history_file: PathBuf,
-    /// Omits the history below this height, as a pruned node requires. A row that was paid below it is paid again.
-    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
-    from_height: u64,
-    #[command(flatten)]
-    nodes: NodeArguments,
 }
 
 #[derive(clap::Args)]
@@ -89,22 +69,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Retire { config, report_file } => retire_node(&config, &report_file, arguments.output),
         Command::Create(create_arguments) => create_successor(&create_arguments, arguments.output),
-        Command::History(history_arguments) => export_history(&history_arguments, arguments.output),
     }
-}
-
-#[tokio::main(flavor = "current_thread")]
-async fn export_history(arguments: &HistoryArguments, output: Output) -> Result<()> {
-    let (address, adopted) =
-        (arguments.account.read_address()?, AdoptedBlocks::read_file(&arguments.adopted_blocks_file)?);
-    let client = arguments.nodes.connect_client().await?;
-    let history = PredecessorHistory::fetch(&client, address, &adopted, arguments.from_height).await?;
-    create_file(&arguments.history_file, &history.encode_file())?;
-    let transfer_count = history.count_transfers();
-    output.print_result(
-        &json!({ "address": address, "transfer_count": transfer_count }),
-        &format_fields(&[("Account", address.to_string()), ("Transfers", transfer_count.to_string())]),
-    )
 }
 
 fn retire_node(config_file: &Path, report_file: &Path, output: Output) -> Result<()> {

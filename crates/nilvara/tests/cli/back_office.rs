@@ -15,21 +15,22 @@ use crate::{
 #[tokio::test]
 async fn payment_files_are_read_exactly_or_refused_with_the_cause() {
     let (directory, node, address) = (create_key_directory(), TestNode::start(), derive_address(10));
+    node.finalize_mempool();
     let run_pay = async |content: &str, options: &str| {
         let latin_bytes: Vec<_> =
             content.replace('@', &address.to_string()).chars().map(|character| character as u8).collect();
         fs::write(directory.path().join("rows.csv"), latin_bytes).unwrap();
         run_on_node(&directory, &node, &format!("pay rows.csv --key 0.key --dry-run{options}")).await
     };
-    let german = "recipient;asset;amount;reference\r\n@;EUR;2.400,75;Gebühr\r\n";
+    let german = "recipient;asset;amount;reference;idempotency_key\r\n@;EUR;2.400,75;Gebühr;fee-1\r\n";
     for (content, options, expected) in [
         (german, " --encoding windows-1252", json!({ "EUR": "240075" })),
         (
-            "Address,Currency,Amount,Memo\n@,USD,\"$2,400.75\",a\n@,EUR,3,a",
+            "Address,Currency,Amount,Memo\n@,USD,\"$2,400.75\",a\n@,EUR,3,a\n",
             "",
             json!({ "USD": "240075", "EUR": "300" }),
         ),
-        ("recipient,asset,reference,amount\n@,USD,a,24.00", "", json!({ "USD": "2400" })),
+        ("recipient,asset,reference,amount\n@,USD,a,24.00", " --total USD=24", json!({ "USD": "2400" })),
     ] {
         assert_eq!(run_pay(content, options).await.parse_json(0)["unpaid_totals"], expected);
     }
@@ -58,8 +59,8 @@ fn read_amounts(node: &TestNode, content: &str) -> Result<Vec<i128>, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, content.replace('@', &derive_address(10).to_string())).unwrap();
     let file =
-        PaymentFile::read(file.path(), Default::default(), node.genesis()).map_err(|error| format!("{error:#}"))?;
-    Ok(file.payments().iter().map(|payment| payment.transfer.amount.into()).collect())
+        PaymentFile::read(file.path(), &Default::default(), node.genesis()).map_err(|error| format!("{error:#}"))?;
+    Ok(file.rows().iter().map(|row| row.transfer.amount.into()).collect())
 }
 
 fn list_permutations<'a>(columns: &[&'a str]) -> Vec<Vec<&'a str>> {
@@ -176,27 +177,6 @@ async fn a_statement_lists_blocks_that_precede_the_genesis_timestamp() {
     let command = format!("statement --from-date 1970-01-01 --to-date 1970-01-01 --key 1.key --node {}", node.url());
     let output = run_command(directory.path(), &command).await;
     assert_eq!((output.exit_code, output.stdout.matches("incoming").count()), (0, 1), "{}", output.stderr);
-}
-
-#[tokio::test]
-async fn a_statement_by_date_that_would_omit_adopted_blocks_is_refused() {
-    let (directory, node) = (create_key_directory(), TestNode::start());
-    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
-    node.set_adopted_heights(1..3);
-    for (options, is_refused) in [
-        ("--to-date 1970-01-01", true),
-        ("--from-date 1970-01-02", false),
-        ("--from-height 1", false),
-        ("--from-date 1970-01-02 --to-height 2", true),
-        ("--from-date 1970-01-02 --to-height 1", false),
-        ("--from-date 1970-01-01 --to-height 1", false),
-    ] {
-        let command = format!("statement {options} --key 1.key --node {}", node.url());
-        let output = run_command(directory.path(), &command).await;
-        let actual = (output.exit_code != 0, output.stderr.contains("--to-height 1"));
-        assert_eq!(actual, (is_refused, is_refused), "{options}: {}", output.stderr);
-        assert!(output.stderr.contains("outcomes.csv"), "{options}: {}", output.stderr);
-    }
 }
 
 #[tokio::test]

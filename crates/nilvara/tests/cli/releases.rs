@@ -70,10 +70,10 @@ async fn start_nodes(directory: &Path, data_root: &Path, node_count: usize) -> V
     nodes
 }
 
-/// Omits the column `risk`, which later votes lower only in a running node's memory.
+/// Omits the new column `payment_id`, and `risk`, which later votes lower only in a running node's memory.
 fn read_statement(path: &Path) -> Vec<Vec<String>> {
     let parse_row = |line: &str| {
-        let mut cells: Vec<_> = line.split(',').map(str::to_owned).collect();
+        let mut cells: Vec<_> = line.split(',').take(13).map(str::to_owned).collect();
         cells.remove(cells.len() - 2);
         cells
     };

@@ -1,6 +1,6 @@
 //! Repeated and concurrent commands, against servers that do not gossip and whose blocks each test controls.
 
-use std::{fs, process::Stdio, time::Duration};
+use std::{fs, process::Stdio};
 
 use nilvara_client::NodeClient;
 use nilvara_config::write_key_file;
@@ -47,43 +47,6 @@ async fn identical_transfers_through_disconnected_nodes_report_one_success() {
     }
     assert_eq!(run_with_blocks(&directory, &nodes[0], &commands[0]).await.parse_json(0)["status"], "final");
     assert_eq!(run_with_blocks(&directory, &nodes[0], &commands[1]).await.parse_json(1)["reason"], "conflict");
-}
-
-#[tokio::test]
-async fn pay_sends_nothing_until_a_pending_transfer_has_an_outcome() {
-    let (directory, node, recipient) = (create_key_directory(), TestNode::start(), derive_address(10));
-    write_payment_file(&directory);
-    run_on_node(&directory, &node, &format!("{} --no-wait", format_transfer_arguments())).await.parse_json(0);
-    let finalize_empty_blocks = async {
-        loop {
-            node.finalize_transactions(&[]);
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    let output = tokio::select! {
-        output = run_on_node(&directory, &node, "pay rows.csv --key 0.key --timeout 3s") => output,
-        output = finalize_empty_blocks => output,
-    };
-    assert!(output.exit_code == 3 && output.stderr.contains("has no outcome yet"), "{}", output.stderr);
-    let summary = run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0);
-    let account = run_on_node(&directory, &node, &format!("balance {recipient}")).await.parse_json(0);
-    assert_eq!(account["balances"]["USD"], "100");
-    assert_eq!(summary["already_paid_count"], 1);
-}
-
-#[tokio::test]
-async fn pay_sends_nothing_through_a_node_that_lacks_a_final_transfer() {
-    let (directory, node, partitioned_node) = (create_key_directory(), TestNode::start(), TestNode::start());
-    write_payment_file(&directory);
-    run_on_node(&directory, &node, &format!("{} --no-wait", format_transfer_arguments())).await.parse_json(0);
-    let block = node.finalize_mempool();
-    let output = run_on_node(&directory, &partitioned_node, "pay rows.csv --key 0.key --timeout 500ms").await;
-    assert_eq!(output.exit_code, 3, "{}", output.stderr);
-
-    partitioned_node.finalize_block(&block);
-    assert_eq!(partitioned_node.finalize_mempool().payload.len(), 0);
-    let summary = run_with_blocks(&directory, &partitioned_node, "pay rows.csv --key 0.key").await.parse_json(0);
-    assert_eq!(summary["already_paid_count"], 1);
 }
 
 #[tokio::test]
@@ -178,94 +141,6 @@ async fn idempotency_key_resumes_a_transfer_of_another_machine() {
     assert_eq!(run(&format!("status --wait {}", id.as_str().unwrap())).await.parse_json(3)["reason"], "halted");
 }
 
-#[tokio::test]
-async fn pay_and_a_transfer_on_a_partitioned_node_settle_once() {
-    for (option, key, exit_code) in [
-        ("--transaction-file 1.json", "", 0),
-        ("--transaction-file 1.json --lane 7", "", 0),
-        ("--transaction-file 1.json", "order-7", 0),
-        ("--idempotency-key order-7", "order-7", 0),
-        ("--idempotency-key order-7", "", 1),
-    ] {
-        let (directory, node, partitioned_node) = (create_key_directory(), TestNode::start(), TestNode::start());
-        let content =
-            format!("recipient,asset,amount,reference,idempotency_key\n{},USD,1,inv-1,{key}\n", derive_address(10));
-        fs::write(directory.path().join("rows.csv"), content).unwrap();
-        let arguments = format!("{} {option}", format_transfer_arguments());
-        run_on_node(&directory, &partitioned_node, &format!("{arguments} --no-wait")).await.parse_json(0);
-        assert_eq!(run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0)["paid_count"], 1);
-
-        let source = NodeClient::new(&node.url()).unwrap();
-        for height in 1..=source.get_status().await.unwrap().final_height {
-            partitioned_node.finalize_block(&source.get_executed_block(height).await.unwrap());
-        }
-        let block = partitioned_node.finalize_mempool();
-        assert_eq!(block.payload.len(), block.rejections.0.len());
-        let output = run_with_blocks(&directory, &partitioned_node, &arguments).await;
-        if exit_code == 0 {
-            assert_eq!(output.parse_json(0)["status"], "final");
-        } else {
-            output.assert_failure("a row of `nilvara pay` has paid");
-        }
-        assert_eq!(get_recipient_balance(&directory, &partitioned_node).await, "100");
-    }
-}
-
-#[tokio::test]
-async fn pay_refuses_a_row_that_shares_only_its_key_or_only_its_reference() {
-    let (directory, node) = (create_key_directory(), TestNode::start());
-    run_with_blocks(&directory, &node, &format!("{} --idempotency-key a", format_transfer_arguments()))
-        .await
-        .parse_json(0);
-    let run_pay = async |cells: &str| {
-        let content =
-            format!("recipient,asset,amount,reference,idempotency_key\n{},USD,1,{cells}\n", derive_address(10));
-        fs::write(directory.path().join("rows.csv"), content).unwrap();
-        run_on_node(&directory, &node, "pay rows.csv --key 0.key --dry-run").await
-    };
-    assert_eq!(run_pay("INV-1,a").await.parse_json(0)["already_paid_count"], 1);
-    run_pay("INV-2,a").await.assert_failure("different payment");
-    run_pay("INV-1,b").await.assert_failure("without this key");
-}
-
-#[tokio::test]
-async fn running_pay_reports_a_cancelled_row_and_leaves_it_unpaid() {
-    let (directory, node) = (create_key_directory(), TestNode::start());
-    write_payment_file(&directory);
-    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-    // The node loses the row's first transaction, and would accept a second.
-    node.set_submit_hook(move |transaction| {
-        let is_lost = transaction.body().sequence == 0 && !transaction.body().is_cancellation();
-        (is_lost && sender.send(*transaction.id()).is_ok()).then_some(Ok(()))
-    });
-    let cancel_row = async {
-        run_on_node(&directory, &node, &format!("cancel {} --key 0.key", receiver.recv().await.unwrap())).await
-    };
-    let commands = async { tokio::join!(run_on_node(&directory, &node, "pay rows.csv --key 0.key"), cancel_row) };
-    let (payment, cancellation) = node.finalize_until(commands).await;
-    assert_eq!(cancellation.parse_json(0)["is_cancelled"], true);
-    assert_eq!(payment.parse_json(1)["cancelled_count"], 1);
-    assert_eq!(get_recipient_balance(&directory, &node).await, "0");
-
-    fs::write(directory.path().join("copy.csv"), fs::read(directory.path().join("rows.csv")).unwrap()).unwrap();
-    let arguments = format!("pay copy.csv --key 0.key --from-height {}", node.finalize_mempool().block.height());
-    assert_eq!(run_with_blocks(&directory, &node, &arguments).await.parse_json(1)["cancelled_count"], 1);
-
-    // The copy is newer than the cancellation, and has a further row in the same lane.
-    let (recipient, reference) = (derive_address(10), crate::unknown_outcomes::find_colliding_reference());
-    let content = format!("recipient,asset,amount,reference\n{recipient},USD,2,{reference}\n{recipient},USD,1,inv-1\n");
-    fs::write(directory.path().join("copy.csv"), content).unwrap();
-    for _ in 0..2 {
-        let summary = run_with_blocks(&directory, &node, "pay copy.csv --key 0.key").await.parse_json(1);
-        assert_eq!(summary["cancelled_count"], 1);
-        assert_eq!(get_recipient_balance(&directory, &node).await, "200");
-    }
-    run_with_blocks(&directory, &node, "pay copy.csv --key 0.key --ignore-cancellations").await.parse_json(0);
-    assert_eq!(get_recipient_balance(&directory, &node).await, "300");
-    let records = fs::read_dir(directory.path().join(format!("rows-v1/{}", derive_address(0)))).unwrap();
-    assert_eq!(records.count(), 1, "only the cancelled round keeps its record");
-}
-
 /// Leaves the transaction of a `transfer` with `arguments` in the journal, and sends it only to a node of its own.
 async fn abandon_transfer(directory: &tempfile::TempDir, arguments: &str) -> nilvara_types::TransactionId {
     let node = TestNode::start();
@@ -274,25 +149,6 @@ async fn abandon_transfer(directory: &tempfile::TempDir, arguments: &str) -> nil
         assert_eq!(run_on_node(directory, &node, &format!("{arguments} --timeout 1s")).await.exit_code, 3);
         if let Some(transaction) = node.finalize_mempool().payload.first() {
             return *transaction.id();
-        }
-    }
-}
-
-#[tokio::test]
-async fn journal_entry_reveals_a_mistyped_id_and_the_row_that_has_paid_it() {
-    let (directory, recipient) = (create_key_directory(), derive_address(10));
-    let arguments = format!("transfer --key 0.key --to {recipient} --asset USD --amount 1 --reference a");
-    let id = abandon_transfer(&directory, &arguments).await;
-    for key in ["", "order-1"] {
-        let node = TestNode::start();
-        let content = format!("recipient,asset,amount,reference,idempotency_key\n{recipient},USD,1,a,{key}\n");
-        fs::write(directory.path().join("rows.csv"), content).unwrap();
-        run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0);
-        for (id, cause) in
-            [(nilvara_types::TransactionId { sequence: 1, ..id }, "mistyped"), (id, "may be another attempt")]
-        {
-            let output = run_with_blocks(&directory, &node, &format!("cancel {id} --key 0.key")).await;
-            assert!(output.exit_code == 3 && output.stderr.contains(cause), "{}", output.stderr);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{fs, path::Path, time::Duration};
 
 use nilvara_api::Status;
 use nilvara_client::{Client, NodeClient};
-use nilvara_config::{NodeConfig, write_key_file};
+use nilvara_config::NodeConfig;
 use nilvara_storage::StoreOptions;
 use nilvara_testbed::{AccountSet, Devnet, DevnetOptions};
 use nilvara_types::{Operation, Transaction, TransactionBody, Transfer};
@@ -89,28 +89,6 @@ async fn send_transfer(directory: &Path, accounts: &AccountSet) -> Value {
     run_command(directory, &arguments).await.parse_json(0)
 }
 
-/// Writes the sender's key and history, and a file with the transfer of `adopted` and one unpaid row.
-async fn export_payments(directory: &Path, devnet: &Devnet, accounts: &AccountSet, adopted: &TransactionBody) {
-    let sender = accounts.accounts.iter().find(|account| account.address == adopted.sender).unwrap();
-    write_key_file(&directory.join("payer.key"), &accounts.derive_key(sender.index)).unwrap();
-    let mut old_process = build_command(directory, "node --config 0.toml").spawn().unwrap();
-    let old_node = devnet.create_client(0).unwrap();
-    while old_node.get_status().await.is_err() {
-        sleep(POLL_INTERVAL).await;
-    }
-    let Operation::Transfer(Transfer { recipient, asset, amount, reference }) = &adopted.operations[0] else {
-        panic!("the load sends only transfers")
-    };
-    let currency = old_node.get_network().await.unwrap().genesis.get_currency(asset).into_owned();
-    let cells = format!("{recipient},{},{}", currency.code, currency.format_amount(*amount));
-    let rows = format!("recipient,asset,amount,reference\n{cells},{reference}\n{cells},unpaid\n");
-    fs::write(directory.join("payments.csv"), rows).unwrap();
-    let arguments = "successor history --key payer.key --adopted-blocks next-0/adopted.blocks --output payer.history";
-    run_command(directory, &format!("{arguments} --json --node {}", old_node.url())).await.parse_json(0);
-    run_command(directory, &format!("balance --key payer.key --json --node {}", old_node.url())).await.parse_json(0);
-    old_process.kill().await.unwrap();
-}
-
 async fn check_recovery(directory: &Path) {
     let options = DevnetOptions { account_count: 8, ..DevnetOptions::new(directory.join("devnet"), 4) };
     let mut devnet = start_devnet(&options).await;
@@ -165,8 +143,6 @@ async fn check_recovery(directory: &Path) {
     let cells = format!("{sender},{recipient},NIL,0.000007,adopted-{sequence}");
     assert!(outcomes.contains(&format!("{},{adopted_height},0,final,,{cells}\n", adopted.id())), "{outcomes}");
 
-    export_payments(directory, &devnet, &accounts, adopted.body()).await;
-
     let _processes = SURVIVORS
         .map(|index| build_command(directory, &format!("node --config next-{index}/node.toml")).spawn().unwrap());
     let node = devnet.create_client(0).unwrap();
@@ -175,11 +151,6 @@ async fn check_recovery(directory: &Path) {
     }
     assert_eq!(result["network_id"], node.get_status().await.unwrap().network_id.to_string());
     assert_eq!(read_balances(&node).await, expected_balances);
-    let arguments = format!("pay payments.csv --key payer.key --json --node {}", node.url());
-    run_command(directory, &arguments).await.assert_failure("--predecessor-history");
-    let arguments = format!("{arguments} --predecessor-history payer.history");
-    let summary = run_command(directory, &arguments).await.parse_json(0);
-    assert!(summary["paid_on_predecessor_count"] == 1 && summary["paid_count"] == 1, "{summary}");
     let client = Client::connect([&devnet.manifest().nodes[0].api_url]).await.unwrap();
     let replay_error = client.submit_transactions(&old_block.payload, TEST_TIMEOUT).await.unwrap_err();
     assert!(replay_error.to_string().contains("signature"), "{replay_error}");

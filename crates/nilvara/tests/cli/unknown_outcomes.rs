@@ -7,7 +7,7 @@ use nilvara_http::{
 use nilvara_types::PendingReason;
 
 use crate::{
-    retries::{create_key_directory, format_transfer_arguments, run_on_node, run_with_blocks, write_payment_file},
+    retries::{create_key_directory, format_transfer_arguments, run_on_node, run_with_blocks},
     run_command,
 };
 
@@ -39,24 +39,6 @@ async fn retry_that_cannot_read_its_key_file_has_an_unknown_outcome() {
 }
 
 #[tokio::test]
-async fn transaction_that_a_row_has_replaced_does_not_read_as_unpaid() {
-    for (amount, reference, exit_code) in [(1, "INV-1".to_owned(), 3), (2, find_colliding_reference(), 1)] {
-        let (directory, node) = (create_key_directory(), TestNode::start());
-        let (sender, recipient) = (derive_address(0), derive_address(10));
-        let options = format!("--to {recipient} --amount {amount} --asset USD --reference {reference} --output 1.json");
-        run_on_node(&directory, &node, &format!("draft transfer --account {sender} {options}")).await.parse_json(0);
-        assert_eq!(run_command(directory.path(), "draft sign 1.json --key 0.key").await.exit_code, 0);
-        write_payment_file(&directory);
-        run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0);
-        let status = run_with_blocks(&directory, &node, "draft submit 1.json").await.parse_json(exit_code);
-        assert_eq!(status["reason"], "guard_conflict");
-        run_on_node(&directory, &node, &format!("status --wait {}", status["id"].as_str().unwrap()))
-            .await
-            .parse_json(3);
-    }
-}
-
-#[tokio::test]
 async fn exchange_show_reports_withheld_finality() {
     let (directory, node) = (create_key_directory(), TestNode::start());
     let terms = format!("--taker {} --pay 1 USD --receive 1 EUR", derive_address(1));
@@ -69,15 +51,6 @@ async fn exchange_show_reports_withheld_finality() {
     let text =
         crate::run_command(directory.path(), &format!("exchange show offer.json --node {}", node.url())).await.stdout;
     assert!(text.contains("withheld (insufficient_signers)"), "{text}");
-}
-
-/// Returns another reference with the lock of `INV-1`.
-pub fn find_colliding_reference() -> String {
-    let compute_lane = |reference: &str| nilvara_client::PaymentKey::new(derive_address(10), reference).compute_lane();
-    (1..)
-        .map(|index: u32| index.to_string())
-        .find(|reference| compute_lane(reference) == compute_lane("INV-1"))
-        .unwrap()
 }
 
 #[tokio::test]

@@ -1,0 +1,77 @@
+//! The names of months and weekdays in every locale of CLDR.
+
+use std::{collections::BTreeSet, ops::Bound, sync::LazyLock};
+
+use icu_datetime::provider::names::{DatetimeNamesMonthGregorianV1, DatetimeNamesWeekdayV1, MonthNames};
+use icu_datetime_data::*;
+use icu_provider::{DataMarker, DataPayload, DataRequest, IterableDataProvider};
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
+
+/// A spreadsheet reads any prefix of a month's name as that month, from this length on.
+const MIN_PREFIX_LENGTH: usize = 3;
+/// March in German spreadsheets on Windows, which CLDR lacks.
+const WINDOWS_MONTH_NAME: &str = "mrz";
+/// November in Asturian, and too common in keys to refuse. A spreadsheet that reads it as a date saves a form that is refused.
+const EXEMPT_MONTH_NAME: &str = "pay";
+
+/// Unlike the provider of `icu_datetime`, this one lists its locales.
+struct CldrProvider;
+
+const _: () = {
+    mod icu {
+        pub use icu_datetime as datetime;
+    }
+    make_provider!(CldrProvider);
+    impl_datetime_names_month_gregorian_v1!(CldrProvider, ITER);
+    impl_datetime_names_weekday_v1!(CldrProvider, ITER);
+};
+
+static MONTH_WORDS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+    let payloads = load_all_locales::<DatetimeNamesMonthGregorianV1>();
+    let lists = payloads.iter().filter_map(|payload| match payload.get() {
+        MonthNames::Linear(names) => Some(names),
+        _ => None,
+    });
+    collect_words(lists.flat_map(|names| names.iter()).chain([WINDOWS_MONTH_NAME]))
+});
+
+static WEEKDAY_WORDS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+    collect_words(load_all_locales::<DatetimeNamesWeekdayV1>().iter().flat_map(|payload| payload.get().names.iter()))
+});
+
+/// `word` is in lower case, without accents.
+pub(crate) fn is_month_name(word: &str) -> bool {
+    let following_words = MONTH_WORDS.range::<str, _>((Bound::Included(word), Bound::Unbounded));
+    word.len() >= MIN_PREFIX_LENGTH
+        && word != EXEMPT_MONTH_NAME
+        && following_words.take(1).any(|name| name.starts_with(word))
+}
+
+/// `word` is in lower case, without accents.
+pub(crate) fn is_weekday_name(word: &str) -> bool {
+    WEEKDAY_WORDS.contains(word)
+}
+
+/// Yields the runs of letters in `text`, in lower case and without accents.
+pub(crate) fn list_words(text: &str) -> Vec<String> {
+    let text = if text.is_ascii() {
+        text.to_ascii_lowercase()
+    } else {
+        text.nfd().filter(|&character| !is_combining_mark(character)).flat_map(char::to_lowercase).collect()
+    };
+    text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).map(Into::into).collect()
+}
+
+fn collect_words<'a>(names: impl Iterator<Item = &'a str>) -> BTreeSet<String> {
+    names.flat_map(list_words).collect()
+}
+
+fn load_all_locales<M: DataMarker>() -> Vec<DataPayload<M>>
+where
+    CldrProvider: IterableDataProvider<M>,
+{
+    let ids = CldrProvider.iter_ids().expect("the data is compiled in");
+    let requests = ids.iter().map(|id| DataRequest { id: id.as_borrowed(), ..DataRequest::default() });
+    let responses = requests.map(|request| icu_provider::DataProvider::<M>::load(&CldrProvider, request));
+    responses.map(|response| response.expect("the provider has listed the id").payload).collect()
+}

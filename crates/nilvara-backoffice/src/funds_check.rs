@@ -1,0 +1,86 @@
+//! Checks that an account can pay the amounts, fees and reserves of a file's rows.
+
+use anyhow::{Result, ensure};
+use foldhash::{HashMap, HashSet};
+use futures::{StreamExt, TryStreamExt, stream};
+use nilvara_api::{Account, PoolUsage};
+use nilvara_client::Client;
+use nilvara_types::{Asset, PaymentId, PublicKey, encode};
+
+use crate::{PaymentRow, sum_amounts};
+
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+/// The prices and allowances of `docs/ledger.md`.
+const BYTES_PER_FEE: usize = 96;
+const PREPAID_CELL_COUNT: usize = 8;
+/// A payment's id, and the tags of its deadline and its action.
+const PAYMENT_OVERHEAD_BYTES: usize = size_of::<PaymentId>() + 2;
+
+pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&PaymentRow]) -> Result<()> {
+    let (genesis, mut totals) = (client.genesis(), sum_amounts(rows.iter().copied()));
+    let get_balance =
+        |asset: &Asset| account.balances.get(&genesis.get_currency(asset).code).copied().unwrap_or_default();
+    let fee = i128::from(genesis.operation_fee) * rows.len() as i128;
+    let committed = totals.get(&Asset::NATIVE).copied().unwrap_or_default() + fee + i128::from(account.reserve);
+    // The reserve can pay fees, but no transfer.
+    totals.entry(Asset::NATIVE).and_modify(|total| *total = committed).or_insert(fee);
+    let mut shortfalls = Vec::new();
+    for (asset, total) in totals.into_iter().filter(|(asset, _)| !asset.is_issued_by(&account.address)) {
+        let (currency, balance) = (genesis.get_currency(&asset), get_balance(&asset));
+        if total > balance.into() {
+            let (total, balance) = (currency.format_total(total), currency.format_amount(balance));
+            shortfalls.push(format!("{total} {}, but the balance is {balance}", currency.code));
+        }
+    }
+    ensure!(shortfalls.is_empty(), "insufficient funds: the unpaid rows and fees need {}", shortfalls.join("; "));
+
+    let (currency, balance) = (genesis.get_currency(&Asset::NATIVE), get_balance(&Asset::NATIVE));
+    let available = (i128::from(balance) - committed).max(0);
+    let reserve = estimate_reserve(client, account, rows, available).await?;
+    ensure!(
+        reserve <= available,
+        "insufficient funds: the unpaid rows, fees and reserves need up to {} {}, but the balance is {}",
+        currency.format_total(committed + reserve),
+        currency.code,
+        currency.format_amount(balance)
+    );
+    Ok(())
+}
+
+/// Returns an upper bound in minor units. Looks up the recipients only if the result would otherwise exceed `available`.
+async fn estimate_reserve(client: &Client, sender: &Account, rows: &[&PaymentRow], available: i128) -> Result<i128> {
+    let prices = client.call_with_retries(|node| async move { node.get_prices().await }).await?;
+    let compute_price = |pool: PoolUsage, count: usize| i128::from(pool.reserve.unwrap_or_default()) * count as i128;
+    let count_byte_fees =
+        |row: &&PaymentRow| (encode(&row.transfer).len() + PAYMENT_OVERHEAD_BYTES).div_ceil(BYTES_PER_FEE) - 1;
+    let (mut recipients, mut new_currencies) = (HashMap::<PublicKey, HashSet<&Asset>>::default(), HashSet::default());
+    for PaymentRow { transfer, .. } in rows {
+        recipients.entry(transfer.recipient).or_default().insert(&transfer.asset);
+        if let Asset::Issued(currency) = &transfer.asset
+            && transfer.asset.is_issued_by(&sender.address)
+            && !sender.supplies.contains_key(currency)
+        {
+            new_currencies.insert(currency);
+        }
+    }
+    let mut reserve = i128::from(prices.currency_reserve) * new_currencies.len() as i128
+        + i128::from(prices.operation_fee) * rows.iter().map(count_byte_fees).sum::<usize>() as i128;
+    let bound = reserve
+        + compute_price(prices.accounts, recipients.len())
+        + compute_price(prices.balances, recipients.values().map(HashSet::len).sum());
+    if bound <= available {
+        return Ok(bound);
+    }
+    let requests = stream::iter(recipients.keys()).map(|address| client.get_account(address));
+    let mut accounts = requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).boxed();
+    while let Some(Account { address, mut balances, lanes, .. }) = accounts.try_next().await? {
+        balances.retain(|_, balance| *balance > 0);
+        let new_assets = recipients[&address].iter().filter(|asset| {
+            ***asset != Asset::NATIVE && !balances.contains_key(&client.genesis().get_currency(asset).code)
+        });
+        let prepaid_count = PREPAID_CELL_COUNT.saturating_sub(balances.len() + lanes.len());
+        reserve += compute_price(prices.accounts, (balances.is_empty() && lanes.is_empty()).into())
+            + compute_price(prices.balances, new_assets.count().saturating_sub(prepaid_count));
+    }
+    Ok(reserve)
+}

@@ -1,0 +1,215 @@
+//! Compares the rows of a file with the ledger, by id and then by reference.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use foldhash::HashSet;
+use nilvara_api::{PaymentList, PaymentState, PaymentStatus, ReferenceMatch, ReferenceQuery};
+use nilvara_client::Client;
+use nilvara_config::MAX_REPORTED_ERROR_COUNT;
+use nilvara_types::{Action, PublicKey, TransactionId};
+
+use crate::{PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions};
+
+/// The rows that cannot be paid safely, with the cause of each, by row number.
+#[derive(Debug, Default)]
+pub struct RowErrors(pub(crate) BTreeMap<usize, String>);
+
+impl std::fmt::Display for RowErrors {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} of the rows cannot be paid:", self.0.len())?;
+        let mut lines = self.0.iter().take(MAX_REPORTED_ERROR_COUNT);
+        lines.try_for_each(|(row_number, cause)| write!(formatter, "\nrow {row_number}: {cause}"))
+    }
+}
+
+impl std::error::Error for RowErrors {}
+
+/// What the ledger says about the unpaid rows, besides the results that it has given them.
+pub(crate) struct Reconciliation {
+    /// No row that is still unpaid had settled at this height, under any id.
+    pub checked_height: u64,
+    /// The final height of the look-up by reference.
+    pub reference_height: u64,
+    pub ledger_time_ms: u64,
+    pub errors: RowErrors,
+    /// Why the answer may lack a payment of an unpaid row.
+    pub uncertainty: Option<String>,
+    /// The lanes in which an earlier release has cancelled a transaction of the sender.
+    pub cancelled_lanes: BTreeSet<u16>,
+}
+
+const LOOKUP_CONTEXT: &str = "cannot look up the account's earlier payments; add a node that has its whole history, or pass \
+                              --from-height if no row was paid below that height";
+
+/// The unpaid rows that a look-up by id has not decided.
+pub(crate) struct OpenRows {
+    /// The index of each row that needs a look-up by reference, and the status of its id.
+    rows: Vec<(usize, PaymentStatus)>,
+    /// The transactions that have settled the keys of rows.
+    keyed_transaction_ids: HashSet<TransactionId>,
+    /// Without its `results`.
+    payments: PaymentList,
+}
+
+impl OpenRows {
+    pub fn needs_references(&self) -> bool {
+        !self.rows.is_empty()
+    }
+}
+
+impl PaymentFile {
+    /// Gives a result to each unpaid row whose id has settled or is cancelled.
+    pub(crate) async fn look_up_ids(
+        &mut self,
+        client: &Client,
+        sender: &PublicKey,
+        options: &RunOptions,
+    ) -> Result<OpenRows> {
+        let indexes = self.list_indexes(RowStatus::Unpaid);
+        let ids = Vec::from_iter(indexes.iter().map(|&index| self.rows[index].id));
+        let mut payments = client.look_up_payments(sender, &ids, options.from_height).await.context(LOOKUP_CONTEXT)?;
+        let mut rows = Vec::from_iter(indexes.into_iter().zip(std::mem::take(&mut payments.results)));
+        rows.retain(|(index, status)| {
+            let row = &mut self.rows[*index];
+            let is_identified_by_key = options.allows_repeated_references && row.has_key;
+            !row.record_status(status) && (!is_identified_by_key || status.status == PaymentState::Final)
+        });
+        let paid_rows = self.list_rows(RowStatus::AlreadyPaid).map(|row| (row, row.result.transaction_id));
+        let respelled_rows = rows.iter().filter(|(_, status)| status.status == PaymentState::Final);
+        let respelled_rows = respelled_rows.map(|(index, status)| (&self.rows[*index], status.transaction_id));
+        let keyed_rows = paid_rows.chain(respelled_rows).filter(|(row, _)| row.has_key);
+        let keyed_transaction_ids = keyed_rows.filter_map(|(_, transaction_id)| transaction_id).collect();
+        Ok(OpenRows { rows, keyed_transaction_ids, payments })
+    }
+
+    /// Gives a result to each open row that has settled under another id, or with its reference in another spelling.
+    pub(crate) async fn look_up_references(
+        &mut self,
+        client: &Client,
+        sender: &PublicKey,
+        options: &RunOptions,
+        OpenRows { rows: open_rows, keyed_transaction_ids, payments }: OpenRows,
+    ) -> Result<Reconciliation> {
+        // A request needs a query, also if it only reads the cancelled lanes.
+        let indexes = open_rows.iter().map(|(index, _)| *index).chain(open_rows.is_empty().then_some(0));
+        let queries = Vec::from_iter(indexes.map(|index| self.rows[index].to_query(client)));
+        let references =
+            client.look_up_references(sender, &queries, options.from_height).await.context(LOOKUP_CONTEXT)?;
+        let (checked_height, withheld_reason) = (
+            payments.checked_height.min(references.checked_height),
+            payments.withheld_reason.or(references.withheld_reason),
+        );
+        let from_height = options.from_height.unwrap_or_default();
+        ensure!(
+            from_height <= checked_height + 1,
+            "from_height is {from_height}, expected at most {}",
+            checked_height + 1
+        );
+        let mut reconciliation = Reconciliation {
+            checked_height,
+            reference_height: references.checked_height,
+            ledger_time_ms: payments.ledger_time_ms,
+            errors: RowErrors::default(),
+            uncertainty: withheld_reason.map(|reason| format!("finality is withheld ({reason})")),
+            cancelled_lanes: references.cancelled_lanes.into_iter().collect(),
+        };
+        for ((index, status), mut matches) in open_rows.into_iter().zip(references.results) {
+            let result = if status.status == PaymentState::Final {
+                self.rows[index].record_respelled_payment(&status, &matches)
+            } else {
+                matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
+                self.rows[index].record_other_transfers(&matches)
+            };
+            let row = &self.rows[index];
+            if let Err(cause) = result {
+                reconciliation.errors.0.insert(row.number, cause);
+            } else if let Some(ReferenceMatch { transaction_id, .. }) = matches.first()
+                && row.result.status == RowStatus::Unpaid
+            {
+                let cause =
+                    format!("transaction {transaction_id}, which may pay row {}, has no outcome yet", row.number);
+                reconciliation.uncertainty = Some(cause);
+            }
+        }
+        Ok(reconciliation)
+    }
+
+    /// Returns whether `transfer` has the id of a row. An earlier release's keyed payment has a transaction of its own.
+    fn contains_transfer(&self, transfer: &ReferenceMatch, keyed_transaction_ids: &HashSet<TransactionId>) -> bool {
+        match transfer.payment_id {
+            Some(id) => self.indexes.contains_key(&id),
+            None => keyed_transaction_ids.contains(&transfer.transaction_id),
+        }
+    }
+}
+
+impl PaymentRow {
+    fn to_query(&self, client: &Client) -> ReferenceQuery {
+        let asset = client.genesis().get_currency(&self.transfer.asset).code.clone();
+        ReferenceQuery { recipient: self.transfer.recipient, asset, reference: self.transfer.reference.clone() }
+    }
+
+    /// Returns whether `status` decides the row.
+    pub(crate) fn record_status(&mut self, status: &PaymentStatus) -> bool {
+        let compute_content_hash = || Action::Transfer(self.transfer.clone()).compute_content_hash();
+        let row_status = match status.status {
+            PaymentState::Final if status.content_hash == Some(compute_content_hash()) => RowStatus::AlreadyPaid,
+            PaymentState::Cancelled => RowStatus::Cancelled,
+            _ => return false,
+        };
+        self.result = RowResult::new(row_status, status.transaction_id, status.position, status.risk.as_ref());
+        true
+    }
+
+    /// The row's id has settled with other content, which may differ only in the spelling of the reference.
+    fn record_respelled_payment(&mut self, status: &PaymentStatus, matches: &[ReferenceMatch]) -> Result<(), String> {
+        let is_row = |transfer: &ReferenceMatch| {
+            Some(transfer.transaction_id) == status.transaction_id
+                && transfer.payment_id.is_none_or(|id| id == self.id)
+                && transfer.amount == self.transfer.amount
+        };
+        if matches.is_empty() && !self.has_key {
+            return Err(
+                "this row was paid below from_height, with another amount or spelling; restore or remove it".into()
+            );
+        }
+        if !matches.iter().any(is_row) {
+            return Err(self.describe_reuse(status.transaction_id));
+        }
+        self.result =
+            RowResult::new(RowStatus::AlreadyPaid, status.transaction_id, status.position, status.risk.as_ref());
+        Ok(())
+    }
+
+    /// `matches` have the row's recipient, asset and reference, and ids that no row has.
+    fn record_other_transfers(&mut self, matches: &[ReferenceMatch]) -> Result<(), String> {
+        let mut settled = matches.iter().filter(|transfer| transfer.position.is_some());
+        let Some(first) = settled.clone().next() else { return Ok(()) };
+        if self.has_key {
+            return Err(format!(
+                "reference {:?} was paid to this recipient without this idempotency_key, in transaction {}; if that is \
+                 this row, restore or clear its key, and otherwise pass --allow-repeated-references",
+                self.transfer.reference, first.transaction_id
+            ));
+        }
+        let transfer = settled.find(|transfer| transfer.amount == self.transfer.amount);
+        let transfer = transfer.ok_or_else(|| self.describe_reuse(Some(first.transaction_id)))?;
+        self.result = RowResult::new(RowStatus::AlreadyPaid, Some(transfer.transaction_id), transfer.position, None);
+        Ok(())
+    }
+
+    /// Describes the transaction that has the row's identity and other content.
+    pub(crate) fn describe_reuse(&self, transaction_id: Option<TransactionId>) -> String {
+        let source = transaction_id.map(|id| format!(", in transaction {id}")).unwrap_or_default();
+        if self.has_key {
+            format!("its idempotency_key belongs to a different payment{source}; restore the row, or use a new key")
+        } else {
+            format!(
+                "reference {:?} was paid to this recipient with another amount{source}; restore the row, or use a new \
+                 reference for an additional payment",
+                self.transfer.reference
+            )
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The rows of a statement.
+
+use std::collections::BTreeMap;
+
+use nilvara_backoffice::{ReferenceFormat, Statement};
+use nilvara_types::{OpeningBalance, Role, SignedBatch, Trade};
+
+use super::*;
+
+/// Returns the kind, asset, change and reference of each row, apart from the balance rows.
+fn list_statement_rows(statement: &Statement) -> Vec<String> {
+    list_cells(statement, &["kind", "asset", "change", "reference"])
+}
+
+/// Account 1 pays the fee.
+async fn finalize_sponsored_batch(node: &TestNode, actions: impl IntoIterator<Item = (PaymentId, Action)>, role: Role) {
+    let batch = Batch { fee_payer: Some(derive_address(1)), ..create_batch(node, actions).await };
+    let fee = node.genesis().operation_fee * batch.count_fee_units(2);
+    let (mut signed, network_id) = (SignedBatch::from(Batch { fee, ..batch }), node.genesis().compute_network_id());
+    signed.add_signature(&network_id, Role::Sender, &derive_account_key(0));
+    signed.add_signature(&network_id, role, &derive_account_key(1));
+    assert_eq!(node.finalize_transactions(&[Transaction::from_batch(signed).unwrap()]).payload.len(), 1);
+}
+
+fn list_cells(statement: &Statement, columns: &[&str]) -> Vec<String> {
+    let mut bytes = Vec::new();
+    statement.write_csv(&mut bytes, ReferenceFormat::Spreadsheet).unwrap();
+    assert!(bytes.starts_with(format!("\u{feff}{}", Statement::PREFIX).as_bytes()));
+    let rows = csv::Reader::from_reader(&bytes[..]).into_deserialize::<BTreeMap<String, String>>().map(Result::unwrap);
+    let rows = rows.filter(|row| !row["kind"].ends_with("balance"));
+    rows.map(|row| Vec::from_iter(columns.iter().map(|&column| row[column].as_str())).join(" ")).collect()
+}
+
+#[tokio::test]
+async fn statement_leads_from_the_genesis_to_the_balance() {
+    let (node, address) = (TestNode::start(), derive_address(0));
+    let client = create_client(&[&node]);
+    let trade = Trade {
+        maker_asset: USD.into(),
+        maker_amount: 110,
+        taker: derive_address(1),
+        taker_asset: EUR.into(),
+        taker_amount: 100,
+        reference: "007".into(),
+    };
+    finalize_sponsored_batch(&node, [(PaymentId([1; 16]), Action::Exchange(trade.into()))], Role::Taker).await;
+    let transfers = [(0, 0, 1, 5), (0, 1, 1, u64::MAX), (0, 2, 0, 7), (2, 0, 0, (1 << 53) + 1)];
+    node.finalize_transactions(&transfers.map(|(sender, sequence, recipient, amount)| {
+        node.sign_transfer(sender, sequence, Transfer { reference: "=1".into(), ..create_transfer(recipient, amount) })
+    }));
+    let expected = [
+        "exchange_outgoing USD -1.10 '007",
+        "exchange_incoming EUR 1.00 '007",
+        "outgoing USD -0.05 '=1",
+        "fee NIL -0.000010 ",
+        "outgoing USD 0.00 '=1",
+        "fee NIL -0.000010 ",
+        "outgoing USD -0.07 '=1",
+        "incoming USD 0.07 '=1",
+        "fee NIL -0.000010 ",
+        "incoming USD 90071992547409.93 '=1",
+    ];
+    let statement = Statement::read(&client, address, 1..=u64::MAX).await.unwrap();
+    let mut balances = [0, USD, EUR].map(|asset| OpeningBalance { account: address, asset, amount: OPENING_BALANCE });
+    statement.reconcile_with_genesis(&balances).unwrap();
+    assert_eq!(list_statement_rows(&statement), expected);
+    assert_eq!(list_statement_rows(&Statement::read(&client, address, 1..=1).await.unwrap()), expected[..2]);
+    assert_eq!(list_statement_rows(&Statement::read(&client, address, 2..=9).await.unwrap()), expected[2..]);
+    balances[1].amount += 1;
+    assert!(statement.reconcile_with_genesis(&balances).unwrap_err().to_string().ends_with("by -0.01 USD"));
+
+    let statement = Statement::read(&client, node.genesis().founders[0].key, 1..=u64::MAX).await.unwrap();
+    statement.reconcile_with_genesis(&balances).unwrap();
+    assert_eq!(list_statement_rows(&statement), ["vote_rewards NIL 0.002000 "]);
+}
+
+#[tokio::test]
+async fn statement_lists_the_settled_payments_of_a_batch_and_charges_its_fee_payer() {
+    let (node, [first, second, third, fourth]) = (TestNode::start(), [1, 2, 3, 4].map(|byte| PaymentId([byte; 16])));
+    let create_action = |amount| Action::Transfer(create_transfer(2, amount));
+    let actions = [(first, create_action(5)), (second, create_action(u64::MAX)), (third, Action::Cancel)];
+    finalize_sponsored_batch(&node, actions, Role::FeePayer).await;
+    // The first payment is skipped.
+    let batch = create_batch(&node, [(first, create_action(5)), (fourth, create_action(u64::MAX))]).await;
+    let batch = Batch { checked_height: 0, ..batch }.sign(&node.genesis().compute_network_id(), &derive_account_key(0));
+    node.finalize_transactions(&[batch.unwrap()]);
+    let rejection = "rejected insufficient_funds";
+    for (index, expected) in [
+        (
+            0,
+            vec![
+                format!("outgoing final  -0.05 {first}"),
+                format!("outgoing {rejection} 0.00 {fourth}"),
+                format!("fee {rejection} -0.000020 "),
+            ],
+        ),
+        (1, vec!["fee final  -0.000040 ".into()]),
+        (2, vec![format!("incoming final  0.05 {first}"), format!("incoming {rejection} 0.00 {fourth}")]),
+    ] {
+        let statement = Statement::read(&create_client(&[&node]), derive_address(index), 1..=u64::MAX).await.unwrap();
+        assert_eq!(list_cells(&statement, &["kind", "status", "reason", "change", "payment_id"]), expected);
+    }
+}

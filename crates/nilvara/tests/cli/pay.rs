@@ -1,0 +1,96 @@
+//! The exit codes, options and results file of `pay`.
+
+use std::{fs, time::Duration};
+
+use nilvara_client::NodeClient;
+use nilvara_http::test_node::{TestNode, create_transfer, derive_account_key, derive_address};
+use nilvara_types::{Operation, SigningPolicy, Transaction, TransactionBody, Transfer};
+use tempfile::TempDir;
+
+use crate::retries::{create_key_directory, run_on_node, run_with_blocks};
+
+const COMMAND: &str = "pay rows.csv --key 0.key";
+
+/// Writes `rows.csv` with one row, whose reference and key are `cells`.
+fn write_row(directory: &TempDir, cells: &str) {
+    let content = format!("recipient,asset,amount,reference,idempotency_key\n{},USD,1,{cells}\n", derive_address(10));
+    fs::write(directory.path().join("rows.csv"), content).unwrap();
+}
+
+fn create_fixture() -> (TempDir, TestNode) {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    write_row(&directory, "INV-1");
+    node.finalize_mempool();
+    (directory, node)
+}
+
+/// Returns a plain transaction with the payment of [`create_fixture`].
+fn sign_row(node: &TestNode) -> Transaction {
+    node.sign_transfer(0, 0, Transfer { reference: "INV-1".into(), ..create_transfer(10, 100) })
+}
+
+async fn get_recipient_balance(node: &TestNode) -> u64 {
+    let account = NodeClient::new(&node.url()).unwrap().get_account(&derive_address(10)).await.unwrap();
+    account.balances.get("USD").copied().unwrap_or_default()
+}
+
+#[tokio::test]
+async fn nothing_is_sent_until_a_pending_transfer_has_an_outcome() {
+    let (directory, node) = create_fixture();
+    NodeClient::new(&node.url()).unwrap().submit_transactions(&[sign_row(&node)]).await.unwrap();
+    let finalize_empty_blocks = async {
+        loop {
+            node.finalize_transactions(&[]);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let arguments = format!("{COMMAND} --timeout 3s");
+    let output = tokio::select! {
+        output = run_on_node(&directory, &node, &arguments) => output,
+        output = finalize_empty_blocks => output,
+    };
+    assert!(output.exit_code == 3 && output.stderr.contains("has no outcome yet"), "{}", output.stderr);
+    assert_eq!(run_with_blocks(&directory, &node, COMMAND).await.parse_json(0)["already_paid_count"], 1);
+    assert_eq!(get_recipient_balance(&node).await, 100);
+}
+
+#[tokio::test]
+async fn nothing_is_sent_through_a_node_that_lacks_a_final_transfer() {
+    let ((directory, node), (_, partitioned_node)) = (create_fixture(), create_fixture());
+    let block = node.finalize_transactions(&[sign_row(&node)]);
+    let output = run_on_node(&directory, &partitioned_node, &format!("{COMMAND} --timeout 500ms")).await;
+    assert_eq!(output.exit_code, 3, "{}", output.stderr);
+
+    partitioned_node.finalize_block(&block);
+    assert_eq!(partitioned_node.finalize_mempool().payload.len(), 0);
+    assert_eq!(run_with_blocks(&directory, &partitioned_node, COMMAND).await.parse_json(0)["already_paid_count"], 1);
+}
+
+#[tokio::test]
+async fn row_that_shares_only_its_key_or_only_its_reference_is_refused() {
+    let (directory, node) = create_fixture();
+    let run_pay = async |cells: &str, options: &str| {
+        write_row(&directory, cells);
+        run_with_blocks(&directory, &node, &format!("{COMMAND} --ignore-other-transfers{options}")).await
+    };
+    assert_eq!(run_pay("INV-1,a", "").await.parse_json(0)["paid_count"], 1);
+    assert_eq!(run_pay("INV-1,a", "").await.parse_json(0)["already_paid_count"], 1);
+    for (cells, expected) in [("INV-2,a", "different payment"), ("INV-1,b", "without this idempotency_key")] {
+        let output = run_pay(cells, "").await;
+        assert!(output.exit_code == 1 && output.stderr.contains(expected), "{}", output.stderr);
+    }
+    assert_eq!(run_pay("INV-1,b", " --allow-repeated-references").await.parse_json(0)["paid_count"], 1);
+    assert_eq!(get_recipient_balance(&node).await, 200);
+}
+
+#[tokio::test]
+async fn account_with_several_signers_is_refused_with_a_known_outcome() {
+    let (directory, node) = create_fixture();
+    let policy = SigningPolicy::new(2, vec![derive_address(0), derive_address(1)]).unwrap();
+    let template = sign_row(&node).as_plain().unwrap().body.clone();
+    let body = TransactionBody { operations: vec![Operation::SetPolicy(policy)], fee: 1_000, ..template };
+    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
+    let output = run_with_blocks(&directory, &node, COMMAND).await;
+    assert!(output.exit_code == 1 && output.stderr.contains("needs 2 of 2 signatures"), "{}", output.stderr);
+    assert!(output.stderr.contains("nothing was sent") && !output.stderr.contains("may have settled"));
+}
