@@ -38,7 +38,28 @@ pub struct NetworkInfo {
     /// The consensus parameters in force. On an upgraded network they differ from those in `genesis`.
     #[serde(default)]
     #[schema(value_type = Object)]
-    pub parameters: Option<Parameters>,
+    pub parameters: Option<ParametersView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ParametersView {
+    /// In attempts per second. Present once the signers have approved a value, because earlier clients refuse the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference_hash_rate: Option<f64>,
+    #[serde(flatten)]
+    pub consensus: Parameters,
+}
+
+/// The vote bound that a node waits for before it reports a block final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AwaitedVoteBound {
+    /// The node has no weight, or a third. Without weight, stolen keys can mislead it while it is cut off.
+    None,
+    /// Against an attacker with `attacker_share` of the reference hash rate. It states no `vote_risk`.
+    Reduced,
+    /// The bound that `vote_risk` states.
+    Full,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -55,8 +76,11 @@ pub struct ConsensusView {
     pub vote_work: u64,
     /// Votes per second.
     pub measured_vote_rate: f64,
-    /// The usual vote rate. Far below it, finality is withheld with `low_hash_rate`.
+    /// The reference hash rate that this node has accepted, in votes per second. Far below it, finality is withheld with `low_hash_rate`.
     pub reference_vote_rate: f64,
+    /// The chain's reference hash rate, in attempts per second. It is the same on all nodes at one `committed_height`.
+    pub reference_hash_rate: f64,
+    pub awaited_vote_bound: AwaitedVoteBound,
     /// Whether leaders are drawn from the signer table, as after a stall.
     pub is_in_backoff: bool,
     pub pending_transaction_count: usize,
@@ -91,6 +115,8 @@ pub struct SigningView {
     pub signer_count: usize,
     /// Bounds the probability that the attacker holds a third of the weight. While it is 1, finality needs more signers.
     pub signer_risk: f64,
+    /// The attacker's largest share of the weight. A final block needs the signatures of a third more, and of two thirds.
+    pub max_attacker_share: f64,
     pub own_weight_share: f64,
     pub largest_key_share: f64,
     /// Whether the disk records everything that the key has signed. A restored or copied disk does not.

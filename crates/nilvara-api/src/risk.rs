@@ -51,7 +51,11 @@ impl Risk {
             assumptions: Assumptions {
                 attacker_share: parameters.attacker_share,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,
-                vote_risk: "attacker_share of the reference hash rate holds now; this node's key is not stolen".into(),
+                vote_risk: match bounds.vote_risk {
+                    Some(_) => "attacker_share of the reference hash rate holds now; this node's key is not stolen",
+                    None => "not established: risk assumes that no honest key is stolen; max_risk waits for this bound",
+                }
+                .into(),
                 signer_risk:
                     "attacker_share of the reference hash rate held over the signer window; no honest key is stolen"
                         .into(),

@@ -1,10 +1,13 @@
 //! Receipts: files that prove offline that a transaction settled.
 
 use nilvara_api::{Encoded, ErrorCode, Reason, TransactionProof, TransactionResult, TransferView};
-use nilvara_risk::{EpochWork, FIRST_BOUNDED_VERSION, ProofHistory, WindowWork, WorkHistory, compute_signed_share};
+use nilvara_risk::{
+    EpochWork, FIRST_BOUNDED_VERSION, ProofHistory, WindowWork, WorkHistory, compute_ambiguous_rate,
+    compute_signed_share,
+};
 use nilvara_types::{
-    Action, Batch, Checkpoint, EpochProof, FinalityProof, Genesis, Hash, NetworkId, Payment, PaymentId, ProofError,
-    StateProof, TransactionId, merkle, verify_transactions,
+    Action, Batch, Checkpoint, EpochProof, FinalityProof, Genesis, Hash, HashRate, NetworkId, Payment, PaymentId,
+    ProofError, StateProof, TransactionId, merkle, verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -150,12 +153,12 @@ impl TrustAnchor {
     }
 
     /// Returns whether the verified `proof` of this epoch has enough weight, given the included work of `windows`.
-    fn excludes_rivals(&self, proof: &FinalityProof, windows: &[WindowWork], is_chain_unique: bool) -> bool {
+    fn excludes_rivals(&self, proof: &FinalityProof, windows: &[WindowWork], ambiguous_rate: Option<HashRate>) -> bool {
         let (epoch, window_epochs) = (self.checkpoint().epoch, self.genesis.parameters.window_epochs);
         let windows = windows.iter().filter(|window| window.epoch.abs_diff(epoch) < window_epochs).cloned().collect();
         let history = ProofHistory { windows, ..self.build_history() };
         proof.headers[0].version < FIRST_BOUNDED_VERSION
-            || history.excludes_rivals(&self.genesis, self.checkpoint(), &proof.certificate, is_chain_unique)
+            || history.excludes_rivals(&self.genesis, self.checkpoint(), &proof.certificate, ambiguous_rate)
     }
 
     /// Advances to `checkpoint`, which the verified `proof` yields.
@@ -191,7 +194,7 @@ impl TrustAnchor {
             ReceiptError::InvalidStateProofs,
         )?;
         let (mut proofs, mut states) = (proofs.iter(), windows.iter().zip(state_proofs).peekable());
-        let mut is_unique = true;
+        let mut ambiguous_rate = None;
         loop {
             if let Some((_, Encoded(proof))) = states.next_if(|(window, _)| window.epoch == anchor.checkpoint().epoch) {
                 anchor.checkpoint().verify_state(proof)?;
@@ -199,36 +202,38 @@ impl TrustAnchor {
             let Some(Encoded(proof)) = proofs.next() else { break };
             let checkpoint = anchor.checkpoint().verify_epoch(proof)?;
             let signed_share = compute_signed_share(&anchor.checkpoint().table, &proof.finality.certificate);
-            is_unique = (is_unique && signed_share > MAX_BOUNDARY_SHARE)
-                || anchor.excludes_rivals(&proof.finality, &windows, is_unique);
+            let is_unique = (ambiguous_rate.is_none() && signed_share > MAX_BOUNDARY_SHARE)
+                || anchor.excludes_rivals(&proof.finality, &windows, ambiguous_rate);
+            ambiguous_rate =
+                (!is_unique).then(|| compute_ambiguous_rate(&self.genesis, anchor.checkpoint(), ambiguous_rate));
             anchor.advance_epoch(proof, checkpoint);
             if anchor.checkpoint().epoch == trusted.epoch {
                 check_condition(anchor.checkpoint() == trusted, ReceiptError::CheckpointMismatch(trusted.epoch))?;
-                is_unique = true;
+                ambiguous_rate = None;
             }
         }
         check_condition(states.next().is_none(), ReceiptError::InvalidStateProofs)?;
         self.check_epoch(anchor.checkpoint().epoch)?;
-        Ok(VerifiedChain { anchor, is_unique, windows })
+        Ok(VerifiedChain { anchor, ambiguous_rate, windows })
     }
 }
 
 struct VerifiedChain {
     /// Of the epoch that the proofs lead to.
     anchor: TrustAnchor,
-    /// Whether the proofs exclude a rival of `anchor`.
-    is_unique: bool,
+    /// `None` if the proofs exclude a rival of `anchor`.
+    ambiguous_rate: Option<HashRate>,
     windows: Vec<WindowWork>,
 }
 
 impl VerifiedChain {
     fn excludes_rivals(&self, proof: &TransactionProof) -> bool {
-        self.anchor.excludes_rivals(&proof.finality.0, &self.windows, self.is_unique)
+        self.anchor.excludes_rivals(&proof.finality.0, &self.windows, self.ambiguous_rate)
     }
 
     /// Like [`Self::excludes_rivals`], for a verifier that trusts the checkpoint of the block's epoch.
     fn excludes_rivals_in_epoch(&self, proof: &TransactionProof) -> bool {
-        self.anchor.excludes_rivals(&proof.finality.0, &self.windows, true)
+        self.anchor.excludes_rivals(&proof.finality.0, &self.windows, None)
     }
 }
 

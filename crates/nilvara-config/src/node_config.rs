@@ -59,13 +59,19 @@ impl Default for ApiConfig {
 pub struct ConsensusConfig {
     /// The hash of a recent epoch boundary block, which the synchronized history must contain.
     pub checkpoint: Option<Hash>,
-    /// Replaces the chain's reference hash rate in the vote bound, in attempts per second of all honest miners.
-    pub reference_hash_rate: Option<f64>,
+    #[serde(skip_serializing, deserialize_with = "refuse_reference_hash_rate")]
+    reference_hash_rate: (),
     /// `devnet` and `successor create` of the first release wrote this and the next setting into every file, as `false`.
     #[serde(skip_serializing, deserialize_with = "require_false")]
     sign_without_margin: (),
     #[serde(skip_serializing, deserialize_with = "require_false")]
     propose_eagerly: (),
+}
+
+fn refuse_reference_hash_rate<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(D::Error::custom(
+        "this setting no longer exists; delete it, and run `nilvara parameters approve` on the signers",
+    ))
 }
 
 fn require_false<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
@@ -130,9 +136,6 @@ impl NodeConfig {
             let mut config: Self = toml::from_str(&fs::read_to_string(path)?)?;
             if !(config.hash_rate.is_finite() && config.hash_rate >= 0.0) {
                 return Err(format!("hash_rate is {}, expected a finite number of at least 0", config.hash_rate).into());
-            }
-            if let Some(rate) = config.consensus.reference_hash_rate.filter(|rate| !(rate.is_finite() && *rate > 0.0)) {
-                return Err(format!("consensus.reference_hash_rate is {rate}, expected a finite number above 0").into());
             }
             if let Some(length) = config.storage.segment_bytes.filter(|length| !SEGMENT_BYTES_RANGE.contains(length)) {
                 let (min, max) = SEGMENT_BYTES_RANGE.into_inner();

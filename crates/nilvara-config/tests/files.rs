@@ -118,20 +118,25 @@ fn minimal_config_has_safe_defaults_and_resolved_paths() {
         assert_eq!(config.data_directory, directory.path().join("data"));
         assert_eq!(config.key_file, Path::new("/etc/node.key"));
         assert!(config.api.listen_address.ip().is_loopback());
-        assert_eq!(config.consensus.reference_hash_rate, None);
         assert_eq!(config.storage.retained_heights, None);
     }
 }
 
 #[test]
+fn the_removed_reference_hash_rate_names_its_replacement() {
+    let (_directory, path) = create_path("node.toml");
+    fs::write(&path, format!("{MINIMAL_CONFIG}[consensus]\nreference_hash_rate = 5000")).unwrap();
+    let error = NodeConfig::read(&path).unwrap_err();
+    assert!(format!("{error:?}").contains("nilvara parameters approve"), "{error:?}");
+}
+
+#[test]
 fn config_round_trip_preserves_optional_settings() {
     let (_directory, path) = create_path("node.toml");
-    let sections =
-        "[consensus]\npropose_eagerly = false\nreference_hash_rate = 5000\n[storage]\nretained_heights = 500";
+    let sections = "[consensus]\npropose_eagerly = false\n[storage]\nretained_heights = 500";
     fs::write(&path, format!("{MINIMAL_CONFIG}{sections}")).unwrap();
     NodeConfig::read(&path).unwrap().write(&path).unwrap();
     let config = NodeConfig::read(&path).unwrap();
-    assert_eq!(config.consensus.reference_hash_rate, Some(5000.0));
     assert_eq!((config.storage.retained_heights, config.hash_rate), (Some(500), 100.0));
 }
 

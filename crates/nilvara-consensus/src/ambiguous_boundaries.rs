@@ -5,10 +5,13 @@
 
 use std::collections::VecDeque;
 
-use nilvara_risk::{FIRST_BOUNDED_VERSION, ProofHistory, compute_signed_share};
+use nilvara_risk::{FIRST_BOUNDED_VERSION, ProofHistory, compute_ambiguous_rate, compute_signed_share};
 use nilvara_types::{Certificate, Checkpoint, EpochProof, Parameters, PublicKey, SignerTable};
 
-use crate::{EngineSetup, signer_bound::MAX_HISTORY_WINDOWS};
+use crate::EngineSetup;
+
+/// The boundaries before this many signer windows count as ambiguous, so that a start reads a bounded number of proofs.
+const MAX_HISTORY_WINDOWS: u64 = 256;
 
 /// The tables of older boundaries are dropped, and only a majority of the hash rate settles those.
 const MAX_AMBIGUOUS_TABLES: u64 = 256;
@@ -66,8 +69,9 @@ impl AmbiguousBoundaries {
         if first_epoch == end_epoch {
             return result;
         }
-        // A boundary's `vote_work` covers only the last heights of its epoch, so all work counts as lost.
+        // All work of a table without bounds counts as lost, since a boundary's `vote_work` covers only its last heights.
         let (history, mut checkpoint) = (ProofHistory::default(), Checkpoint::from_genesis(genesis));
+        let mut ambiguous_rate = None;
         for epoch in first_epoch.saturating_sub(1)..end_epoch {
             let height = (epoch + 1) * parameters.epoch_length;
             let Some(EpochProof { finality, next_table }) = read_proof(epoch) else {
@@ -84,13 +88,15 @@ impl AmbiguousBoundaries {
                 }
                 let (intersection_share, majority_share) = match header.version {
                     ..FIRST_BOUNDED_VERSION => (1.0, 1.0),
-                    _ => history.compute_thresholds(genesis, &checkpoint),
+                    _ => history.compute_thresholds(genesis, &checkpoint, ambiguous_rate),
                 };
                 let signed_share = compute_signed_share(&checkpoint.table, certificate);
                 if signed_share > intersection_share.max(majority_share) {
                     result = Self::new(0);
                 }
                 result.record_boundary(parameters, &checkpoint, signed_share, intersection_share);
+                let is_unique = result.excludes_rivals(final_epoch * parameters.epoch_length, height, &[]);
+                ambiguous_rate = (!is_unique).then(|| compute_ambiguous_rate(genesis, &checkpoint, ambiguous_rate));
             }
             checkpoint =
                 Checkpoint { epoch: epoch + 1, boundary: header.compute_hash(), table: next_table, ..checkpoint };
@@ -121,11 +127,6 @@ impl AmbiguousBoundaries {
             table: checkpoint.table.clone(),
             required_share,
         });
-    }
-
-    /// Counts every boundary up to `height` as ambiguous.
-    pub(crate) fn raise_untracked_height(&mut self, height: u64) {
-        self.untracked_height = self.untracked_height.max(height);
     }
 
     pub(crate) fn prune_boundaries(&mut self, final_height: u64) {
@@ -175,7 +176,10 @@ mod tests {
             let statement = Statement { epoch, boundary: hash, height, block: hash, phase: Phase::Commit };
             let signatures = Arc::new((0..8).map(|index| (index, Signature([0; 64]))).collect());
             let finality = FinalityProof::new(vec![header], Certificate { statement, signatures });
-            Some(EpochProof { finality, next_table: SignerTable { signers: signers.clone(), signer_risk: 1e-12 } })
+            Some(EpochProof {
+                finality,
+                next_table: SignerTable { signers: signers.clone(), signer_risk: 1e-12, bounds: None },
+            })
         };
         let boundaries = AmbiguousBoundaries::from_proofs(&setup, parameters.window_epochs, build_proof);
         assert!(!boundaries.excludes_rivals(0, parameters.window_epochs * parameters.epoch_length, &[]));

@@ -332,6 +332,7 @@ mod tests {
             is_signing: false,
             is_lagging: false,
             nonces: Vec::new(),
+            approval: None,
             signature: Signature([0; 64]),
         }
     }

@@ -2,12 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use nilvara_risk::get_table_hash_rate;
 use nilvara_types::{
-    Block, BlockHeader, BlockRisk, Certificate, ConsensusMessage, EpochProof, FinalityProof, Genesis, Hash,
-    PayloadCommitment, PeerId, PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
+    Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, FinalityProof, Genesis, Hash, HashRate,
+    ParameterChange, PayloadCommitment, PeerId, PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote,
+    Work, verify_batch,
 };
 
-use crate::{AmbiguousBoundaries, ConsensusStatus, consensus::list_unmeasured_epochs};
+use crate::{AmbiguousBoundaries, ConsensusStatus};
 
 /// A reading of the node's two clocks. Safety depends on `monotonic` alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,15 +80,10 @@ pub struct EngineSetup {
     pub snapshot: Option<ChainSnapshot>,
     /// Set by [`Self::with_epoch_proofs`]. `None` counts every boundary up to the snapshot as ambiguous.
     pub skipped_boundaries: Option<AmbiguousBoundaries>,
-    /// Set by [`Self::with_epoch_proofs`]: the headers of consecutive boundaries, oldest first, that end with the last one
-    /// at or below the snapshot. An unknown one has the default.
-    pub boundary_headers: Vec<BlockHeader>,
-    /// Set by [`Self::with_epoch_proofs`] while `final_block` is `None`: the height of `trusted_boundary`, or 0.
-    pub trusted_height: u64,
+    /// Set by [`Self::with_epoch_proofs`]: the height of `trusted_boundary`, and the reference hash rate there.
+    pub trusted_rate: Option<(u64, HashRate)>,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
     pub final_block: Option<(u64, Hash)>,
-    /// The value of the last [`Effect::SetUnboundedHeight`] in this data directory, under any key.
-    pub unbounded_height: Option<u64>,
     /// The bytes of the last [`Effect::Persist`], if the disk has any.
     pub signing_state: Option<Vec<u8>>,
     /// Whether the disk passes the identity check that a copy fails, or the key has never signed under these rules.
@@ -102,14 +99,14 @@ impl EngineSetup {
         let height = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height());
         let end_epoch = height / self.genesis.parameters.epoch_length;
         self.skipped_boundaries = Some(AmbiguousBoundaries::from_proofs(&self, end_epoch, &read_proof));
-        let read_header = |epoch| read_proof(epoch)?.finality.headers.into_iter().next();
-        if let Some(boundary) = self.options.trusted_boundary.filter(|_| self.final_block.is_none()) {
-            let mut headers = (end_epoch..).map_while(read_header).chain((0..end_epoch).rev().filter_map(read_header));
-            self.trusted_height =
-                headers.find(|header| header.compute_hash() == boundary).map_or(0, |header| header.height);
-        }
-        let epochs = list_unmeasured_epochs(&self, height);
-        self.boundary_headers = epochs.map(|epoch| read_header(epoch).unwrap_or_default()).collect();
+        let final_epoch = self.final_block.map_or(0, |block| block.0) / self.genesis.parameters.epoch_length;
+        self.trusted_rate = self.options.trusted_boundary.and_then(|boundary| {
+            (final_epoch..end_epoch).rev().find_map(|epoch| {
+                let EpochProof { finality, next_table } = read_proof(epoch)?;
+                let header = finality.headers.first().filter(|header| header.compute_hash() == boundary)?;
+                Some((header.height, get_table_hash_rate(&self.genesis.parameters, &next_table, epoch + 1)))
+            })
+        });
         self
     }
 
@@ -123,10 +120,8 @@ impl EngineSetup {
             seed,
             snapshot: None,
             skipped_boundaries: None,
-            boundary_headers: Vec::new(),
-            trusted_height: 0,
+            trusted_rate: None,
             final_block: None,
-            unbounded_height: None,
             signing_state: None,
             is_disk_trusted: true,
             is_key_in_use: false,
@@ -138,8 +133,6 @@ impl EngineSetup {
 /// Local policy, which nodes of one network may set differently.
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
-    /// Replaces the chain's reference hash rate, in attempts per second. The stated risks assume the higher of the two.
-    pub reference_hash_rate: Option<f64>,
     /// The hash of a boundary that the operator trusts. It overrides the keys of the epochs up to it.
     pub trusted_boundary: Option<Hash>,
     /// The configured keys, if one has retired and the engine runs under another. The status reports their weight.
@@ -218,6 +211,8 @@ pub enum Input {
     Syncing(bool),
     /// Transactions reach this node late, because its link is full. Repeated while that holds.
     Lagging,
+    /// The operator approves this change (rule P). It replaces an earlier approval.
+    ApproveParameterChange(ParameterChange),
     /// A verified conflict from the disk, from sync or from [`Effect::CheckOldCertificate`]. Causes [`Effect::Halt`].
     Conflict(Conflict),
 }
@@ -320,10 +315,6 @@ pub enum Effect {
         height: u64,
         vote_risk: f64,
     },
-    /// The blocks from this height on are final only because of [`EngineOptions::reference_hash_rate`], so their
-    /// `signer_risk` is 1. The driver applies it once the preceding [`Effect::Persist`] is durable, and before it reports
-    /// the next final block.
-    SetUnboundedHeight(Option<u64>),
     /// Tentative blocks that the engine has evicted. Blocks that conflict with a final block are dropped implicitly.
     DiscardBlocks(Vec<Hash>),
     /// `peer` sent a message that no honest node relays.

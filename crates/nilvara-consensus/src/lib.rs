@@ -14,7 +14,6 @@ mod leaders;
 mod orphans;
 mod reporter;
 mod restart;
-mod signer_bound;
 pub mod signing;
 mod status;
 mod timing;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Hash, PendingReason, PublicKey, Work};
+use nilvara_types::{Hash, HashRate, ParameterChange, PendingReason, PublicKey, Work};
+
+pub use crate::vote_bound::VoteRequirement;
 
 #[derive(Clone, Debug, Default)]
 pub struct ConsensusStatus {
@@ -19,8 +21,16 @@ pub struct ConsensusStatus {
     pub vote_work: Work,
     /// Votes per second, at `vote_work`.
     pub measured_vote_rate: f64,
-    /// The reference hash rate of the vote bound, in the same unit.
+    /// The reference hash rate that this node has accepted for the vote bound, in the same unit.
     pub reference_vote_rate: f64,
+    /// Of the committed block.
+    pub reference_hash_rate: HashRate,
+    /// The number of parameter proposals up to the committed block.
+    pub proposal_count: u64,
+    /// The operator's latest approval, until it expires.
+    pub approval: Option<ApprovalStatus>,
+    /// The vote bound that this node waits for.
+    pub vote_requirement: VoteRequirement,
     /// Whether finality is withheld for lack of hash rate, also if `withheld_reason` has an earlier cause.
     pub is_hash_rate_low: bool,
     /// Whether leaders are ranked by rule L5.
@@ -28,6 +38,15 @@ pub struct ConsensusStatus {
     /// The validated blocks above the stored ones, by ascending height.
     pub blocks: Vec<TentativeBlockStatus>,
     pub signing: SigningStatus,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ApprovalStatus {
+    pub change: ParameterChange,
+    pub last_epoch: u64,
+    /// The share of the weight whose approvals this node holds. Signers stop sending them once a block has recorded them.
+    pub approved_weight_share: f64,
+    pub required_weight_share: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -53,6 +72,8 @@ pub struct SigningStatus {
     pub signer_count: usize,
     /// 1 until the node has first resumed, since its table may be outdated, and while the attacker may hold a third.
     pub signer_risk: f64,
+    /// `f` of the epoch's table.
+    pub max_attacker_share: f64,
     /// This node's share of the epoch's weight.
     pub own_weight_share: f64,
     pub largest_key_share: f64,
@@ -91,6 +112,7 @@ impl Default for SigningStatus {
             epoch: 0,
             signer_count: 0,
             signer_risk: 1.0,
+            max_attacker_share: 1.0,
             own_weight_share: 0.0,
             largest_key_share: 0.0,
             is_signing: false,

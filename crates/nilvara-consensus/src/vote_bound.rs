@@ -20,7 +20,7 @@ struct Anchor {
 
 /// The attacker whose votes a final block must exceed (rule F3), from the weakest to the strongest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum VoteRequirement {
+pub enum VoteRequirement {
     #[default]
     None,
     /// It has `α` of the reference hash rate. The other signers of a quorum exceed that if they mine their weight.
@@ -30,7 +30,7 @@ pub(crate) enum VoteRequirement {
 }
 
 impl VoteRequirement {
-    pub fn from_weight_share(share: f64) -> Self {
+    pub(crate) fn from_weight_share(share: f64) -> Self {
         // A node without weight has no prepare as its anchor. Every certificate needs the signature of one with a third.
         if share == 0.0 || share >= 1.0 / 3.0 {
             Self::None
@@ -76,9 +76,6 @@ pub(crate) struct VoteRiskTracker {
     own_hash_rate: f64,
     /// The `vote_work` at which this node alone would mine the target vote rate. Rule C6 rises to at least this.
     own_vote_work: f64,
-    /// `hash_rate` without its initial value, and the largest that it has been.
-    observed_hash_rate: f64,
-    peak_hash_rate: f64,
 }
 
 /// Returns the half of `signature` that is its random nonce.
@@ -99,8 +96,6 @@ impl VoteRiskTracker {
             own_vote_work: 0.0,
             rate_time: now,
             hash_rate,
-            observed_hash_rate: 0.0,
-            peak_hash_rate: 0.0,
         }
     }
 
@@ -133,14 +128,12 @@ impl VoteRiskTracker {
     }
 
     /// Lowers the bounds of the tip and its ancestors. Returns the height and the new bound of each block whose bound is
-    /// newly established or has fallen tenfold. `met_requirement` assumes `reference_hash_rate`, and `vote_risk`
-    /// assumes `risk_hash_rate`, which must not be lower.
+    /// newly established or has fallen tenfold.
     pub fn update_bounds(
         now: Duration,
         tree: &mut BlockTree,
         parameters: &Parameters,
         reference_hash_rate: f64,
-        risk_hash_rate: f64,
     ) -> Vec<(u64, f64)> {
         let chain: Vec<_> = tree.list_ancestors(tree.tip().hash()).collect();
         let (mut unit, mut summed_count, mut vote_sum, mut risk) = (0, 0, 0.0, 1.0_f64);
@@ -162,8 +155,8 @@ impl VoteRiskTracker {
                 summed_count = index + 1;
                 let age_seconds = (now - anchor.time).as_secs_f64();
                 let vote_rate = reference_hash_rate / unit as f64;
-                risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, risk_hash_rate / unit as f64));
-                if formula.compute_vote_risk(vote_sum, age_seconds, vote_rate) <= parameters.risk_bound {
+                risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
+                if risk <= parameters.risk_bound {
                     met_requirement = VoteRequirement::HiddenAttacker;
                 } else if included_bound.is_met(vote_sum, age_seconds, vote_rate) {
                     met_requirement = met_requirement.max(VoteRequirement::IncludedAttacker);
@@ -196,20 +189,12 @@ impl VoteRiskTracker {
         let elapsed = now - std::mem::replace(&mut self.rate_time, now);
         let work = std::mem::take(&mut self.recent_work);
         let own_work = std::mem::take(&mut self.recent_own_work);
-        for (rate, work) in
-            [(&mut self.hash_rate, work), (&mut self.observed_hash_rate, work), (&mut self.own_hash_rate, own_work)]
-        {
+        for (rate, work) in [(&mut self.hash_rate, work), (&mut self.own_hash_rate, own_work)] {
             *rate = (*rate * window.as_secs_f64() + work) / (window + elapsed).as_secs_f64();
         }
         let interval_count = elapsed.div_duration_f64(Duration::from_millis(parameters.block_interval_ms));
         let added_vote_work = std::mem::take(&mut self.recent_mined_work) / f64::from(parameters.votes_per_block);
         self.own_vote_work = (self.own_vote_work + added_vote_work) / (1.0 + interval_count);
-        self.peak_hash_rate = self.peak_hash_rate.max(self.observed_hash_rate);
-    }
-
-    /// Returns the highest attempts per second that this engine has measured.
-    pub fn peak_hash_rate(&self) -> f64 {
-        self.peak_hash_rate
     }
 
     /// Returns this node's part of [`Self::hash_rate`].

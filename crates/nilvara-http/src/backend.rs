@@ -91,8 +91,6 @@ pub enum SubmitError {
 pub struct FinalityState {
     pub height: u64,
     pub hash: Hash,
-    /// The `signer_risk` of the blocks from this height on is 1, whatever is stored with them.
-    pub first_unbounded_height: Option<u64>,
     /// When `height` last rose. `None` before that, when the node withholds finality anyway.
     report_time: Option<Instant>,
     /// The first report after the latest interval without one.
@@ -105,14 +103,7 @@ impl FinalityState {
     const MAX_LOWERED_COUNT: usize = 256;
 
     pub fn new(height: u64, hash: Hash) -> Self {
-        Self {
-            height,
-            hash,
-            first_unbounded_height: None,
-            report_time: None,
-            resumption_time: None,
-            lowered_vote_risks: BTreeMap::new(),
-        }
+        Self { height, hash, report_time: None, resumption_time: None, lowered_vote_risks: BTreeMap::new() }
     }
 
     /// Records that `height` has risen at `time`.
@@ -162,8 +153,7 @@ impl FinalityState {
     /// Returns the current bounds of the final block at `height`, given those stored with it.
     pub(crate) fn compute_current_risk(&self, height: u64, stored: BlockRisk) -> BlockRisk {
         let vote_risk = stored.vote_risk.into_iter().chain(self.get_lowered_risk(height)).reduce(f64::min);
-        let is_unbounded = self.first_unbounded_height.is_some_and(|first_height| height >= first_height);
-        BlockRisk { vote_risk, signer_risk: if is_unbounded { 1.0 } else { stored.signer_risk } }
+        BlockRisk { vote_risk, ..stored }
     }
 }
 
@@ -179,13 +169,6 @@ pub fn compute_backlog_charge(transactions: &[Transaction]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn signer_risk_is_1_from_the_first_unbounded_height() {
-        let state = FinalityState { first_unbounded_height: Some(5), ..FinalityState::new(8, Hash::ZERO) };
-        let stored = BlockRisk { vote_risk: None, signer_risk: 1e-12 };
-        assert_eq!([4, 5, 8].map(|height| state.compute_current_risk(height, stored).signer_risk), [1e-12, 1.0, 1.0]);
-    }
 
     #[test]
     fn lowered_risk_is_the_smallest_bound_at_or_above_the_height() {

@@ -42,7 +42,7 @@ fn derive_signer_key(epoch: u64) -> SecretKey {
 
 pub fn build_signer_table(epoch: u64) -> SignerTable {
     let signers = vec![Signer { key: derive_signer_key(epoch).public_key(), weight: 1 }];
-    SignerTable { signers, signer_risk: BLOCK_RISK.signer_risk }
+    SignerTable { signers, signer_risk: BLOCK_RISK.signer_risk, bounds: None }
 }
 
 pub fn create_transfer(recipient_index: u64, amount: Amount) -> Transfer {

@@ -111,6 +111,7 @@ fn main() {
                 is_signing,
                 is_lagging: false,
                 nonces,
+                approval: None,
                 signature,
             };
             broadcast_message(signer, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));

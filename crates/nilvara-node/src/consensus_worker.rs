@@ -260,10 +260,6 @@ impl ConsensusWorker {
             Effect::RiskLowered { height, vote_risk } => {
                 context.send_to_storage(StorageTask::LowerRisk { height, vote_risk })
             }
-            Effect::SetUnboundedHeight(height) => {
-                setup.unbounded_height = height;
-                context.send_to_storage(StorageTask::SetUnboundedHeight(height));
-            }
             Effect::CheckOldCertificate(certificate) => context.check_old_certificate(certificate),
             Effect::Halt(conflict) => self.record_conflict(conflict),
             Effect::Broadcast { .. }
@@ -370,8 +366,8 @@ impl ConsensusWorker {
         if self.context.consensus_status.read().is_hash_rate_low && !previous.is_hash_rate_low {
             tracing::warn!(
                 "the hash rate is too far below the reference rate for finality; if the other miners have left for good \
-                 and this node is not cut off, set consensus.reference_hash_rate to the remaining rate; on a joining \
-                 node, first set a recent consensus.checkpoint"
+                 and this node is not cut off, run `nilvara parameters approve` with the remaining rate; on a joining \
+                 node, set a recent consensus.checkpoint"
             );
         }
         if let (Some(required_share), None) =
@@ -394,8 +390,8 @@ impl ConsensusWorker {
                 required_share,
                 reported_weight_share = status.signing.reported_weight_share,
                 "the disk is untrusted, and lost work or a large key raises the weight that must report to it; start the \
-                 missing trusted nodes, or if miners have left for good, set consensus.reference_hash_rate to the \
-                 remaining rate; that setting does not lower the share that a large key requires"
+                 missing trusted nodes, or if miners have left for good, run `nilvara parameters approve` with the \
+                 remaining rate; that does not lower the share that a large key requires"
             );
         }
         if self.context.consensus_status.read().signing.is_key_duplicated && !previous.signing.is_key_duplicated {

@@ -33,12 +33,17 @@ const MAX_CONNECTIONS: usize = 16;
 pub enum ControlRequest {
     /// Returns the node's public key.
     GetKey,
+    /// Returns an [`ApprovalReport`](crate::ApprovalReport).
+    ApproveParameterChange(nilvara_types::ParameterChange),
 }
 
 /// Returns the response as JSON. It may block, and must not return before the request's effect is durable.
 fn answer_request(context: &Context, request: ControlRequest) -> Result<String> {
     Ok(match request {
         ControlRequest::GetKey => serde_json::to_string(&context.miner)?,
+        ControlRequest::ApproveParameterChange(change) => {
+            serde_json::to_string(&crate::parameter_approval::approve_parameter_change(context, change)?)?
+        }
     })
 }
 

@@ -14,6 +14,7 @@ mod ledger_worker;
 mod metrics;
 mod miner;
 mod own_checkpoint;
+mod parameter_approval;
 mod regossip;
 mod run_token;
 mod runtime;
@@ -35,6 +36,7 @@ pub use control::{ControlRequest, send_control_request};
 pub use key_state::list_key_state_directories;
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use nilvara_network::ActionHook;
+pub use parameter_approval::ApprovalReport;
 pub use runtime::run_node;
 pub use successor::{CertifiedRange, RestartRequest, RetirementReport, StoppedNode, Successor};
 

@@ -101,9 +101,7 @@ pub(crate) fn build_engine_setup(
     let configured_keys = previous_key.iter().chain([&key]).map(SecretKey::public_key);
     let setup = EngineSetup {
         final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
-        unbounded_height: recovered.unbounded_height.flatten(),
         options: EngineOptions {
-            reference_hash_rate: config.consensus.reference_hash_rate,
             trusted_boundary: config.consensus.checkpoint,
             retired_keys: configured_keys.filter(|_| recovered.is_retired).collect(),
             unconfigured_keys: recovered.unconfigured_keys.clone(),
@@ -132,17 +130,6 @@ pub(crate) fn build_engine_setup(
     }
 }
 
-/// Copies the unbounded height from the signing state to the log, if that has no record of it.
-fn migrate_unbounded_height(store: &mut Store, recovered: &mut Recovered) -> anyhow::Result<()> {
-    let height = recovered.signing_state.as_deref().and_then(nilvara_consensus::decode_unbounded_height);
-    if recovered.unbounded_height.is_none() && height.is_some() {
-        store.append_unbounded_height(height)?;
-        store.commit()?;
-        recovered.unbounded_height = Some(height);
-    }
-    Ok(())
-}
-
 /// Returns whether the key has retired, and `recovered` is known to have every block that its node has reported final.
 pub(crate) fn has_retired_log(store: &Store, recovered: &Recovered) -> bool {
     store.get_retirement_height().is_some_and(|height| height <= recovered.final_block.0)
@@ -161,8 +148,7 @@ pub fn run_node(
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
     let store_options = build_store_options(&config, previous_key.as_ref());
     let min_free_bytes = store_options.min_free_bytes;
-    let (mut store, mut recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
-    migrate_unbounded_height(&mut store, &mut recovered)?;
+    let (store, recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     let has_retired_log = has_retired_log(&store, &recovered);
     let adopted_heights = store.read_adopted_heights()?;
     if let Some(inferred) = store.get_inferred_retirement() {
@@ -235,7 +221,6 @@ pub fn run_node(
         network.set_action_hook(hook);
     }
 
-    context.finality.send_modify(|state| state.first_unbounded_height = setup.unbounded_height);
     let conflict = recovered.conflict.map(|(evidence, height)| Conflict { evidence, height });
     let launcher = EngineLauncher { create_engine, setup, conflict };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
@@ -350,26 +335,4 @@ async fn serve_until_stopped(
     drop(stop_sender);
     tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await.ok();
     result
-}
-
-#[cfg(test)]
-mod tests {
-    use nilvara_types::{Profile, PublicKey};
-
-    use super::*;
-
-    #[test]
-    fn an_unbounded_height_from_the_signing_state_outlasts_a_change_of_key() {
-        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
-        let directory = tempfile::tempdir().unwrap();
-        // A vote basis of version 6 whose other fields are 0 or empty.
-        let signing_state = borsh::to_vec(&(6u8, [0u8; 51], Some(5u64))).unwrap();
-        for (seed, signing_state) in [(1, Some(signing_state)), (2, None)] {
-            let (mut store, mut recovered) =
-                Store::open(directory.path(), &genesis, &PublicKey([seed; 32]), StoreOptions::default()).unwrap();
-            recovered.signing_state = signing_state;
-            migrate_unbounded_height(&mut store, &mut recovered).unwrap();
-            assert_eq!(recovered.unbounded_height, Some(Some(5)), "seed {seed}");
-        }
-    }
 }

@@ -51,8 +51,6 @@ pub enum StorageTask {
         height: u64,
         vote_risk: f64,
     },
-    /// Reports a `signer_risk` of 1 from this height on, once the earlier tasks are durable.
-    SetUnboundedHeight(Option<u64>),
     /// For signatures that are stored outside the log. Replies once they may leave.
     RenewMarkers(crossbeam_channel::Sender<()>),
     Stop,
@@ -128,11 +126,6 @@ impl StorageWorker {
             StorageTask::LowerRisk { height, vote_risk } => {
                 self.store.commit()?;
                 self.context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
-            }
-            StorageTask::SetUnboundedHeight(height) => {
-                self.store.append_unbounded_height(height)?;
-                self.store.commit()?;
-                self.context.finality.send_modify(|state| state.first_unbounded_height = height);
             }
             StorageTask::RenewMarkers(sender) => {
                 self.store.renew_markers()?;

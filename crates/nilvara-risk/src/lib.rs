@@ -5,6 +5,7 @@
 mod ak;
 mod genesis_check;
 mod latency;
+mod lost_work;
 mod proof_bound;
 mod signer;
 mod vote_bound;
@@ -14,6 +15,7 @@ mod work_history;
 pub use ak::*;
 pub use genesis_check::*;
 pub use latency::*;
+pub use lost_work::*;
 pub use proof_bound::*;
 pub use signer::*;
 pub use vote_bound::*;

@@ -1,9 +1,12 @@
 //! The thresholds of rule F1 for a verifier that has only proofs. The Python SDK's `_proof_bound.py` mirrors them.
+//!
+//! A table states its thresholds. For one of block version 3, they are estimated from headers and chain states.
 
-use nilvara_types::{BlockHeader, Certificate, Checkpoint, Genesis, Parameters, PublicKey, SignerTable};
+use nilvara_types::{BlockHeader, Certificate, Checkpoint, Genesis, HashRate, Parameters, SignerTable, TableBounds};
 
 use crate::{
-    EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, MAX_WORK_ERROR, SecurityBits, WindowWork, WorkHistory, work_history::apply_decay,
+    EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, MAX_WORK_ERROR, SecurityBits, WindowWork, WorkHistory, compute_moved_share,
+    work_history::apply_decay,
 };
 
 /// The timestamp of a boundary is limited by those of this many boundaries on each side, because a leader can forge it.
@@ -27,22 +30,6 @@ pub struct ProofHistory {
 pub fn compute_signed_share(table: &SignerTable, certificate: &Certificate) -> f64 {
     let signers = certificate.signatures.iter().filter_map(|entry| table.signers.get(usize::from(entry.0)));
     signers.map(|signer| u128::from(signer.weight)).sum::<u128>() as f64 / table.compute_total_weight() as f64
-}
-
-/// Returns the sum of the shares that the keys with `is_counted` have gained from `old_table` to `new_table`. A handover
-/// counts as a gain, because tables do not distinguish it from a new miner.
-pub fn compute_moved_share(
-    old_table: &SignerTable,
-    new_table: &SignerTable,
-    is_counted: impl Fn(&PublicKey) -> bool,
-) -> f64 {
-    let [old_total, new_total] = [old_table, new_table].map(|table| table.compute_total_weight() as f64);
-    let gains = new_table.signers.iter().filter(|signer| is_counted(&signer.key)).map(|signer| {
-        let old_weight =
-            old_table.find_index(&signer.key).map_or(0, |index| old_table.signers[usize::from(index)].weight);
-        (signer.weight as f64 / new_total - old_weight as f64 / old_total).max(0.0)
-    });
-    gains.sum()
 }
 
 impl ProofHistory {
@@ -115,7 +102,7 @@ impl ProofHistory {
         let vote_count = parameters.epoch_length as f64 * f64::from(parameters.votes_per_block);
         let bits = SecurityBits::MAX.0 as f64 + window_epochs * libm::log2(vote_count);
         let deviation = libm::sqrt(bits / (2.0 * window_epochs * vote_count)).min(coverage / 3.0 - alpha);
-        let moved_share = compute_moved_share(&genesis.build_signer_table(), table, |_| true);
+        let moved_share = TableBounds::to_fraction(compute_moved_share(&genesis.build_signer_table(), table, |_| true));
         (
             ((expected_share + deviation) / coverage).min(alpha + moved_share),
             ((base_majority + lost_share + deviation) / coverage).min(base_majority + moved_share),
@@ -123,21 +110,31 @@ impl ProofHistory {
     }
 
     /// Returns whether the verified commit `certificate` has enough weight for the `signer_risk` of `checkpoint` to apply.
-    /// `is_chain_unique` is the result for the certificate of the checkpoint's boundary.
+    /// `ambiguous_rate` is the [`compute_ambiguous_rate`](crate::compute_ambiguous_rate) of the checkpoint's boundary, unless
+    /// its certificate excludes rivals.
     pub fn excludes_rivals(
         &self,
         genesis: &Genesis,
         checkpoint: &Checkpoint,
         certificate: &Certificate,
-        is_chain_unique: bool,
+        ambiguous_rate: Option<HashRate>,
     ) -> bool {
-        let (intersection_share, majority_share) = self.compute_thresholds(genesis, checkpoint);
+        let (intersection_share, majority_share) = self.compute_thresholds(genesis, checkpoint, ambiguous_rate);
         let signed_share = compute_signed_share(&checkpoint.table, certificate);
-        signed_share > intersection_share && (is_chain_unique || signed_share > majority_share)
+        signed_share > intersection_share && (ambiguous_rate.is_none() || signed_share > majority_share)
     }
 
     /// Returns `1/3 + f` and `majority` for the table of `checkpoint`, whose epoch follows this history.
-    pub fn compute_thresholds(&self, genesis: &Genesis, checkpoint: &Checkpoint) -> (f64, f64) {
+    pub fn compute_thresholds(
+        &self,
+        genesis: &Genesis,
+        checkpoint: &Checkpoint,
+        ambiguous_rate: Option<HashRate>,
+    ) -> (f64, f64) {
+        if let Some(bounds) = checkpoint.table.bounds {
+            let min_hash_rate = ambiguous_rate.unwrap_or(bounds.reference_hash_rate);
+            return (bounds.get_intersection_share(), bounds.compute_unique_share(min_hash_rate));
+        }
         let (mut attacker_share, mut majority_share) = self.compute_shares(genesis, checkpoint);
         if checkpoint.table.compute_reported_risk(genesis) >= 1.0 {
             let key_share = checkpoint.table.compute_largest_share();

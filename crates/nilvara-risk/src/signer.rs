@@ -5,7 +5,7 @@ use nilvara_types::Parameters;
 
 /// The weight that one epoch of the window distributes, and the unit of this module's fixed-point numbers.
 pub const EPOCH_WEIGHT: u64 = 1 << 31;
-const ONE: u128 = EPOCH_WEIGHT as u128;
+pub(crate) const ONE: u128 = EPOCH_WEIGHT as u128;
 
 /// One in this many votes is assumed to be honest and absent from the chain, beside those in transit at the boundary.
 const UNRECORDED_LOSS_DIVISOR: u128 = 100;
@@ -32,7 +32,7 @@ impl SecurityBits {
 }
 
 /// Returns `share`, which is between 0 and 1, in units of `1 / ONE`, rounded up.
-fn to_fixed_point(share: f64) -> u128 {
+pub(crate) fn to_fixed_point(share: f64) -> u128 {
     let mantissa = u128::from(share.to_bits()) % (1 << MANTISSA_BITS) + (1 << MANTISSA_BITS);
     (mantissa * ONE).div_ceil(1 << (u64::from(MANTISSA_BITS) + SecurityBits::from_risk_bound(share).0).min(127))
 }
@@ -76,12 +76,10 @@ impl SignerSample {
         (mined_weight, variance, stopping_half_bits.div_ceil(2))
     }
 
-    /// Returns the share of the window's weight by which the attacker exceeds its expected weight with a probability of
-    /// at most `bits`. Block validity must not depend on it.
-    pub fn compute_deviation(&self, parameters: &Parameters, bits: SecurityBits) -> f64 {
+    /// Returns the weight by which the attacker exceeds its expected weight with a probability of at most `bits`.
+    pub(crate) fn compute_deviation(&self, parameters: &Parameters, bits: SecurityBits) -> u128 {
         let (_, variance, stopping_bits) = self.compute_moments(parameters);
-        let squared_margin = (stopping_bits + u128::from(bits.0)) as f64 * variance as f64 / 2.885;
-        libm::sqrt(squared_margin) / (parameters.window_epochs * EPOCH_WEIGHT) as f64
+        ((stopping_bits + u128::from(bits.0)) * variance * 1_000 / 2_885).isqrt() + 1
     }
 
     /// Bounds the probability that an attacker with `attacker_share` of the hash rate holds a third of `table_weight`.

@@ -87,3 +87,34 @@ impl IncludedAttackerBound {
         })
     }
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum ReferenceRateError {
+    #[error(
+        "reference_hash_rate is too low: this node measures {measured_rate:.0} attempts per second, and attacker_share of \
+         those would meet the vote bound; expected over {min_rate:.0}"
+    )]
+    TooLow { measured_rate: f64, min_rate: f64 },
+    #[error(
+        "reference_hash_rate is too high: this node measures {measured_rate:.0} attempts per second, which would not meet \
+         the vote bound; expected under {max_rate:.0}"
+    )]
+    TooHigh { measured_rate: f64, max_rate: f64 },
+}
+
+/// Checks that all miners together meet the vote bound at the reference `rate`, and that the attacker's share of them does not.
+pub fn check_reference_hash_rate(
+    parameters: &Parameters,
+    rate: f64,
+    measured_rate: f64,
+) -> Result<(), ReferenceRateError> {
+    let max_rate = measured_rate / VoteBound::new(parameters).get_min_rate_share();
+    let min_rate = parameters.attacker_share * max_rate;
+    if rate <= min_rate {
+        Err(ReferenceRateError::TooLow { measured_rate, min_rate })
+    } else if rate >= max_rate {
+        Err(ReferenceRateError::TooHigh { measured_rate, max_rate })
+    } else {
+        Ok(())
+    }
+}

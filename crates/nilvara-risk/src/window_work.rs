@@ -55,9 +55,12 @@ impl WindowWork {
         reader.skip_option(8)?;
         // `boundary`, `table`, `leader_draw` and `next_leader_seed`
         reader.skip_list(32, 40)?;
-        reader.read_list(8 + 32, |reader| reader.skip_option(32).and(reader.read_bytes(16)).map(drop))?;
+        let has_bounds = reader.read_bytes(8)? == nilvara_types::TABLE_BOUNDS_MARKER.to_le_bytes();
+        reader.read_list(if has_bounds { 8 + 28 + 32 } else { 32 }, |reader| {
+            reader.skip_option(32).and(reader.read_bytes(16)).map(drop)
+        })?;
         reader.skip_option(32)?;
-        // `retarget` and `reference_rate`
+        // `retarget` and `work_estimates`
         reader.read_list(8, |reader| reader.skip_list(20, 8))?;
         let mean_works = reader.read_list(0, |reader| Some(reader.read_integer(16)? as f64 / WORK_SCALE))?;
         // `weights`: the founders, the closed epochs, and the previous epoch

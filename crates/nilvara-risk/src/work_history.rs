@@ -1,10 +1,9 @@
-//! The hash rates that the headers of epoch boundaries show. They are all that epoch proofs say about lost work.
+//! The hash rates that the headers of epoch boundaries show. They are all that the epoch proofs of block version 3 say about
+//! lost work.
 
 use nilvara_types::{Parameters, Work};
 
-/// The reference hash rate falls by at most a factor of `e` in this many signer windows. Until then, miners that have
-/// stopped count as down, and the attacker may have `α` of the rate that includes them.
-pub const REFERENCE_DECAY_WINDOWS: f64 = 64.0;
+use crate::REFERENCE_DECAY_WINDOWS;
 
 /// The largest ratio between `vote_work` and the work that matches the hash rate, since rule C6 skips smaller steps.
 pub const MAX_WORK_ERROR: f64 = 1.1;
@@ -17,7 +16,7 @@ pub type EpochWork = [u64; 3];
 pub struct WorkHistory(pub Vec<EpochWork>);
 
 pub(crate) fn apply_decay(parameters: &Parameters, work: Work, epoch_count: u64) -> f64 {
-    work as f64 * libm::exp(-(epoch_count as f64) / (parameters.window_epochs as f64 * REFERENCE_DECAY_WINDOWS))
+    work as f64 * libm::exp(-(epoch_count as f64) / (parameters.window_epochs as f64 * REFERENCE_DECAY_WINDOWS as f64))
 }
 
 impl WorkHistory {

@@ -77,9 +77,6 @@ pub struct LogState {
     /// A key, and the state without a signature that it has stored since its last signing state, on an untrusted start.
     #[borsh(skip)]
     pub unsigned_state: Option<(PublicKey, Vec<u8>)>,
-    /// The value of the last `UnboundedHeight` record, if there is one.
-    #[borsh(skip)]
-    pub unbounded_height: Option<Option<u64>>,
 }
 
 impl LogState {
@@ -91,7 +88,6 @@ impl LogState {
         records.extend(self.signing.iter().map(|record| (RecordKind::Signing, encode(record))));
         records
             .extend(self.unsigned_state.is_some().then(|| (RecordKind::UnsignedState, encode(&self.unsigned_state))));
-        records.extend(self.unbounded_height.map(|height| (RecordKind::UnboundedHeight, encode(&height))));
         records
     }
 
@@ -144,7 +140,7 @@ pub fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightE
             }
             RecordKind::Signing => state.signing = Some(file.decode_extent(extent)?),
             RecordKind::UnsignedState => state.unsigned_state = file.decode_extent(extent)?,
-            RecordKind::UnboundedHeight => state.unbounded_height = Some(file.decode_extent(extent)?),
+            RecordKind::UnboundedHeight => {}
             RecordKind::Reporting => state.reporting = file.decode_extent(extent)?,
             RecordKind::LegacySigningState => {
                 let (key, signing_state) = file.decode_extent(extent)?;
@@ -190,7 +186,6 @@ pub fn initialize_log(directory: &Path, genesis: &Genesis) -> Result<()> {
         signers: BTreeMap::new(),
         signing: None,
         unsigned_state: None,
-        unbounded_height: None,
         reporting: ReportingState::default(),
     };
     create_segment(directory, SegmentId::FIRST, &state.to_records())
@@ -319,12 +314,6 @@ impl Log {
             self.segment.append_record(RecordKind::UnsignedState, &encode(&unsigned_state))?;
             self.state.unsigned_state = unsigned_state;
         }
-        Ok(())
-    }
-
-    pub fn append_unbounded_height(&mut self, height: Option<u64>) -> Result<()> {
-        self.segment.append_record(RecordKind::UnboundedHeight, &encode(&height))?;
-        self.state.unbounded_height = Some(height);
         Ok(())
     }
 

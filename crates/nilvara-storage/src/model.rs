@@ -67,8 +67,6 @@ pub struct Recovered {
     pub stored_height: u64,
     /// The height and hash of the last block that the node has reported final.
     pub final_block: (u64, Hash),
-    /// The argument of the last [`Store::append_unbounded_height`](crate::Store::append_unbounded_height), under any key.
-    pub unbounded_height: Option<Option<u64>>,
     /// The stored blocks that extend the last committed block, parents first.
     pub tentative_blocks: Vec<ExecutedBlock>,
     /// Two conflicting certificates, and the lowest height that their conflict may touch.

@@ -49,6 +49,7 @@ pub enum RecordKind {
     RecordTable,
     Signing,
     UnsignedState,
+    /// No longer written, and ignored.
     UnboundedHeight,
 }
 

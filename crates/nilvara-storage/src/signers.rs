@@ -440,21 +440,6 @@ mod tests {
     }
 
     #[test]
-    fn the_unbounded_height_outlasts_a_change_of_key_and_of_segment() {
-        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
-        for segment_bytes in [1, StoreOptions::default().segment_bytes] {
-            let (directory, mut expected) = (tempfile::tempdir().unwrap(), None);
-            for (seed, height) in [(1, Some(5)), (2, None), (1, None)] {
-                let options = StoreOptions { segment_bytes, ..StoreOptions::default() };
-                let (mut store, recovered) =
-                    Store::open(directory.path(), &genesis, &PublicKey([seed; 32]), options).unwrap();
-                assert_eq!(recovered.unbounded_height, expected.replace(height), "segment_bytes {segment_bytes}");
-                store.append_unbounded_height(height).and_then(|()| store.commit()).unwrap();
-            }
-        }
-    }
-
-    #[test]
     fn a_new_key_is_untrusted_if_the_disk_lacks_the_state_of_the_previous_one() {
         let directory = tempfile::tempdir().unwrap();
         initialize_signing_state(directory.path(), &PublicKey([2; 32])).unwrap();

@@ -180,7 +180,6 @@ impl Store {
             unconfigured_keys: signers.list_unconfigured_keys().copied().collect(),
             stored_height,
             final_block: state.get_reported_block(),
-            unbounded_height: state.unbounded_height,
             tentative_blocks,
             conflict: state
                 .evidence
@@ -333,11 +332,6 @@ impl Store {
         }
         let key = self.signers.key_states[0].0;
         self.guard_write(|store| store.log.append_unsigned_state(Some((key, signing_state.to_vec()))))
-    }
-
-    /// Records the first height from which the stored `signer_risk` does not apply, or that there is none.
-    pub fn append_unbounded_height(&mut self, height: Option<u64>) -> Result<()> {
-        self.guard_write(|store| store.log.append_unbounded_height(height))
     }
 
     /// Returns the height of the highest block that the node of this retired key has reported final, if that is known.

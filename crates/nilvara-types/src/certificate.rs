@@ -1,11 +1,11 @@
 //! Signer tables, attestations and certificates.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, Genesis, PublicKey, Signature, SignatureClaim, hash::Hash, verify_batch};
+use crate::{Domain, Genesis, PublicKey, Signature, SignatureClaim, TableBounds, hash::Hash, verify_batch};
 
 /// An index into [`SignerTable::signers`].
 pub type SignerIndex = u16;
@@ -29,12 +29,39 @@ pub struct Signer {
 }
 
 /// The signers of one epoch.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SignerTable {
     /// By ascending key.
     pub signers: Vec<Signer>,
     /// Bounds the probability that the attacker holds a third of the weight.
     pub signer_risk: f64,
+    /// `None` for the genesis, and after a boundary below block version 4.
+    pub bounds: Option<TableBounds>,
+}
+
+/// Takes the position of `signer_risk` in a table with bounds, and is followed by both. Other tables keep their encoding.
+pub const TABLE_BOUNDS_MARKER: f64 = -1.0;
+
+impl BorshSerialize for SignerTable {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match &self.bounds {
+            Some(bounds) => {
+                BorshSerialize::serialize(&(&self.signers, TABLE_BOUNDS_MARKER, self.signer_risk, bounds), writer)
+            }
+            None => BorshSerialize::serialize(&(&self.signers, self.signer_risk), writer),
+        }
+    }
+}
+
+impl BorshDeserialize for SignerTable {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (signers, signer_risk) = BorshDeserialize::deserialize_reader(reader)?;
+        if signer_risk != TABLE_BOUNDS_MARKER {
+            return Ok(Self { signers, signer_risk, bounds: None });
+        }
+        let (signer_risk, bounds) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { signers, signer_risk, bounds: Some(bounds) })
+    }
 }
 
 impl SignerTable {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Hash, NetworkId, Signature, SignerIndex};
+use crate::{Domain, Hash, NetworkId, ParameterCertificate, Signature, SignerIndex};
 
 /// The limit on the operations of one block.
 pub const MAX_CHAIN_OPERATION_COUNT: usize = 8;
@@ -11,12 +11,14 @@ pub const MAX_CHAIN_OPERATION_COUNT: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ChainOperation {
     ClockProof(ClockProof),
+    Parameters(ParameterCertificate),
 }
 
 impl ChainOperation {
     pub fn count_signatures(&self) -> usize {
         match self {
             Self::ClockProof(proof) => proof.readings.len(),
+            Self::Parameters(certificate) => certificate.approvals.len(),
         }
     }
 }

@@ -110,7 +110,7 @@ impl Genesis {
     pub fn build_signer_table(&self) -> SignerTable {
         let mut signers = self.founders.clone();
         signers.sort_unstable_by_key(|signer| signer.key);
-        SignerTable { signers, signer_risk: 0.0 }
+        SignerTable { signers, signer_risk: 0.0, bounds: None }
     }
 
     /// Returns the block at height 0.

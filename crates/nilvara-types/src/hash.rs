@@ -40,6 +40,7 @@ pub enum Domain {
     /// A body with chain operations.
     OperationsBody = 26,
     ClockReading = 27,
+    ParameterApproval = 28,
     RetirementReport = 31,
     RecoveryReport = 70,
     /// An approval signs this hash.

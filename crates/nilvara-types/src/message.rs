@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attestation, Block, Certificate, ClockReading, Domain, NetworkId, PublicKey, Signature, Vote, hash::Hash};
+use crate::{
+    Attestation, Block, Certificate, ClockReading, Domain, NetworkId, ParameterApproval, ParameterProposal, PublicKey,
+    Signature, Vote, hash::Hash,
+};
 
 /// Names one connected peer within one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +51,8 @@ pub struct Heartbeat {
     pub is_lagging: bool,
     /// Of the [`ReportRequest`]s since the previous heartbeat. Usually empty.
     pub nonces: Vec<u64>,
+    /// The proposal that the signer's operator has approved.
+    pub approval: Option<(ParameterProposal, ParameterApproval)>,
     pub signature: Signature,
 }
 

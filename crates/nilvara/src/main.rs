@@ -18,6 +18,7 @@ mod commands {
     pub mod key;
     pub mod load;
     pub mod node;
+    pub mod parameters;
     pub mod pay;
     pub mod prices;
     pub mod receipt;
@@ -74,6 +75,8 @@ enum Command {
     Genesis(commands::genesis::Arguments),
     /// Replaces a network that has permanently lost a third of its signer weight.
     Successor(commands::successor::Arguments),
+    /// Approves a change of a parameter of the network.
+    Parameters(commands::parameters::Arguments),
     /// Sends one transfer, and waits until it is final.
     Transfer(commands::transfer::Arguments),
     /// Pays the rows of a CSV file, each at most once.
@@ -126,6 +129,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Genesis(arguments) => commands::genesis::run(arguments),
         Command::Successor(arguments) => commands::successor::run(arguments),
         Command::Transfer(arguments) => commands::transfer::run(arguments),
+        Command::Parameters(arguments) => commands::parameters::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),
         Command::Find(arguments) => commands::find::run(arguments),

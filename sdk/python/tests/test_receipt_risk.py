@@ -18,11 +18,21 @@ from nilvara._proofs import (
     Checkpoint,
     FinalityProof,
     SignerTable,
+    TableBounds,
 )
 from nilvara.receipt import build_receipt, select_states
 
 TABLE_RISK = 1e-12
 KEYS = sorted((SecretKey(bytes([index]) * 32) for index in range(10)), key=lambda key: key.public_key)
+
+
+def certify_header(checkpoint: Checkpoint, header: bytes, signer_count: int) -> bytes:
+    """Returns the finality proof of the boundary with `header`."""
+    height, block_hash = (checkpoint.epoch + 1) * checkpoint.epoch_length, compute_hash(Domain.BLOCK_HEADER, header)
+    statement = STATEMENT_LAYOUT.pack(checkpoint.epoch, checkpoint.boundary, height, block_hash, COMMIT_PHASE)
+    message = compute_hash(Domain.STATEMENT, statement)
+    signatures = [SIGNATURE_LAYOUT.pack(index, KEYS[index].sign_message(message)) for index in range(signer_count)]
+    return encode_list([header]) + statement + encode_list(signatures)
 
 
 def encode_chain_state(epochs: list[tuple[int, int]]) -> bytes:
@@ -70,12 +80,8 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
         header = BLOCK_HEADER_LAYOUT.pack(3, height, b"", timestamp_ms, vote_work, b"", b"", *payload)
         header += b"\0\1" + compute_hash(Domain.CHAIN_STATE, state)
         header += b"\1" + compute_hash(Domain.SIGNER_TABLE, table.to_bytes())
-        block_hash = compute_hash(Domain.BLOCK_HEADER, header)
-        statement = STATEMENT_LAYOUT.pack(checkpoint.epoch, checkpoint.boundary, height, block_hash, COMMIT_PHASE)
-        message = compute_hash(Domain.STATEMENT, statement)
-        signatures = [SIGNATURE_LAYOUT.pack(index, KEYS[index].sign_message(message)) for index in range(signer_count)]
         state_proof = header + struct.pack("<I", len(state)) + state + b"\0"
-        return encode_list([header]) + statement + encode_list(signatures), state_proof.hex()
+        return certify_header(checkpoint, header, signer_count), state_proof.hex()
 
     timestamp_ms = 0
     history = ProofHistory(
@@ -126,3 +132,42 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
     assert summary.signer_risk == checkpoint_risk
     # A checkpoint file of version 1 has no history, so it hides no lost work.
     assert verify_receipt(json.dumps(receipt), TrustAnchor(genesis, anchor.checkpoint)).signer_risk == 1
+
+
+@pytest.mark.parametrize(
+    ("epochs", "expected_risk"),
+    [
+        ([(100, 26, 64, 7), (100, 26, 64, 7)], TABLE_RISK),
+        ([(100, 26, 64, 7), (100, 42, 104, 7)], 1),
+        ([(100, 26, 64, 7), (100, 42, 104, 8)], TABLE_RISK),
+        ([(100, 42, 104, 7), (100, 42, 104, 10)], 1),
+        ([(100, 42, 104, 7), (100, 26, 64, 7)], TABLE_RISK),
+        ([(100, 42, 104, 8), (60, 26, 64, 7)], TABLE_RISK),
+        ([(100, 42, 104, 7), (60, 26, 64, 10), (60, 26, 64, 10)], 1),
+    ],
+)
+def test_a_table_states_its_thresholds(
+    vectors: Any, genesis: Genesis, epochs: list[tuple[int, int, int, int]], expected_risk: float
+) -> None:
+    """Each of `epochs` has a reference hash rate, percentages of `f` and `majority`, and a signer count."""
+    proof = vectors["receipts"][0]["proof"]
+    original = decode_hex(proof["finality"], FinalityProof.from_reader).headers[0]
+    payload = (original.transaction_count, original.transactions_root, original.rejections_hash)
+    tables = [
+        SignerTable([(key.public_key, 1) for key in KEYS], TABLE_RISK, TableBounds(rate, 0, f * 10_000, share * 10_000))
+        for rate, f, share, _ in epochs
+    ]
+    first_anchor = anchor = TrustAnchor(genesis, replace(Checkpoint.from_genesis(genesis), epoch=1, table=tables[0]))
+    epoch_proofs = []
+    for (*_, signer_count), next_table in zip(epochs, [*tables[1:], tables[0]], strict=True):
+        checkpoint = anchor.checkpoint
+        header = BLOCK_HEADER_LAYOUT.pack(
+            4, (checkpoint.epoch + 1) * checkpoint.epoch_length, b"", 0, 1, b"", b"", *payload
+        )
+        header += b"\0\0\1" + compute_hash(Domain.SIGNER_TABLE, next_table.to_bytes())
+        finality = certify_header(checkpoint, header, signer_count)
+        epoch_proofs.append((finality + next_table.to_bytes()).hex())
+        anchor, _ = anchor.verify_epochs(checkpoint.epoch, epoch_proofs[-1:])
+    receipt = build_receipt(first_anchor, proof | {"finality": finality.hex()}, 1, epoch_proofs[:-1])[0]
+    summary = verify_receipt(json.dumps(receipt), TrustAnchor.from_json(first_anchor.to_json()))
+    assert summary.signer_risk == expected_risk

@@ -2,8 +2,8 @@ use nilvara_client::{
     Client, Error, NodeClient, Receipt, ReceiptError, TrustAnchor, VersionedFile,
     api::{Encoded, Reason},
     types::{
-        BlockHeader, Certificate, Checkpoint, Domain, EpochProof, FinalityProof, Genesis, Hash, Phase, SecretKey,
-        Signer, SignerTable, StateProof, Statement, TransactionId, encode,
+        BlockHeader, Certificate, Checkpoint, Domain, EpochProof, FinalityProof, Genesis, Hash, HashRate, Phase,
+        SecretKey, Signer, SignerTable, StateProof, Statement, TableBounds, TransactionId, encode,
     },
 };
 use nilvara_http::test_node::*;
@@ -157,7 +157,7 @@ async fn build_receipt_after(windows: &[(u64, u64, u64, usize)], signer_count: u
     keys.sort_by_key(SecretKey::public_key);
     let weight = EPOCH_WEIGHT * parameters.window_epochs / 10;
     let signers = keys.iter().map(|key| Signer { key: key.public_key(), weight }).collect();
-    let table = SignerTable { signers, signer_risk: TABLE_RISK };
+    let table = SignerTable { signers, signer_risk: TABLE_RISK, bounds: None };
     let certify_boundary = |checkpoint: &Checkpoint, vote_work, timestamp_ms, signer_count, state: &[u8]| {
         let (height, next_table_hash) = (checkpoint.get_end_height(), Some(table.compute_hash()));
         let chain_state_hash = Some(Hash::compute_raw(Domain::ChainState, state));
@@ -329,5 +329,64 @@ async fn a_boundary_that_all_signers_have_certified_needs_no_state() {
         let anchor = TrustAnchor::from_genesis(serde_json::from_value(file["genesis"].clone()).unwrap());
         receipt.state_proofs.drain(..receipt.state_proofs.len() - 1);
         assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected_risk);
+    }
+}
+
+/// Each epoch has a reference hash rate, percentages of `f` and `majority`, and a signer count.
+#[tokio::test]
+async fn a_table_states_its_thresholds() {
+    let Fixture { node: _node, client, anchor, settled_id, .. } = create_fixture(0);
+    let original = client.get_receipt(&settled_id, &anchor).await.unwrap();
+    let mut keys = Vec::from_iter((0..10).map(|index| SecretKey::derive_insecure("test-signer", index)));
+    keys.sort_by_key(SecretKey::public_key);
+    let build_table = |&(rate, attacker_percentage, majority_percentage, _): &(u128, u32, u32, u16)| SignerTable {
+        signers: keys.iter().map(|key| Signer { key: key.public_key(), weight: 1 }).collect(),
+        signer_risk: TABLE_RISK,
+        bounds: Some(TableBounds {
+            reference_hash_rate: HashRate(rate),
+            mined_share: 0,
+            attacker_share: attacker_percentage * 10_000,
+            majority_share: majority_percentage * 10_000,
+        }),
+    };
+    for (epochs, expected) in [
+        (&[(100, 26, 64, 7), (100, 26, 64, 7)][..], TABLE_RISK),
+        (&[(100, 26, 64, 7), (100, 42, 104, 7)], 1.0),
+        (&[(100, 26, 64, 7), (100, 42, 104, 8)], TABLE_RISK),
+        (&[(100, 42, 104, 7), (100, 42, 104, 10)], 1.0),
+        (&[(100, 42, 104, 7), (100, 26, 64, 7)], TABLE_RISK),
+        (&[(100, 42, 104, 8), (60, 26, 64, 7)], TABLE_RISK),
+        // A history that may have a rival has lowered the rate.
+        (&[(100, 42, 104, 7), (60, 26, 64, 10), (60, 26, 64, 10)], 1.0),
+    ] {
+        let mut checkpoint = Checkpoint { epoch: 1, table: build_table(&epochs[0]), ..anchor.checkpoint().clone() };
+        let file = json!({"version": 1, "genesis": anchor.genesis(), "checkpoint": Encoded(checkpoint.clone())});
+        let mut receipt = Receipt { first_epoch: 1, epoch_proofs: Vec::new(), ..original.clone() };
+        for (index, epoch_figures) in epochs.iter().enumerate() {
+            let (height, next_table) = (checkpoint.get_end_height(), build_table(&epochs[(index + 1) % epochs.len()]));
+            let header = BlockHeader {
+                height,
+                next_table_hash: Some(next_table.compute_hash()),
+                ..original.proof.finality.0.headers[0].clone()
+            };
+            let Checkpoint { epoch, boundary, .. } = checkpoint;
+            let statement = Statement { epoch, boundary, height, block: header.compute_hash(), phase: Phase::Commit };
+            let signatures = (0..epoch_figures.3)
+                .zip(&keys)
+                .map(|(index, key)| (index, key.sign(&statement.compute_signing_hash())));
+            let finality = FinalityProof::new(
+                vec![header],
+                Certificate { statement, signatures: Vec::from_iter(signatures).into() },
+            );
+            (receipt.summary.height, receipt.summary.block_hash, receipt.summary.signer_risk) =
+                (height, statement.block, TABLE_RISK);
+            receipt.proof.finality = Encoded(finality.clone());
+            let proof = EpochProof { finality, next_table };
+            checkpoint = checkpoint.verify_epoch(&proof).unwrap();
+            receipt.epoch_proofs.push(Encoded(proof));
+        }
+        receipt.epoch_proofs.pop();
+        let anchor = TrustAnchor::from_json(file.to_string().as_bytes()).unwrap();
+        assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected, "{epochs:?}");
     }
 }

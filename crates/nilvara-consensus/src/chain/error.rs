@@ -68,6 +68,14 @@ pub enum BlockError {
     ClockProof(u64),
     #[error("the first block of version 4 after an upgrade lacks a clock proof")]
     MissingClockProof,
+    #[error("the parameter proposal has sequence {actual}, expected {expected}")]
+    ProposalSequence { actual: u64, expected: u64 },
+    #[error("an approval of the parameter proposal has expired")]
+    ExpiredApproval,
+    #[error("the parameter proposal has approvals of weight {weight}, expected over {required_weight}")]
+    ApprovalWeight { weight: u128, required_weight: u128 },
+    #[error("the block has two parameter proposals")]
+    DuplicateProposal,
     #[error("next_table_hash does not match the signer table at this height")]
     NextTableHash,
     #[error("chain_state_hash does not match the chain state at this height")]

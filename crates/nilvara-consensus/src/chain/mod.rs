@@ -4,15 +4,17 @@ mod assembly;
 mod error;
 mod leader_draw;
 mod ledger_time;
+mod lost_work;
 mod operations;
+mod proposals;
 mod recent_votes;
-mod reference_rate;
 mod retarget;
 mod state;
 #[cfg(test)]
 mod tests;
 mod validation;
 mod weights;
+mod work_estimates;
 
 pub use assembly::{BlockDraft, VoteSource};
 pub use error::BlockError;

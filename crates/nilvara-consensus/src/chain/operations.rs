@@ -32,6 +32,12 @@ pub fn list_operation_claims(
                     claims.push(SignatureClaim { key: get_key(*index)?, message, signature: reading.signature });
                 }
             }
+            ChainOperation::Parameters(certificate) => {
+                for (index, approval) in &certificate.approvals {
+                    let message = certificate.proposal.compute_signing_hash(network_id, approval.last_epoch);
+                    claims.push(SignatureClaim { key: get_key(*index)?, message, signature: approval.signature });
+                }
+            }
         }
     }
     Ok(claims)

@@ -68,6 +68,12 @@ impl Retarget {
         estimate
     }
 
+    /// Returns the median time of the latest heights, at most `height_count`, so that no single leader selects it.
+    pub fn compute_recent_time_ms(&self, height_count: usize) -> u64 {
+        let samples = self.samples.iter().rev().take(height_count);
+        compute_median(samples.map(|sample| compute_median(sample.timestamps_ms.iter().copied())))
+    }
+
     /// Returns the work that would have yielded the target rate over the settled heights, if they show it.
     fn estimate_ideal_work(&self, parameters: &Parameters) -> Option<u128> {
         if self.samples.len() < INTERVAL_COUNT + SETTLING_BLOCK_COUNT {

@@ -1,22 +1,24 @@
 //! The consensus state after one block: all that the validation of its descendants depends on.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::SignerSample;
 use nilvara_types::{
     Block, BlockBody, Certificate, ChainOperation, Checkpoint, ClockProof, ClockReading, Domain, Genesis, Hash,
-    LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable, Work, encode,
+    HashRate, LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, ParameterChange, Parameters, PublicKey, SignerTable,
+    TableBounds, Work, encode,
 };
 
 use super::{
     error::{BlockError, ensure},
     leader_draw::LeaderDraw,
     ledger_time::LedgerTime,
+    lost_work::{EpochSummary, LostWork},
     recent_votes::RecentVotes,
-    reference_rate::ReferenceRate,
     retarget::Retarget,
     weights::WeightWindow,
+    work_estimates::WorkEstimates,
 };
 use crate::{ChainSnapshot, SetupError};
 
@@ -31,6 +33,9 @@ const EXTENDED_STATE_VERSION: u8 = 5;
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct StateExtension {
     ledger_time: LedgerTime,
+    lost_work: LostWork,
+    /// The number of parameter proposals that the chain has recorded.
+    proposal_count: u64,
 }
 
 /// Clones share everything large, so each tentative block holds its own state.
@@ -46,7 +51,7 @@ pub struct ChainState {
     /// The smallest hash of the votes included since the boundary.
     next_leader_seed: Option<Hash>,
     retarget: Retarget,
-    reference_rate: ReferenceRate,
+    work_estimates: WorkEstimates,
     weights: WeightWindow,
     /// `None` before the first block of version 4.
     #[borsh(skip)]
@@ -74,7 +79,7 @@ impl ChainState {
             leader_draw: Arc::new(LeaderDraw::new(block.hash(), &table, &table)),
             next_leader_seed: None,
             retarget: Retarget::new(vote_work),
-            reference_rate: ReferenceRate::new(parameters, vote_work),
+            work_estimates: WorkEstimates::new(parameters, vote_work),
             weights: WeightWindow::new(&table),
             table: Arc::new(table),
             extension: None,
@@ -141,23 +146,41 @@ impl ChainState {
         &self.leader_draw
     }
 
-    /// Returns the reference hash rate of rule V, in attempts per second.
-    pub fn get_reference_hash_rate(&self, genesis: &Genesis) -> f64 {
-        self.reference_rate.compute_hash_rate(&genesis.parameters)
+    /// Before the first block of version 4, returns the value with which that block would start.
+    fn get_lost_work(&self, genesis: &Genesis) -> Cow<'_, LostWork> {
+        let Some(extension) = &self.extension else {
+            let estimates = self.work_estimates.list_hash_rates(&genesis.parameters);
+            return Cow::Owned(LostWork::from_estimates(
+                genesis,
+                self.height() / genesis.parameters.epoch_length,
+                &estimates,
+            ));
+        };
+        Cow::Borrowed(&extension.lost_work)
     }
 
-    /// Returns the hash rate that rule C6 estimated in each epoch of the window, oldest first.
-    pub(crate) fn list_epoch_hash_rates(&self, genesis: &Genesis) -> Vec<f64> {
-        self.reference_rate.list_hash_rates(&genesis.parameters)
+    pub fn get_reference_hash_rate(&self, genesis: &Genesis) -> HashRate {
+        self.get_lost_work(genesis).reference_hash_rate
     }
 
-    /// Returns the work that the chain has included for the epoch before that of [`Self::build_checkpoint`].
-    pub(crate) fn get_previous_epoch_work(&self) -> u128 {
-        self.weights.get_previous_epoch_work()
+    /// Returns the bounds that [`Self::table`] states, or else those that follow from the rest of the state.
+    pub fn get_table_bounds(&self, genesis: &Genesis) -> TableBounds {
+        self.table.bounds.unwrap_or_else(|| {
+            self.get_lost_work(genesis).compute_bounds(genesis, &self.table, self.build_signer_sample())
+        })
+    }
+
+    /// Returns the table from which the moved weight `d` is measured.
+    pub(crate) fn get_founders(&self, genesis: &Genesis) -> Arc<SignerTable> {
+        self.get_lost_work(genesis).founders.clone()
+    }
+
+    pub fn get_proposal_count(&self) -> u64 {
+        self.extension.as_ref().map_or(0, |extension| extension.proposal_count)
     }
 
     /// Returns the votes behind [`Self::table`].
-    pub(crate) fn build_signer_sample(&self) -> SignerSample {
+    fn build_signer_sample(&self) -> SignerSample {
         let table_weight = self.table.compute_total_weight().try_into().unwrap_or(u64::MAX);
         SignerSample { vote_counts: self.weights.list_vote_counts(), table_weight }
     }
@@ -245,7 +268,7 @@ impl ChainState {
         let groups = state.recent_votes.add_votes(parameters, body)?;
         state.recent_votes.add_block(parameters, height, Hash::ZERO, self.get_child_vote_work());
         state.block_epoch = Some(body.certificates.first().map_or(epoch, |certificate| certificate.statement.epoch));
-        state.reference_rate.add_estimate(state.retarget.add_votes(parameters, self.height(), &groups));
+        state.work_estimates.add_estimate(state.retarget.add_votes(parameters, self.height(), &groups));
         groups.iter().for_each(|group| state.weights.add_votes(epoch * parameters.epoch_length, group));
         // Ignoring keys without weight bounds the number of handovers.
         if let Some(handover) = body.handover.filter(|handover| self.table.find_index(&handover.previous_key).is_some())
@@ -253,30 +276,70 @@ impl ChainState {
             state.weights.add_handover(handover);
         }
         if version >= LEDGER_TIME_BLOCK_VERSION {
-            let has_clock_proof =
-                body.operations.iter().any(|operation| matches!(operation, ChainOperation::ClockProof(_)));
-            ensure!(has_clock_proof || !self.needs_clock_proof(), BlockError::MissingClockProof);
-            let extension =
-                state.extension.get_or_insert_with(|| StateExtension { ledger_time: self.get_ledger_time(genesis) });
-            for operation in &body.operations {
-                match operation {
-                    ChainOperation::ClockProof(proof) => {
-                        extension.ledger_time.add_proof(parameters, self.height(), &self.table, proof)?
-                    }
-                }
-            }
-            extension.ledger_time.add_block(parameters, body.compute_vote_time_ms());
+            state.extension = Some(self.apply_operations(genesis, body)?);
         }
         let smallest_votes = body.votes.first().into_iter().chain(body.late_votes.first());
         state.next_leader_seed = smallest_votes.map(|vote| vote.hash()).chain(self.next_leader_seed).min();
         if parameters.is_epoch_boundary(height) {
-            state.reference_rate.close_epoch(parameters);
-            if let Some(table) = state.weights.close_epoch(parameters) {
-                state.table = Arc::new(table);
-            }
+            state.close_epoch(genesis, self);
             let seed = state.next_leader_seed.take().expect("a block has votes");
             state.leader_draw = Arc::new(LeaderDraw::new(seed, &self.table, &state.table));
         }
         Ok(state)
+    }
+
+    /// Returns the extension after a child with `body`, apart from the changes of a boundary.
+    fn apply_operations(&self, genesis: &Genesis, body: &BlockBody) -> Result<StateExtension, BlockError> {
+        let has_clock_proof =
+            body.operations.iter().any(|operation| matches!(operation, ChainOperation::ClockProof(_)));
+        ensure!(has_clock_proof || !self.needs_clock_proof(), BlockError::MissingClockProof);
+        let mut extension = StateExtension {
+            ledger_time: self.get_ledger_time(genesis),
+            lost_work: self.get_lost_work(genesis).into_owned(),
+            proposal_count: self.get_proposal_count(),
+        };
+        if self.height() == 0 {
+            extension.lost_work.start_time_ms = Some(body.compute_vote_time_ms());
+        }
+        for operation in &body.operations {
+            match operation {
+                ChainOperation::ClockProof(proof) => {
+                    extension.ledger_time.add_proof(&genesis.parameters, self.height(), &self.table, proof)?
+                }
+                ChainOperation::Parameters(certificate) => {
+                    self.check_parameter_certificate(genesis, certificate)?;
+                    ensure!(extension.proposal_count == certificate.proposal.sequence, BlockError::DuplicateProposal);
+                    extension.proposal_count += 1;
+                    let ParameterChange::ReferenceHashRate(rate) = certificate.proposal.change;
+                    extension.lost_work.set_reference_hash_rate(rate);
+                }
+            }
+        }
+        extension.ledger_time.add_block(&genesis.parameters, body.compute_vote_time_ms());
+        Ok(extension)
+    }
+
+    /// Replaces the table, unless rule W keeps the previous one, which then also keeps its shares.
+    fn close_epoch(&mut self, genesis: &Genesis, parent: &Self) {
+        let parameters = &genesis.parameters;
+        if let Some(extension) = &mut self.extension {
+            extension.lost_work.replace_founder_keys(|key| self.weights.get_next_key(key));
+        }
+        let previous_work = self.weights.get_previous_epoch_work();
+        self.work_estimates.close_epoch(parameters);
+        let table = self.weights.close_epoch(parameters);
+        let is_adopted = table.is_some();
+        self.table = table.map_or(self.table.clone(), Arc::new);
+        let Some(extension) = &mut self.extension else { return };
+        let summary = EpochSummary {
+            estimate: *self.work_estimates.list_hash_rates(parameters).last().expect("a window has an epoch"),
+            work: self.weights.get_previous_epoch_work(),
+            previous_work,
+            end_time_ms: self.retarget.compute_recent_time_ms(parameters.epoch_length.div_ceil(4) as usize),
+        };
+        extension.lost_work.close_epoch(parameters, summary);
+        let reference_hash_rate = extension.lost_work.reference_hash_rate;
+        let bounds = if is_adopted { &*self } else { parent }.get_table_bounds(genesis);
+        Arc::make_mut(&mut self.table).bounds = Some(TableBounds { reference_hash_rate, ..bounds });
     }
 }

@@ -54,7 +54,7 @@ fn retain_largest<T: Ord + Copy>(entries: &mut Vec<(PublicKey, T)>, count: usize
 }
 
 /// Sorts `entries` by key, and sums the values of each key.
-fn merge_equal_keys<T: AddAssign + Copy>(entries: &mut Vec<(PublicKey, T)>) {
+pub(super) fn merge_equal_keys<T: AddAssign + Copy>(entries: &mut Vec<(PublicKey, T)>) {
     entries.sort_by_key(|entry| entry.0);
     entries.dedup_by(|next, first| (next.0 == first.0).then(|| first.1 += next.1).is_some());
 }
@@ -204,7 +204,7 @@ impl WeightWindow {
         let mut signers: Vec<_> = weights.into_iter().map(|(key, weight)| Signer { key, weight }).collect();
         signers.sort_unstable_by_key(|signer| signer.key);
         let bits = sample.compute_risk(parameters);
-        (bits >= required_bits).then(|| SignerTable { signers, signer_risk: bits.to_probability() })
+        (bits >= required_bits).then(|| SignerTable { signers, signer_risk: bits.to_probability(), bounds: None })
     }
 }
 

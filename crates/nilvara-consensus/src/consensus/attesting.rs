@@ -1,33 +1,34 @@
 //! Signs what the [signing rules](crate::signing) allow, and hands it to the driver with what must be durable first.
 
+use borsh::BorshDeserialize;
 use nilvara_types::{Attestation, Certificate, ConsensusMessage, Hash, Phase, encode};
 
-use super::{Consensus, VoteBasis};
+use super::{
+    Consensus, VoteBasis,
+    legacy_basis::{LEGACY_BASIS_VERSION, LegacyBasis},
+};
 use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extract_nonce};
 
 /// The first byte of the encoded limits and certificates.
 pub const SIGNING_STATE_VERSION: u8 = 2;
 
 /// The first byte of a signing state in which a [`VoteBasis`] precedes the limits and certificates.
-const VOTE_BASIS_VERSION: u8 = 6;
+const VOTE_BASIS_VERSION: u8 = 7;
 
 /// Returns the basis at the start of `bytes`, if there is one, and the remaining bytes.
 pub(super) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {
-    let mut remainder = bytes;
-    match borsh::BorshDeserialize::deserialize(&mut remainder) {
-        Ok((VOTE_BASIS_VERSION, basis)) => (Some(basis), remainder),
-        _ => (None, bytes),
-    }
+    let mut remainder = bytes.get(1..).unwrap_or_default();
+    let basis = match bytes.first() {
+        Some(&VOTE_BASIS_VERSION) => VoteBasis::deserialize(&mut remainder).ok(),
+        Some(&LEGACY_BASIS_VERSION) => LegacyBasis::deserialize(&mut remainder).ok().map(VoteBasis::from),
+        _ => None,
+    };
+    if basis.is_some() { (basis, remainder) } else { (None, bytes) }
 }
 
 /// Returns the values of the [`Effect::RiskLowered`] that the bytes of an [`Effect::Persist`] record.
 pub fn decode_lowered_risks(bytes: &[u8]) -> Vec<(u64, f64)> {
     split_vote_basis(bytes).0.map(|basis| basis.lowered_risks).unwrap_or_default()
-}
-
-/// Returns the value of the last [`Effect::SetUnboundedHeight`] that the bytes of an [`Effect::Persist`] record.
-pub fn decode_unbounded_height(bytes: &[u8]) -> Option<u64> {
-    split_vote_basis(bytes).0?.first_unbounded_height
 }
 
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.

@@ -8,7 +8,6 @@ use super::Consensus;
 use crate::{
     Conflict, Effect, Finalization, Variant,
     finality::{Target, list_targets},
-    signer_bound::PerReference,
     vote_bound::{VoteRequirement, VoteRiskTracker},
 };
 
@@ -16,30 +15,6 @@ use crate::{
 pub(super) const MAX_UNSTORED_HEIGHTS: u64 = 128;
 
 impl Consensus {
-    /// Returns the attempts per second that both bounds assume for all miners.
-    pub(super) fn get_reference_hash_rates(&self) -> PerReference<f64> {
-        let rate = self.get_configured_hash_rate().unwrap_or(self.vote_basis.reference_hash_rate);
-        PerReference { finality: rate, risk: rate.max(self.vote_basis.unconfigured_hash_rate) }
-    }
-
-    /// Like [`Self::get_reference_hash_rates`], for the vote bound. Without a setting, the first final block must have
-    /// more votes than `α` of `initial_hash_rate` can mine.
-    pub(super) fn get_vote_hash_rates(&self) -> PerReference<f64> {
-        let is_initial = self.finality.height == 0
-            && self.initial_requirement > VoteRequirement::None
-            && self.get_configured_hash_rate().is_none();
-        let min_rate = match self.get_vote_requirement() {
-            _ if !is_initial => 0.0,
-            VoteRequirement::HiddenAttacker => (1.0 - self.parameters().attacker_share) * self.initial_hash_rate,
-            _ => self.initial_hash_rate,
-        };
-        self.get_reference_hash_rates().map(|rate| rate.max(min_rate))
-    }
-
-    pub(super) fn get_configured_hash_rate(&self) -> Option<f64> {
-        self.vote_basis.configured_rate.map(|rate| rate.effective)
-    }
-
     pub(super) fn get_vote_requirement(&self) -> VoteRequirement {
         match self.options.variant {
             Some(Variant::NoVoteBound | Variant::NoAgeWait) => VoteRequirement::None,
@@ -50,14 +25,10 @@ impl Consensus {
     }
 
     pub(super) fn update_vote_risks(&mut self) {
-        let hash_rates = self.get_vote_hash_rates();
-        let lowered = VoteRiskTracker::update_bounds(
-            self.now.monotonic,
-            &mut self.tree,
-            &self.genesis.parameters,
-            hash_rates.finality,
-            hash_rates.risk,
-        );
+        let hash_rate = self.vote_basis.hash_rate.to_attempts_per_second();
+        let lowered =
+            VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.genesis.parameters, hash_rate);
+        self.update_reference_rate();
         let (stored_height, final_height) = (self.tree.stored().height(), self.finality.height);
         if self.finality.conflict.is_none() {
             let reported = lowered.into_iter().filter(|(height, _)| *height <= stored_height);
@@ -77,8 +48,7 @@ impl Consensus {
         if lacks_votes {
             return Some((Duration::MAX, PendingReason::AwaitingVotes));
         }
-        (!self.has_required_weight(target.certificate).finality)
-            .then_some((Duration::MAX, PendingReason::InsufficientSigners))
+        (!self.has_required_weight(target.certificate)).then_some((Duration::MAX, PendingReason::InsufficientSigners))
     }
 
     pub(super) fn finalize_blocks(&mut self) {
@@ -123,8 +93,7 @@ impl Consensus {
 
     fn build_finalization(&self, target: &Target, is_final: bool) -> Finalization {
         let checkpoint = self.pool.find_checkpoint(&target.certificate.statement).expect("the pool holds the epoch");
-        let is_unbounded = is_final && !self.has_required_weight(target.certificate).risk;
-        let signer_risk = if is_unbounded { 1.0 } else { checkpoint.table.signer_risk };
+        let signer_risk = checkpoint.table.signer_risk;
         let last = target.path[target.last_index];
         let blocks = target.path[..=target.last_index]
             .iter()
@@ -145,9 +114,6 @@ impl Consensus {
     fn store_blocks(&mut self, finalization: Finalization) {
         let (is_final, unreported_height) = (finalization.is_final, self.tree.stored().height());
         let hashes: Vec<_> = finalization.blocks.iter().map(|(block, _)| block.hash()).collect();
-        if is_final {
-            self.update_unbounded_height(self.has_required_weight(&finalization.proof.certificate).risk);
-        }
         self.effects.push(Effect::Finalize(finalization));
         hashes.into_iter().for_each(|hash| self.advance_stored_block(hash));
         if is_final {

@@ -17,6 +17,7 @@ mod commit_weight;
 mod finalizing;
 mod handover;
 mod intake;
+mod legacy_basis;
 mod operations;
 mod progress;
 mod proposing;
@@ -30,11 +31,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_types::{
     Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
+    TableBounds,
 };
 
-pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state, decode_unbounded_height};
-pub(crate) use self::vote_basis::list_unmeasured_epochs;
-use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
+pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state};
+use self::{proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
@@ -47,7 +48,6 @@ use crate::{
     orphans::Orphans,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
-    signer_bound::{PerReference, SignerBound, list_past_references},
     signing::{Position, SigningRules},
     status::ConsensusStatus,
     timing::Timing,
@@ -116,13 +116,9 @@ pub struct Consensus {
     vote_basis: VoteBasis,
     /// The lowest requirement for this node's first final block. No founder has a lower one.
     initial_requirement: VoteRequirement,
-    /// The lowest reference hash rate for `initial_requirement`. Old keys can certify any fall after the checkpoint.
-    initial_hash_rate: f64,
-    /// Whether `trusted_boundary` is above the committed block. Meaningful only before the first final block.
-    is_below_checkpoint: bool,
     /// By epoch, from that of the stored block's child to the current one.
-    signer_bounds: BTreeMap<u64, PerReference<SignerBound>>,
-    ambiguous_boundaries: PerReference<AmbiguousBoundaries>,
+    table_bounds: BTreeMap<u64, TableBounds>,
+    ambiguous_boundaries: AmbiguousBoundaries,
     /// When the current epoch ends although its boundary has too few commits.
     boundary_deadline: Option<Duration>,
     finality: Finality,
@@ -131,7 +127,8 @@ pub struct Consensus {
 
 impl Consensus {
     pub fn new(setup: EngineSetup, now: Now) -> Result<Self, SetupError> {
-        let vote_basis = vote_basis::find_vote_basis(&setup);
+        let (vote_basis, is_basis_new) =
+            VoteBasis::from_setup(&setup, setup.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()));
         let EngineSetup {
             genesis,
             keyring,
@@ -139,10 +136,8 @@ impl Consensus {
             seed,
             snapshot,
             skipped_boundaries,
-            boundary_headers,
-            trusted_height,
+            trusted_rate: _,
             final_block,
-            unbounded_height,
             signing_state,
             is_disk_trusted,
             is_key_in_use,
@@ -161,50 +156,22 @@ impl Consensus {
         let mut signing = SigningRules::new(stored_state, is_disk_trusted);
         signing.enter_epoch(checkpoint.epoch, checkpoint.epoch * checkpoint.epoch_length);
         let (epoch, height) = (block.height().saturating_sub(1) / checkpoint.epoch_length, block.height());
-        let vote_bound = VoteRiskTracker::new(key, time, state.get_reference_hash_rate(&genesis));
+        let vote_bound =
+            VoteRiskTracker::new(key, time, state.get_reference_hash_rate(&genesis).to_attempts_per_second());
         let mut first_block = TreeBlock::new(block, epoch, state, LOCAL_PEER, BlockBound::default());
         (first_block.stage, first_block.is_persisted) = (Stage::Prepared(time), true);
         let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
-        let is_basis_new = vote_basis.is_none();
-        let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height));
-        vote_basis.first_unbounded_height = unbounded_height;
-        vote_basis.apply_setting(options.reference_hash_rate);
-        let median_rate = first_block.state.get_reference_hash_rate(&genesis);
-        let stored_rate = vote_basis.reference_hash_rate;
-        let references = list_past_references(&genesis.parameters, &boundary_headers, stored_rate.max(median_rate));
-        let snapshot_rate = references.last().copied().unwrap_or(0.0);
-        if is_basis_new && let Some(previous) = signing_state.as_deref().and_then(|bytes| split_vote_basis(bytes).0) {
-            vote_basis.inherit_hash_rates(&genesis.parameters, &previous, trusted_height, snapshot_rate);
-        }
-        vote_basis.inclusion.add_skipped_epochs(
-            &genesis,
-            &first_block.state,
-            &boundary_headers,
-            PerReference { finality: vote_basis.reference_hash_rate, risk: vote_basis.unconfigured_hash_rate },
-            &references,
-        );
-        vote_basis.record_hash_rate(&genesis.parameters, height, snapshot_rate);
-        let boundaries =
+        let ambiguous_boundaries =
             skipped_boundaries.unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length));
-        let mut ambiguous_boundaries = PerReference { finality: boundaries.clone(), risk: boundaries };
-        // `skipped_boundaries` start at the final block, which can be above `first_unbounded_height`.
-        ambiguous_boundaries.risk.raise_untracked_height(final_block.0 - final_block.0 % checkpoint.epoch_length);
-        // The driver replays towards a `trusted_boundary` that it has not stored only after epoch proofs have led there.
-        let is_below_checkpoint = (trusted_height == 0 || trusted_height > height)
-            && options
-                .trusted_boundary
-                .is_some_and(|hash| hash != nilvara_types::Checkpoint::from_genesis(&genesis).boundary);
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
-            signer_bounds: BTreeMap::new(),
+            table_bounds: BTreeMap::new(),
             ambiguous_boundaries,
             boundary_deadline: None,
             initial_requirement: VoteRequirement::from_weight_share(
                 genesis.build_signer_table().compute_largest_share(),
             )
             .min(VoteRequirement::IncludedAttacker),
-            initial_hash_rate: vote_basis::compute_min_hash_rate(&genesis, trusted_height),
-            is_below_checkpoint,
             genesis,
             keyring,
             key,
@@ -259,7 +226,7 @@ impl Consensus {
                 .raise_vote_requirement(consensus.compute_vote_requirement(&consensus.genesis.build_signer_table()));
         }
         consensus.raise_vote_requirement(consensus.compute_vote_requirement(consensus.table()));
-        consensus.raise_reference_rate();
+        consensus.update_reference_rate();
         consensus.update_signer_bound();
         for certificate in signing_evidence {
             consensus.queue_message(LOCAL_PEER, ConsensusMessage::Certificate(certificate));
@@ -385,7 +352,6 @@ impl Consensus {
             self.start_hold();
         }
         self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout, &self.genesis.parameters);
-        self.raise_configured_rate();
         self.update_vote_risks();
         self.prune_state();
         self.request_reports();
@@ -430,6 +396,7 @@ impl Engine for Consensus {
             }
             Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
             Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
+            Input::ApproveParameterChange(change) => self.approve_parameter_change(change),
             Input::Conflict(conflict) => self.halt_finality(conflict),
         }
     }

@@ -1,35 +1,108 @@
 //! Collects the signed parts of chain operations from heartbeats, and verifies the operations of other leaders.
 
 use foldhash::HashMap;
-use nilvara_types::{Block, ChainOperation, ClockReading, Heartbeat, PublicKey, SignerTable};
+use nilvara_types::{
+    Block, ChainOperation, ClockReading, Heartbeat, ParameterApproval, ParameterCertificate, ParameterChange,
+    ParameterProposal, PublicKey, SignatureClaim, SignerTable,
+};
 
 use super::Consensus;
-use crate::chain::{BlockError, ChainState, list_operation_claims};
+use crate::{
+    ApprovalStatus,
+    chain::{BlockError, ChainState, list_operation_claims},
+};
+
+/// An approval expires this many epochs after that of its command: about a day.
+const APPROVAL_EPOCH_COUNT: u64 = 24;
 
 /// What the latest verified heartbeat of each signer contributes to chain operations.
 #[derive(Default)]
 pub(super) struct OperationPool {
     readings: HashMap<PublicKey, ClockReading>,
+    approvals: HashMap<PublicKey, (ParameterProposal, ParameterApproval)>,
 }
 
 impl OperationPool {
-    pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat) {
-        self.readings.insert(heartbeat.key, heartbeat.to_clock_reading());
-    }
-
     pub fn retain_signers(&mut self, table: &SignerTable) {
         self.readings.retain(|key, _| table.find_index(key).is_some());
+        self.approvals.retain(|key, _| table.find_index(key).is_some());
     }
 }
 
 impl Consensus {
+    pub(super) fn record_operation_parts(&mut self, heartbeat: &Heartbeat) {
+        let (key, pool, network_id) = (heartbeat.key, &mut self.operation_pool, self.pool.checkpoint().network_id);
+        pool.readings.insert(key, heartbeat.to_clock_reading());
+        let previous = pool.approvals.remove(&key);
+        let is_valid = |entry @ (proposal, approval): &(ParameterProposal, ParameterApproval)| {
+            let message = proposal.compute_signing_hash(&network_id, approval.last_epoch);
+            previous == Some(*entry)
+                || self.keyring.verify_claims(&[SignatureClaim { key, message, signature: approval.signature }])
+        };
+        pool.approvals.extend(heartbeat.approval.filter(is_valid).map(|entry| (key, entry)));
+    }
+
+    /// Replaces the operator's approval, which this node's heartbeats carry from now on.
+    pub(super) fn approve_parameter_change(&mut self, change: ParameterChange) {
+        let proposal = ParameterProposal { sequence: self.tree.committed().state.get_proposal_count(), change };
+        self.vote_basis.approval = Some((proposal, self.epoch() + APPROVAL_EPOCH_COUNT));
+        self.update_reference_rate();
+        self.persist_evidence(None);
+    }
+
+    /// Returns the operator's approval, until it expires or the chain has committed a proposal with its sequence number.
+    pub(super) fn sign_approval(&self) -> Option<(ParameterProposal, ParameterApproval)> {
+        let (proposal, last_epoch) = self.vote_basis.approval?;
+        let is_open =
+            self.epoch() <= last_epoch && proposal.sequence >= self.tree.committed().state.get_proposal_count();
+        let message = proposal.compute_signing_hash(&self.pool.checkpoint().network_id, last_epoch);
+        is_open.then(|| (proposal, ParameterApproval { last_epoch, signature: self.keyring.sign(&message) }))
+    }
+
+    fn collect_approvals(&self, parent: &ChainState, proposal: ParameterProposal) -> ParameterCertificate {
+        parent.collect_approvals(&self.genesis, proposal, |key| self.operation_pool.approvals.get(key).copied())
+    }
+
+    pub(super) fn build_approval_status(&self) -> Option<ApprovalStatus> {
+        let (proposal, last_epoch) = self.vote_basis.approval.filter(|(_, last_epoch)| self.epoch() <= *last_epoch)?;
+        let state = &self.tree.committed().state;
+        let (signers, total_weight) = (&state.table().signers, state.table().compute_total_weight() as f64);
+        let approvers =
+            self.collect_approvals(state, proposal).approvals.into_iter().map(|entry| &signers[usize::from(entry.0)]);
+        let other_weight: f64 =
+            approvers.filter(|signer| signer.key != self.key).map(|signer| signer.weight as f64).sum();
+        Some(ApprovalStatus {
+            change: proposal.change,
+            last_epoch,
+            approved_weight_share: other_weight / total_weight + self.get_weight_share(&self.key),
+            required_weight_share: state.compute_required_approval_weight(&self.genesis) as f64 / total_weight,
+        })
+    }
+
     /// Returns the operations of this node's child of the block with `parent`, or `None` if it lacks a required one.
     pub(super) fn list_operations(&self, parent: &ChainState) -> Option<Vec<ChainOperation>> {
         let proof = parent.build_clock_proof(&self.genesis, |key| self.operation_pool.readings.get(key).copied());
         if proof.is_none() && parent.needs_clock_proof() {
             return None;
         }
-        Some(Vec::from_iter(proof.map(ChainOperation::ClockProof)))
+        // Only a proposal with over half of the weight can have enough.
+        let mut weights = HashMap::<_, f64>::default();
+        for signer in parent.table().signers.iter().filter(|_| !self.operation_pool.approvals.is_empty()) {
+            if let Some((proposal, _)) = self.operation_pool.approvals.get(&signer.key) {
+                *weights.entry(*proposal).or_default() += signer.weight as f64;
+            }
+        }
+        let best = weights.into_iter().max_by(|left, right| left.1.total_cmp(&right.1));
+        let certificate = best
+            .map(|(proposal, _)| self.collect_approvals(parent, proposal))
+            .filter(|certificate| parent.check_parameter_certificate(&self.genesis, certificate).is_ok());
+        Some(
+            proof
+                .map(ChainOperation::ClockProof)
+                .into_iter()
+                .chain(certificate.map(ChainOperation::Parameters))
+                .collect(),
+        )
     }
 
     /// Verifies the signatures of the operations of `block`, whose parent the tree holds.

@@ -78,10 +78,7 @@ impl Consensus {
             let is_match = (certified.epoch, certified.height()) == (self.epoch(), certificate.statement.height);
             (is_match && self.tree.is_descendant(block.hash(), committed)).then_some((block, certificate))
         });
-        let best = covered.max_by_key(|(block, certificate)| {
-            let has_weight = self.has_required_weight(certificate);
-            (block.height(), has_weight.finality, has_weight.risk)
-        });
+        let best = covered.max_by_key(|(block, certificate)| (block.height(), self.has_required_weight(certificate)));
         let Some((block, certificate)) = best else { return };
         let (hash, closing_certificate) = (block.hash(), (block.height() == end_height).then(|| certificate.clone()));
         if closing_certificate.as_ref().is_some_and(|certificate| self.poll_boundary_wait(certificate)) {
@@ -97,8 +94,7 @@ impl Consensus {
     /// Starts the epoch above the committed block (rule E3), which `certificate` commits.
     pub(super) fn enter_next_epoch(&mut self, certificate: Option<&Certificate>) {
         self.close_signer_epoch(certificate);
-        self.decay_initial_rates();
-        self.raise_reference_rate();
+        self.update_reference_rate();
         let boundary = self.tree.committed();
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);
         self.leader_draw = boundary.state.leader_draw().clone();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use nilvara_risk::compute_moved_share;
 use nilvara_types::{
     ConsensusMessage, Domain, Hash, Heartbeat, MAX_HEARTBEAT_NONCES, PeerId, PendingReason, PublicKey, ReportRequest,
-    Signature, SignatureClaim,
+    Signature, SignatureClaim, TableBounds,
 };
 
 use super::Consensus;
@@ -43,10 +43,11 @@ impl Consensus {
             is_signing,
             is_lagging,
             nonces,
+            approval: self.sign_approval(),
             signature: Signature([0; 64]),
         };
         heartbeat.signature = self.keyring.sign(&heartbeat.compute_signing_hash(&self.pool.checkpoint().network_id));
-        self.operation_pool.record_heartbeat(&heartbeat);
+        self.record_operation_parts(&heartbeat);
         self.broadcast_message(LOCAL_PEER, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));
     }
 
@@ -75,7 +76,7 @@ impl Consensus {
             // The two could not see each other across a later partition, so the pause must outlast the heartbeats.
             self.is_key_in_use |= round_trip.is_some() || heartbeat.is_signing;
         }
-        self.operation_pool.record_heartbeat(&heartbeat);
+        self.record_operation_parts(&heartbeat);
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
         self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));
     }
@@ -147,9 +148,17 @@ impl Consensus {
         let reporters = table.signers.iter().filter(|signer| is_reporter(&signer.key));
         let shares = reporters.map(|signer| signer.weight as f64 / total_weight);
         let key_share = shares.filter(|share| is_third_suspect || *share < 1.0 / 3.0).fold(0.0, f64::max);
-        let moved_share = compute_moved_share(&self.genesis.build_signer_table(), table, is_reporter);
-        let max_mined_share = self.parameters().attacker_share + moved_share;
-        self.signer_bound().finality.get_report_share(max_mined_share, key_share, self.get_weight_share(&self.key))
+        let founders = self.tree.committed().state.get_founders(&self.genesis);
+        let founding_share = founders
+            .bounds
+            .map_or(self.parameters().attacker_share, |bounds| TableBounds::to_fraction(bounds.mined_share));
+        let max_mined_share =
+            founding_share + TableBounds::to_fraction(compute_moved_share(&founders, table, is_reporter));
+        // Without this allowance the largest of three signers could never be restored. With it, a faulty key above `f` can hide
+        // final blocks. See `journal/bug-consensus-restored-nodes-fork-with-28-percent.md`.
+        let own_excess = (self.get_weight_share(&self.key) - 1.0 / 3.0).max(0.0);
+        1.0 / 3.0
+            + TableBounds::to_fraction(self.table_bounds().mined_share).min(max_mined_share).max(key_share - own_excess)
     }
 
     pub(super) fn find_unmet_report_share(&self) -> Option<f64> {

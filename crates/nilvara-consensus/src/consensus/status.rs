@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nilvara_risk::{IncludedAttackerBound, VoteBound};
-use nilvara_types::{PendingReason, Signer, is_quorum};
+use nilvara_types::{PendingReason, Signer, TableBounds, is_quorum};
 
 use super::Consensus;
 use crate::{
@@ -38,7 +38,11 @@ impl Consensus {
             conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
             vote_work,
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
-            reference_vote_rate: self.get_vote_hash_rates().finality / vote_work as f64,
+            reference_vote_rate: self.vote_basis.hash_rate.to_attempts_per_second() / vote_work as f64,
+            reference_hash_rate: self.tree.committed().state.get_reference_hash_rate(&self.genesis),
+            proposal_count: self.tree.committed().state.get_proposal_count(),
+            approval: self.build_approval_status(),
+            vote_requirement: self.get_vote_requirement(),
             is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
             is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
@@ -60,9 +64,10 @@ impl Consensus {
         // The bound ignores this node's votes.
         let other_hash_rate = self.vote_bound.hash_rate() - self.vote_bound.own_hash_rate();
         let is_commit_share_unattainable = self.finality.lacks_commit_weight
-            && self.get_required_commit_share(self.epoch(), &[]).finality >= 1.0
+            && self.get_required_commit_share(self.epoch(), &[]) >= 1.0
             && self.table().compute_largest_share() < 2.0 / 3.0;
-        other_hash_rate < min_rate_share * self.get_vote_hash_rates().finality || is_commit_share_unattainable
+        other_hash_rate < min_rate_share * self.vote_basis.hash_rate.to_attempts_per_second()
+            || is_commit_share_unattainable
     }
 
     fn find_withheld_reason(&self, now: Duration) -> Option<PendingReason> {
@@ -109,7 +114,7 @@ impl Consensus {
             return None;
         }
         let keys = Vec::from_iter(signers.iter().map(|signer| signer.key));
-        let required_share = self.get_required_commit_share(self.epoch(), &keys).finality.max(2.0 / 3.0);
+        let required_share = self.get_required_commit_share(self.epoch(), &keys).max(2.0 / 3.0);
         (signing_share <= required_share).then_some(required_share)
     }
 
@@ -121,12 +126,14 @@ impl Consensus {
         let (signing, mut missing): (Vec<&Signer>, Vec<_>) = signers.partition(|signer| self.is_signing(&signer.key));
         missing.sort_by_key(|signer| std::cmp::Reverse(signer.weight));
         let participating_weight_share = to_share(signing.iter().map(|signer| u128::from(signer.weight)).sum());
-        let is_risk_bounded = self.resume_position.is_some() && self.signer_bound().risk.attacker_share < 1.0 / 3.0;
+        let is_risk_bounded =
+            self.resume_position.is_some() && 3 * self.table_bounds().attacker_share < TableBounds::SCALE;
         let own_keys = self.options.retired_keys.iter().chain([&self.key]);
         SigningStatus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
             signer_risk: if is_risk_bounded { table.signer_risk } else { 1.0 },
+            max_attacker_share: TableBounds::to_fraction(self.table_bounds().attacker_share),
             own_weight_share: own_keys.map(|key| self.get_weight_share(key)).sum(),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.can_sign() && self.find_signer_index().is_some(),

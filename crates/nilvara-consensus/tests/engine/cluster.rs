@@ -20,7 +20,6 @@ pub struct Disk {
     pub stored_blocks: Vec<(Arc<Block>, BlockRisk)>,
     pub certificate: Option<Certificate>,
     pub final_block: Option<(u64, Hash)>,
-    pub unbounded_height: Option<u64>,
     /// Where a restarted engine starts.
     pub snapshot: Option<ChainSnapshot>,
     pub epoch_proofs: BTreeMap<u64, EpochProof>,
@@ -122,7 +121,6 @@ impl Cluster {
         let setup = EngineSetup {
             signing_state: disk.signing_state.clone(),
             final_block: disk.final_block,
-            unbounded_height: disk.unbounded_height,
             snapshot: disk.snapshot.clone(),
             previous_keyring: disk.previous_key.clone().map(|key| Arc::new(key) as _),
             is_disk_trusted,
@@ -329,7 +327,6 @@ impl Cluster {
             }
             Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
             Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),
-            Effect::SetUnboundedHeight(height) => node.disk.unbounded_height = height,
             Effect::ThrottleTransactions(_) => node.has_throttled = true,
             Effect::Penalize { .. } => self.penalty_count += 1,
             _ => {}

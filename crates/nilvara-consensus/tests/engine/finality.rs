@@ -5,7 +5,10 @@ use std::sync::Arc;
 use nilvara_consensus::{Engine, Input, Now, PayloadVerdict};
 use nilvara_types::{ConsensusMessage, Hash, Parameters, PeerId, PendingReason, Phase, Profile};
 
-use crate::cluster::{Cluster, Disk};
+use crate::{
+    cluster::{Cluster, Disk},
+    parameters::approve_rate,
+};
 
 const RIVAL: Hash = Hash([7; 32]);
 
@@ -219,28 +222,15 @@ fn the_reference_rate_of_a_node_without_hash_rate_falls_like_that_of_the_miners(
     cluster.nodes.push(observer);
     cluster.connect_nodes();
     cluster.nodes.iter_mut().zip([12, 12, 12, 12, 0]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
-    cluster.run_seconds(150.0);
+    // The observer mines an anchor once the chain's rate has fallen by the headroom of the vote bound.
+    cluster.run_seconds(520.0);
     let [miner, observer] = [0, 4].map(|index| cluster.get_status(index));
+    assert_eq!(miner.reference_hash_rate, observer.reference_hash_rate);
     assert!((440.0..505.0).contains(&miner.reference_vote_rate), "{miner:?}");
     assert!(
         (440.0..505.0).contains(&observer.reference_vote_rate) && observer.signing.own_weight_share == 0.0,
         "{observer:?}"
     );
-}
-
-#[test]
-fn a_configured_reference_rate_ends_a_low_hash_rate_but_does_not_outlast_it() {
-    let mut cluster = start_cluster(16);
-    cluster.options.reference_hash_rate = Some(128.0);
-    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 1);
-    cluster.run_seconds(20.0);
-    cluster.restart_node(0, None);
-    cluster.nodes[0].votes_per_step = 1;
-    cluster.run_seconds(30.0);
-    assert_eq!([0, 1].map(|index| cluster.get_status(index).withheld_reason), [None, Some(PendingReason::LowHashRate)]);
-    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
-    cluster.run_seconds(30.0);
-    assert!(cluster.get_status(0).reference_vote_rate > 450.0);
 }
 
 /// Returns a cluster whose first three nodes have halted in epoch 2. Node 3 is cut off.
@@ -349,72 +339,19 @@ fn only_a_conflict_above_the_trusted_boundary_halts() {
 }
 
 #[test]
-fn a_configured_reference_rate_stays_outgrown_after_a_restart_until_its_value_changes() {
-    let mut cluster = start_cluster(4);
-    cluster.options.reference_hash_rate = Some(128.0);
-    cluster.restart_node(0, None);
-    cluster.run_seconds(40.0);
-    cluster.restart_node(0, None);
-    assert!(cluster.get_status(0).reference_vote_rate > 450.0);
-    cluster.options.reference_hash_rate = Some(129.0);
-    cluster.restart_node(0, None);
-    assert_eq!(cluster.get_status(0).reference_vote_rate, 129.0);
-}
-
-#[test]
 fn the_smallest_quorum_meets_the_vote_requirement_with_the_vote_theta_of_k51() {
     let vote_theta = Profile::K51.to_parameters().vote_theta;
     assert!(run_without_last_founder([21, 11, 11, 21], [21, 11, 11, 21], vote_theta) > 20);
 }
 
-#[test]
-fn a_configured_reference_rate_lowers_no_vote_risk_even_after_its_removal() {
-    let parameters = Parameters {
-        initial_vote_work: 4,
-        epoch_length: 20,
-        window_epochs: 2,
-        snapshot_interval: 20,
-        ..Profile::Fast.to_parameters()
-    };
-    let mut cluster = Cluster::with_parameters(4, parameters);
-    for (setting, seconds) in [(Some(512.0), 90.0), (None, 20.0)] {
-        cluster.options.reference_hash_rate = setting;
-        let start_height = cluster.get_status(0).final_height;
-        cluster.nodes[0].disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
-        cluster.restart_node(0, None);
-        cluster.run_seconds(seconds);
-        let (node, status) = (&cluster.nodes[0], cluster.get_status(0));
-        assert!(status.final_height > start_height + 20, "setting {setting:?}: {status:?}");
-        let has_stored_risk = node.disk.stored_blocks.iter().any(|(_, risk)| risk.vote_risk.is_some());
-        assert!(!has_stored_risk && node.lowered_risks.is_empty(), "a quarter of the genesis rate has a vote_risk");
-    }
-}
-
-#[test]
-fn vote_risk_returns_under_a_configured_reference_rate_once_the_earlier_rate_has_decayed() {
-    let parameters =
-        Parameters { initial_vote_work: 2, epoch_length: 20, window_epochs: 2, ..Profile::Fast.to_parameters() };
-    let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.options.reference_hash_rate = Some(512.0);
-    cluster.restart_node(0, None);
-    cluster.run_seconds(60.0);
-    assert!(cluster.nodes[0].lowered_risks.is_empty(), "37.5% of the genesis rate has a vote_risk");
-    cluster.run_seconds(800.0);
-    assert!(!cluster.nodes[0].lowered_risks.is_empty(), "{:?}", cluster.get_status(0));
-}
-
-/// Returns a cluster whose last node has joined without weight or hash rate. The others mine and assume `vote_count` of
+/// Returns a cluster whose last node has joined without weight or hash rate. The others mine and approve `vote_count` of
 /// the genesis rate's 64 votes per step.
 fn run_joiner(founder_count: usize, vote_count: usize) -> Cluster {
     let mut cluster = Cluster::new(founder_count);
-    cluster.options.reference_hash_rate = Some(8.0 * vote_count as f64);
-    for index in 0..founder_count {
-        cluster.restart_node(index, None);
-        cluster.nodes[index].votes_per_step = vote_count / founder_count;
-    }
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = vote_count / founder_count);
+    approve_rate(&mut cluster, 0..founder_count, 8.0 * vote_count as f64);
     cluster.run_seconds(20.0);
     assert!(cluster.get_status(0).final_height > 0);
-    cluster.options.reference_hash_rate = None;
     let mut disk = Disk::default();
     disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
     disk.certificate = cluster.nodes[0].disk.certificate.clone();
@@ -481,9 +418,6 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         ..Profile::Fast.to_parameters()
     };
     let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.options.reference_hash_rate = Some(512.0);
-    cluster.restart_node(0, None);
-    cluster.options.reference_hash_rate = None;
     cluster.run_seconds(1_000.0);
     assert_eq!(join_from_snapshot(&mut cluster), 0);
     assert!(cluster.get_status(4).is_hash_rate_low);
@@ -493,14 +427,15 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         cluster.options.trusted_boundary = Some(boundary.compute_hash());
         assert_eq!(join_from_snapshot(&mut cluster) > 0, is_final_expected, "checkpoint of epoch {epoch}");
     }
-    (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (None, Some(512.0));
-    assert!(join_from_snapshot(&mut cluster) > 0);
 
     // A joiner that replays the history from the genesis block follows the same rule.
     for max_epoch in [None, Some(last_epoch), Some(u64::MAX)] {
         let proof = max_epoch.and_then(|epoch| cluster.nodes[0].disk.epoch_proofs.range(..=epoch).next_back());
         let trusted_boundary = proof.map(|(_, proof)| proof.finality.headers[0].compute_hash());
-        (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (trusted_boundary, None);
+        let trusted_rate = proof.map_or(2_048.0, |(_, proof)| {
+            proof.next_table.bounds.unwrap().reference_hash_rate.to_attempts_per_second()
+        });
+        cluster.options.trusted_boundary = trusted_boundary;
         let (index, mut disk) = (cluster.nodes.len(), Disk::default());
         disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
         let key = nilvara_types::SecretKey::derive_insecure("replay", index as u64);
@@ -509,10 +444,15 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         cluster.nodes.push(joiner);
         cluster.connect_nodes();
         cluster.run_seconds(60.0);
-        let is_current = cluster.get_status(index).final_height + 20 > cluster.get_status(0).final_height;
-        assert_eq!(cluster.get_status(index).final_height > 0, trusted_boundary.is_some());
-        // The windows after `last_epoch` lower the reference rate only if the checkpoint covers them.
-        assert_eq!(is_current, max_epoch == Some(u64::MAX));
+        let status = cluster.get_status(index);
+        assert_eq!(status.final_height > 0, trusted_boundary.is_some());
+        // The joiner takes the rate of its checkpoint, and a lower one only if the votes suffice for that.
+        let accepted_rate = status.reference_vote_rate * status.vote_work as f64;
+        let chain_rate = status.reference_hash_rate.to_attempts_per_second();
+        assert!(
+            (chain_rate..=trusted_rate).contains(&accepted_rate)
+                && (trusted_boundary.is_some() || accepted_rate == 2_048.0)
+        );
     }
 }
 
@@ -526,7 +466,6 @@ fn a_waiting_joiner_keeps_its_reference_rate_above_its_checkpoint() {
         ..Profile::Fast.to_parameters()
     };
     let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.options.reference_hash_rate = Some(512.0);
     // The hash rate is twice the genesis rate, and then a quarter of that peak.
     cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 64);
     cluster.run_seconds(60.0);
@@ -539,7 +478,7 @@ fn a_waiting_joiner_keeps_its_reference_rate_above_its_checkpoint() {
     for (trusted_boundary, has_snapshot) in
         [(None, false), (None, true), (Some(boundary_hash), false), (Some(boundary_hash), true)]
     {
-        (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (trusted_boundary, None);
+        cluster.options.trusted_boundary = trusted_boundary;
         let mut disk = Disk::default();
         disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
         if has_snapshot {
@@ -569,9 +508,6 @@ fn a_waiting_joiner_finalizes_after_a_restart_with_a_recent_checkpoint() {
         ..Profile::Fast.to_parameters()
     };
     let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.options.reference_hash_rate = Some(512.0);
-    cluster.restart_node(0, None);
-    cluster.options.reference_hash_rate = None;
     cluster.run_seconds(30.0);
     assert_eq!(join_from_snapshot(&mut cluster), 0);
     cluster.run_seconds(700.0);
@@ -602,7 +538,6 @@ fn a_stale_checkpoint_lowers_a_stored_reference_rate_only_by_the_epochs_that_it_
         ..Profile::Fast.to_parameters()
     };
     let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.options.reference_hash_rate = Some(512.0);
     // The hash rate rises to 4 times the genesis rate, many windows above the joiner's first height, and falls back.
     cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 16);
     cluster.run_seconds(300.0);
@@ -612,7 +547,6 @@ fn a_stale_checkpoint_lowers_a_stored_reference_rate_only_by_the_epochs_that_it_
     cluster.run_seconds(20.0);
     cluster.restart_node(0, None);
     cluster.run_seconds(40.0);
-    cluster.options.reference_hash_rate = None;
     let restart_joiner = |cluster: &mut Cluster, trusted_boundary| {
         let node = &cluster.nodes[0];
         let (snapshot, Disk { stored_blocks, epoch_proofs, .. }) = (node.latest_snapshot.clone(), node.disk.clone());

@@ -1,14 +1,11 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
 
-use nilvara_types::Parameters;
-
 use crate::{
     cluster::Cluster,
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
-        add_joiner, configure_rate_after_restore, create_parameters, get_attacker_share, is_finalizing,
-        restore_node_after_departure, resumes_after_handover, resumes_on_stale_reports, return_node_by_snapshot,
-        run_epochs, start_cluster, start_cluster_with_outage, start_small_cluster,
+        create_parameters, get_attacker_share, is_finalizing, restore_node_after_departure, resumes_on_stale_reports,
+        run_epochs, start_cluster,
     },
 };
 
@@ -50,66 +47,6 @@ fn copied_keys_that_never_see_their_originals_finalize_no_second_history() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn finality_resumes_by_itself_after_a_signer_has_left_a_network_far_below_its_reference_rate() {
-    let mut cluster = start_small_cluster();
-    cluster.nodes[3].is_paused = true;
-    run_epochs(&mut cluster, 4);
-    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
-    cluster.restart_node(0, None);
-    cluster.nodes[0].votes_per_step = 9;
-    cluster.run_seconds(25.0);
-    assert_eq!(cluster.get_status(0).withheld_reason, None, "the operator's setting must end it");
-    assert_eq!(cluster.get_status(1).withheld_reason, None, "known issue: it takes consensus.reference_hash_rate");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_joiner_finalizes_by_itself_after_a_signer_has_left_a_network_far_below_its_reference_rate() {
-    let mut cluster = start_small_cluster();
-    cluster.nodes[3].is_paused = true;
-    run_epochs(&mut cluster, 4);
-    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
-    cluster.restart_node(0, None);
-    cluster.nodes[0].votes_per_step = 9;
-    cluster.options.reference_hash_rate = None;
-    let index = add_joiner(&mut cluster);
-    cluster.run_seconds(25.0);
-    assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
-    assert!(is_finalizing(&mut cluster, index), "known issue: it takes consensus.reference_hash_rate");
-}
-
-/// All peers of node 0 together mine less than the attacker's share of the genesis rate.
-#[test]
-#[should_panic(expected = "known issue")]
-fn too_low_a_configured_rate_finalizes_no_history_that_the_attacker_can_mine() {
-    let mut cluster = Cluster::with_parameters(4, Parameters { initial_vote_work: 4, ..create_parameters() });
-    cluster.run_seconds(20.0);
-    assert_eq!(cluster.get_status(0).final_height, 0, "no block may be final without the setting");
-    cluster.options.reference_hash_rate = Some(512.0);
-    cluster.restart_node(0, None);
-    cluster.run_seconds(30.0);
-    assert_eq!(cluster.get_status(0).final_height, 0, "known issue: the setting decides what the node waits for");
-}
-
-/// The honest reporters, nodes 3 and 4, have under a third of the weight.
-#[test]
-#[should_panic(expected = "known issue")]
-fn too_low_a_configured_rate_resumes_no_restored_node_on_too_few_reports() {
-    let mut cluster = start_cluster_with_outage();
-    cluster.nodes[5].is_paused = true;
-    let [is_signing_by_default, is_signing] = [None, Some(44.0 * 8.0)].map(|rate| {
-        cluster.options.reference_hash_rate = rate;
-        cluster.restart_node(2, Some(cluster.nodes[2].disk.clone()));
-        cluster.nodes[2].votes_per_step = 7;
-        cluster.run_seconds(15.0);
-        cluster.get_status(2).signing.is_signing
-    });
-    assert!(!is_signing_by_default, "the reports must not suffice without the setting");
-    assert!(!is_signing, "known issue: the setting lowers the threshold of rule R2");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_node_without_weight_waits_for_its_vote_risk() {
     assert_eq!(run_small_node_at_low_hash_rate(0), 0, "known issue: a quarter of the reference rate finalizes");
 }
@@ -117,8 +54,8 @@ fn a_node_without_weight_waits_for_its_vote_risk() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_restored_node_resumes_by_itself_after_a_quarter_of_the_hash_rate_has_left() {
-    let cluster = restore_node_after_departure([17, 16, 16], 0);
-    assert!(cluster.get_status(0).signing.is_signing, "known issue: it takes consensus.reference_hash_rate");
+    let cluster = restore_node_after_departure([17, 16, 16], 0, false);
+    assert!(cluster.get_status(0).signing.is_signing, "known issue: it takes an earlier proposal, or a recovery");
 }
 
 #[test]
@@ -131,7 +68,7 @@ fn a_signer_finalizes_with_a_quorum_that_mines_less_than_its_weight() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_restored_node_resumes_beside_an_honest_key_with_a_third() {
-    let mut cluster = configure_rate_after_restore(1);
+    let mut cluster = restore_node_after_departure([17, 16, 16], 1, true);
     let signing = cluster.get_status(1).signing;
     assert!(signing.is_signing, "known issue: the other reporters have under a third of the weight");
     assert!(is_finalizing(&mut cluster, 1), "{:?}", cluster.get_status(1));
@@ -187,17 +124,4 @@ fn one_key_below_a_third_hides_no_final_block_of_the_same_epoch_from_a_restored_
     cluster.run_seconds(10.0);
     let is_signing = cluster.get_status(0).signing.is_signing;
     assert!(!(has_hidden_blocks && is_signing), "known issue: the honest reporter has under a third of the weight");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_restored_node_resumes_after_a_reporters_handover() {
-    assert!(resumes_after_handover(1), "known issue: the reporter's new key counts as a new miner");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_node_that_returns_by_a_snapshot_finalizes_with_the_signers_that_its_peers_need() {
-    let mut cluster = return_node_by_snapshot();
-    assert!(is_finalizing(&mut cluster, 4), "known issue: it cannot exclude a rival of the skipped boundaries");
 }

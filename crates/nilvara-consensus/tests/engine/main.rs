@@ -6,6 +6,7 @@ mod handover;
 mod known_issues;
 mod lagging;
 mod ledger_time;
+mod parameters;
 mod proof_bound;
 mod proposals;
 mod repair;

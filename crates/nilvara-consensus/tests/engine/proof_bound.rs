@@ -21,8 +21,10 @@ fn compute_attacker_shares(cluster: &Cluster, modify_window: fn(&mut WindowWork)
     let mut window = WindowWork::from_chain_state(checkpoint.epoch, &snapshot.chain_state).unwrap();
     assert_eq!((window.mean_works.len(), window.vote_counts.len()), (3, 3));
     modify_window(&mut window);
+    // As in a table of block version 3.
+    checkpoint.table.bounds = None;
     [vec![], vec![window]].map(|windows| {
-        ProofHistory { windows, ..history.clone() }.compute_thresholds(genesis, &checkpoint).0 - 1.0 / 3.0
+        ProofHistory { windows, ..history.clone() }.compute_thresholds(genesis, &checkpoint, None).0 - 1.0 / 3.0
     })
 }
 

@@ -3,7 +3,10 @@
 use nilvara_consensus::ConsensusStatus;
 use nilvara_types::{Parameters, PeerId, PendingReason, Profile, SecretKey};
 
-use crate::cluster::{Cluster, Disk};
+use crate::{
+    cluster::{Cluster, Disk},
+    parameters::approve_rate,
+};
 
 const WINDOW_EPOCHS: u64 = 3;
 
@@ -172,20 +175,27 @@ pub fn return_node_by_snapshot() -> Cluster {
 }
 
 #[test]
-fn a_syncing_node_states_the_commit_share_that_the_participating_weight_misses() {
+fn a_node_that_returns_by_a_snapshot_finalizes_with_the_signers_that_its_peers_need() {
     let mut cluster = return_node_by_snapshot();
-    let ConsensusStatus { withheld_reason, signing, .. } = cluster.get_status(4);
-    assert_eq!(withheld_reason, Some(PendingReason::Syncing));
-    assert!(signing.participating_weight_share > 0.7, "{signing:?}");
-    assert!(signing.required_commit_share > Some(signing.participating_weight_share), "{signing:?}");
-    assert_eq!(cluster.get_status(0).signing.required_commit_share, None);
-    cluster.nodes[3].side = 0;
-    cluster.nodes[3].disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
-    cluster.nodes[3].disk.certificate = None;
-    cluster.restart_node(3, None);
-    cluster.run_seconds(20.0);
     assert!(is_finalizing(&mut cluster, 4), "{:?}", cluster.get_status(4));
-    assert_eq!(cluster.get_status(4).signing.required_commit_share, None);
+}
+
+#[test]
+fn a_syncing_node_states_the_commit_share_that_the_participating_weight_misses() {
+    let mut cluster = start_cluster_with_outage();
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(6.0);
+    cluster.restart_node(2, None);
+    cluster.nodes[2].votes_per_step = 7;
+    cluster.run_seconds(12.0);
+    let ConsensusStatus { withheld_reason, signing, .. } = cluster.get_status(2);
+    assert_eq!(withheld_reason, Some(PendingReason::Syncing));
+    assert!(signing.participating_weight_share > 2.0 / 3.0, "{signing:?}");
+    assert!(signing.required_commit_share > Some(signing.participating_weight_share), "{signing:?}");
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);
+    cluster.run_seconds(20.0);
+    assert!(is_finalizing(&mut cluster, 2), "{:?}", cluster.get_status(2));
+    assert_eq!(cluster.get_status(2).signing.required_commit_share, None);
 }
 
 /// Returns four miners with 56% of the genesis rate, of which only node 0 is a founder.
@@ -326,7 +336,6 @@ fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snap
 pub fn add_joiner(cluster: &mut Cluster) -> usize {
     let mut disk = cluster.nodes[1].disk.clone();
     (disk.snapshot, disk.signing_state, disk.final_block) = (cluster.nodes[1].latest_snapshot.clone(), None, None);
-    disk.unbounded_height = None;
     let mut joiner = cluster.create_node(SecretKey::derive_insecure("observer", 0), disk, true);
     joiner.votes_per_step = 0;
     cluster.nodes.push(joiner);
@@ -335,12 +344,11 @@ pub fn add_joiner(cluster: &mut Cluster) -> usize {
 }
 
 #[test]
-fn running_nodes_relay_the_commits_that_a_joiner_with_a_higher_reference_rate_needs() {
+fn running_nodes_relay_the_commits_that_a_joiner_needs() {
     let parameters = Parameters { window_epochs: 8, ..create_parameters() };
     let mut cluster = Cluster::with_weights(&[&[1], &[0; 15][..]].concat(), parameters);
     cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
     run_epochs(&mut cluster, 9);
-    cluster.options.reference_hash_rate = Some(1.1 * 512.0);
     let index = add_joiner(&mut cluster);
     cluster.nodes[index].relay_peer = Some(PeerId(1));
     cluster.run_seconds(10.0);
@@ -363,12 +371,16 @@ fn a_joiner_far_below_the_reference_rate_needs_no_signer_that_has_left() {
 
 /// Returns a cluster whose node `index` has started with an untrusted disk, a window after the last of four founders left.
 /// The reference hash rate is 64 votes per step.
-pub fn restore_node_after_departure(vote_counts: [usize; 3], index: usize) -> Cluster {
+pub fn restore_node_after_departure(vote_counts: [usize; 3], index: usize, is_rate_approved: bool) -> Cluster {
     let mut cluster = Cluster::with_parameters(4, create_parameters());
     cluster.run_seconds(8.0);
     cluster.nodes[3].is_paused = true;
     cluster.nodes.iter_mut().zip(vote_counts).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
     run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    if is_rate_approved {
+        approve_rate(&mut cluster, 0..3, 8.0 * vote_counts.iter().sum::<usize>() as f64);
+        run_epochs(&mut cluster, 2);
+    }
     cluster.restart_node(index, Some(cluster.nodes[index].disk.clone()));
     cluster.nodes[index].votes_per_step = vote_counts[index];
     cluster.run_seconds(15.0);
@@ -377,35 +389,34 @@ pub fn restore_node_after_departure(vote_counts: [usize; 3], index: usize) -> Cl
 
 #[test]
 fn a_restored_node_does_not_count_its_own_third_as_faulty_reports() {
-    let mut cluster = restore_node_after_departure([22, 21, 21], 0);
+    let mut cluster = restore_node_after_departure([22, 21, 21], 0, false);
     assert!(cluster.get_status(0).signing.is_disk_trusted && is_finalizing(&mut cluster, 0));
 }
 
-/// Restarts all nodes of [`restore_node_after_departure`] with their true hash rate configured. Node 0 has over a third.
-pub fn configure_rate_after_restore(restored_index: usize) -> Cluster {
-    let vote_counts = [17, 16, 16];
-    let mut cluster = restore_node_after_departure(vote_counts, restored_index);
-    let signing = cluster.get_status(restored_index).signing;
-    assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
-    cluster.options.reference_hash_rate = Some(49.0 * 8.0);
-    for (index, vote_count) in vote_counts.into_iter().enumerate() {
-        cluster.restart_node(index, None);
-        cluster.nodes[index].votes_per_step = vote_count;
-    }
-    cluster.run_seconds(30.0);
-    cluster
-}
-
 #[test]
-fn reference_hash_rate_lets_a_restored_node_resume_after_a_departure() {
-    let mut cluster = configure_rate_after_restore(0);
+fn an_approved_rate_lets_a_restored_node_resume_after_a_departure() {
+    let signing = restore_node_after_departure([17, 16, 16], 0, false).get_status(0).signing;
+    assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
+    let mut cluster = restore_node_after_departure([17, 16, 16], 0, true);
     assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
 }
 
 #[test]
-fn reference_hash_rate_does_not_exempt_a_reporting_key_with_a_third() {
-    let signing = configure_rate_after_restore(1).get_status(1).signing;
+fn an_approved_rate_does_not_exempt_a_reporting_key_with_a_third() {
+    let signing = restore_node_after_departure([17, 16, 16], 1, true).get_status(1).signing;
     assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
+}
+
+/// The honest reporters, nodes 3 and 4, have under a third of the weight.
+#[test]
+fn its_own_operators_approval_resumes_no_restored_node_on_too_few_reports() {
+    let mut cluster = start_cluster_with_outage();
+    cluster.nodes[5].is_paused = true;
+    cluster.restart_node(2, Some(cluster.nodes[2].disk.clone()));
+    cluster.nodes[2].votes_per_step = 7;
+    approve_rate(&mut cluster, [2], 44.0 * 8.0);
+    cluster.run_seconds(15.0);
+    assert!(!cluster.get_status(2).signing.is_signing);
 }
 
 /// Returns whether a restored node signs on reports that omit final blocks. Each founder mines its weight per step.
@@ -478,8 +489,8 @@ pub fn resumes_after_handover(index: usize) -> bool {
 }
 
 #[test]
-fn a_restored_node_resumes_after_its_own_handover() {
-    assert!(resumes_after_handover(0));
+fn a_restored_node_resumes_after_its_own_or_a_reporters_handover() {
+    assert!(resumes_after_handover(0) && resumes_after_handover(1));
 }
 
 #[test]
@@ -493,79 +504,4 @@ fn signer_risk_is_1_until_a_started_node_knows_the_current_table() {
     assert_eq!(cluster.get_status(0).signing.signer_risk, 1.0);
     cluster.run_seconds(2.0);
     assert_eq!(cluster.get_status(0).signing.signer_risk, expected_risk);
-}
-
-fn get_unbounded_height(cluster: &Cluster, index: usize) -> Option<u64> {
-    nilvara_consensus::decode_unbounded_height(cluster.nodes[index].disk.signing_state.as_ref().unwrap())
-}
-
-fn get_last_signer_risk(cluster: &Cluster, index: usize) -> f64 {
-    cluster.nodes[index].disk.stored_blocks.last().unwrap().1.signer_risk
-}
-
-#[test]
-fn a_configured_reference_rate_lowers_no_signer_risk_of_a_block_that_only_it_makes_final() {
-    let mut cluster = start_cluster_with_outage();
-    cluster.options.reference_hash_rate = Some(44.0 * 8.0);
-    let signing_state = cluster.nodes[2].disk.signing_state.clone();
-    restart_from_snapshot(&mut cluster, 2, signing_state);
-    run_epochs(&mut cluster, 2);
-    // A certificate of all signers suffices at either rate, also on a boundary.
-    assert!(is_finalizing(&mut cluster, 2) && get_unbounded_height(&cluster, 2).is_none());
-    assert!(cluster.nodes[2].disk.stored_blocks.iter().all(|(_, risk)| risk.signer_risk <= 1e-9));
-
-    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
-    cluster.run_seconds(4.0);
-    assert!(is_finalizing(&mut cluster, 2));
-    assert_eq!([get_last_signer_risk(&cluster, 2), cluster.get_status(2).signing.signer_risk], [1.0; 2]);
-    assert_eq!(get_unbounded_height(&cluster, 2), Some(cluster.get_status(3).final_height + 1));
-
-    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);
-    cluster.run_seconds(20.0);
-    assert!(get_last_signer_risk(&cluster, 2) <= 1e-9 && get_unbounded_height(&cluster, 2).is_none());
-}
-
-#[test]
-fn a_configured_reference_rate_lowers_no_signer_risk_at_a_joiner_or_after_its_removal() {
-    let mut cluster = start_small_cluster();
-    cluster.nodes[3].is_paused = true;
-    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
-    let final_height = cluster.get_status(0).final_height;
-    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
-    let joiner_index = add_joiner(&mut cluster);
-    for setting in [cluster.options.reference_hash_rate, None] {
-        cluster.options.reference_hash_rate = setting;
-        let signing_state = cluster.nodes[0].disk.signing_state.clone();
-        restart_from_snapshot(&mut cluster, 0, signing_state);
-        run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
-        // The nodes without the setting wait for further commits at the boundary.
-        cluster.run_seconds(8.0);
-        for (index, expected_height) in [(0, final_height + 1), (joiner_index, 1)] {
-            assert!(is_finalizing(&mut cluster, index), "setting {setting:?}: {:?}", cluster.get_status(index));
-            assert_eq!(get_last_signer_risk(&cluster, index), 1.0, "setting {setting:?}, node {index}");
-            assert_eq!(get_unbounded_height(&cluster, index), Some(expected_height), "setting {setting:?}");
-        }
-    }
-}
-
-#[test]
-fn an_unrelated_key_keeps_the_unbounded_height_of_the_data_directory() {
-    let mut cluster = start_small_cluster();
-    cluster.nodes[3].is_paused = true;
-    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
-    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
-    let index = add_joiner(&mut cluster);
-    cluster.restart_node(0, None);
-    cluster.nodes[0].votes_per_step = 9;
-    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
-    cluster.run_seconds(8.0);
-    assert_eq!(get_unbounded_height(&cluster, index), Some(1));
-    let node = &mut cluster.nodes[index];
-    (node.key, node.disk.signing_state) = (SecretKey::derive_insecure("unrelated", 0), None);
-    cluster.restart_node(index, None);
-    cluster.nodes[index].votes_per_step = 0;
-    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
-    cluster.run_seconds(8.0);
-    assert!(is_finalizing(&mut cluster, index));
-    assert_eq!(get_unbounded_height(&cluster, index), Some(1));
 }

@@ -47,6 +47,7 @@ impl CertifiedRange {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is only returned, never stored")]
 pub enum ReplayOutput {
     Batch(CommittedBatch),
     Conflict(Conflict),

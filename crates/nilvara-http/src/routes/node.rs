@@ -2,9 +2,10 @@
 
 use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use nilvara_api::{
-    ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, SigningView, TentativeBlockView,
+    AwaitedVoteBound, ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, ParametersView,
+    SigningView, TentativeBlockView,
 };
-use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus};
+use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus, VoteRequirement};
 use nilvara_types::{BackfillState, PendingReason};
 
 use super::SharedContext;
@@ -56,11 +57,16 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
 /// The network's id and genesis: its currencies, fee and consensus parameters.
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = NetworkInfo)))]
 pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
+    let status = context.backend.get_consensus_status();
+    let reference_hash_rate = (status.proposal_count > 0).then(|| status.reference_hash_rate.to_attempts_per_second());
     Json(NetworkInfo {
         network_id: context.network_id,
         software_version: env!("CARGO_PKG_VERSION").into(),
         genesis: context.backend.genesis().clone(),
-        parameters: Some(context.backend.genesis().parameters.clone()),
+        parameters: Some(ParametersView {
+            reference_hash_rate,
+            consensus: context.backend.genesis().parameters.clone(),
+        }),
     })
 }
 
@@ -76,6 +82,12 @@ pub async fn get_consensus(State(context): SharedContext) -> Json<ConsensusView>
         vote_work: consensus.vote_work,
         measured_vote_rate: consensus.measured_vote_rate,
         reference_vote_rate: consensus.reference_vote_rate,
+        reference_hash_rate: consensus.reference_hash_rate.to_attempts_per_second(),
+        awaited_vote_bound: match consensus.vote_requirement {
+            VoteRequirement::None => AwaitedVoteBound::None,
+            VoteRequirement::IncludedAttacker => AwaitedVoteBound::Reduced,
+            VoteRequirement::HiddenAttacker => AwaitedVoteBound::Full,
+        },
         is_in_backoff: consensus.is_in_backoff,
         pending_transaction_count: context.backend.ledger().get_mempool_usage().pending_count,
         blocks: consensus.blocks.iter().map(convert_block).collect(),
@@ -127,6 +139,7 @@ fn convert_signing(consensus: &ConsensusStatus) -> SigningView {
         epoch: signing.epoch,
         signer_count: signing.signer_count,
         signer_risk: signing.signer_risk,
+        max_attacker_share: signing.max_attacker_share,
         own_weight_share: signing.own_weight_share,
         largest_key_share: signing.largest_key_share,
         is_disk_trusted: signing.is_disk_trusted,

@@ -138,6 +138,7 @@ impl Workload {
             is_signing,
             is_lagging: false,
             nonces,
+            approval: None,
             signature,
         };
         self.chain.broadcast_message(now, node_index, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));

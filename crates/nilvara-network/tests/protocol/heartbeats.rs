@@ -19,6 +19,7 @@ fn broadcast_heartbeat(simulation: &mut Simulation) {
         is_signing: true,
         is_lagging: false,
         nonces: Default::default(),
+        approval: None,
         signature: Signature([simulation.now.as_secs() as u8; 64]),
     };
     broadcast_message(simulation, 0, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));

@@ -281,7 +281,7 @@ impl StoppedNode {
             data_directory: "data".into(),
             ..self.config.clone()
         };
-        (config.consensus.checkpoint, config.consensus.reference_hash_rate) = (None, None);
+        config.consensus.checkpoint = None;
         let NetworkConfig { advertised_address, bootstrap_addresses, .. } = &mut config.network;
         for address in reports.iter().flat_map(|report| &report.advertised_address) {
             if is_valid_address(address)

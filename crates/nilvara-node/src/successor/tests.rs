@@ -239,7 +239,7 @@ fn a_prepared_boundary_needs_a_third_of_the_next_table() {
             Signer { key: reports[0].signer, weight: 10 },
             Signer { key: PublicKey([7; 32]), weight: other_weight },
         ];
-        SignerTable { signers, signer_risk: 0.0 }
+        SignerTable { signers, signer_risk: 0.0, bounds: None }
     };
     for (other_weights, expected_count) in [([20, 20], 0), ([21, 20], 1), ([20, 21], 1)] {
         assert_eq!(node.list_finality_risks(&reports, &other_weights.map(build_table)).unwrap().len(), expected_count);
@@ -324,10 +324,9 @@ fn a_report_of_the_previous_version_is_read() {
 }
 
 #[test]
-fn the_successor_dials_the_other_reporters_and_has_its_own_reference_hash_rate() {
+fn the_successor_dials_the_other_reporters() {
     let fixture = create_fixture();
     let (mut node, _directory) = open_node(&fixture, 0);
-    node.config.consensus.reference_hash_rate = Some(1e6);
     node.config.network.bootstrap_addresses = vec!["lost:1".into()];
     let reports = ["other:1", "no port", "other:1", "own:1"].map(|address| {
         node.config.network.advertised_address = Some(address.into());
@@ -335,7 +334,6 @@ fn the_successor_dials_the_other_reporters_and_has_its_own_reference_hash_rate()
     });
     let config = node.build_successor_config(&reports).unwrap();
     assert_eq!(config.network.bootstrap_addresses, ["lost:1", "other:1"]);
-    assert_eq!(config.consensus.reference_hash_rate, None);
 }
 
 #[test]

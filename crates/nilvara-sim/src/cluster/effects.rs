@@ -36,7 +36,7 @@ impl Cluster {
         let is_honest = self.is_honest(index);
         match effect {
             Effect::Mine(job) => self.get_process(index).job = job,
-            Effect::ExpectProposal { .. } | Effect::SetUnboundedHeight(_) => {}
+            Effect::ExpectProposal { .. } => {}
             Effect::BuildPayload(request) => self.build_payload(index, &request),
             Effect::BlockProposed { block, .. } => self.publish_payload(index, block),
             Effect::CheckPayload { block, .. } => self.check_payload(index, block),

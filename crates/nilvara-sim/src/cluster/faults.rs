@@ -125,8 +125,7 @@ impl Cluster {
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
         let setup = EngineSetup {
             skipped_boundaries: None,
-            trusted_height: 0,
-            boundary_headers: Vec::new(),
+            trusted_rate: None,
             previous_keyring: None,
             genesis: self.genesis.clone(),
             keyring: Arc::new(InsecureKeyring(node.key)),
@@ -134,7 +133,6 @@ impl Cluster {
             signing_state: disk.signing_state.clone(),
             seed: self.random.random(),
             final_block: disk.final_block,
-            unbounded_height: disk.signing_state.as_deref().and_then(nilvara_consensus::decode_unbounded_height),
             is_disk_trusted: disk.is_trusted,
             is_key_in_use: false,
             options: EngineOptions { variant: self.options.variant, ..Default::default() },

@@ -17,7 +17,7 @@ impl Fixture {
         let mut keys: Vec<_> = (0..4).map(|index| SecretKey::derive_insecure("signer", index)).collect();
         keys.sort_by_key(SecretKey::public_key);
         let founders: Vec<_> = keys.iter().map(|key| Signer { key: key.public_key(), weight: 1 }).collect();
-        let next_table = SignerTable { signers: founders[1..].to_vec(), signer_risk: 1e-9 };
+        let next_table = SignerTable { signers: founders[1..].to_vec(), signer_risk: 1e-9, bounds: None };
         let parameters = Parameters { epoch_length: 2, ..Profile::Fast.to_parameters() };
         let checkpoint = Checkpoint::from_genesis(&Genesis::new("test", 0, parameters, &[], founders, &[]));
         let mut parent = checkpoint.boundary;

@@ -170,7 +170,10 @@ async fn check_upgrade(directory: &Path) {
     let mut later_receipt: Value =
         serde_json::from_slice(&fs::read(directory.join("later-receipt.json")).unwrap()).unwrap();
     assert_eq!([&receipt["risk_bound"], &later_receipt["summary"]["risk_bound"]], [1e-4, 1e-9]);
-    assert_eq!(NodeClient::new(&url).unwrap().get_network().await.unwrap().parameters.unwrap().risk_bound, 1e-9);
+    assert_eq!(
+        NodeClient::new(&url).unwrap().get_network().await.unwrap().parameters.unwrap().consensus.risk_bound,
+        1e-9
+    );
     // As release c5a38ba wrote it.
     (later_receipt["version"], later_receipt["summary"]["risk_bound"]) = (1.into(), 1e-4.into());
     fs::write(directory.join("later-receipt.json"), later_receipt.to_string()).unwrap();

@@ -1,4 +1,7 @@
-"""The weight that a certificate needs after lost work. `proof_bound.rs` of `nilvara-risk` has the same rules."""
+"""The weight that a certificate needs after lost work. `proof_bound.rs` of `nilvara-risk` has the same rules.
+
+A table states its thresholds. For one of block version 3, they are estimated from headers and chain states.
+"""
 
 import math
 from statistics import median_low
@@ -9,6 +12,8 @@ from ._window_work import WindowWork
 from .genesis import Genesis
 
 EPOCH_WEIGHT = 1 << 31
+# The unit of the rate and the shares of `TableBounds`.
+BOUNDS_SCALE = 1_000_000
 # Earlier block versions have other weight rules.
 FIRST_BOUNDED_VERSION = 3
 # The timestamp of a boundary is limited by those of this many boundaries on each side.
@@ -67,21 +72,41 @@ def compute_signed_share(checkpoint: Checkpoint, proof: FinalityProof) -> float:
     return _sum_weights([signers[index] for index, _ in proof.signatures]) / _sum_weights(signers)
 
 
+def compute_ambiguous_rate(genesis: Genesis, checkpoint: Checkpoint, ambiguous_rate: float | None) -> float:
+    """Returns the reference hash rate that a verifier assumes after a boundary of `checkpoint` that may have a rival.
+
+    `ambiguous_rate` is the result for the previous boundary, if that may have one too.
+    """
+    if ambiguous_rate is not None:
+        return ambiguous_rate
+    if checkpoint.table.bounds:
+        return checkpoint.table.bounds.reference_hash_rate
+    vote_rate = genesis.get_votes_per_block() * 1_000 / genesis.get_block_interval_ms()
+    epoch_factor: float = 1 - 1 / (genesis.parameters["window_epochs"] * REFERENCE_DECAY_WINDOWS)
+    initial_work: int = genesis.parameters["initial_vote_work"]
+    return BOUNDS_SCALE * initial_work * vote_rate * math.pow(epoch_factor, checkpoint.epoch)
+
+
 def excludes_rivals(
-    genesis: Genesis, history: ProofHistory, checkpoint: Checkpoint, proof: FinalityProof, is_chain_unique: bool
+    genesis: Genesis, history: ProofHistory, checkpoint: Checkpoint, proof: FinalityProof, ambiguous_rate: float | None
 ) -> bool:
     """Returns whether the verified `proof` has enough weight for the `signer_risk` of `checkpoint` to apply.
 
-    `is_chain_unique` is the result for the proof of the checkpoint's boundary.
+    `ambiguous_rate` is None if the proof of the checkpoint's boundary excludes rivals.
     """
-    signers = checkpoint.table.signers
-    attacker_share, majority_share = _compute_shares(genesis, history, checkpoint)
-    if compute_reported_risk(genesis, checkpoint) >= 1:
-        key_share = _compute_largest_share(signers)
-        attacker_share = max(attacker_share, key_share)
-        majority_share += max(0, key_share - genesis.parameters["attacker_share"]) / 2
+    if bounds := checkpoint.table.bounds:
+        # A rival history may have lowered the reference hash rate.
+        rate_share = min(1, bounds.reference_hash_rate / ambiguous_rate) if ambiguous_rate else 1
+        attacker_share = bounds.attacker_share / BOUNDS_SCALE / rate_share if rate_share else math.inf
+        majority_share = bounds.majority_share / BOUNDS_SCALE + 1 - rate_share
+    else:
+        attacker_share, majority_share = _compute_shares(genesis, history, checkpoint)
+        if compute_reported_risk(genesis, checkpoint) >= 1:
+            key_share = _compute_largest_share(checkpoint.table.signers)
+            attacker_share = max(attacker_share, key_share)
+            majority_share += max(0, key_share - genesis.parameters["attacker_share"]) / 2
     signed_share = compute_signed_share(checkpoint, proof)
-    return signed_share > 1 / 3 + attacker_share and (is_chain_unique or signed_share > majority_share)
+    return signed_share > 1 / 3 + attacker_share and (ambiguous_rate is None or signed_share > majority_share)
 
 
 def _compute_shares(genesis: Genesis, history: ProofHistory, checkpoint: Checkpoint) -> tuple[float, float]:

@@ -20,6 +20,10 @@ SIGNATURE_LAYOUT = struct.Struct("<H64s")
 # public key, weight
 SIGNER_LAYOUT = struct.Struct("<32sQ")
 RISK_LAYOUT = struct.Struct("<d")
+# Takes the position of `signer_risk` in a table with bounds, and is followed by both.
+TABLE_BOUNDS_MARKER = -1.0
+# The low and the high half of reference_hash_rate, mined_share, attacker_share, majority_share
+BOUNDS_LAYOUT = struct.Struct("<QQIII")
 # network_id, epoch_length, epoch, boundary
 CHECKPOINT_LAYOUT = struct.Struct("<32sQQ32s")
 
@@ -87,17 +91,36 @@ class StateProof(NamedTuple):
         return cls(header, chain_state, FinalityProof.from_reader(reader) if option_tag else None)
 
 
+class TableBounds(NamedTuple):
+    """Millionths of an attempt per second, and of the table's weight."""
+
+    reference_hash_rate: int
+    mined_share: int
+    attacker_share: int
+    majority_share: int
+
+
 class SignerTable(NamedTuple):
     signers: list[tuple[Any, ...]]
     signer_risk: float
+    # None for the genesis, and after a boundary below block version 4.
+    bounds: TableBounds | None = None
 
     @classmethod
     def from_reader(cls, reader: Reader) -> Self:
-        return cls(reader.read_records(SIGNER_LAYOUT), *reader.read_fields(RISK_LAYOUT))
+        signers, (signer_risk,) = reader.read_records(SIGNER_LAYOUT), reader.read_fields(RISK_LAYOUT)
+        if signer_risk != TABLE_BOUNDS_MARKER:
+            return cls(signers, signer_risk)
+        (signer_risk,), (low, high, *shares) = reader.read_fields(RISK_LAYOUT), reader.read_fields(BOUNDS_LAYOUT)
+        return cls(signers, signer_risk, TableBounds(high << 64 | low, *shares))
 
     def to_bytes(self) -> bytes:
         signers = encode_list([SIGNER_LAYOUT.pack(*signer) for signer in self.signers])
-        return signers + RISK_LAYOUT.pack(self.signer_risk)
+        if self.bounds is None:
+            return signers + RISK_LAYOUT.pack(self.signer_risk)
+        high, low = divmod(self.bounds.reference_hash_rate, 1 << 64)
+        risk = RISK_LAYOUT.pack(TABLE_BOUNDS_MARKER) + RISK_LAYOUT.pack(self.signer_risk)
+        return signers + risk + BOUNDS_LAYOUT.pack(low, high, *self.bounds[1:])
 
     def verify_certificate(self, proof: FinalityProof) -> None:
         indexes = [index for index, _ in proof.signatures]

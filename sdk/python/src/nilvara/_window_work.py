@@ -3,6 +3,7 @@
 from typing import NamedTuple, Self
 
 from ._encoding import Reader
+from ._proofs import SignerTable
 from .errors import verify_condition
 
 STATE_VERSIONS = (4, 5)
@@ -28,12 +29,13 @@ class WindowWork(NamedTuple):
             _skip_list(reader, 48, 8)
         reader.read_bytes(8 * reader.read_integer(1))
         # `boundary`, `table`, `leader_draw` and `next_leader_seed`
-        _skip_list(reader, 32, 40)
-        for _ in _read_indexes(reader, 8 + 32):
+        reader.read_bytes(32)
+        SignerTable.from_reader(reader)
+        for _ in _read_indexes(reader, 32):
             reader.read_optional_hash()
             reader.read_bytes(16)
         reader.read_optional_hash()
-        # `retarget` and `reference_rate`
+        # `retarget` and `work_estimates`
         for _ in _read_indexes(reader, 8):
             _skip_list(reader, 20, 8)
         mean_works = [reader.read_integer(16) / WORK_SCALE for _ in _read_indexes(reader, 0)]

@@ -22,6 +22,7 @@ from ._proof_bound import (
     FIRST_BOUNDED_VERSION,
     ProofHistory,
     append_epoch,
+    compute_ambiguous_rate,
     compute_reported_risk,
     compute_signed_share,
     excludes_rivals,
@@ -100,21 +101,22 @@ class TrustAnchor:
             }
         return format_json(document)
 
-    def excludes_rivals(self, proof: str, is_chain_unique: bool) -> bool:
+    def excludes_rivals(self, proof: str, ambiguous_rate: float | None) -> bool:
         """Returns whether the verified finality or epoch `proof` has enough weight, given the chain's lost work."""
         finality = _read_finality(proof)
         if finality.headers[0].version < FIRST_BOUNDED_VERSION:
             return True
-        return excludes_rivals(self.genesis, self.history, self.checkpoint, finality, is_chain_unique)
+        return excludes_rivals(self.genesis, self.history, self.checkpoint, finality, ambiguous_rate)
 
     def verify_epochs(
         self, first_epoch: int, epoch_proofs: list[str], state_proofs: Sequence[str] = ()
-    ) -> tuple[Self, bool]:
-        """Returns the anchor that the proofs lead to, and whether they exclude a rival of it.
+    ) -> tuple[Self, float | None]:
+        """Returns the anchor that the proofs lead to, and its ambiguous rate unless they exclude a rival of it.
 
         They must start at, or pass through, the trusted checkpoint.
         """
-        trusted, is_chain_unique = self.checkpoint, True
+        trusted = self.checkpoint
+        ambiguous_rate: float | None = None
         verify_condition(first_epoch in (0, trusted.epoch), f"it needs the checkpoint of epoch {first_epoch}")
         anchor = self if first_epoch == trusted.epoch else self.from_genesis(self.genesis)
         states = [decode_hex(proof, StateProof.from_reader) for proof in state_proofs]
@@ -136,16 +138,20 @@ class TrustAnchor:
             is_consistent = checkpoint.epoch != trusted.epoch or checkpoint == trusted
             verify_condition(is_consistent, f"its history differs from the checkpoint of epoch {trusted.epoch}")
             signed_share = compute_signed_share(anchor.checkpoint, _read_finality(proof))
-            is_chain_unique = (
+            is_unique = (
                 checkpoint.epoch == trusted.epoch
-                or (is_chain_unique and signed_share > MAX_BOUNDARY_SHARE)
-                or anchor.excludes_rivals(proof, is_chain_unique)
+                or (ambiguous_rate is None and signed_share > MAX_BOUNDARY_SHARE)
+                or anchor.excludes_rivals(proof, ambiguous_rate)
             )
+            if is_unique:
+                ambiguous_rate = None
+            else:
+                ambiguous_rate = compute_ambiguous_rate(self.genesis, anchor.checkpoint, ambiguous_rate)
             history = append_epoch(self.genesis, anchor.history, _read_finality(proof).headers[0])
             anchor = replace(anchor, checkpoint=checkpoint, history=history)
         epoch = anchor.checkpoint.epoch
         verify_condition(epoch >= trusted.epoch, f"epoch {epoch} precedes the checkpoint of epoch {trusted.epoch}")
-        return anchor, is_chain_unique
+        return anchor, ambiguous_rate
 
 
 def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> ReceiptSummary:
@@ -177,7 +183,7 @@ def build_receipt(
 
     The receipt of a batch proves only the payment at `payment_index`.
     """
-    anchor, is_chain_unique = anchor.verify_epochs(first_epoch, epoch_proofs, state_proofs)
+    anchor, ambiguous_rate = anchor.verify_epochs(first_epoch, epoch_proofs, state_proofs)
     genesis, checkpoint = anchor.genesis, anchor.checkpoint
     header = decode_hex(proof["finality"], checkpoint.verify_finality)
     transaction, transfers = decode_hex(proof["transaction"], lambda reader: read_transaction(reader, genesis))
@@ -216,7 +222,7 @@ def build_receipt(
     }
     if state_proofs:
         receipt |= {"version": STATE_PROOF_VERSION, "state_proofs": list(state_proofs)}
-    return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], is_chain_unique) else 1.0
+    return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], ambiguous_rate) else 1.0
 
 
 def _select_payment(
@@ -245,10 +251,10 @@ def select_states(
     remaining_states, states = filter(None, map(fetch_state, epochs)), list[str]()
     selected_states = None
     while True:
-        last_anchor, is_chain_unique = anchor.verify_epochs(first_epoch, epoch_proofs, states)
-        if last_anchor.excludes_rivals(proof["finality"], is_chain_unique):
+        last_anchor, ambiguous_rate = anchor.verify_epochs(first_epoch, epoch_proofs, states)
+        if last_anchor.excludes_rivals(proof["finality"], ambiguous_rate):
             return states
-        if selected_states is None and last_anchor.excludes_rivals(proof["finality"], True):
+        if selected_states is None and last_anchor.excludes_rivals(proof["finality"], None):
             selected_states = states
         if (state := next(remaining_states, None)) is None:
             return selected_states or []

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{recent_votes::VoteGroup, reference_rate::ReferenceRate, *};
+use super::{recent_votes::VoteGroup, work_estimates::WorkEstimates, *};
 use crate::chain::retarget::Retarget;
 
 const WORK: f64 = 1024.0;
@@ -14,7 +14,7 @@ type FalseClock = fn(u64, f64) -> f64;
 struct Model {
     parameters: Parameters,
     retarget: Retarget,
-    reference_rate: ReferenceRate,
+    estimates: WorkEstimates,
     rng: ChaCha8Rng,
     height: u64,
     now_ms: f64,
@@ -37,7 +37,7 @@ impl Model {
         let parameters = Parameters { epoch_length: 100, ..profile.to_parameters() };
         let mut model = Self {
             retarget: Retarget::new(parameters.initial_vote_work),
-            reference_rate: ReferenceRate::new(&parameters, parameters.initial_vote_work),
+            estimates: WorkEstimates::new(&parameters, parameters.initial_vote_work),
             parameters,
             rng: ChaCha8Rng::seed_from_u64(1),
             height: 0,
@@ -81,10 +81,10 @@ impl Model {
         let groups: Vec<_> = (included.iter())
             .map(|(height, work, votes)| VoteGroup { height: *height, vote_work: *work, votes: votes.iter().collect() })
             .collect();
-        self.reference_rate.add_estimate(self.retarget.add_votes(&self.parameters, self.height, &groups));
+        self.estimates.add_estimate(self.retarget.add_votes(&self.parameters, self.height, &groups));
         (self.height, self.now_ms) = (self.height + 1, end_ms);
         if self.parameters.is_epoch_boundary(self.height) {
-            self.reference_rate.close_epoch(&self.parameters);
+            self.estimates.close_epoch(&self.parameters);
         }
         self.retarget.vote_work as f64 / (self.hash_rate * WORK)
     }
@@ -97,7 +97,10 @@ impl Model {
     }
 
     fn compute_reference_ratio(&self) -> f64 {
-        self.reference_rate.compute_hash_rate(&self.parameters) / (WORK * self.parameters.get_vote_rate())
+        let genesis = create_genesis(self.parameters.clone());
+        let lost_work =
+            lost_work::LostWork::from_estimates(&genesis, u64::MAX, &self.estimates.list_hash_rates(&self.parameters));
+        lost_work.reference_hash_rate.to_attempts_per_second() / (WORK * self.parameters.get_vote_rate())
     }
 }
 

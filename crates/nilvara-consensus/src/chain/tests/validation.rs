@@ -194,12 +194,13 @@ fn the_chain_continues_from_an_upgrade_base_whose_signers_age_out() {
     let parameters = Parameters { epoch_length: 10, ..Profile::Fast.to_parameters() };
     for (height, genesis) in [30, 33].map(|height| (height, create_genesis(parameters.clone()))) {
         let block = Block::from_header(BlockHeader { version: 2, height, vote_work: 3, ..BlockHeader::default() });
-        let table = SignerTable { signers: vec![Signer { key: create_key(1), weight: 5 }], signer_risk: 1e-30 };
+        let table =
+            SignerTable { signers: vec![Signer { key: create_key(1), weight: 5 }], signer_risk: 1e-30, bounds: None };
         let checkpoint = Checkpoint { epoch: 3, table, ..Checkpoint::from_genesis(&genesis) };
         let snapshot = ChainSnapshot::from_upgrade_base(block.clone().into(), &checkpoint);
         let state = ChainState::from_snapshot(&genesis, &snapshot).unwrap();
         assert_eq!(state.build_checkpoint(&genesis), checkpoint);
-        assert_eq!(state.get_reference_hash_rate(&genesis), 3.0 * 512.0);
+        assert_eq!(state.get_reference_hash_rate(&genesis), nilvara_risk::compute_min_hash_rate(&parameters, 3));
 
         let tip = Tip { genesis, block, state }.extend_chain(2, 60 - height as usize);
         let Checkpoint { epoch, boundary, table, .. } = tip.state.build_checkpoint(&tip.genesis);

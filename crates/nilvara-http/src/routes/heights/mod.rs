@@ -31,8 +31,9 @@ pub async fn find_height(State(context): SharedContext, Query(query): Query<Heig
             let header = store.read_header(height)?.into_option().ok_or_else(create_error)?;
             Ok((header.version >= LEDGER_TIME_BLOCK_VERSION).then_some(header.timestamp_ms))
         };
-        let mut ranges =
-            Vec::from_iter(store.list_held_ranges().into_iter().map(|range| *range.start()..*range.end() + 1));
+        let mut ranges = Vec::from_iter(
+            store.list_held_ranges().into_iter().map(|range| *range.start()..range.end().saturating_add(1)),
+        );
         ranges.push(store.get_first_contiguous_height()..final_height + 1);
         let read_vote_time = |height| context.read_timestamp_ms(height);
         search_ranges(&ranges, final_height, timestamp_ms, &read_block_time, &read_vote_time)?.ok_or_else(create_error)

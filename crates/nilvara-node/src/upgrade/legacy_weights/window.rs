@@ -114,7 +114,7 @@ impl WeightWindow {
         }
         let signers = weights.into_iter().map(|(key, weight)| Signer { key, weight: weight as u64 }).collect();
         let signer_risk = compute_risk(vacant_work);
-        (signer_risk <= parameters.risk_bound).then_some(SignerTable { signers, signer_risk })
+        (signer_risk <= parameters.risk_bound).then_some(SignerTable { signers, signer_risk, bounds: None })
     }
 }
 

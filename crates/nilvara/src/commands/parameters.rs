@@ -1,0 +1,49 @@
+//! `nilvara parameters`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use nilvara_config::NodeConfig;
+use nilvara_node::{ApprovalReport, ControlRequest, send_control_request};
+use nilvara_types::ParameterChange;
+
+use crate::output::{Output, format_fields};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Signs a change with a running node's key. A block records it once enough of the signer weight has approved it.
+    Approve {
+        /// The configuration file of the running node.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// `reference_hash_rate=N`: the attempts per second of all remaining miners. Approve it only if the others have
+        /// left for good. If they are only cut off from this node, both sides can finalize.
+        #[arg(value_name = "NAME=VALUE")]
+        change: ParameterChange,
+    },
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Command::Approve { config, change } = arguments.command;
+    let request = ControlRequest::ApproveParameterChange(change);
+    let report: ApprovalReport = send_control_request(&NodeConfig::read(&config)?, &request)?;
+    let [approved, required] = [report.approved_weight_share, report.required_weight_share].map(|share| 100.0 * share);
+    let state = match report.is_in_force {
+        true => "in force".into(),
+        false => format!("approved by {approved:.1}% of the weight, and needs over {required:.1}%"),
+    };
+    let fields = [
+        ("Change", report.change.clone()),
+        ("State", state),
+        ("Expires", format!("after epoch {}", report.last_epoch)),
+    ];
+    arguments.output.print_result(&report, &format_fields(&fields))
+}
