@@ -39,6 +39,24 @@ impl From<Outcome> for PaymentState {
     }
 }
 
+impl From<crate::Status> for PaymentState {
+    fn from(status: crate::Status) -> Self {
+        match status {
+            crate::Status::Unknown => Self::Unknown,
+            crate::Status::Pending => Self::Pending,
+            crate::Status::Final => Self::Final,
+            crate::Status::Rejected => Self::Rejected,
+        }
+    }
+}
+
+/// `expired` and `cancelled` equal `rejected`: none of them has moved funds.
+impl PartialEq<crate::Status> for PaymentState {
+    fn eq(&self, status: &crate::Status) -> bool {
+        Self::from(*status) == if matches!(self, Self::Expired | Self::Cancelled) { Self::Rejected } else { *self }
+    }
+}
+
 impl fmt::Display for PaymentState {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(formatter)

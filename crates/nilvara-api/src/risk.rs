@@ -70,7 +70,7 @@ impl Risk {
 }
 
 /// Serializes a flattened `None` as `"risk": null`, so that the field is always present.
-pub(crate) fn serialize_optional_risk<S: Serializer>(risk: &Option<Risk>, serializer: S) -> Result<S::Ok, S::Error> {
+pub fn serialize_optional_risk<S: Serializer>(risk: &Option<Risk>, serializer: S) -> Result<S::Ok, S::Error> {
     match risk {
         Some(risk) => risk.serialize(serializer),
         None => serializer.collect_map([("risk", None::<f64>)]),

@@ -1,6 +1,8 @@
 //! A client of several nodes of one network, with failover.
 
 use std::{
+    io,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -21,7 +23,7 @@ use nilvara_types::{Genesis, NetworkId, ParseError, PublicKey, TransactionId, Tr
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::{NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
+use crate::{Error, LastFinalBlock, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
 
 const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
@@ -46,7 +48,8 @@ type Result<T> = std::result::Result<T, RequestError>;
 pub struct Client {
     shared: Arc<Shared>,
     pub(crate) failover_timeout: Duration,
-    pub(crate) ignores_predecessor: bool,
+    pub(crate) from_height: Option<u64>,
+    pub(crate) last_block: Arc<LastFinalBlock>,
 }
 
 #[derive(Debug)]
@@ -96,12 +99,34 @@ impl Client {
         };
         let nodes = nodes.into_iter().map(create_state).collect();
         let shared = Shared { network_id, genesis, nodes, current_index: current_index.into() };
-        Self { shared: Arc::new(shared), failover_timeout: DEFAULT_FAILOVER_TIMEOUT, ignores_predecessor: false }
+        Self {
+            shared: Arc::new(shared),
+            failover_timeout: DEFAULT_FAILOVER_TIMEOUT,
+            from_height: None,
+            last_block: Arc::default(),
+        }
     }
 
     /// Sets how long a node may answer without making progress before the client tries the next. Default 20 s.
     pub fn with_failover_timeout(self, failover_timeout: Duration) -> Self {
         Self { failover_timeout, ..self }
+    }
+
+    /// Accepts nodes that lack the outcomes below `from_height`, such as those of a replaced network. **A payment from there can
+    /// be made again.** At most the final height plus 1.
+    pub fn with_from_height(self, from_height: u64) -> Self {
+        Self { from_height: Some(from_height), ..self }
+    }
+
+    /// Keeps the [`LastFinalBlock`] in `state_directory` instead of in memory, so that later processes refuse a rolled-back node too.
+    /// A directory that cannot be used has no effect.
+    pub fn with_last_block_directory(self, state_directory: &Path) -> std::result::Result<Self, Error> {
+        match LastFinalBlock::open(Some(
+            state_directory.join("final-blocks").join(format!("{}.json", self.network_id())),
+        )) {
+            Err(Error::Io(error)) if error.kind() != io::ErrorKind::Other => Ok(self),
+            result => Ok(Self { last_block: result?.into(), ..self }),
+        }
     }
 
     pub fn genesis(&self) -> &Genesis {

@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use nilvara_api::{Account, Encoded, TransactionStatus, list_legs};
+use nilvara_api::{Account, Encoded, Leg, list_legs};
 use nilvara_types::{
-    ApprovalList, Approvals, Genesis, Hash, Operation, POLICY_LANE, PublicKey, SecretKey, SigningPolicy, Transaction,
-    TransactionBody,
+    Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES, Role,
+    SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
 };
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, Error, FIRST_EXCHANGE_LANE, Offer, VersionedFile, WaitOptions, payment_key::create_guard};
+use crate::{Client, Error, Offer, PaymentOutcome, VersionedFile, WaitOptions};
 
+/// Plain drafts take lanes from here on, which wallets never use.
+pub(crate) const FIRST_DRAFT_LANE: u16 = RETIRED_LANES.end;
 /// For a draft that is signed and sent in the call that prepares it.
 pub(crate) const IMMEDIATE_VALIDITY: Duration = Duration::from_secs(3_600);
 
@@ -20,8 +22,43 @@ pub(crate) const IMMEDIATE_VALIDITY: Duration = Duration::from_secs(3_600);
 pub enum DraftKind {
     /// The sender's keys sign.
     Transaction,
-    /// The maker's keys sign the exchange in the body.
+    /// The maker's keys sign an exchange.
     Offer,
+    /// The taker's keys sign an exchange.
+    Acceptance,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum DraftBody {
+    /// In a draft of version 1.
+    Plain(Encoded<TransactionBody>),
+    /// In a draft of version 2. It has one payment.
+    Batch(Encoded<Batch>),
+}
+
+impl DraftBody {
+    /// The id does not depend on which keys sign.
+    pub fn compute_id(&self) -> TransactionId {
+        match self {
+            Self::Plain(Encoded(body)) => body.compute_id(),
+            Self::Batch(Encoded(batch)) => batch.compute_id(),
+        }
+    }
+
+    pub fn get_fee(&self) -> Amount {
+        match self {
+            Self::Plain(Encoded(body)) => body.fee,
+            Self::Batch(Encoded(batch)) => batch.fee,
+        }
+    }
+
+    pub fn list_legs(&self) -> Vec<Leg<'_>> {
+        match self {
+            Self::Plain(Encoded(body)) => list_legs(body).collect(),
+            Self::Batch(Encoded(batch)) => list_legs(batch).collect(),
+        }
+    }
 }
 
 /// Holds its network's genesis, whose hash every signature covers, so an offline signer can trust its currency names.
@@ -31,14 +68,16 @@ pub struct Draft {
     kind: DraftKind,
     /// Of the signing account, when the draft was prepared.
     policy: SigningPolicy,
-    body: Encoded<TransactionBody>,
-    approvals: Encoded<Approvals>,
+    body: DraftBody,
+    /// Those of the sender, and then those of a batch's taker or of a plain exchange's maker.
+    approvals: Encoded<(ApprovalList, ApprovalList)>,
     genesis: Genesis,
 }
 
 impl VersionedFile for Draft {
     const NAME: &str = "draft";
     const VERSION: u32 = 1;
+    const LAST_VERSION: u32 = 2;
     const MAX_BYTES: usize = 16 << 20;
 }
 
@@ -50,6 +89,10 @@ pub enum DraftError {
     MissingSignatures { signature_count: usize, threshold: u8 },
     #[error("the draft has an invalid signature or an undefined asset, or its kind does not match its body")]
     Corrupt,
+    #[error("an earlier release has prepared this offer; prepare it again")]
+    PlainOffer,
+    #[error("the retention of the id has failed: {0}; repeat the command")]
+    Retention(String),
     #[error("the drafts differ in more than their signatures")]
     Mismatch,
     #[error("the draft's kind is {actual:?}, expected {expected:?}")]
@@ -69,23 +112,24 @@ impl Draft {
         &self.policy
     }
 
-    /// Its id does not depend on which keys sign.
-    pub fn body(&self) -> &TransactionBody {
-        &self.body.0
+    pub fn body(&self) -> &DraftBody {
+        &self.body
     }
 
     /// Returns the account that the signatures are for.
     pub fn get_account(&self) -> PublicKey {
-        find_signing_account(self.kind, self.body())
+        match &self.body {
+            DraftBody::Plain(Encoded(body)) => body.sender,
+            DraftBody::Batch(Encoded(batch)) => find_signing_account(self.kind, batch),
+        }
     }
 
     /// Checks the draft and its signatures so far, and returns the keys that have signed.
     pub fn verify_signers(&self) -> Result<Vec<PublicKey>, Error> {
-        self.body().check_format()?;
         let (message, signatures) = (self.compute_signing_hash()?, self.get_signatures());
         let is_valid =
             signatures.list_claims(message).all(|claim| self.policy.keys.contains(&claim.key) && claim.is_valid())
-                && list_legs(self.body()).all(|leg| self.genesis.find_currency(leg.asset).is_some());
+                && self.body.list_legs().iter().all(|leg| self.genesis.find_currency(leg.asset).is_some());
         if !signatures.is_empty() {
             signatures.check_format()?;
         }
@@ -117,17 +161,25 @@ impl Draft {
         Ok(())
     }
 
-    /// Returns the transaction for [`Client::settle_transactions`].
+    /// Returns the transaction for [`Client::settle_transaction`].
     pub fn to_transaction(&self) -> Result<Transaction, Error> {
-        let sender = self.select_signatures(DraftKind::Transaction)?;
-        Ok(Transaction::new(self.body().clone(), Approvals { sender, ..self.approvals.0.clone() })?)
+        let expected = if self.kind == DraftKind::Offer { DraftKind::Transaction } else { self.kind };
+        let (signatures, (first, second)) = (self.select_signatures(expected)?, self.approvals.0.clone());
+        let (first, second) =
+            if self.kind == DraftKind::Acceptance { (first, signatures) } else { (signatures, second) };
+        Ok(match self.body.clone() {
+            DraftBody::Plain(Encoded(body)) => Transaction::new(body, Approvals { sender: first, maker: second })?,
+            DraftBody::Batch(Encoded(batch)) => {
+                Transaction::from_batch(SignedBatch { batch, sender_approvals: first, fee_payer_approvals: second })?
+            }
+        })
     }
 
     /// Returns the offer to hand to the taker.
     pub fn to_offer(&self) -> Result<Offer, Error> {
-        let maker_approvals = Some(Encoded(self.select_signatures(DraftKind::Offer)?));
-        let terms = &self.body().find_exchange().ok_or(DraftError::Corrupt)?.terms;
-        Ok(Offer { maker_approvals, ..Offer::from_terms(&self.genesis, terms)? })
+        let signatures = self.select_signatures(DraftKind::Offer)?;
+        let DraftBody::Batch(Encoded(batch)) = &self.body else { return Err(DraftError::PlainOffer.into()) };
+        Ok(Offer::from_batch(&self.genesis, batch, signatures).ok_or(DraftError::Corrupt)?)
     }
 
     pub(crate) fn sign_alone(mut self, key: &SecretKey) -> Result<Transaction, Error> {
@@ -145,27 +197,40 @@ impl Draft {
         Ok(ApprovalList(signatures.ok_or(DraftError::MissingSignatures { signature_count, threshold })?.to_vec()))
     }
 
-    fn compute_signing_hash(&self) -> Result<Hash, DraftError> {
-        let network_id = &self.genesis.compute_network_id();
-        Ok(match self.kind {
-            DraftKind::Transaction => self.approvals.0.compute_signing_hash(network_id, &self.body().compute_id()),
-            DraftKind::Offer => {
-                self.body().find_exchange().ok_or(DraftError::Corrupt)?.terms.compute_approval_hash(network_id)
+    /// Also checks the body's format, and that it matches the version and the kind.
+    fn compute_signing_hash(&self) -> Result<Hash, Error> {
+        let (network_id, id) = (&self.genesis.compute_network_id(), &self.body.compute_id());
+        match (&self.body, self.version, self.kind) {
+            (DraftBody::Plain(_), 1, DraftKind::Offer) => Err(DraftError::PlainOffer.into()),
+            (DraftBody::Plain(Encoded(body)), 1, DraftKind::Transaction) => {
+                body.check_format()?;
+                let (sender, maker) = self.approvals.0.clone();
+                Ok(Approvals { sender, maker }.compute_signing_hash(network_id, id))
             }
-        })
+            (DraftBody::Batch(Encoded(batch)), 2, kind)
+                if batch.payments.len() == 1
+                    && batch.find_trade().is_some() == (kind != DraftKind::Transaction)
+                    && batch.find_trade().is_some() == batch.fee_payer.is_some() =>
+            {
+                batch.check_format()?;
+                let role = if kind == DraftKind::Acceptance { Role::Taker } else { Role::Sender };
+                Ok(role.compute_signing_hash(network_id, id))
+            }
+            _ => Err(DraftError::Corrupt.into()),
+        }
     }
 
     fn get_signatures(&self) -> &ApprovalList {
-        if self.kind == DraftKind::Offer { &self.approvals.0.maker } else { &self.approvals.0.sender }
+        if self.kind == DraftKind::Acceptance { &self.approvals.0.1 } else { &self.approvals.0.0 }
     }
 
     fn get_signatures_mut(&mut self) -> &mut ApprovalList {
-        if self.kind == DraftKind::Offer { &mut self.approvals.0.maker } else { &mut self.approvals.0.sender }
+        if self.kind == DraftKind::Acceptance { &mut self.approvals.0.1 } else { &mut self.approvals.0.0 }
     }
 }
 
-fn find_signing_account(kind: DraftKind, body: &TransactionBody) -> PublicKey {
-    body.find_exchange().filter(|_| kind == DraftKind::Offer).map_or(body.sender, |exchange| exchange.terms.maker)
+fn find_signing_account(kind: DraftKind, batch: &Batch) -> PublicKey {
+    if kind == DraftKind::Acceptance { *batch.get_paying_account() } else { batch.sender }
 }
 
 /// Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`.
@@ -175,9 +240,9 @@ fn select_policy_slot(account: &Account) -> (u16, u64) {
 }
 
 impl Client {
-    /// Prepares transfers or a [`Operation::SetPolicy`] of `sender`. Sends nothing.
+    /// Prepares transfers or a [`Operation::SetPolicy`] of `sender` as a plain transaction. Sends nothing.
     ///
-    /// Like an offer, a draft takes a random lane that payments never use, so drafts can settle in any order. Of the
+    /// A draft takes a random lane that wallets never use, so drafts can settle in any order. Of the
     /// policy changes that were prepared from one state of the account, at most one settles.
     pub async fn prepare_draft(
         &self,
@@ -204,16 +269,16 @@ impl Client {
         let expiry_height = self.compute_expiry_height(validity).await?;
         let body =
             TransactionBody { sender, lane, sequence, expiry_height, fee: 0, operations, nonce: Some(rand::random()) };
-        self.create_draft(DraftKind::Transaction, body, Approvals::default()).await
+        self.create_plain_draft(body).await
     }
 
-    /// Returns a random lane that payments never use. In a full ledger, returns such a lane that `address` has, if any.
-    pub(crate) async fn select_draft_lane(&self, address: &PublicKey) -> Result<Option<u16>, Error> {
+    /// Returns a random lane that wallets never use. In a full ledger, returns such a lane that `address` has, if any.
+    async fn select_draft_lane(&self, address: &PublicKey) -> Result<Option<u16>, Error> {
         let account = self.get_account(address).await?;
         if !account.should_reuse_lanes {
-            return Ok(Some(rand::random_range(FIRST_EXCHANGE_LANE..POLICY_LANE)));
+            return Ok(Some(rand::random_range(FIRST_DRAFT_LANE..POLICY_LANE)));
         }
-        let lanes = account.lanes.iter().filter(|view| view.lane >= FIRST_EXCHANGE_LANE && view.next_sequence > 0);
+        let lanes = account.lanes.iter().filter(|view| view.lane >= FIRST_DRAFT_LANE && view.next_sequence > 0);
         Ok(lanes.choose(&mut rand::rng()).map(|view| view.lane))
     }
 
@@ -223,7 +288,7 @@ impl Client {
         key: &SecretKey,
         policy: SigningPolicy,
         options: WaitOptions,
-    ) -> Result<TransactionStatus, Error> {
+    ) -> Result<PaymentOutcome, Error> {
         self.replace_policy(key, &self.get_account(&key.address()).await?, policy, options).await
     }
 
@@ -234,38 +299,33 @@ impl Client {
         account: &Account,
         policy: SigningPolicy,
         options: WaitOptions,
-    ) -> Result<TransactionStatus, Error> {
+    ) -> Result<PaymentOutcome, Error> {
         let (slot, operations) = (select_policy_slot(account), vec![Operation::SetPolicy(policy)]);
         let draft = self.prepare_in_slot(key.address(), slot, operations, IMMEDIATE_VALIDITY).await?;
-        Ok(self.settle_transactions(&[draft.sign_alone(key)?], options, |_| {}).await?.remove(0))
+        self.settle_transaction(&draft.sign_alone(key)?, options).await
     }
 
     /// Sets the fee of `body` to the minimum under the account's current policy.
-    pub(crate) async fn create_draft(
+    pub(crate) async fn create_plain_draft(&self, mut body: TransactionBody) -> Result<Draft, Error> {
+        list_legs(&body).try_for_each(|leg| leg.recipient.check_validity())?;
+        let (genesis, policy) = (self.genesis().clone(), self.get_account(&body.sender).await?.signing_policy);
+        body.fee = genesis.operation_fee.saturating_mul(body.count_fee_units(policy.threshold.into()));
+        let (body, approvals) = (DraftBody::Plain(Encoded(body)), Encoded(Default::default()));
+        let draft = Draft { version: 1, kind: DraftKind::Transaction, policy, body, approvals, genesis };
+        draft.verify_signers().map(|_| draft)
+    }
+
+    /// Like [`Self::create_plain_draft`]. `maker_approvals` is empty except in an acceptance.
+    pub(crate) async fn create_batch_draft(
         &self,
         kind: DraftKind,
-        mut body: TransactionBody,
-        approvals: Approvals,
+        mut batch: Batch,
+        maker_approvals: ApprovalList,
     ) -> Result<Draft, Error> {
-        list_legs(&body).try_for_each(|leg| leg.recipient.check_validity())?;
-        let account = self.get_account(&find_signing_account(kind, &body)).await?;
-        let transfers = body.operations.iter().filter_map(|operation| match operation {
-            Operation::Transfer(transfer) => Some(transfer),
-            _ => None,
-        });
-        let guard = create_guard(transfers, account.height);
-        body.operations.extend(guard.map(Operation::Guard));
-        let (genesis, policy) = (self.genesis().clone(), account.signing_policy);
-        body.fee = genesis.operation_fee.saturating_mul(body.count_fee_units(policy.threshold.into()));
-        let draft = Draft {
-            version: Draft::VERSION,
-            kind,
-            policy,
-            body: Encoded(body),
-            approvals: Encoded(approvals),
-            genesis,
-        };
-        draft.verify_signers()?;
-        Ok(draft)
+        let policy = self.get_account(&find_signing_account(kind, &batch)).await?.signing_policy;
+        batch.fee = self.genesis().operation_fee.saturating_mul(batch.count_fee_units(policy.threshold.into()));
+        let (body, approvals) = (DraftBody::Batch(Encoded(batch)), Encoded((maker_approvals, ApprovalList::default())));
+        let draft = Draft { version: 2, kind, policy, body, approvals, genesis: self.genesis().clone() };
+        draft.verify_signers().map(|_| draft)
     }
 }

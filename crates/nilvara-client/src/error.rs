@@ -2,11 +2,14 @@
 
 use std::{io, path::PathBuf};
 
-use nilvara_api::{ApiError, ErrorCode, Reason, TransactionStatus};
-use nilvara_types::{InvalidKey, NetworkId, ParseError, TransactionFormatError, TransactionId};
+use nilvara_api::{ApiError, ErrorCode, PaymentState, Reason};
+use nilvara_types::{
+    InvalidKey, NetworkId, ParseError, PaymentId, RETIRED_LANES, TransactionFormatError, TransactionId,
+};
 
 use crate::{
-    CancellationError, DraftError, FIRST_BULK_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError,
+    CancellationError, DraftError, MAX_GAP_LENGTH, OfferError, PaymentError, PaymentFailure, ReceiptError,
+    SettlementError, SettlementFailure,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -16,7 +19,7 @@ pub enum Error {
     #[error(transparent)]
     Settlement(#[from] SettlementError),
     #[error(transparent)]
-    Payment(#[from] crate::PaymentError),
+    Payment(#[from] PaymentError),
     #[error(transparent)]
     Parse(#[from] ParseError),
     #[error(transparent)]
@@ -34,72 +37,55 @@ pub enum Error {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(
-        "cannot use the payment journal in {}: {cause}; set NILVARA_STATE_DIRECTORY, or pass an idempotency key",
+        "cannot use the state directory {}: {cause}; set NILVARA_STATE_DIRECTORY, or pass an idempotency key",
         directory.display()
     )]
-    Journal { directory: PathBuf, cause: io::Error },
-    #[error("the idempotency key belongs to a different payment, transaction {0}")]
-    KeyReuse(TransactionId),
+    StateDirectory { directory: PathBuf, cause: io::Error },
+    /// The call can be a retry or a further payment, and has paid nothing.
     #[error(
-        "nothing was sent, because transaction {0} may have cancelled this idempotency key's payment during the call; \
-         a repetition is a new attempt"
-    )]
-    ConcurrentCancellation(TransactionId),
-    #[error(
-        "a row of `nilvara pay` has paid this recipient, asset and reference in transaction {0}; use a new reference \
-         for an additional payment"
-    )]
-    ReferenceReuse(TransactionId),
-    /// The lane of the refused transaction can never open, or the transaction has expired outside a block.
-    #[error("the payment was not made, and can be sent again, because transaction {id} can never move funds: {cause}")]
-    PermanentRefusal { id: TransactionId, cause: String },
-    /// The call can be a retry or a further payment, and has paid nothing. Holds the earlier payment's outcome.
-    #[error(
-        "no new payment was made: an identical one, whose call ended without an outcome, is final as transaction {}",
-        .0.id
-    )]
-    AlreadyPaid(Box<TransactionStatus>),
-    #[error(
-        "this network has replaced another, on which the payment may have been made; look it up there. To pay it on \
-         this network, set from_height to 1 if it has an idempotency key, and otherwise delete its stored transaction"
-    )]
-    ReplacedNetwork,
-    /// A repetition would not find a payment that settles below `from_height`.
-    #[error("nothing was sent, because from_height is {from_height}, expected at most {next_height}")]
-    FutureFromHeight { from_height: u64, next_height: u64 },
-    #[error(
-        "no node stores the block that decided transaction {id}. Retry with a node that does, or look the payment up in \
-         your statements and then delete {} so that an identical call is a new payment",
+        "no new payment was made, because an identical call has ended without the outcome of {identity}. Resume that with \
+         --retry (`retry_transfer`). If no node can tell its outcome, look it up in your statements and then delete {}",
         path.display()
     )]
-    PrunedOutcome { id: TransactionId, path: PathBuf },
+    AbandonedPayment { identity: String, path: PathBuf },
     #[error(
-        "the timeout has passed while another transaction was pending in lane {0}, or no node had its current state"
+        "no new payment was made, and no identical call awaits a retry on this machine: the earlier call is still running, \
+         has reported its outcome, or has sent nothing. Once it has ended, look the payment up with `nilvara find`, and send \
+         a missing one without --retry"
     )]
-    LaneTimeout(u16),
-    #[error("the timeout has passed while the call waited for a node or for its lane")]
-    PreparationTimeout,
+    NothingToRetry,
     #[error(
-        "no new payment was made: this retry can repeat either the call that has signed transaction {0}, or another \
-         identical call. Once all of them have ended, compare the account's history with the intended payments, and \
-         send a missing one as a new payment. A killed SDK process counts as such a call until you delete its file \
-         `returned-*` below the state directory"
+        "transaction {0} was not made and never settles, because an earlier release has signed it with a guard or in a retired \
+         lane; send the payment again, with a new file"
     )]
-    AmbiguousRetry(TransactionId),
-    #[error("a running call with this recipient, asset and reference is about to sign; wait for its result")]
-    RunningPayment,
-    /// An earlier attempt may have settled, or may still settle. Repeat the call.
-    #[error("the outcome of the payment is unknown: {0}")]
-    UnresolvedPayment(Box<Error>),
-    /// This call signed nothing, but cannot rule out an earlier acceptance of the offer. Accept it again later.
-    #[error("the outcome of transaction {id} is unknown: {cause}")]
-    UnresolvedAcceptance { id: TransactionId, cause: Box<Error> },
-    #[error("lane is {0}, expected less than {FIRST_BULK_LANE}; higher lanes are for bulk payments and exchanges")]
+    RetiredTransaction(TransactionId),
+    #[error("nothing was signed, because payment {0} is {1}; another payment needs another idempotency key")]
+    ClosedPayment(PaymentId, PaymentState),
+    #[error("the timeout has passed; repeat the call")]
+    Timeout,
+    #[error("lane is {0}, expected less than {limit}; higher lanes are reserved", limit = RETIRED_LANES.start)]
     ReservedLane(u16),
     #[error(
         "lane {lane} lacks {length} sequence numbers, over the limit of {MAX_GAP_LENGTH} to fill; use another lane"
     )]
     GapTooLong { lane: u16, length: u64 },
+}
+
+impl Error {
+    /// For an error after a transfer was signed: returns whether it may have settled, or may still settle. A refusal says nothing
+    /// about earlier calls, so it is definite only without `is_repetition`.
+    pub fn is_unresolved(&self, is_repetition: bool) -> bool {
+        match self {
+            Self::Settlement(SettlementError { cause: SettlementFailure::Refused(error), .. })
+            | Self::Payment(PaymentError {
+                cause: PaymentFailure::Unresolved(SettlementFailure::Refused(error)),
+                ..
+            }) => is_repetition || error.retryable,
+            Self::Payment(error) => error.is_unresolved(),
+            Self::RetiredTransaction(_) => false,
+            _ => true,
+        }
+    }
 }
 
 /// A failed request. For a submission, no variant implies that the transaction will not settle.
@@ -130,15 +116,12 @@ pub enum RequestError {
          from_height to a height before the payment's first attempt"
     )]
     IncompleteIndex { url: String, reason: Reason },
-    #[error("finality is withheld on every reachable node ({0}), so the current height is unknown; retry later")]
+    #[error("the final height of {url} is below {height}")]
+    Behind { url: String, height: u64 },
+    #[error("finality is withheld ({0}); retry later")]
     WithheldFinality(Reason),
     #[error("from_height is {from_height}, expected at most {next_height}")]
     FutureFromHeight { from_height: u64, next_height: u64 },
-    #[error(
-        "the transfer may have settled on the network that this one has replaced; --from-height 1 \
-         (`Client::ignore_predecessor`) ignores that"
-    )]
-    ReplacedNetwork,
 }
 
 impl RequestError {
@@ -150,11 +133,11 @@ impl RequestError {
             | Self::TlsSetup(_)
             | Self::WrongNetwork { .. }
             | Self::HttpStatus { .. }
-            | Self::FutureFromHeight { .. }
-            | Self::ReplacedNetwork => false,
+            | Self::FutureFromHeight { .. } => false,
             Self::Transport { .. }
             | Self::ProxyBusy { .. }
             | Self::IncompleteIndex { .. }
+            | Self::Behind { .. }
             | Self::WithheldFinality(_) => true,
             Self::Refused { error, .. } => error.retryable,
         }

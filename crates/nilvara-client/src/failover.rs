@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use nilvara_api::ErrorCode;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
+use crate::{Client, Error, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
 
 /// How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
 pub(crate) const POLL_WAIT: Duration = Duration::from_millis(750);
@@ -21,6 +22,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub(crate) struct Failover {
     client: Client,
     node_index: Option<usize>,
+    /// Whether that node has had the last final block, and has not failed since.
+    is_node_checked: bool,
     response_timeout: Duration,
     transport_failure_count: usize,
     backoff: Duration,
@@ -32,6 +35,7 @@ impl Failover {
         Self {
             client,
             node_index: None,
+            is_node_checked: false,
             response_timeout: MIN_RESPONSE_TIMEOUT,
             transport_failure_count: 0,
             backoff: MIN_BACKOFF,
@@ -44,7 +48,23 @@ impl Failover {
         let index = self.client.get_current_index();
         let previous_index = self.node_index.replace(index);
         let node = self.client.get_node_within(index, self.response_timeout).await?;
-        Ok((node, previous_index.is_some_and(|previous_index| previous_index != index)))
+        let has_changed = previous_index.is_some_and(|previous_index| previous_index != index);
+        if has_changed || !self.is_node_checked {
+            self.client.last_block.check_node(&self.limit_request(&node, 0)).await?;
+            self.is_node_checked = true;
+        }
+        Ok((node, has_changed))
+    }
+
+    /// Call this before reporting outcomes up to `height` from `node`. Fails only if the node lacks an earlier final block.
+    pub async fn remember_block(&self, node: &NodeClient, height: Option<u64>) -> Result<(), RequestError> {
+        let Some(height) = height else { return Ok(()) };
+        match self.client.last_block.advance(&self.limit_request(node, 0), height).await {
+            Err(Error::Request(error)) if matches!(error.get_code(), Some(ErrorCode::Halted | ErrorCode::Syncing)) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn limit_request(&self, node: &NodeClient, byte_count: usize) -> NodeClient {
@@ -57,6 +77,7 @@ impl Failover {
 
     /// Moves to the next node, with a backoff, after an `error` or the failover timeout without progress.
     pub async fn finish_round(&mut self, error: Option<&RequestError>) {
+        self.is_node_checked &= error.is_none();
         if let Some(RequestError::Transport { .. }) = error {
             self.transport_failure_count += 1;
             if self.transport_failure_count.is_multiple_of(self.client.count_nodes()) {

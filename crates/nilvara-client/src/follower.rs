@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
-use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status, TransferView};
+use futures::{StreamExt, stream::BoxStream};
+use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status};
 use nilvara_types::PublicKey;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -28,24 +28,6 @@ pub struct EventFollower {
     /// Of consecutive permanent refusals. It outlasts a cancelled call.
     refusal_count: usize,
     stream: Option<BoxStream<'static, Result<StreamMessage, RequestError>>>,
-    /// Yields the error `network_replaced` if the other nodes confirm it. It outlasts a cancelled call.
-    replacement_check: Option<BoxFuture<'static, Result<(), RequestError>>>,
-}
-
-/// Returns `error` if no reachable node has finalized `height`. A network can resume after one operator has created a successor.
-async fn confirm_replacement(client: Client, height: u64, error: RequestError) -> Result<(), RequestError> {
-    match client.call_all_nodes(|node| async move { node.get_status().await }).await {
-        Ok(statuses) if statuses.iter().all(|status| status.final_height < height) => Err(error),
-        _ => Ok(()),
-    }
-}
-
-/// `pay` adds such a transfer only to raise a guard's lock limit.
-fn is_padding(transfer: &TransferView) -> bool {
-    let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
-    transfer.sender == transfer.recipient
-        && transfer.amount == 1
-        && transfer.reference.strip_prefix("guard ").is_some_and(is_hash)
 }
 
 impl Client {
@@ -79,7 +61,6 @@ impl Client {
             deadline: None,
             refusal_count: 0,
             stream: None,
-            replacement_check: None,
         }
     }
 }
@@ -90,12 +71,12 @@ impl EventFollower {
         self.cursor
     }
 
-    /// Returns the next settled transaction that pays a followed account, with only those transfers.
+    /// Returns the next settled transaction that pays a followed account, with only those transfers. A batch lists only its
+    /// settled ones.
     pub async fn receive_payment(&mut self) -> Result<Event, RequestError> {
         loop {
             let mut event = self.receive_event().await?;
             event.transfers.retain(|transfer| self.accounts.is_empty() || self.accounts.contains(&transfer.recipient));
-            event.transfers.retain(|transfer| !is_padding(transfer));
             if event.status == Status::Final && !event.transfers.is_empty() {
                 return Ok(event);
             }
@@ -103,18 +84,13 @@ impl EventFollower {
     }
 
     /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if its
-    /// node has halted, if only a successor has executed the next block, if the cursor is of another network, or if every
+    /// node has halted, if the cursor is of another network, or if every
     /// node refuses permanently for 10 s, as when none stores the history at the cursor or accepts the password.
     /// Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
         let attempt_count = REFUSAL_DURATION.min(self.client.failover_timeout).div_duration_f64(RECONNECT_DELAY);
         let max_refusal_count = self.client.count_nodes().max(attempt_count as usize);
         loop {
-            if let Some(check) = &mut self.replacement_check {
-                let result = check.await;
-                self.replacement_check = None;
-                result?;
-            }
             self.message_timeout = self.message_timeout.min(self.client.failover_timeout);
             let deadline = *self.deadline.get_or_insert(Instant::now() + self.message_timeout);
             let result = timeout_at(deadline, self.receive_message()).await;
@@ -134,11 +110,6 @@ impl EventFollower {
                 Ok(Err(error)) if error.get_code() == Some(ErrorCode::Halted) => {
                     self.stream = None;
                     return Err(error);
-                }
-                // A replaced network has lost nodes, which never refuse.
-                Ok(Err(error)) if error.get_code() == Some(ErrorCode::NetworkReplaced) => {
-                    let check = confirm_replacement(self.client.clone(), self.cursor.height, error);
-                    self.replacement_check = Some(Box::pin(check));
                 }
                 Ok(Err(error)) if !error.is_retryable() => {
                     self.refusal_count += 1;

@@ -50,7 +50,7 @@ fn raise_block_file(path: &Path, block: FinalityProofView) -> io::Result<()> {
 }
 
 /// The last final block of one network.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct LastFinalBlock {
     path: Option<PathBuf>,
     block: Mutex<Option<FinalityProofView>>,

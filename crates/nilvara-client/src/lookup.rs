@@ -25,7 +25,8 @@ impl Client {
         from_height: Option<u64>,
     ) -> Result<PaymentList> {
         let look_up_chunk = |ids: Vec<PaymentId>| async move {
-            let request = &PaymentLookupRequest { ids, from_height, ..Default::default() };
+            let request =
+                &PaymentLookupRequest { ids, from_height: from_height.or(self.from_height), after_height: None };
             let call = |node: NodeClient| async move {
                 let list = node.look_up_payments(sender, request, WaitQuery::default()).await?;
                 check_completeness(&node, &list.results)?;
@@ -53,7 +54,7 @@ impl Client {
         from_height: Option<u64>,
     ) -> Result<ReferenceList> {
         let look_up_chunk = |queries: Vec<ReferenceQuery>| async move {
-            let request = &ReferenceLookupRequest { queries, from_height };
+            let request = &ReferenceLookupRequest { queries, from_height: from_height.or(self.from_height) };
             let call = |node: NodeClient| async move {
                 node.look_up_references(sender, request).await.map(|list| (list.withheld_reason, list))
             };
@@ -77,7 +78,11 @@ impl Client {
         let mut remaining_count = self.count_nodes();
         loop {
             remaining_count -= 1;
-            match self.call_with_retries(&call).await? {
+            let call_checked_node = async |node: NodeClient| {
+                self.last_block.check_node(&node).await?;
+                call(node).await
+            };
+            match self.call_with_retries(call_checked_node).await? {
                 (Some(Reason::Halted), _) => {
                     let error = ApiError::new(ErrorCode::Halted, "the node has halted on conflicting certificates");
                     return Err(RequestError::Refused { url: self.get_current_url().to_owned(), error });

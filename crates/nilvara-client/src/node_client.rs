@@ -14,10 +14,10 @@ use nilvara_api::{
     Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, Balances, BalancesQuery, BlockPageQuery, BlockView,
     CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, CurrencySupply, Cursor, EpochProofView,
     ErrorResponse, Event, EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery,
-    HeightRate, HeightView, HistoryQuery, HolderQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NETWORK_ID_HEADER,
-    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, PaymentList, PaymentLookupRequest, Prices, Progress, RecentEventsQuery,
-    ReferenceList, ReferenceLookupRequest, StateProofView, StatusList, TransactionContent, TransactionProof,
-    TransactionStatus, WaitQuery,
+    HeightRate, HeightView, HistoryQuery, HolderQuery, LookupRequest, NETWORK_ID_HEADER, NetworkInfo, NodeStatus,
+    OUTCOME_MESSAGE, PaymentList, PaymentLookupRequest, Prices, Progress, RecentEventsQuery, ReferenceList,
+    ReferenceLookupRequest, StateProofView, StatusList, TransactionContent, TransactionProof, TransactionStatus,
+    WaitQuery,
 };
 use nilvara_types::{
     EpochProof, ExecutedBlock, IssuedCurrency, NetworkId, PublicKey, StateProof, Transaction, TransactionId,
@@ -272,16 +272,8 @@ impl NodeClient {
         self.fetch_json(self.build_get(&format!("transactions/{id}/content"))).await
     }
 
-    pub async fn get_lane_head(&self, address: &PublicKey, lane: u16) -> Result<LaneHead> {
-        self.fetch_json(self.build_get(&format!("accounts/{address}/lanes/{lane}/head"))).await
-    }
-
     pub async fn get_height_rate(&self) -> Result<HeightRate> {
         self.fetch_json(self.build_get("height-rate")).await
-    }
-
-    pub async fn get_lane_history(&self, address: &PublicKey, lane: u16, query: LaneQuery) -> Result<LanePage> {
-        self.fetch_json(self.build_get(&format!("accounts/{address}/lanes/{lane}")).query(&query)).await
     }
 
     /// Streams every final block from `from_height` on, or from the next one. Ends with the connection.

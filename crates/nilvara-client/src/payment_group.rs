@@ -123,7 +123,8 @@ enum Step {
 pub(crate) struct Group {
     client: Client,
     sender: PublicKey,
-    signer: Arc<Signer>,
+    /// `None` if the group only resends a signed transaction.
+    signer: Option<Arc<Signer>>,
     options: GroupOptions,
     entries: Vec<Entry>,
     attempts: Vec<Attempt>,
@@ -135,7 +136,29 @@ pub(crate) struct Group {
 impl Group {
     pub fn new(client: Client, signer: Arc<Signer>, options: GroupOptions, entries: Vec<Entry>) -> Self {
         let (sender, failover) = (signer.key.address(), Failover::new(client.clone()));
-        Self { client, sender, signer, options, entries, attempts: Vec::new(), failover, incomplete_since: None }
+        Self {
+            client,
+            sender,
+            signer: Some(signer),
+            options,
+            entries,
+            attempts: Vec::new(),
+            failover,
+            incomplete_since: None,
+        }
+    }
+
+    /// `entries` are payments of the batch `transaction`.
+    pub fn from_transaction(
+        client: Client,
+        transaction: Transaction,
+        options: GroupOptions,
+        mut entries: Vec<Entry>,
+    ) -> Self {
+        entries.iter_mut().for_each(|entry| entry.attempt_indexes.push(0));
+        let (sender, failover) = (*transaction.sender(), Failover::new(client.clone()));
+        let attempts = vec![Attempt { transaction, may_be_delivered: false, refusal_count: 0 }];
+        Self { client, sender, signer: None, options, entries, attempts, failover, incomplete_since: None }
     }
 
     /// Ends once each entry has a result, or its caller has left.
@@ -166,6 +189,8 @@ impl Group {
         if list.withheld_reason == Some(Reason::Halted) {
             return Err(RequestError::WithheldFinality(Reason::Halted));
         }
+        let has_outcome = list.results.iter().any(|status| status.position.is_some());
+        self.failover.remember_block(&node, has_outcome.then_some(list.checked_height)).await?;
         let completeness = check_completeness(&node, &list.results);
         self.incomplete_since = completeness.is_err().then(|| self.incomplete_since.unwrap_or_else(Instant::now));
         let (mut resent_indexes, mut unsigned) = (BTreeSet::new(), Vec::new());
@@ -197,7 +222,11 @@ impl Group {
             after_height,
             from_height: self.options.from_height,
         };
-        let close_times = self.entries.iter().filter(|entry| !entry.is_closing).filter_map(Entry::get_close_time_ms);
+        let close_times = self
+            .entries
+            .iter()
+            .filter(|entry| !entry.is_closing && self.signer.is_some())
+            .filter_map(Entry::get_close_time_ms);
         let close_delay_ms = close_times.min().map_or(u64::MAX, |time_ms| time_ms.saturating_sub(get_clock_ms()));
         let wait = may_wait.then(|| POLL_WAIT.min(Duration::from_millis(close_delay_ms.saturating_add(1))));
         let node = self.failover.limit_request(node, request.ids.len() * STATUS_BYTES);
@@ -233,6 +262,9 @@ impl Group {
             }
             _ => {}
         }
+        if self.signer.is_none() {
+            return self.select_resending_step(entry, status, list);
+        }
         let is_valid_from = |checked_height: u64| {
             status.position.is_none_or(|position| position.height <= checked_height)
                 && list.checked_height < checked_height.saturating_add(PAYMENT_WINDOW_HEIGHTS)
@@ -253,8 +285,28 @@ impl Group {
         }
     }
 
+    /// For an id that is neither settled nor cancelled, and an attempt that cannot be signed again.
+    fn select_resending_step(&self, entry: &Entry, status: &PaymentStatus, list: &PaymentList) -> Step {
+        let (batch, id) = (self.attempts[0].get_batch(), *self.attempts[0].transaction.id());
+        let finish = |state, reason| {
+            Step::Finish(PaymentOutcome::without_block(entry.payment.id, id, state, Some(reason)).into())
+        };
+        if status.position.is_some_and(|position| position.height > batch.checked_height) {
+            finish(PaymentState::Rejected, Reason::Duplicate)
+        } else if entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms)
+            || (!batch.is_long_lived && list.checked_height >= batch.get_last_window_height())
+        {
+            finish(PaymentState::Expired, Reason::Expired)
+        } else if status.transaction_id == Some(id) || list.checked_height < batch.checked_height {
+            Step::Wait
+        } else {
+            Step::Resend(0)
+        }
+    }
+
     /// `unsigned` has an entry's index, the height to sign, and whether to sign a close.
     fn sign_entries(&mut self, unsigned: Vec<(usize, u64, bool)>) {
+        let Some(signer) = &self.signer else { return };
         // Equal payments share an attempt. One that only has another's id sees that as pending in the next round.
         let (mut payments, mut positions) = (Vec::<(u64, Payment, Vec<usize>)>::new(), HashMap::new());
         for (index, checked_height, is_close) in unsigned {
@@ -284,7 +336,7 @@ impl Group {
                     self.entries[index].attempt_indexes.push(self.attempts.len());
                 }
                 let payments = chunk.iter().map(|(payment, _)| payment.clone()).collect();
-                let transaction = self.signer.sign_batch(&self.client, checked_height, payments);
+                let transaction = signer.sign_batch(&self.client, checked_height, payments);
                 self.attempts.push(Attempt { transaction, may_be_delivered: false, refusal_count: 0 });
             }
         }
@@ -308,8 +360,7 @@ impl Group {
             let refusal = status.error.as_ref().filter(|error| needs_sender(error));
             attempt.refusal_count += usize::from(refusal.is_some());
             // A lagging node may not see the fee's funds, so every node gets a turn.
-            let refusal =
-                refusal.filter(|_| !attempt.may_be_delivered && attempt.refusal_count >= self.client.count_nodes());
+            let refusal = refusal.filter(|_| attempt.refusal_count >= self.client.count_nodes());
             let is_accepted = self.options.skips_outcome && status.status == Status::Pending;
             if refusal.is_some() || is_accepted {
                 for entry in self.entries.iter_mut().filter(|entry| entry.attempt_indexes.last() == Some(&index)) {
@@ -320,6 +371,8 @@ impl Group {
                         status.reason,
                     );
                     match refusal {
+                        Some(_) if entry.attempt_indexes.iter().any(|&index| self.attempts[index].may_be_delivered) => {
+                        }
                         Some(error) => entry.fail(SettlementFailure::Refused(error.clone()).into()),
                         None if entry.is_closing => {}
                         None => entry.finish(Ok(outcome)),
@@ -342,7 +395,10 @@ impl Group {
             let is_unknown = entry.last_status.as_ref().is_some_and(|status| status.status == PaymentState::Unknown);
             if is_halted {
                 entry.fail(SettlementFailure::Halted.into());
-            } else if is_incomplete && is_unknown && entry.attempt_indexes.is_empty() {
+            } else if is_incomplete
+                && is_unknown
+                && !entry.attempt_indexes.iter().any(|&index| self.attempts[index].may_be_delivered)
+            {
                 entry.fail(timeout.into());
             } else if let Some(reports) = &entry.reports {
                 let _ = reports.send((entry.index, Report::Provisional(entry.create_error(timeout.into()))));

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use nilvara_api::{PaymentState, PaymentStatus, Position, Reason, Risk};
+use nilvara_api::{PaymentState, PaymentStatus, Position, Reason, Risk, TransactionStatus};
 use nilvara_types::{PaymentId, TransactionId};
 
 use crate::{SettlementFailure, WaitOptions};
@@ -12,7 +12,7 @@ pub struct PaymentOptions {
     pub wait: WaitOptions,
     /// Returns `pending` once a node holds the payment. That is not durable: only an outcome is.
     pub skips_outcome: bool,
-    /// Replaces the wallet's [`from_height`](crate::Wallet::with_from_height).
+    /// Replaces the client's [`from_height`](crate::Client::with_from_height).
     pub from_height: Option<u64>,
     /// The height at which the caller has made checks of its own. An attempt signs no later one, so the ledger skips it if
     /// the id has an outcome since then.
@@ -27,7 +27,8 @@ impl From<WaitOptions> for PaymentOptions {
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
 pub struct PaymentOutcome {
-    pub payment_id: PaymentId,
+    /// `None` for a plain transaction.
+    pub payment_id: Option<PaymentId>,
     /// The transaction that decided the payment. It can carry other payments too.
     pub id: TransactionId,
     /// `final`, `cancelled`, `rejected` or `expired`. Also `pending` with [`PaymentOptions::skips_outcome`].
@@ -35,7 +36,10 @@ pub struct PaymentOutcome {
     pub reason: Option<Reason>,
     pub position: Option<Position>,
     pub payment_index: Option<u8>,
-    #[serde(flatten)]
+    /// The transaction that has taken the sequence number of a plain one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub conflicting_id: Option<TransactionId>,
+    #[serde(flatten, serialize_with = "nilvara_api::serialize_optional_risk")]
     pub risk: Option<Risk>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub meets_max_risk: Option<bool>,
@@ -43,10 +47,45 @@ pub struct PaymentOutcome {
     pub is_repeated: bool,
 }
 
+impl From<TransactionStatus> for PaymentOutcome {
+    fn from(status: TransactionStatus) -> Self {
+        let TransactionStatus { id, status, reason, position, conflicting_id, risk, meets_max_risk, .. } = status;
+        let (payment_id, payment_index, is_repeated, status) = (None, None, false, status.into());
+        Self {
+            payment_id,
+            id,
+            status,
+            reason,
+            position,
+            payment_index,
+            conflicting_id,
+            risk,
+            meets_max_risk,
+            is_repeated,
+        }
+    }
+}
+
 impl PaymentOutcome {
+    /// Returns the status with its reason, such as `rejected (insufficient_funds)`.
+    pub fn describe_state(&self) -> String {
+        self.reason.map_or_else(|| self.status.to_string(), |reason| format!("{} ({reason})", self.status))
+    }
+
     pub(crate) fn new(status: PaymentStatus, id: TransactionId, is_repeated: bool) -> Self {
         let PaymentStatus { payment_id, status, reason, position, payment_index, risk, meets_max_risk, .. } = status;
-        Self { payment_id, id, status, reason, position, payment_index, risk, meets_max_risk, is_repeated }
+        Self {
+            payment_id: Some(payment_id),
+            id,
+            conflicting_id: None,
+            status,
+            reason,
+            position,
+            payment_index,
+            risk,
+            meets_max_risk,
+            is_repeated,
+        }
     }
 
     pub(crate) fn without_block(
@@ -56,7 +95,18 @@ impl PaymentOutcome {
         reason: Option<Reason>,
     ) -> Self {
         let (position, payment_index, risk, meets_max_risk) = (None, None, None, None);
-        Self { payment_id, id, status, reason, position, payment_index, risk, meets_max_risk, is_repeated: false }
+        Self {
+            payment_id: Some(payment_id),
+            id,
+            conflicting_id: None,
+            status,
+            reason,
+            position,
+            payment_index,
+            risk,
+            meets_max_risk,
+            is_repeated: false,
+        }
     }
 }
 

@@ -56,7 +56,7 @@ impl Wallet {
                 .map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
             result.is_ok()
         });
-        let from_height = options.from_height.or(self.from_height);
+        let from_height = options.from_height.or(self.client.from_height);
         let options = GroupOptions::from(PaymentOptions { from_height, ..options });
         let mut waiting = self.queue.waiting.lock();
         if waiting.is_empty() {

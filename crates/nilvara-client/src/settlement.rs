@@ -5,8 +5,8 @@ use std::{fmt, time::Duration};
 use nilvara_api::{
     ApiError, ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES, MIN_RISK, Reason, Risk, Status, TransactionStatus, WaitQuery,
 };
-use nilvara_types::{Transaction, TransactionId, verify_transactions};
-use tokio::time::timeout;
+use nilvara_types::{Transaction, TransactionId};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, NodeClient, RequestError,
@@ -19,6 +19,13 @@ pub struct WaitOptions {
     pub timeout: Duration,
     /// Also waits until the outcome's risk is at most this, from 1e-30 to 1.
     pub max_risk: Option<f64>,
+}
+
+impl WaitOptions {
+    /// Returns the options for the rest of a call that began at `start_time`.
+    pub fn subtract_elapsed(self, start_time: Instant) -> Self {
+        Self { timeout: self.timeout.saturating_sub(start_time.elapsed()), ..self }
+    }
 }
 
 impl Default for WaitOptions {
@@ -66,8 +73,6 @@ pub enum SettlementFailure {
          another network; resend the signed transaction to get its outcome"
     )]
     UnverifiedId,
-    #[error("its signature is not valid on this network, so it may have settled on the one that this has replaced")]
-    ReplacedNetwork,
     /// Waiting lowers only `vote_risk`, and only to 1e-30.
     #[error("max_risk is {max_risk:e}, expected {smallest_risk:e} to 1")]
     UnreachableRisk { max_risk: f64, smallest_risk: f64 },
@@ -83,12 +88,6 @@ impl fmt::Display for SettlementError {
 type Statuses = Result<Vec<TransactionStatus>, SettlementError>;
 
 impl Client {
-    /// Returns whether this network is a successor, for which `transaction` was not signed.
-    pub(crate) fn may_be_of_predecessor(&self, transaction: &Transaction) -> bool {
-        self.genesis().find_predecessor_hash().is_some()
-            && !verify_transactions(self.network_id(), std::slice::from_ref(transaction))
-    }
-
     /// Returns once a node holds each transaction. That is not durable: only an outcome is.
     pub async fn submit_transactions(&self, transactions: &[Transaction], timeout: Duration) -> Statuses {
         Settlement::new(self, transactions.iter().map(Entry::from_transaction), Goal::Accepted)
@@ -213,12 +212,6 @@ impl<'a> Settlement<'a> {
         &mut self,
         mut report_progress: impl FnMut(SettlementProgress),
     ) -> Option<(usize, SettlementFailure)> {
-        // A successor reuses the sequence numbers, so its nodes could report a conflict for such a transaction.
-        let is_foreign =
-            |entry: &Entry| entry.transaction.iter().any(|signed| self.client.may_be_of_predecessor(signed));
-        if let Some(index) = self.entries.iter().position(is_foreign) {
-            return Some((index, SettlementFailure::ReplacedNetwork));
-        }
         while !self.open_indexes.is_empty() {
             if let Some(failure) =
                 self.find_decisive_answer().or_else(|| self.find_unreachable_risk()).or_else(|| self.advance_refusal())
@@ -261,6 +254,9 @@ impl<'a> Settlement<'a> {
             let node = self.failover.limit_request(node, ids.len() * STATUS_BYTES);
             let are_computed = indexes.iter().all(|&index| self.entries[index].is_computed);
             let statuses = node.look_up_ids(&ids, are_computed, WaitQuery { wait: wait.take(), max_risk }).await?;
+            self.failover
+                .remember_block(&node, statuses.iter().filter_map(|status| Some(status.position?.height)).max())
+                .await?;
             for (&index, status) in indexes.iter().zip(statuses) {
                 self.entries[index].record_status(status);
             }

@@ -4,10 +4,13 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use nilvara_api::MIN_RISK;
-use nilvara_client::{Client, WaitOptions};
+use nilvara_client::{Client, WaitOptions, get_default_state_directory};
 use nilvara_config::read_key_file;
 use nilvara_testbed::Manifest;
 use nilvara_types::{PaymentId, PublicKey};
+
+/// Connecting gets this long even if `--timeout` is shorter.
+pub const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct AccountArguments {
@@ -44,6 +47,20 @@ impl PaymentArguments {
 }
 
 #[derive(clap::Args)]
+pub struct HistoryArguments {
+    /// Accepts a node that lacks the history below this height, or that of a replaced network. An idempotency key from there
+    /// can pay again. At most the final height plus 1.
+    #[arg(long, value_name = "HEIGHT")]
+    pub from_height: Option<u64>,
+}
+
+impl HistoryArguments {
+    pub fn configure_client(&self, client: Client) -> Client {
+        self.from_height.into_iter().fold(client, Client::with_from_height)
+    }
+}
+
+#[derive(clap::Args)]
 pub struct NodeArguments {
     /// The API of a node, such as https://user:password@host. With several, comma-separated or repeated, the command
     /// fails over between them.
@@ -72,7 +89,8 @@ impl NodeArguments {
                 nodes.map(|node| node.api_url).take(Self::MAX_DEVNET_NODE_COUNT).collect()
             }
         };
-        Client::connect(urls).await.context("cannot reach a node; check --node or --devnet")
+        let client = Client::connect(urls).await.context("cannot reach a node; check --node or --devnet")?;
+        Ok(client.with_last_block_directory(&get_default_state_directory())?)
     }
 }
 

@@ -1,60 +1,40 @@
 //! Describes a draft from its signed bytes alone, so that a signer sees exactly what it approves.
 
 use anyhow::{Context, Result};
-use nilvara_api::list_legs;
-use nilvara_client::{Draft, DraftKind};
-use nilvara_types::{Amount, Asset, ExchangeTerms, Genesis, Operation};
-use serde_json::json;
+use nilvara_client::{Draft, DraftBody, DraftKind};
+use nilvara_types::{
+    Action, Amount, Asset, Batch, Genesis, Operation, PublicKey, SigningPolicy, TransactionBody, Transfer,
+};
+use serde_json::{Value, json};
 
-use crate::output::{Output, format_fields};
+use crate::output::{Fields, Output, format_fields, format_time};
 
-type Fields = Vec<(&'static str, String)>;
+struct Description<'a> {
+    genesis: &'a Genesis,
+    fields: Fields,
+    result: Value,
+}
 
 pub fn print_draft(output: Output, draft: &Draft) -> Result<()> {
     let (genesis, body, signers) = (draft.genesis(), draft.body(), draft.verify_signers()?);
     let (network_id, id, threshold) = (genesis.compute_network_id(), body.compute_id(), draft.policy().threshold);
-    let mut fields = vec![
+    let fields = vec![
         ("Network", format!("{} ({network_id})", genesis.name.escape_debug())),
         ("Account", draft.get_account().to_string()),
     ];
-    // A maker signs only the terms.
-    let expiry_height = body.find_exchange().map_or(body.expiry_height, |exchange| exchange.terms.expiry_height);
-    let transfers: Vec<_> = list_legs(body).map(|leg| leg.to_view(genesis)).collect();
-    let mut result = json!({
+    let transfers: Vec<_> = body.list_legs().into_iter().map(|leg| leg.to_view(genesis)).collect();
+    let result = json!({
         "kind": draft.kind(), "network_id": network_id, "account": draft.get_account(), "id": id,
-        "transfers": transfers, "fee": body.fee.to_string(), "expiry_height": expiry_height.to_string(),
-        "signers": signers, "threshold": threshold,
+        "transfers": transfers, "fee": body.get_fee().to_string(), "signers": signers, "threshold": threshold,
     });
-    for operation in &body.operations {
-        match operation {
-            Operation::Transfer(transfer) => fields.extend([
-                ("Transfers", format_funds(genesis, &transfer.asset, transfer.amount)?),
-                ("  To", transfer.recipient.to_string()),
-                ("  Reference", format!("{:?}", transfer.reference)),
-            ]),
-            Operation::Exchange(exchange) => {
-                let action = if draft.kind() == DraftKind::Offer { "Offers" } else { "Accepts" };
-                fields.extend(list_terms_fields(genesis, action, &exchange.terms)?);
-            }
-            Operation::Noop => {
-                fields.push(("Cancels", format!("any transaction whose id starts with {:.48}", id.to_string())))
-            }
-            Operation::WithdrawOffer(terms) => {
-                fields.extend(list_terms_fields(genesis, "Withdraws", terms)?);
-                result["withdrawn_offer"] = json!({ "taker": terms.taker, "reference": terms.reference });
-            }
-            Operation::Guard(guard) => fields
-                .push(("Guard", format!("rejected after a conflicting payment above height {}", guard.read_height))),
-            Operation::SetPolicy(policy) => {
-                fields.push(("Gives control to", format!("any {} of these keys", policy.threshold)));
-                fields.extend(policy.keys.iter().map(|key| ("  Key", key.to_string())));
-                result["new_policy"] = json!(policy);
-            }
-        }
+    let mut description = Description { genesis, fields, result };
+    match body {
+        DraftBody::Plain(body) => description.add_plain_body(&body.0)?,
+        DraftBody::Batch(batch) => description.add_batch(draft.kind(), &batch.0)?,
     }
+    let Description { mut fields, result, .. } = description;
     fields.extend([
-        ("Fee", format_funds(genesis, &Asset::NATIVE, body.fee)?),
-        ("Expiry height", expiry_height.to_string()),
+        ("Fee", format_funds(genesis, &Asset::NATIVE, body.get_fee())?),
         ("Transaction", id.to_string()),
         ("Signatures", format!("{} of {threshold}", signers.len())),
     ]);
@@ -62,14 +42,92 @@ pub fn print_draft(output: Output, draft: &Draft) -> Result<()> {
     output.print_result(&result, &format_fields(&fields))
 }
 
-fn list_terms_fields(genesis: &Genesis, action: &'static str, terms: &ExchangeTerms) -> Result<Fields> {
-    let format_leg =
-        |party, asset, amount| anyhow::Ok(format!("{party} pays {}", format_funds(genesis, asset, amount)?));
-    Ok(vec![
-        (action, format!("an exchange with the reference {:?}", terms.reference)),
-        ("  Maker", format_leg(terms.maker, &terms.maker_asset, terms.maker_amount)?),
-        ("  Taker", format_leg(terms.taker, &terms.taker_asset, terms.taker_amount)?),
-    ])
+impl Description<'_> {
+    fn add_plain_body(&mut self, body: &TransactionBody) -> Result<()> {
+        for operation in &body.operations {
+            let (action, terms) = match operation {
+                Operation::Exchange(exchange) => ("Accepts", &exchange.terms),
+                Operation::WithdrawOffer(terms) => ("Withdraws", &**terms),
+                Operation::Transfer(transfer) => {
+                    self.add_transfer(transfer)?;
+                    continue;
+                }
+                Operation::SetPolicy(policy) => {
+                    self.add_policy(policy);
+                    continue;
+                }
+                Operation::Noop => {
+                    let id = body.compute_id().to_string();
+                    self.fields.push(("Cancels", format!("any transaction whose id starts with {id:.48}")));
+                    continue;
+                }
+                Operation::Guard(_) => {
+                    self.fields.push(("Guard", "of an earlier release; the draft can no longer settle".into()));
+                    continue;
+                }
+            };
+            let maker = (terms.maker, &terms.maker_asset, terms.maker_amount);
+            self.add_exchange(action, &terms.reference, maker, (terms.taker, &terms.taker_asset, terms.taker_amount))?;
+        }
+        self.fields.push(("Expiry height", body.expiry_height.to_string()));
+        self.result["expiry_height"] = json!(body.expiry_height.to_string());
+        Ok(())
+    }
+
+    fn add_batch(&mut self, kind: DraftKind, batch: &Batch) -> Result<()> {
+        let payment = &batch.payments[0];
+        match &payment.action {
+            Action::Transfer(transfer) => self.add_transfer(transfer)?,
+            Action::Exchange(trade) => self.add_exchange(
+                if kind == DraftKind::Offer { "Offers" } else { "Accepts" },
+                &trade.reference,
+                (batch.sender, &trade.maker_asset, trade.maker_amount),
+                (trade.taker, &trade.taker_asset, trade.taker_amount),
+            )?,
+            Action::SetPolicy(policy) => self.add_policy(policy),
+            Action::Cancel => self.fields.push(("Cancels", "the payment or offer with the id below".into())),
+            Action::Close => self.fields.push(("Closes", "the open attempts with the id below".into())),
+            Action::Retain(retention) => {
+                self.fields.push(("Retains", format!("payment {} of {}", retention.id, retention.account)))
+            }
+        }
+        self.fields.push(("Payment", payment.id.to_string()));
+        self.fields.push(("Checked height", batch.checked_height.to_string()));
+        self.fields.extend(payment.deadline_ms.map(|time_ms| ("Deadline", format_time(time_ms))));
+        self.result["payment_id"] = json!(payment.id);
+        self.result["checked_height"] = json!(batch.checked_height);
+        self.result["deadline_ms"] = json!(payment.deadline_ms);
+        Ok(())
+    }
+
+    fn add_transfer(&mut self, transfer: &Transfer) -> Result<()> {
+        self.fields.extend([
+            ("Transfers", format_funds(self.genesis, &transfer.asset, transfer.amount)?),
+            ("  To", transfer.recipient.to_string()),
+            ("  Reference", format!("{:?}", transfer.reference)),
+        ]);
+        Ok(())
+    }
+
+    fn add_policy(&mut self, policy: &SigningPolicy) {
+        self.fields.push(("Gives control to", format!("any {} of these keys", policy.threshold)));
+        self.fields.extend(policy.keys.iter().map(|key| ("  Key", key.to_string())));
+        self.result["new_policy"] = json!(policy);
+    }
+
+    fn add_exchange(
+        &mut self,
+        action: &'static str,
+        reference: &str,
+        maker: (PublicKey, &Asset, Amount),
+        taker: (PublicKey, &Asset, Amount),
+    ) -> Result<()> {
+        self.fields.push((action, format!("an exchange with the reference {reference:?}")));
+        for (name, (party, asset, amount)) in [("  Maker", maker), ("  Taker", taker)] {
+            self.fields.push((name, format!("{party} pays {}", format_funds(self.genesis, asset, amount)?)));
+        }
+        Ok(())
+    }
 }
 
 fn format_funds(genesis: &Genesis, asset: &Asset, amount: Amount) -> Result<String> {

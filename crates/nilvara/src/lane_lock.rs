@@ -1,15 +1,15 @@
-//! Lets the `transfer` commands of one machine take turns in a lane, so that no two sign one sequence number.
+//! Lets the commands of one machine that send plain transactions take turns in a lane, so that no two sign one sequence number.
 
 use std::{
-    fs::{File, TryLockError},
-    path::Path,
+    fs::{self, File, TryLockError},
+    path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use nilvara_api::Lane;
-use nilvara_client::{Client, PaymentJournal};
-use nilvara_types::{PublicKey, Transaction};
+use nilvara_client::{Client, TRANSACTIONS_DIRECTORY, get_default_state_directory};
+use nilvara_types::{LaneKey, PublicKey, TransactionId};
 use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -18,37 +18,49 @@ const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Held from choosing a sequence number until a node has its transaction.
 pub struct LaneLock {
     _file: File,
-    sender: PublicKey,
-    lane: u16,
+    lane_key: LaneKey,
+    /// Holds the last sequence number that a node has accepted.
+    sequence_path: PathBuf,
 }
 
 impl LaneLock {
     /// Waits for the lock, and then until the nodes have the transaction of the previous command, which may have used
     /// other nodes. One that is missing after twice the delay bound counts as lost.
     pub async fn acquire(client: &Client, key_file: &Path, sender: PublicKey, lane: u16) -> Result<Self> {
-        let journal = PaymentJournal::default();
+        let directory = get_default_state_directory().join(TRANSACTIONS_DIRECTORY);
+        let [lock_path, sequence_path] =
+            ["lock", "sequence"].map(|extension| directory.join(format!("{sender}-{lane}.{extension}")));
+        let lock_file = fs::create_dir_all(&directory).and_then(|()| File::create(lock_path));
         // Lane 0 prefers the key file, which earlier releases lock. Either may be unusable: the state directory may be
         // read-only, and NFS locks only files that are open for writing.
-        let mut files =
-            [File::open(key_file).map_err(Into::into), journal.open_lane_lock(&sender, lane).map_err(Into::into)];
+        let mut files = [
+            File::open(key_file).map_err(Into::into),
+            lock_file.with_context(|| format!("cannot use the state directory {}", directory.display())),
+        ];
         if lane != 0 {
             files.reverse();
         }
         let file = lock_either_file(files, key_file).await?;
         let max_age = Duration::from_millis(client.genesis().parameters.delay_bound_ms) * 2;
-        if let Some((sequence, age)) = journal.read_last_sequence(&sender, lane).filter(|(_, age)| *age < max_age) {
+        if let Some((sequence, age)) = read_last_sequence(&sequence_path).filter(|(_, age)| *age < max_age) {
             let _ = timeout(max_age - age, wait_for_sequence(client, &sender, lane, sequence)).await;
         }
-        Ok(Self { _file: file, sender, lane })
+        Ok(Self { _file: file, lane_key: LaneKey::new(&sender, lane), sequence_path })
     }
 
     /// Tells the next command about `accepted`, which a node holds.
-    pub fn release(self, accepted: &Transaction) {
-        if accepted.body().lane == self.lane {
+    pub fn release(self, accepted: &TransactionId) {
+        if accepted.lane_key == self.lane_key {
             // Without the record, the next command can lose a conflict, which it reports.
-            let _ = PaymentJournal::default().write_last_sequence(&self.sender, self.lane, accepted.body().sequence);
+            let _ = fs::write(self.sequence_path, accepted.sequence.to_string());
         }
     }
+}
+
+/// Returns the sequence number in `path`, and its age.
+fn read_last_sequence(path: &Path) -> Option<(u64, Duration)> {
+    let age = path.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
+    Some((fs::read_to_string(path).ok()?.parse().ok()?, age))
 }
 
 /// Also returns if no node answers.

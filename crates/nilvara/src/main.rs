@@ -83,7 +83,7 @@ enum Command {
     Pay(commands::pay::Arguments),
     /// Exports an account's history as CSV.
     Statement(commands::statement::Arguments),
-    /// Finds an account's transfers by payment reference.
+    /// Finds a payment by its idempotency key, or an account's transfers by reference.
     Find(commands::find::Arguments),
     /// Prints the status of a node or of a transaction.
     Status(commands::status::Arguments),
@@ -95,7 +95,7 @@ enum Command {
     Receipt(commands::receipt::Arguments),
     /// Swaps two currencies between two accounts, so that both legs settle or neither does.
     Exchange(commands::exchange::Arguments),
-    /// Cancels a pending transaction, and reports whether it settled first.
+    /// Cancels a payment, and reports whether it settled first.
     Cancel(commands::cancel::Arguments),
     /// Prints or audits the supply of an issued currency.
     Currency(commands::currency::Arguments),

@@ -1,10 +1,10 @@
-//! Reports the end of a wait for one transaction, and keeps "not settled" apart from "not known yet".
+//! Reports the end of a payment, and keeps "not settled" apart from "not known yet".
 
 use anyhow::{Result, bail};
-use nilvara_api::{Reason, Status, TransactionStatus};
-use nilvara_client::{SettlementError, SettlementFailure};
+use nilvara_api::{PaymentState, PaymentStatus, Reason, TransactionStatus};
+use nilvara_client::{Error, PaymentError, PaymentOutcome, SettlementFailure};
 
-use crate::output::{Output, format_fields, list_status_fields};
+use crate::output::{Output, format_fields, list_outcome_fields, list_payment_fields, list_status_fields};
 
 /// A failure after which the transaction has settled or may still settle.
 #[derive(Debug, thiserror::Error)]
@@ -15,7 +15,7 @@ impl UnresolvedOutcome {
     pub const EXIT_CODE: u8 = 3;
 }
 
-/// The command has paid nothing, because it can be either a retry or a further payment.
+/// The command has paid nothing, but an identical one may have.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct AmbiguousPayment(pub String);
@@ -24,9 +24,10 @@ impl AmbiguousPayment {
     pub const EXIT_CODE: u8 = 4;
 }
 
+/// The payment was not made, and no earlier run changes that.
 #[derive(Debug, thiserror::Error)]
-#[error("the transaction is {0}, {1}")]
-pub struct Rejection(String, &'static str);
+#[error("{0}")]
+pub struct Rejection(pub String);
 
 /// Converts the failure of a command whose transaction an earlier run may have delivered.
 pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
@@ -38,37 +39,69 @@ pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
 }
 
 /// Returns whether the write has succeeded. A closed standard output must not end the command.
-pub fn print_status(output: Output, status: &TransactionStatus) -> bool {
-    output.print_result(status, &format_fields(&list_status_fields(status))).is_ok()
+pub fn print_outcome(output: Output, outcome: &PaymentOutcome) -> bool {
+    output.print_result(outcome, &format_fields(&list_outcome_fields(outcome))).is_ok()
 }
 
-/// Prints the last known status, and returns [`check_outcome`].
-pub fn report_outcome(output: Output, result: Result<Vec<TransactionStatus>, SettlementError>) -> Result<()> {
-    if let Err(SettlementError { cause: SettlementFailure::MistypedId(error), .. }) = result {
-        bail!(UnresolvedOutcome(error.into()));
-    }
-    print_status(output, &result.as_ref().unwrap_or_else(|error| &error.statuses)[0]);
-    check_outcome(result)
+pub fn print_status(output: Output, status: &TransactionStatus) {
+    let _ = output.print_result(status, &format_fields(&list_status_fields(status)));
 }
 
-/// Fails if the transaction was rejected or refused, or if the wait failed.
-pub fn check_outcome(result: Result<Vec<TransactionStatus>, SettlementError>) -> Result<()> {
-    let status = result.as_ref().unwrap_or_else(|error| &error.statuses)[0].clone();
-    // After a failed wait, another transaction may have made the payment, or the rejection's risk is too high.
-    if status.status == Status::Rejected && result.is_ok() {
-        let consequence = match status.reason {
-            Some(Reason::Conflict | Reason::GuardConflict) => {
-                "so it moved no funds; `nilvara find` shows whether another one made the same payment"
-            }
-            _ => "so the payment was not made",
-        };
-        bail!(Rejection(status.describe_state(), consequence));
-    }
-    match result {
-        Ok(_) => Ok(()),
-        Err(SettlementError { cause: SettlementFailure::Refused(error), .. }) if !error.retryable => {
-            bail!("no node accepted the transaction: {error}")
+/// Prints the last status that a node has reported before `error`.
+pub fn print_error_status(output: Output, error: &Error) {
+    match error {
+        Error::Settlement(error) if !matches!(error.cause, SettlementFailure::MistypedId(_)) => {
+            print_status(output, &error.statuses[0])
         }
-        Err(error) => Err(UnresolvedOutcome(error.into()).into()),
+        Error::Payment(error @ PaymentError { payment_id, last_status, .. }) if error.is_unresolved() => {
+            // Any other answer precedes this run's attempt, or concerns another one.
+            let is_current =
+                |status: &&PaymentStatus| matches!(status.status, PaymentState::Pending | PaymentState::Final);
+            let status = last_status.as_deref().filter(is_current).cloned();
+            let value = match &status {
+                Some(status) => {
+                    let mut value = serde_json::json!(status);
+                    value["id"] = serde_json::json!(status.transaction_id);
+                    value
+                }
+                None => serde_json::json!({ "payment_id": payment_id, "status": PaymentState::Unknown, "risk": null }),
+            };
+            let unknown_fields =
+                vec![("Payment", payment_id.to_string()), ("Status", PaymentState::Unknown.to_string())];
+            let _ = output
+                .print_result(&value, &format_fields(&status.as_ref().map_or(unknown_fields, list_payment_fields)));
+        }
+        _ => {}
     }
+}
+
+/// Prints and checks the result of a transaction that an earlier run, or anyone with a copy, may have submitted too.
+pub fn report_outcome(output: Output, result: Result<PaymentOutcome, Error>) -> Result<()> {
+    match result {
+        Ok(outcome) => {
+            print_outcome(output, &outcome);
+            check_payment(&outcome)
+        }
+        Err(error) => {
+            print_error_status(output, &error);
+            if error.is_unresolved(true) {
+                bail!(UnresolvedOutcome(error.into()))
+            } else {
+                bail!(Rejection(error.to_string()))
+            }
+        }
+    }
+}
+
+/// Fails unless the payment is final, or pending as the caller has allowed.
+pub fn check_payment(outcome: &PaymentOutcome) -> Result<()> {
+    let consequence = match (outcome.status, outcome.reason) {
+        (PaymentState::Final | PaymentState::Pending, _) => return Ok(()),
+        (_, Some(Reason::Conflict | Reason::GuardConflict | Reason::Duplicate)) => {
+            "so it moved no funds; `nilvara find` shows whether another one made the same payment"
+        }
+        _ => "so the payment was not made",
+    };
+    let subject = if outcome.payment_id.is_some() { "attempt" } else { "transaction" };
+    bail!(Rejection(format!("the {subject} is {}, {consequence}", outcome.describe_state())))
 }

@@ -3,9 +3,12 @@
 use std::io::Write;
 
 use anyhow::Result;
-use nilvara_api::{Freshness, TransactionStatus};
+use nilvara_api::{Freshness, PaymentState, PaymentStatus, Position, Reason, Risk, TransactionStatus};
+use nilvara_client::PaymentOutcome;
 use nilvara_types::{Amount, Genesis};
 use serde::Serialize;
+
+pub type Fields = Vec<(&'static str, String)>;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Output {
@@ -34,12 +37,44 @@ pub fn format_fields(fields: &[(&str, String)]) -> String {
     lines.join("\n")
 }
 
-pub fn list_status_fields(status: &TransactionStatus) -> Vec<(&'static str, String)> {
-    let mut fields = vec![("Transaction", status.id.to_string()), ("Status", status.describe_state())];
-    let condition =
-        if status.status.is_outcome() { "" } else { ", unless the id above is mistyped or from another network" };
-    fields.extend(status.conflicting_id.map(|id| ("Replaced by", format!("{id}{condition}"))));
-    if let (Some(position), Some(risk)) = (&status.position, &status.risk) {
+pub fn list_status_fields(status: &TransactionStatus) -> Fields {
+    let mut fields = list_outcome_fields(&status.clone().into());
+    for payment in &status.payments {
+        fields
+            .push(("Payment", format!("{} is {}", payment.payment_id, describe_state(payment.status, payment.reason))));
+    }
+    fields
+}
+
+pub fn list_outcome_fields(outcome: &PaymentOutcome) -> Fields {
+    let mut fields = Vec::from_iter(outcome.payment_id.map(|id| ("Payment", id.to_string())));
+    fields.extend([("Transaction", outcome.id.to_string()), ("Status", outcome.describe_state())]);
+    let is_certain = outcome.status != PaymentState::Unknown;
+    let condition = if is_certain { "" } else { ", unless the id above is mistyped or from another network" };
+    fields.extend(outcome.conflicting_id.map(|id| ("Replaced by", format!("{id}{condition}"))));
+    [fields, list_risk_fields(outcome.position, outcome.risk.as_ref())].concat()
+}
+
+pub fn list_payment_fields(status: &PaymentStatus) -> Fields {
+    let mut fields = vec![("Payment", status.payment_id.to_string())];
+    fields.extend(status.transaction_id.map(|id| ("Transaction", id.to_string())));
+    fields.push(("Status", describe_state(status.status, status.reason)));
+    [fields, list_risk_fields(status.position, status.risk.as_ref())].concat()
+}
+
+fn describe_state(state: PaymentState, reason: Option<Reason>) -> String {
+    reason.map_or_else(|| state.to_string(), |reason| format!("{state} ({reason})"))
+}
+
+/// Formats milliseconds since the Unix epoch.
+pub fn format_time(time_ms: u64) -> String {
+    let time = i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+    time.map_or_else(|| format!("{time_ms} ms after 1970"), |time| time.to_string())
+}
+
+fn list_risk_fields(position: Option<Position>, risk: Option<&Risk>) -> Fields {
+    let mut fields = Vec::new();
+    if let (Some(position), Some(risk)) = (position, risk) {
         let share = risk.assumptions.attacker_share;
         let vote_risk = risk.vote_risk.map(|vote_risk| format!("{vote_risk:.1e} if attacker share <= {share}"));
         fields.extend([

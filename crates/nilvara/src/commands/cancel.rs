@@ -3,44 +3,41 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use nilvara_client::{Cancellation, Client, MIN_PREPARATION_TIMEOUT};
+use nilvara_client::{Cancellation, TransactionFile, Wallet};
 use nilvara_config::read_key_file;
 use nilvara_types::TransactionId;
+use serde_json::json;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    client_arguments::{NodeArguments, WaitArguments},
+    client_arguments::{HistoryArguments, MIN_CONNECTION_TIMEOUT, NodeArguments, PaymentArguments, WaitArguments},
+    files::read_versioned_file,
     outcome::mark_unresolved,
-    output::{Output, format_fields, list_status_fields},
+    output::{Output, format_fields, list_outcome_fields},
 };
 
 pub const EXIT_CODES_HELP: &str =
     "Exit codes: 0 it never moves funds, 1 it has settled, 3 not known (repeat the command).";
 
 #[derive(clap::Args)]
-pub struct PredecessorArguments {
-    /// On a successor network: states that the transaction was signed for this network. Off because one that no node
-    /// holds may have settled on the replaced network.
-    #[arg(long)]
-    ignore_predecessor: bool,
-}
-
-impl PredecessorArguments {
-    pub fn configure_client(&self, client: Client) -> Client {
-        if self.ignore_predecessor { client.ignore_predecessor() } else { client }
-    }
-}
-
-#[derive(clap::Args)]
 #[command(after_help = EXIT_CODES_HELP)]
+#[command(group(clap::ArgGroup::new("target").required(true).args(["id", "idempotency_key", "payment_id", "transaction_file"])))]
 pub struct Arguments {
-    /// The id of the transaction to cancel.
-    id: TransactionId,
+    /// The id of a transaction with one payment, which a node or this machine knows.
+    id: Option<TransactionId>,
+    #[command(flatten)]
+    payment: PaymentArguments,
+    /// Selects the transaction in this file of `transfer`.
+    #[arg(long, value_name = "FILE")]
+    transaction_file: Option<PathBuf>,
     /// The sender's key file.
     #[arg(long = "key", value_name = "FILE")]
     key_file: PathBuf,
+    /// The key file of another account, which pays the fee of cancelling a payment id.
+    #[arg(long = "fee-payer", value_name = "FILE")]
+    fee_payer_file: Option<PathBuf>,
     #[command(flatten)]
-    predecessor: PredecessorArguments,
+    history: HistoryArguments,
     #[command(flatten)]
     wait: WaitArguments,
     #[command(flatten)]
@@ -50,25 +47,39 @@ pub struct Arguments {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { id, key_file, predecessor, wait, nodes, output }: Arguments) -> Result<()> {
-    let cancel_transaction = async {
-        let key = read_key_file(&key_file)?;
-        let (start_time, mut options) = (Instant::now(), wait.to_options());
-        let connection = timeout(options.timeout.max(MIN_PREPARATION_TIMEOUT), nodes.connect_client()).await;
-        let client = connection.context("no node has responded within --timeout; check --node or --devnet")??;
-        options.timeout = options.timeout.saturating_sub(start_time.elapsed());
-        Ok(predecessor.configure_client(client).cancel_transaction(&key, &id, options).await?)
-    };
-    report_cancellation(output, cancel_transaction.await)
+pub async fn run(arguments: Arguments) -> Result<()> {
+    report_cancellation(arguments.output, cancel_target(&arguments).await)
+}
+
+async fn cancel_target(arguments: &Arguments) -> Result<Cancellation> {
+    let key = read_key_file(&arguments.key_file)?;
+    let (start_time, options) = (Instant::now(), arguments.wait.to_options());
+    let connection = timeout(options.timeout.max(MIN_CONNECTION_TIMEOUT), arguments.nodes.connect_client()).await;
+    let client = connection.context("no node has responded within --timeout; check --node or --devnet")??;
+    let mut wallet = Wallet::new(arguments.history.configure_client(client), key);
+    if let Some(path) = &arguments.fee_payer_file {
+        wallet = wallet.with_fee_payer(read_key_file(path)?);
+    }
+    let options = options.subtract_elapsed(start_time);
+    Ok(match (arguments.payment.get_id(), &arguments.transaction_file) {
+        (Some(id), _) => wallet.cancel_payment(id, options).await?,
+        (_, Some(path)) => {
+            wallet
+                .cancel_signed_transaction(&read_versioned_file::<TransactionFile>(path)?.transaction.0, options)
+                .await?
+        }
+        _ => wallet.cancel_transaction(&arguments.id.expect("clap requires a target"), options).await?,
+    })
 }
 
 /// Every failure leaves the target's outcome open.
 pub fn report_cancellation(output: Output, result: Result<Cancellation>) -> Result<()> {
-    let cancellation = result.map_err(mark_unresolved)?;
-    let summary = if cancellation.is_cancelled { "yes, it never moves funds" } else { "no, the funds have moved" };
-    let fields = [vec![("Cancelled", summary.into())], list_status_fields(&cancellation.outcome)].concat();
+    let Cancellation { is_cancelled, outcome } = result.map_err(mark_unresolved)?;
+    let summary = if is_cancelled { "yes, it never moves funds" } else { "no, the funds have moved" };
+    let fields = [vec![("Cancelled", summary.into())], list_outcome_fields(&outcome)].concat();
+    let result = json!({ "is_cancelled": is_cancelled, "status": outcome.status, "outcome": outcome });
     // The exit code must reflect the result even if standard output is closed.
-    let _ = output.print_result(&cancellation, &format_fields(&fields));
-    ensure!(cancellation.is_cancelled, "transaction {} settled first", cancellation.outcome.id);
+    let _ = output.print_result(&result, &format_fields(&fields));
+    ensure!(is_cancelled, "transaction {} settled first", outcome.id);
     Ok(())
 }

@@ -3,18 +3,17 @@
 use std::{io::Write, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_api::Status;
-use nilvara_client::{Client, Draft, VersionedFile};
+use nilvara_api::PaymentState;
+use nilvara_client::{Cancellation, Client, Draft, DraftBody, VersionedFile, WaitOptions, Wallet};
 use nilvara_config::{parse_written_amount, read_key_file};
-use nilvara_types::{Operation, PublicKey, SigningPolicy, TransactionId, Transfer};
+use nilvara_types::{Action, Operation, PaymentId, PublicKey, SigningPolicy, TransactionId, Transfer};
 
 use crate::{
-    client_arguments::{NodeArguments, WaitArguments, parse_validity},
-    commands::cancel::PredecessorArguments,
-    commands::exchange::TermsArguments,
+    client_arguments::{HistoryArguments, NodeArguments, PaymentArguments, WaitArguments, parse_validity},
+    commands::{cancel::report_cancellation, exchange::TermsArguments},
     draft_output::print_draft,
     files::{create_versioned_file, read_versioned_file, replace_file},
-    outcome::{mark_unresolved, print_status},
+    outcome::{mark_unresolved, report_outcome},
     output::Output,
 };
 
@@ -34,6 +33,16 @@ enum Command {
     Show {
         /// The draft file.
         file: PathBuf,
+    },
+    /// Fails if a draft's idempotency key was already settled or cancelled when it was prepared. Run it with a node of your own
+    /// before you sign.
+    Check {
+        /// The draft file.
+        file: PathBuf,
+        #[command(flatten)]
+        history: HistoryArguments,
+        #[command(flatten)]
+        nodes: NodeArguments,
     },
     /// Adds a signature to a draft file. Needs no network.
     Sign {
@@ -89,6 +98,8 @@ enum PrepareCommand {
         #[command(flatten)]
         expiry: ExpiryArguments,
         #[command(flatten)]
+        key: KeyArguments,
+        #[command(flatten)]
         common: PrepareArguments,
     },
     /// Prepares the replacement of the keys that control an account.
@@ -105,17 +116,20 @@ enum PrepareCommand {
         #[command(flatten)]
         expiry: ExpiryArguments,
         #[command(flatten)]
+        key: KeyArguments,
+        #[command(flatten)]
         common: PrepareArguments,
     },
-    /// Prepares the cancellation of a pending transaction.
+    /// Prepares the cancellation of a payment or a pending transaction.
+    #[command(group(clap::ArgGroup::new("target").required(true).args(["id", "idempotency_key", "payment_id"])))]
     Cancel {
         /// The id of the transaction to cancel.
-        id: TransactionId,
+        id: Option<TransactionId>,
+        #[command(flatten)]
+        payment: PaymentArguments,
         /// The sender's address.
         #[arg(long, value_name = "ADDRESS")]
         account: PublicKey,
-        #[command(flatten)]
-        predecessor: PredecessorArguments,
         #[command(flatten)]
         common: PrepareArguments,
     },
@@ -126,6 +140,8 @@ enum PrepareCommand {
         account: PublicKey,
         #[command(flatten)]
         terms: TermsArguments,
+        #[command(flatten)]
+        key: KeyArguments,
         #[command(flatten)]
         common: PrepareArguments,
     },
@@ -140,8 +156,9 @@ enum PrepareCommand {
     Withdraw {
         /// The offer file.
         offer_file: PathBuf,
-        #[command(flatten)]
-        expiry: ExpiryArguments,
+        /// Has no effect: the draft is valid as long as the offer.
+        #[arg(long, hide = true)]
+        expires_in: Option<String>,
         #[command(flatten)]
         common: PrepareArguments,
     },
@@ -155,10 +172,48 @@ struct ExpiryArguments {
 }
 
 #[derive(clap::Args)]
+struct KeyArguments {
+    /// Names the payment. Drafts and calls with one key settle at most once in total.
+    #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
+    idempotency_key: Option<PaymentId>,
+    /// The key file of any funded account, which pays for keeping an offer or a draft with a key valid beyond 256 heights.
+    #[arg(long = "retention-payer", value_name = "FILE")]
+    retention_payer_file: Option<PathBuf>,
+}
+
+impl KeyArguments {
+    async fn prepare_payment(
+        &self,
+        client: &Client,
+        account: PublicKey,
+        action: Action,
+        validity: Duration,
+    ) -> Result<Draft> {
+        let payer_key = self.retention_payer_file.as_deref().map(read_key_file).transpose()?;
+        let draft = client.prepare_payment(account, self.idempotency_key, action, Some(validity)).await?;
+        match payer_key {
+            Some(key) => {
+                Wallet::new(client.clone(), key).retain_draft(&draft, validity, WaitOptions::default()).await?
+            }
+            None if client.needs_retention(validity) => eprintln!(
+                "warning: without --retention-payer, this draft can settle only for 256 heights, about {}",
+                humantime::format_duration(Duration::from_secs(
+                    client.genesis().parameters.block_interval_ms * 256 / 1_000
+                ))
+            ),
+            None => {}
+        }
+        Ok(draft)
+    }
+}
+
+#[derive(clap::Args)]
 struct PrepareArguments {
     /// The draft file to create.
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
+    #[command(flatten)]
+    history: HistoryArguments,
     #[command(flatten)]
     nodes: NodeArguments,
 }
@@ -176,25 +231,31 @@ impl PrepareCommand {
 
     async fn prepare_draft(&self, client: &Client) -> Result<Draft> {
         let draft = match self {
-            Self::Transfer { account, recipient, amount, asset, reference, expiry, .. } => {
+            Self::Transfer { account, recipient, amount, asset, reference, expiry, key, .. } => {
                 let (asset, amount) = parse_written_amount(client.genesis(), asset, amount)?;
                 let transfer = Transfer { recipient: *recipient, asset, amount, reference: reference.clone() };
+                if key.idempotency_key.is_some() {
+                    return key.prepare_payment(client, *account, Action::Transfer(transfer), expiry.expires_in).await;
+                }
                 client.prepare_draft(*account, vec![Operation::Transfer(transfer)], expiry.expires_in).await
             }
-            Self::SetPolicy { account, signers, threshold, expiry, .. } => {
-                let operation = Operation::SetPolicy(SigningPolicy::new(*threshold, signers.clone())?);
-                client.prepare_draft(*account, vec![operation], expiry.expires_in).await
+            Self::SetPolicy { account, signers, threshold, expiry, key, .. } => {
+                let policy = SigningPolicy::new(*threshold, signers.clone())?;
+                if key.idempotency_key.is_some() {
+                    return key.prepare_payment(client, *account, Action::SetPolicy(policy), expiry.expires_in).await;
+                }
+                client.prepare_draft(*account, vec![Operation::SetPolicy(policy)], expiry.expires_in).await
             }
-            Self::Cancel { id, account, predecessor, .. } => {
-                predecessor.configure_client(client.clone()).prepare_cancellation(*account, id).await
+            Self::Cancel { id: Some(id), account, .. } => client.prepare_cancellation(*account, id).await,
+            Self::Cancel { payment, account, .. } => {
+                client.prepare_payment(*account, payment.get_id(), Action::Cancel, None).await
             }
-            Self::Offer { account, terms, .. } => {
-                client.prepare_offer(*account, terms.to_request(client.genesis())?).await
+            Self::Offer { account, terms, key, .. } => {
+                let request = terms.to_request(client.genesis())?;
+                return key.prepare_payment(client, *account, request.to_action(), request.validity).await;
             }
             Self::Accept { offer_file, .. } => client.prepare_acceptance(&read_versioned_file(offer_file)?).await,
-            Self::Withdraw { offer_file, expiry, .. } => {
-                client.prepare_withdrawal(&read_versioned_file(offer_file)?, expiry.expires_in).await
-            }
+            Self::Withdraw { offer_file, .. } => client.prepare_withdrawal(&read_versioned_file(offer_file)?).await,
         };
         Ok(draft?)
     }
@@ -204,12 +265,19 @@ impl PrepareCommand {
 pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
     match command {
         Command::Prepare(command) => {
-            let PrepareArguments { output_file, nodes } = command.get_common_arguments();
-            let draft = command.prepare_draft(&nodes.connect_client().await?).await?;
+            let PrepareArguments { output_file, history, nodes } = command.get_common_arguments();
+            let draft = command.prepare_draft(&history.configure_client(nodes.connect_client().await?)).await?;
             create_versioned_file(output_file, &draft)?;
             print_draft(output, &draft)
         }
         Command::Show { file } => print_draft(output, &read_versioned_file(&file)?),
+        Command::Check { file, history, nodes } => {
+            let draft: Draft = read_versioned_file(&file)?;
+            if let DraftBody::Batch(batch) = draft.body() {
+                history.configure_client(connect_to_network(&draft, &nodes).await?).check_batch(&batch.0).await?;
+            }
+            print_draft(output, &draft)
+        }
         Command::Sign { file, key_file } => {
             let mut draft: Draft = read_versioned_file(&file)?;
             draft.add_signature(&read_key_file(&key_file)?)?;
@@ -234,23 +302,24 @@ fn merge_files(paths: &[PathBuf]) -> Result<Draft> {
     Ok(draft)
 }
 
+async fn connect_to_network(draft: &Draft, nodes: &NodeArguments) -> Result<Client> {
+    let client = nodes.connect_client().await?;
+    let (actual, expected) = (*client.network_id(), draft.genesis().compute_network_id());
+    ensure!(actual == expected, "the node serves network {actual}, but the draft is for {expected}");
+    Ok(client)
+}
+
 async fn submit_draft(output: Output, draft: &Draft, wait: &WaitArguments, nodes: &NodeArguments) -> Result<()> {
     let transaction = draft.to_transaction()?;
-    let settle_transaction = async {
-        let client = nodes.connect_client().await?;
-        let (actual, expected) = (*client.network_id(), draft.genesis().compute_network_id());
-        ensure!(actual == expected, "the node serves network {actual}, but the draft is for {expected}");
-        eprintln!("Sending transaction {}", transaction.id());
-        let status =
-            client.settle_transactions(std::slice::from_ref(&transaction), wait.to_options(), |_| {}).await?.remove(0);
-        Ok((client.find_paying_row(&transaction, &status).await?, status))
-    };
-    // Anyone with a copy of the draft may have submitted it too.
-    let (row_id, status) = settle_transaction.await.map_err(mark_unresolved)?;
-    print_status(output, &status);
-    if let Some(id) = row_id {
-        return Err(mark_unresolved(nilvara_client::Error::ReferenceReuse(id).into()));
+    let client = connect_to_network(draft, nodes).await.map_err(mark_unresolved)?;
+    eprintln!("Sending transaction {}", transaction.id());
+    let result = client.settle_transaction(&transaction, wait.to_options()).await;
+    if transaction.as_batch().is_some_and(|batch| batch.payments[0].action == Action::Cancel)
+        && !result
+            .as_ref()
+            .is_ok_and(|outcome| matches!(outcome.status, PaymentState::Rejected | PaymentState::Expired))
+    {
+        return report_cancellation(output, result.map(Cancellation::from_outcome).map_err(Into::into));
     }
-    ensure!(status.status == Status::Final, "the draft's transaction is {}", status.describe_state());
-    Ok(())
+    report_outcome(output, result)
 }

@@ -1,20 +1,27 @@
 //! `nilvara exchange`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::ArgAction;
-use nilvara_client::{Client, Error, Offer, OfferError, OfferRequest};
+use nilvara_api::{PaymentState, Reason};
+use nilvara_client::{Client, Error, Offer, OfferError, OfferLeg, OfferRequest, PlainOffer, WaitOptions, Wallet};
 use nilvara_config::{parse_written_amount, read_key_file};
-use nilvara_types::{Genesis, PublicKey};
-use serde_json::json;
+use nilvara_types::{Genesis, PaymentId, PublicKey};
+use serde_json::{Value, json};
 
 use crate::{
-    client_arguments::{NodeArguments, WaitArguments, parse_validity},
+    client_arguments::{HistoryArguments, NodeArguments, WaitArguments, parse_validity},
     commands::cancel::{EXIT_CODES_HELP, report_cancellation},
     files::{create_versioned_file, read_versioned_file},
     outcome::{mark_unresolved, report_outcome},
-    output::{Output, format_amount, format_fields, list_freshness_fields, list_status_fields},
+    output::{
+        Fields, Output, format_amount, format_fields, format_time, list_freshness_fields, list_payment_fields,
+        list_status_fields,
+    },
 };
 
 #[derive(clap::Args)]
@@ -45,6 +52,8 @@ enum Command {
         #[arg(long = "key", value_name = "FILE")]
         key_file: PathBuf,
         #[command(flatten)]
+        history: HistoryArguments,
+        #[command(flatten)]
         wait: WaitArguments,
         #[command(flatten)]
         nodes: NodeArguments,
@@ -71,6 +80,11 @@ struct OfferArguments {
     key_file: PathBuf,
     #[command(flatten)]
     terms: TermsArguments,
+    /// Names the deal. Offers with one key settle at most once in total.
+    #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
+    idempotency_key: Option<PaymentId>,
+    #[command(flatten)]
+    history: HistoryArguments,
     /// The offer file to create.
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
@@ -110,28 +124,49 @@ impl TermsArguments {
     }
 }
 
+enum OfferFile {
+    Batch(Offer),
+    Plain(PlainOffer),
+}
+
+impl OfferFile {
+    fn read(path: &Path) -> Result<Self> {
+        read_versioned_file(path).map(Self::Plain).or_else(|_| read_versioned_file(path).map(Self::Batch))
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
     match command {
         Command::Offer(arguments) => create_offer(arguments, output).await,
         Command::Show { file, nodes } => {
-            let offer = read_versioned_file(&file)?;
-            print_offer(output, &nodes.connect_client().await?, &offer).await
+            let (offer, client) = (OfferFile::read(&file)?, nodes.connect_client().await?);
+            match offer {
+                OfferFile::Batch(offer) => print_offer(output, &client, &offer).await,
+                OfferFile::Plain(offer) => print_plain_offer(output, &client, &offer).await,
+            }
         }
         Command::Withdraw { file, key_file, wait, nodes } => {
             let withdraw_offer = async {
-                let (offer, key) = (read_versioned_file(&file)?, read_key_file(&key_file)?);
-                Ok(nodes.connect_client().await?.withdraw_offer(&key, &offer, wait.to_options()).await?)
+                let (offer, key) = (OfferFile::read(&file)?, read_key_file(&key_file)?);
+                let client = nodes.connect_client().await?;
+                Ok(match offer {
+                    OfferFile::Batch(offer) => client.withdraw_offer(&key, &offer, wait.to_options()).await?,
+                    OfferFile::Plain(offer) => client.withdraw_plain_offer(&key, &offer, wait.to_options()).await?,
+                })
             };
             report_cancellation(output, withdraw_offer.await)
         }
-        Command::Accept { file, key_file, wait, nodes } => {
-            let (offer, key) = (read_versioned_file(&file)?, read_key_file(&key_file)?);
+        Command::Accept { file, key_file, history, wait, nodes } => {
+            let (offer, key) = (OfferFile::read(&file)?, read_key_file(&key_file)?);
             let accept_offer = async {
-                let client = nodes.connect_client().await?;
-                let transaction = client.sign_acceptance(&key, &offer).await?;
+                let client = history.configure_client(nodes.connect_client().await?);
+                let transaction = match offer {
+                    OfferFile::Batch(offer) => client.sign_acceptance(&key, &offer).await?,
+                    OfferFile::Plain(offer) => offer.sign_acceptance(client.genesis(), &key)?,
+                };
                 eprintln!("Sending transaction {}", transaction.id());
-                report_outcome(output, client.settle_transactions(&[transaction], wait.to_options(), |_| {}).await)
+                report_outcome(output, client.settle_transaction(&transaction, wait.to_options()).await)
             };
             // Any run may be a repetition, because the offer alone determines the transaction.
             accept_offer.await.map_err(|error| if is_offer_unusable(&error) { error } else { mark_unresolved(error) })
@@ -143,49 +178,87 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
 fn is_offer_unusable(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
         Some(Error::Offer(error)) => !matches!(error, OfferError::WrongNetwork { .. }),
-        Some(Error::Parse(_) | Error::Format(_) | Error::InvalidAddress(_)) => true,
+        Some(Error::Parse(_) | Error::Format(_) | Error::InvalidAddress(_) | Error::ClosedPayment(..)) => true,
         _ => false,
     }
 }
 
 async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
-    let key = read_key_file(&arguments.key_file)?;
-    let client = arguments.nodes.connect_client().await?;
-    let offer = client.sign_offer(&key, arguments.terms.to_request(client.genesis())?).await?;
-    create_versioned_file(&arguments.output_file, &offer)?;
+    let OfferArguments { key_file, terms, idempotency_key, history, output_file, nodes } = arguments;
+    let (key, client) = (read_key_file(&key_file)?, history.configure_client(nodes.connect_client().await?));
+    let request = terms.to_request(client.genesis())?;
+    let is_repeated = |offer: &Offer| {
+        Some(offer.payment_id) == idempotency_key
+            && offer
+                .verify(client.genesis())
+                .is_ok_and(|batch| batch.sender == key.address() && batch.payments[0].action == request.to_action())
+    };
+    let offer = match read_versioned_file(&output_file).ok().filter(is_repeated) {
+        Some(offer) => offer,
+        None => Wallet::new(client.clone(), key).sign_offer(idempotency_key, request, WaitOptions::default()).await?,
+    };
+    create_versioned_file(&output_file, &offer)?;
     print_offer(output, &client, &offer).await
 }
 
 async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<()> {
-    let genesis = client.genesis();
-    let status = client.get_transaction(&offer.verify(genesis)?.compute_id()).await?;
-    let rate = client.get_height_rate().await?;
-    let remaining_heights = offer.expiry_height.saturating_sub(rate.tip_height);
-    let remaining_seconds = remaining_heights.saturating_mul(rate.height_interval_ms).div_ceil(1000);
-    let expiry = match remaining_seconds {
-        0 => "expired".into(),
-        seconds => format!("in about {}", humantime::format_duration(Duration::from_secs(seconds))),
+    let id = offer.verify(client.genesis())?.compute_id();
+    let from_height = offer.checked_height.saturating_add(1);
+    let mut list = client.look_up_payments(&offer.maker.address, &[offer.payment_id], Some(from_height)).await?;
+    let (mut status, is_expired) = (list.results.remove(0), offer.deadline_ms < list.ledger_time_ms);
+    let is_decided = status.status == PaymentState::Final
+        || status.position.is_some_and(|position| position.height > offer.checked_height);
+    (status.status, status.reason) = match status.status {
+        PaymentState::Cancelled => (status.status, None),
+        _ if status.transaction_id == Some(id) && (is_decided || !is_expired) => (status.status, status.reason),
+        _ if is_decided => (PaymentState::Rejected, Some(Reason::Duplicate)),
+        _ if is_expired => (PaymentState::Expired, Some(Reason::Expired)),
+        _ => (PaymentState::Unknown, Some(Reason::NotSeen)),
     };
+    status.transaction_id = Some(id);
+    let mut transaction = json!(status);
+    transaction["id"] = json!(id);
+    let expiry = format!("{}{}", format_time(offer.deadline_ms), if is_expired { " (expired)" } else { "" });
+    let fields =
+        [vec![("Reference", format!("{:?}", offer.reference)), ("Expiry", expiry)], list_payment_fields(&status)]
+            .concat();
+    let result = json!({ "offer": offer, "is_expired": is_expired, "transaction": transaction });
+    print_terms(output, client, [&offer.maker, &offer.taker], &offer.list_signers(), fields, result).await
+}
+
+async fn print_plain_offer(output: Output, client: &Client, offer: &PlainOffer) -> Result<()> {
+    let status = client.get_transaction(&offer.verify(client.genesis())?.compute_id()).await?;
+    let is_expired = client.get_status().await?.tip_height >= offer.expiry_height;
+    let expiry = format!("height {}{}", offer.expiry_height, if is_expired { " (expired)" } else { "" });
+    let fields =
+        [vec![("Reference", format!("{:?}", offer.reference)), ("Expiry", expiry)], list_status_fields(&status)]
+            .concat();
+    let result = json!({ "offer": offer, "is_expired": is_expired, "transaction": status });
+    print_terms(output, client, [&offer.maker, &offer.taker], &offer.list_signers(), fields, result).await
+}
+
+async fn print_terms(
+    output: Output,
+    client: &Client,
+    [maker, taker]: [&OfferLeg; 2],
+    signers: &[PublicKey],
+    status_fields: Fields,
+    mut result: Value,
+) -> Result<()> {
     let mut fields = Vec::new();
-    for (party, leg) in [("Maker", &offer.maker), ("Taker", &offer.taker)] {
-        let payment = format_amount(genesis, &leg.pays_asset, leg.pays_amount)?;
+    for (party, leg) in [("Maker", maker), ("Taker", taker)] {
+        let payment = format_amount(client.genesis(), &leg.pays_asset, leg.pays_amount)?;
         fields.extend([(party, leg.address.to_string()), ("  Pays", payment)]);
     }
-    fields.push(("Reference", format!("{:?}", offer.reference)));
-    fields.push(("Expiry", format!("height {} ({expiry})", offer.expiry_height)));
-    let account = client.get_account(&offer.maker.address).await?;
-    let is_authorized = account.signing_policy.is_satisfied_by(&offer.list_signers());
+    let account = client.get_account(&maker.address).await?;
+    let is_authorized = account.signing_policy.is_satisfied_by(signers);
     let signers =
         if is_authorized { "the maker's current keys" } else { "keys that do NOT control the maker's account now" };
     fields.push(("Signed by", signers.into()));
-    fields.extend(list_status_fields(&status));
-    fields.extend(list_freshness_fields(&account.freshness));
-    let result = json!({
-        "offer": offer,
-        "is_expired": remaining_heights == 0,
-        "is_authorized": is_authorized,
-        "transaction": status,
-        "withheld_reason": account.freshness.withheld_reason,
-    });
-    output.print_result(&result, &format_fields(&fields))
+    result["is_authorized"] = json!(is_authorized);
+    result["withheld_reason"] = json!(account.freshness.withheld_reason);
+    output.print_result(
+        &result,
+        &format_fields(&[fields, status_fields, list_freshness_fields(&account.freshness)].concat()),
+    )
 }

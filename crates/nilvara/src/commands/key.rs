@@ -1,17 +1,15 @@
 //! `nilvara key`.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Instant,
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_api::{Reason, Status};
-use nilvara_client::WaitOptions;
+use nilvara_api::{PaymentState, Reason};
+use nilvara_client::Wallet;
 use nilvara_config::{read_key_file, write_key_file};
 use nilvara_storage::initialize_signing_state;
-use nilvara_types::{SecretKey, SigningPolicy};
+use nilvara_types::{Action, Payment, PaymentId, SecretKey, SigningPolicy};
 use serde_json::json;
+use tokio::time::Instant;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
@@ -54,6 +52,9 @@ struct RotateArguments {
     /// The key file to create.
     #[arg(long = "output", value_name = "FILE")]
     output_file: PathBuf,
+    /// Names the rotation. Runs with one key rotate at most once in total, but a concurrent change of the policy is overwritten.
+    #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
+    idempotency_key: Option<PaymentId>,
     #[command(flatten)]
     wait: WaitArguments,
     #[command(flatten)]
@@ -88,7 +89,9 @@ fn generate_key(file: &Path, data_directory: Option<&Path>) -> Result<SecretKey>
 
 /// The new key is durable before any transaction names it.
 #[tokio::main(flavor = "current_thread")]
-async fn rotate_key(RotateArguments { key_file, output_file, wait, nodes }: RotateArguments) -> Result<SecretKey> {
+async fn rotate_key(
+    RotateArguments { key_file, output_file, idempotency_key, wait, nodes }: RotateArguments,
+) -> Result<SecretKey> {
     let (old_key, client) = (read_key_file(&key_file)?, nodes.connect_client().await?);
     let address = old_key.address();
     let mut account = client.get_account(&address).await?;
@@ -109,11 +112,24 @@ async fn rotate_key(RotateArguments { key_file, output_file, wait, nodes }: Rota
         }
         ensure!(policy.is_satisfied_by(&[old_key.public_key()]), refusal);
         let keys = policy.keys.iter().copied().filter(|key| *key != old_key.public_key()).chain([new_key.public_key()]);
-        let options = WaitOptions { timeout: options.timeout.saturating_sub(start_time.elapsed()), ..options };
-        let result = client.replace_policy(&old_key, &account, SigningPolicy::new(1, keys.collect())?, options).await;
+        let (policy, options) = (SigningPolicy::new(1, keys.collect())?, options.subtract_elapsed(start_time));
+        let result = match idempotency_key {
+            Some(id) => {
+                let payment = Payment { id, deadline_ms: None, action: Action::SetPolicy(policy) };
+                Wallet::new(client.clone(), old_key.clone())
+                    .send_payment(payment, options.into())
+                    .await
+                    .map_err(Into::into)
+            }
+            None => client.replace_policy(&old_key, &account, policy, options).await,
+        };
         let status = result.context("the rotation may still settle; keep both key files and repeat the command")?;
         if status.reason != Some(Reason::Conflict) {
-            ensure!(status.status == Status::Final, "the rotation is {}; keep both key files", status.describe_state());
+            ensure!(
+                status.status == PaymentState::Final,
+                "the rotation is {}; keep both key files",
+                status.describe_state()
+            );
             return Ok(new_key);
         }
         account = client.get_account(&address).await?;

@@ -5,7 +5,7 @@ use nilvara_types::TransactionId;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
-    outcome::{UnresolvedOutcome, print_status, report_outcome},
+    outcome::{UnresolvedOutcome, check_payment, print_status, report_outcome},
     output::{Output, format_fields, list_status_fields},
 };
 
@@ -14,8 +14,8 @@ use crate::{
 pub struct Arguments {
     /// A transaction id. Without one, prints the status of the node.
     id: Option<TransactionId>,
-    /// Waits for the outcome, and exits with 0 if it is final, 1 if rejected, and 3 if unknown or if another
-    /// transaction may make the same payment.
+    /// Waits for the outcome, and exits with 0 if it is final, 1 if rejected, and 3 if unknown, if its payments differ in
+    /// their outcomes, or if another transaction may make the same payment.
     #[arg(long, requires = "id")]
     wait: bool,
     #[command(flatten)]
@@ -33,16 +33,23 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments.id {
         Some(id) if arguments.wait => {
             let result = client.wait_for_outcomes(&[id], arguments.wait_arguments.to_options()).await;
-            if let Ok([status]) = result.as_deref()
-                && client.may_have_other_id(status).await.map_err(|error| UnresolvedOutcome(error.into()))?
-            {
-                print_status(output, status);
+            let status = match result {
+                Ok(mut statuses) => statuses.remove(0),
+                Err(error) => return report_outcome(output, Err(error.into())),
+            };
+            print_status(output, &status);
+            if status.payments.iter().any(|payment| payment.status != status.status) {
+                bail!(UnresolvedOutcome(anyhow!(
+                    "the transaction's payments differ in their outcomes; use `nilvara find`"
+                )));
+            }
+            if client.may_have_other_id(&status).await.map_err(|error| UnresolvedOutcome(error.into()))? {
                 bail!(UnresolvedOutcome(anyhow!(
                     "the transaction moved no funds, but its payment can be made under another id; repeat the command \
                      that signed it, or use `nilvara find`"
                 )));
             }
-            report_outcome(output, result)
+            check_payment(&status.into())
         }
         Some(id) => {
             let status = client.get_transaction(&id).await?;

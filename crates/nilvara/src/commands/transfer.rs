@@ -1,33 +1,35 @@
 //! `nilvara transfer`.
 
 use std::{
-    cell::Cell,
-    fs, io,
     path::{Path, PathBuf},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
 use nilvara_client::{
-    Client, Deduplication, Error, IdempotencyKey, JournalEntry, MIN_PREPARATION_TIMEOUT, PaymentJournal, PaymentKey,
-    TransactionFile, WaitOptions, Wallet, get_sole_transfer, is_same_payment,
+    Client, Error, PaymentOptions, PaymentOutcome, StoredTransfer, TransactionFile, Wallet, add_duration, get_clock_ms,
+    get_default_state_directory, get_sole_transfer, has_abandoned_transfer, is_same_payment,
 };
-use nilvara_config::{normalize_written_amount, parse_written_amount, read_key_file};
-use nilvara_types::{ParseError, PublicKey, Transaction, Transfer, verify_transactions};
+use nilvara_config::{parse_written_amount, read_key_file};
+use nilvara_types::{Action, ParseError, Payment, PaymentId, PublicKey, Transaction, Transfer};
+use tokio::time::{Instant, timeout};
 
 use crate::{
-    client_arguments::{NodeArguments, WaitArguments, parse_validity},
+    client_arguments::{HistoryArguments, MIN_CONNECTION_TIMEOUT, NodeArguments, WaitArguments, parse_validity},
     files::{create_versioned_file, read_versioned_file},
     lane_lock::LaneLock,
-    outcome::{AmbiguousPayment, UnresolvedOutcome, check_outcome, mark_unresolved, print_status, report_outcome},
+    outcome::{AmbiguousPayment, Rejection, UnresolvedOutcome, check_payment, print_error_status, print_outcome},
     output::Output,
     shutdown::listen_for_shutdown,
 };
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit codes: 0 final, 1 not paid, 3 outcome unknown, 4 an identical unresolved run has paid \
-    and this one has not. After exit code 3 or a crash, repeat the command with --retry on this machine. Only \
-    --idempotency-key also holds across machines.")]
+#[command(
+    after_help = "Exit codes: 0 final, 1 not paid, 3 outcome unknown, 4 this run has paid nothing, but an identical \
+    one may have. After exit code 3 or a crash, repeat the command with --retry on this machine. Only --idempotency-key \
+    also holds across machines."
+)]
+#[command(group(clap::ArgGroup::new("plain").multiple(true).conflicts_with_all(["idempotency_key", "deadline", "fee_payer_file"])))]
 pub struct Arguments {
     /// The sender's key file.
     #[arg(long = "key", value_name = "FILE")]
@@ -45,28 +47,33 @@ pub struct Arguments {
     #[arg(long, default_value = "")]
     reference: String,
     /// Names the payment. Runs with one key pay at most once in total, on any machines and nodes.
-    #[arg(long, value_name = "KEY", conflicts_with_all = ["transaction_file", "lane"])]
-    idempotency_key: Option<IdempotencyKey>,
-    /// Ignores the history below this height, as a pruned node requires, and that of any replaced network. An
-    /// idempotency key from there pays again. At most the final height plus 1. Has no effect without a key.
-    #[arg(long, value_name = "HEIGHT")]
-    from_height: Option<u64>,
-    /// Saves the signed transaction here before sending it. If the file exists, resends that transaction instead, so
-    /// repeating the command never pays twice.
-    #[arg(long, value_name = "FILE")]
-    transaction_file: Option<PathBuf>,
-    /// States that this run repeats one that ended without an outcome, and reports that payment even if it is final.
+    #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
+    idempotency_key: Option<PaymentId>,
+    /// Resumes a run without a key that has ended without an outcome. Never makes a new payment.
     #[arg(long)]
     retry: bool,
-    /// From 0 to 31743. Machines that send with one key at the same time need distinct lanes, or idempotency keys.
-    #[arg(long, default_value_t = 0)]
-    lane: u16,
-    /// How long the transaction can settle. After that a block can only reject it.
-    #[arg(long, value_parser = parse_validity, default_value = "1h")]
-    expires_in: Duration,
-    /// Exits with 0 once a node has accepted the transaction, before it is final.
+    /// The key file of another account, which pays the fee.
+    #[arg(long = "fee-payer", value_name = "FILE")]
+    fee_payer_file: Option<PathBuf>,
+    /// The time after which the payment cannot settle, such as 2027-03-01T16:00:00Z.
+    #[arg(long, value_name = "TIME", conflicts_with = "expires_in")]
+    deadline: Option<jiff::Timestamp>,
+    /// Sets the deadline this long from now. Default: none, or 1h for a plain transaction.
+    #[arg(long, value_parser = parse_validity)]
+    expires_in: Option<Duration>,
+    /// Sends a plain transaction in this lane, from 0 to 31743. Those of one lane settle in order. Only one machine at a time
+    /// may use a lane.
+    #[arg(long, group = "plain")]
+    lane: Option<u16>,
+    /// Sends a plain transaction, and saves it here first. If the file exists, resends that transaction instead, so repeating
+    /// the command never pays twice.
+    #[arg(long, value_name = "FILE", group = "plain")]
+    transaction_file: Option<PathBuf>,
+    /// Exits with 0 once a node has accepted the payment, before it is final.
     #[arg(long, conflicts_with = "max_risk")]
     no_wait: bool,
+    #[command(flatten)]
+    history: HistoryArguments,
     #[command(flatten)]
     wait: WaitArguments,
     #[command(flatten)]
@@ -77,215 +84,182 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let mut is_first_attempt = None;
-    send_transfer(&arguments, &mut is_first_attempt).await.map_err(|error| {
-        let has_removed_entry = is_first_attempt.is_none() && !arguments.retry && !error.is::<UnresolvedOutcome>();
-        let is_first_attempt = is_first_attempt.unwrap_or_else(|| !may_have_earlier_attempt(&arguments, &error));
-        let error = if is_first_attempt { error } else { mark_unresolved(error) };
-        if error.is::<UnresolvedOutcome>() {
-            // Every run that asks for a retry leaves an entry for it.
-            if has_removed_entry
-                && let Ok(key) = read_key_file(&arguments.key_file)
-                && let Ok(Some(entry)) = register_call(&arguments, &key.address())
-            {
-                entry.abandon_call();
+    let start_time = Instant::now();
+    let preparation =
+        timeout(arguments.wait.to_options().timeout.max(MIN_CONNECTION_TIMEOUT), Run::prepare(&arguments));
+    let result = match preparation.await.unwrap_or_else(|_| Err(Error::Timeout.into())) {
+        Ok(run) => run.settle_transfer(&arguments, start_time).await,
+        Err(error) => Err(arguments.classify_early_error(error)),
+    };
+    if result.as_ref().is_err_and(anyhow::Error::is::<UnresolvedOutcome>) {
+        eprintln!("To resume, repeat this command with --retry.");
+    }
+    result
+}
+
+impl Arguments {
+    /// Selects the exit code for a run that has sent nothing. An earlier run may have.
+    fn classify_early_error(&self, error: anyhow::Error) -> anyhow::Error {
+        let may_be_repetition = match (error.downcast_ref(), &self.transaction_file) {
+            (Some(Error::AbandonedPayment { .. } | Error::NothingToRetry), _) => {
+                return AmbiguousPayment(error.to_string()).into();
             }
-            eprintln!("To resume, repeat this command with --retry.");
-        }
-        error
-    })
-}
-
-/// Returns `None` if the run does not use the journal.
-fn register_call(arguments: &Arguments, sender: &PublicKey) -> Result<Option<JournalEntry>, Error> {
-    if arguments.idempotency_key.is_some() || arguments.transaction_file.is_some() {
-        return Ok(None);
-    }
-    let key = PaymentKey::new(arguments.recipient, &arguments.reference);
-    let amount = normalize_written_amount(&arguments.asset, &arguments.amount).unwrap_or(arguments.amount.clone());
-    PaymentJournal::default().register_decimal_call(sender, &key, &arguments.asset, &amount, arguments.retry).map(Some)
-}
-
-/// Checked after the failure, because a concurrent run can sign and send the payment at any time.
-fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> bool {
-    if matches!(error.downcast_ref(), Some(Error::UnresolvedPayment(_))) {
-        return true;
-    }
-    if let Some(path) = &arguments.transaction_file {
-        return path.try_exists().unwrap_or(true);
-    }
-    let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
-    let has_journal_entry = read_key_file(&arguments.key_file)
-        .is_ok_and(|key| PaymentJournal::default().has_abandoned_entry(&key.address(), &payment_key));
-    // No run with these arguments can have paid. Any other failure, even of reading the key file, may be new.
-    let is_input_valid = !error.is::<ParseError>()
-        && !matches!(
-            error.downcast_ref(),
-            Some(Error::Format(_) | Error::InvalidAddress(_) | Error::KeyReuse(_) | Error::ReservedLane(_))
-        );
-    is_input_valid && (arguments.idempotency_key.is_some() || arguments.retry || has_journal_entry)
-}
-
-/// Sets `is_first_attempt` once it is known whether an earlier run has signed this payment.
-async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool>) -> Result<()> {
-    let key = read_key_file(&arguments.key_file)?;
-    let (sender, options, start_time) = (key.address(), arguments.wait.to_options(), Instant::now());
-    let has_key = arguments.idempotency_key.is_some();
-    let entry = register_call(arguments, &sender)?;
-    let uses_journal = entry.is_some();
-    let is_journal_retry = arguments.retry && uses_journal;
-    let open_wallet = async {
-        let client = arguments.nodes.connect_client().await?;
-        let lane_lock = if has_key {
-            None
-        } else {
-            Some(LaneLock::acquire(&client, &arguments.key_file, sender, arguments.lane).await?)
+            (_, Some(path)) => path.try_exists().unwrap_or(true),
+            (Some(Error::Format(_) | Error::InvalidAddress(_) | Error::ReservedLane(_)), _) => false,
+            _ if error.is::<ParseError>() => false,
+            _ => {
+                let has_abandoned_run = || {
+                    let key = read_key_file(&self.key_file);
+                    key.is_ok_and(|key| has_abandoned_transfer(&get_default_state_directory(), &key.address()))
+                };
+                self.idempotency_key.is_some() || self.retry || has_abandoned_run()
+            }
         };
-        anyhow::Ok((Wallet::open(client.clone(), key, arguments.lane).await?, client, lane_lock))
-    };
-    let opened = tokio::time::timeout(options.timeout.max(MIN_PREPARATION_TIMEOUT), open_wallet).await;
-    let (wallet, client, mut lane_lock) = opened.map_err(|_| Error::PreparationTimeout)??;
-    let mut wallet = wallet.with_validity(arguments.expires_in);
-    if let Some(from_height) = arguments.from_height {
-        wallet = wallet.with_from_height(from_height);
-    }
-    let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
-    let transfer = Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
-    let payment = match (entry, arguments.idempotency_key, &arguments.transaction_file) {
-        (Some(entry), ..) => wallet.begin_registered_payment(transfer.clone(), entry),
-        (_, Some(key), _) => wallet.begin_payment(transfer.clone(), Deduplication::Key(key)),
-        (.., path) => {
-            let stored = path.as_ref().map(|path| read_transaction(path, &client, sender, &transfer)).transpose()?;
-            wallet.begin_payment(transfer.clone(), Deduplication::Stored(stored.flatten()))
-        }
-    };
-    if let Err(error @ Error::AmbiguousRetry(id)) = &payment {
-        drop(lane_lock);
-        if let Ok(status) = client.get_transaction(id).await {
-            print_status(arguments.output, &status);
-        }
-        bail!(AmbiguousPayment(error.to_string()));
-    }
-    if let Err(error @ Error::ReplacedNetwork) = &payment
-        && uses_journal
-        && let Some(path) = wallet.find_predecessor_file(&transfer, arguments.retry)?
-    {
-        // A retry finds that file, and needs no entry of this run.
-        *is_first_attempt = Some(false);
-        bail!("{error}: {}", path.display());
-    }
-    let mut payment = payment?;
-    if is_journal_retry
-        && !payment.is_resumed()
-        && let Some(path) = find_legacy_file(&arguments.key_file, &client, sender, &transfer)
-    {
-        bail!(AmbiguousPayment(format!(
-            "no new payment was made: an earlier release has saved an identical one. Resume that with \
-             --transaction-file {}, or move the file if its outcome is known",
-            path.display()
-        )));
-    }
-    payment.defer_acknowledgement();
-    if arguments.no_wait {
-        payment.skip_outcome();
+        if may_be_repetition { UnresolvedOutcome(error).into() } else { error }
     }
 
-    let mut new_file = arguments.transaction_file.as_ref().filter(|_| !payment.is_resumed());
-    let sent_transaction = Cell::new(None);
-    let mut release_lane = || {
-        if let Some((lock, transaction)) = lane_lock.take().zip(sent_transaction.take()) {
-            lock.release(&transaction);
-        }
-    };
-    let announce_transaction = |transaction: &Transaction| {
-        if let Some(path) = new_file.take() {
-            create_versioned_file(path, &TransactionFile::new(transaction)).map_err(io::Error::other)?;
-        }
-        // The nodes may lack an earlier payment of the idempotency key.
-        *is_first_attempt = Some(!has_key);
-        eprintln!("Sending transaction {}", transaction.id());
-        sent_transaction.set(Some(transaction.clone()));
-        Ok(())
-    };
-    let shutdown = listen_for_shutdown()?;
-    let options = WaitOptions { timeout: options.timeout.saturating_sub(start_time.elapsed()), ..options };
-    let result = tokio::select! {
-        result = payment.settle(options, announce_transaction, |_| release_lane()) => Some(result),
-        () = shutdown => None,
-    };
-    // `--no-wait` reports no progress.
-    if matches!(result, Some(Ok(_))) {
-        release_lane();
+    fn compute_deadline_ms(&self) -> Option<u64> {
+        let deadline_ms = self.deadline.map(|time| time.as_millisecond().try_into().unwrap_or(0));
+        deadline_ms.or(self.expires_in.map(|validity| add_duration(get_clock_ms(), validity)))
     }
-    drop(lane_lock);
-    if let Some(Err(error @ Error::AlreadyPaid(status))) = &result {
-        report_outcome(arguments.output, Ok(vec![*status.clone()]))?;
-        bail!(AmbiguousPayment(format!(
-            "{error}\nRepeat the command with --retry to acknowledge that payment. After that, the command makes a new \
-             payment."
-        )));
-    }
-    if let Some(Err(
-        error @ (Error::ReferenceReuse(_) | Error::ConcurrentCancellation(_) | Error::PermanentRefusal { .. }),
-    )) = result
-    {
-        // No earlier transaction of this payment can settle after that row, cancellation or refusal.
-        *is_first_attempt = Some(true);
-        payment.acknowledge_outcome().map_err(|error| UnresolvedOutcome(error.into()))?;
-        return Err(error.into());
-    }
-    if payment.is_resumed() {
-        *is_first_attempt = Some(false);
-        eprintln!("An earlier run has signed this payment. This run resumed it, and made no new payment.");
-    }
-    let report = match result {
-        // A retry must find the payment if this run's caller has crashed, and so cannot read the outcome.
-        Some(Ok(status)) if !print_status(arguments.output, &status) && uses_journal => {
-            bail!(UnresolvedOutcome(anyhow!("cannot write the status of transaction {} to standard output", status.id)))
-        }
-        Some(Ok(status)) => check_outcome(Ok(vec![status])),
-        Some(Err(Error::Settlement(error))) => report_outcome(arguments.output, Err(error)),
-        Some(Err(error @ Error::UnresolvedPayment(_))) => Err(UnresolvedOutcome(error.into()).into()),
-        Some(Err(error)) => Err(error.into()),
-        None => Err(UnresolvedOutcome(anyhow!("a signal has interrupted the command")).into()),
-    };
-    // Any write above can block or end the process, and a retry must then still find the payment.
-    payment.acknowledge_outcome().map_err(|error| UnresolvedOutcome(error.into()))?;
-    report
 }
 
-/// Returns the file beside `key_file` in which the first release has saved an unresolved `transfer`.
-fn find_legacy_file(key_file: &Path, client: &Client, sender: PublicKey, transfer: &Transfer) -> Option<PathBuf> {
-    let directory = std::path::absolute(key_file).ok()?.with_file_name("");
-    let entries = fs::read_dir(directory).ok()?.flatten();
-    let candidates = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("transaction-"));
-    candidates.map(|entry| entry.path()).find(|path| {
-        let saved = read_transaction(path, client, sender, transfer).ok().flatten();
-        saved.is_some_and(|saved| path.ends_with(format!("transaction-{:.16}.json", saved.id().digest.to_string())))
-    })
+/// How a repetition recognizes the transfer.
+enum Identity {
+    Key(PaymentId, Transfer),
+    File { transaction: Transaction, is_resumed: bool },
+    Stored(StoredTransfer),
 }
 
-/// Returns the transaction in `path`, or `None` if there is no such file.
-fn read_transaction(
-    path: &Path,
-    client: &Client,
-    sender: PublicKey,
-    transfer: &Transfer,
-) -> Result<Option<Transaction>> {
-    if !path.try_exists()? {
-        return Ok(None);
+struct Run {
+    wallet: Wallet,
+    identity: Identity,
+    lane_lock: Option<LaneLock>,
+}
+
+impl Run {
+    /// Sends nothing.
+    async fn prepare(arguments: &Arguments) -> Result<Self> {
+        let key = read_key_file(&arguments.key_file)?;
+        let client = arguments.history.configure_client(arguments.nodes.connect_client().await?);
+        let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
+        let transfer =
+            Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
+        let (mut wallet, lane_lock) = match arguments.lane.or(arguments.transaction_file.as_ref().map(|_| 0)) {
+            Some(lane) => {
+                let lock = LaneLock::acquire(&client, &arguments.key_file, key.address(), lane).await?;
+                (Wallet::open(client.clone(), key, lane).await?, Some(lock))
+            }
+            None => (Wallet::new(client.clone(), key), None),
+        };
+        if let Some(validity) = arguments.expires_in {
+            wallet = wallet.with_validity(validity);
+        }
+        if let Some(path) = &arguments.fee_payer_file {
+            wallet = wallet.with_fee_payer(read_key_file(path)?);
+        }
+        let identity = match (arguments.idempotency_key, &arguments.transaction_file) {
+            (Some(id), _) => Identity::Key(id, transfer),
+            (_, Some(path)) if path.try_exists()? => Identity::File {
+                transaction: read_transaction(path, &client, wallet.address(), &transfer)?,
+                is_resumed: true,
+            },
+            (_, Some(path)) => {
+                let transaction = wallet.sign_transfers(&[transfer], 1).await?.remove(0);
+                create_versioned_file(path, &TransactionFile::new(&transaction))?;
+                Identity::File { transaction, is_resumed: false }
+            }
+            _ if arguments.retry => Identity::Stored(wallet.resume_transfer(transfer)?),
+            _ if lane_lock.is_some() => Identity::Stored(wallet.store_plain_transfer(transfer).await?),
+            _ => Identity::Stored(wallet.store_transfer(transfer).await?),
+        };
+        Ok(Self { wallet, identity, lane_lock })
     }
+
+    async fn settle_transfer(mut self, arguments: &Arguments, start_time: Instant) -> Result<()> {
+        let wait = arguments.wait.to_options().subtract_elapsed(start_time);
+        let options = PaymentOptions { skips_outcome: arguments.no_wait, ..wait.into() };
+        let shutdown = listen_for_shutdown().map_err(|error| UnresolvedOutcome(error.into()))?;
+        let result = tokio::select! {
+            result = self.send_transfer(arguments.compute_deadline_ms(), options) => result,
+            () = shutdown => bail!(UnresolvedOutcome(anyhow!("a signal has interrupted the command"))),
+        };
+        drop(self.lane_lock);
+        let report = match result {
+            // A retry must find the payment if this run's caller has crashed, and so cannot read the outcome.
+            Ok(outcome)
+                if !print_outcome(arguments.output, &outcome) && matches!(self.identity, Identity::Stored(_)) =>
+            {
+                bail!(UnresolvedOutcome(anyhow!(
+                    "cannot write the status of transaction {} to standard output",
+                    outcome.id
+                )))
+            }
+            Ok(outcome) => {
+                if outcome.is_repeated {
+                    eprintln!("An earlier run has decided this payment. This run made no new payment.");
+                }
+                check_payment(&outcome)
+            }
+            Err(error) => {
+                print_error_status(arguments.output, &error);
+                let is_unresolved = match &self.identity {
+                    Identity::Key(..) => error.is_unresolved(true),
+                    Identity::File { is_resumed, .. } => error.is_unresolved(*is_resumed),
+                    Identity::Stored(stored) => stored.is_unresolved(&error),
+                };
+                if is_unresolved {
+                    bail!(UnresolvedOutcome(error.into()));
+                }
+                Err(Rejection(error.to_string()).into())
+            }
+        };
+        if let Identity::Stored(stored) = self.identity {
+            stored.remove_file().map_err(|error| UnresolvedOutcome(error.into()))?;
+        }
+        report
+    }
+
+    async fn send_transfer(
+        &mut self,
+        deadline_ms: Option<u64>,
+        options: PaymentOptions,
+    ) -> Result<PaymentOutcome, Error> {
+        let Self { wallet, identity, lane_lock } = self;
+        let mut release_lane = |transaction: Option<&Transaction>| {
+            if let Some((lock, transaction)) = lane_lock.take().zip(transaction) {
+                lock.release(transaction.id());
+            }
+        };
+        match identity {
+            Identity::Key(id, transfer) => {
+                eprintln!("Sending payment {id}");
+                let payment = Payment { id: *id, deadline_ms, action: Action::Transfer(transfer.clone()) };
+                Ok(wallet.send_payment(payment, options).await?)
+            }
+            Identity::File { transaction, .. } => {
+                eprintln!("Sending transaction {}", transaction.id());
+                wallet.settle_stored_transaction(transaction, options, || release_lane(Some(transaction))).await
+            }
+            Identity::Stored(stored) => {
+                eprintln!("Sending {}", stored.describe_identity());
+                let transaction = stored.get_transaction().cloned();
+                wallet.settle_transfer(stored, deadline_ms, options, || release_lane(transaction.as_ref())).await
+            }
+        }
+    }
+}
+
+fn read_transaction(path: &Path, client: &Client, sender: PublicKey, transfer: &Transfer) -> Result<Transaction> {
     let transaction = read_versioned_file::<TransactionFile>(path)?.transaction.0;
     ensure!(
-        transaction.body().sender == sender
+        *transaction.sender() == sender
             && get_sole_transfer(&transaction).is_some_and(|saved| is_same_payment(saved, transfer))
-            // The wallet refuses a transaction of a predecessor with a more exact error.
-            && (client.genesis().find_predecessor_hash().is_some()
-                || verify_transactions(client.network_id(), std::slice::from_ref(&transaction))),
-        "this run sent nothing: {} holds a different payment, transaction {}; to resume that one, repeat its \
-         arguments, and give any other payment its own file",
+            && client.is_signed_for_network(&transaction),
+        "this run sent nothing: {} holds a different payment or one of another network, transaction {}; to resume that one, \
+         repeat its arguments, and give any other payment its own file",
         path.display(),
         transaction.id()
     );
-    Ok(Some(transaction))
+    Ok(transaction)
 }

@@ -1,0 +1,184 @@
+//! Plain transactions in files: those of `transfer --lane` and `--transaction-file`, and all that earlier releases have left
+//! open. Each is resolved by its transaction id.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use nilvara_api::{
+    Encoded, PaymentLookupRequest, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference,
+};
+use nilvara_types::{
+    Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody, Transfer, verify_transactions,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{
+    Client, Error, NodeClient, PaymentOptions, PaymentOutcome, RequestError, VersionedFile, WaitOptions, Wallet,
+    lookup::check_completeness, state_file::list_paths,
+};
+
+pub const TRANSACTIONS_DIRECTORY: &str = "payments-v1";
+
+/// One signed transaction.
+#[derive(Serialize, Deserialize)]
+pub struct TransactionFile {
+    version: u32,
+    pub transaction: Encoded<Transaction>,
+}
+
+impl VersionedFile for TransactionFile {
+    const NAME: &str = "transaction file";
+    const VERSION: u32 = 1;
+    const MAX_BYTES: usize = 64 << 10;
+}
+
+impl TransactionFile {
+    pub fn new(transaction: &Transaction) -> Self {
+        Self { version: Self::VERSION, transaction: Encoded(transaction.clone()) }
+    }
+}
+
+/// Returns the transfer of a plain transaction that has no other operation than a guard.
+pub fn get_sole_transfer(transaction: &Transaction) -> Option<&Transfer> {
+    match transaction.as_plain()?.body.operations.as_slice() {
+        [Operation::Transfer(transfer)] | [Operation::Transfer(transfer), Operation::Guard(_)] => Some(transfer),
+        _ => None,
+    }
+}
+
+/// Returns whether the transfers differ at most in the spelling of their references.
+pub fn is_same_payment(left: &Transfer, right: &Transfer) -> bool {
+    (left.recipient, &left.asset, left.amount) == (right.recipient, &right.asset, right.amount)
+        && unquote_reference(&left.reference) == unquote_reference(&right.reference)
+}
+
+/// Returns the transactions of `sender` whose outcome no call has reported. A file without one belongs to a call that has sent
+/// nothing.
+pub(crate) fn list_stored_transactions(
+    state_directory: &Path,
+    sender: &PublicKey,
+) -> io::Result<Vec<(PathBuf, Transaction)>> {
+    let mut transactions = Vec::new();
+    for path in list_paths(&state_directory.join(TRANSACTIONS_DIRECTORY), "", ".json")? {
+        let name = path.file_stem().unwrap_or_default().to_string_lossy();
+        let marker_path = path.with_file_name(format!("{}.reported", name.rsplit('-').next().unwrap_or_default()));
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        if let Ok(TransactionFile { transaction: Encoded(transaction), .. }) = TransactionFile::from_json(&bytes)
+            && transaction.sender() == sender
+            && !marker_path.try_exists()?
+        {
+            transactions.push((path, transaction));
+        }
+    }
+    Ok(transactions)
+}
+
+/// Returns the body of `transaction` if no block of version 4 can contain it.
+fn find_retired_body(transaction: &Transaction) -> Option<&TransactionBody> {
+    let body = &transaction.as_plain()?.body;
+    (body.find_guard().is_some() || RETIRED_LANES.contains(&body.lane)).then_some(body)
+}
+
+impl Wallet {
+    /// Like [`Client::settle_transaction`], and fills gaps as [`Self::settle_transactions`] does. `report_acceptance` is called
+    /// once a node holds `transaction`.
+    pub async fn settle_stored_transaction(
+        &self,
+        transaction: &Transaction,
+        options: PaymentOptions,
+        mut report_acceptance: impl FnMut(),
+    ) -> Result<PaymentOutcome, Error> {
+        let Some(plain) = transaction.as_plain().filter(|_| find_retired_body(transaction).is_none()) else {
+            return self.client.settle_transaction(transaction, options.wait).await;
+        };
+        // The key that signed it may be replaced by now. A new signature keeps the id.
+        let transactions = [plain.body.clone().sign(self.client.network_id(), &self.signer.key)?];
+        let mut statuses = if options.skips_outcome {
+            self.client.submit_transactions(&transactions, options.wait.timeout).await?
+        } else {
+            self.settle_transactions(&transactions, options.wait, |_| report_acceptance()).await?
+        };
+        report_acceptance();
+        Ok(statuses.remove(0).into())
+    }
+}
+
+impl Client {
+    pub fn is_signed_for_network(&self, transaction: &Transaction) -> bool {
+        verify_transactions(self.network_id(), std::slice::from_ref(transaction))
+    }
+
+    /// Returns whether `status` is a rejection after which an earlier release signs the payment again under another id.
+    pub async fn may_have_other_id(&self, status: &TransactionStatus) -> Result<bool, RequestError> {
+        let Some(id) = &status.conflicting_id else { return Ok(status.reason == Some(Reason::GuardConflict)) };
+        let winner = self.call_with_retries(|node| async move { node.get_transaction_content(id).await }).await?;
+        Ok(RETIRED_LANES.contains(&winner.lane) && !winner.transfers.is_empty())
+    }
+
+    /// Returns the outcome of a signed draft, acceptance or stored transaction. Only ever resends `transaction`.
+    pub async fn settle_transaction(
+        &self,
+        transaction: &Transaction,
+        options: WaitOptions,
+    ) -> Result<PaymentOutcome, Error> {
+        if transaction.as_batch().is_some() {
+            return Ok(self.settle_batch(transaction, options).await?);
+        }
+        let status = match find_retired_body(transaction) {
+            Some(body) => timeout(options.timeout, self.resolve_retired_transaction(transaction, body, options))
+                .await
+                .map_err(|_| Error::Timeout)??,
+            None => self.settle_transactions(std::slice::from_ref(transaction), options, |_| {}).await?.remove(0),
+        };
+        Ok(status.into())
+    }
+
+    async fn resolve_retired_transaction(
+        &self,
+        transaction: &Transaction,
+        body: &TransactionBody,
+        options: WaitOptions,
+    ) -> Result<TransactionStatus, Error> {
+        let read_status = |node: NodeClient| async move {
+            // A node answers a look-up only once a block of version 4 is final.
+            let from_height = Some(node.get_status().await?.final_height + 1);
+            let request = PaymentLookupRequest { ids: vec![PaymentId([0; 16])], from_height, after_height: None };
+            check_completeness(
+                &node,
+                &node.look_up_payments(&body.sender, &request, WaitQuery::default()).await?.results,
+            )?;
+            let status = node.get_transactions(&[*transaction.id()], WaitQuery::default()).await?.remove(0);
+            match status.reason {
+                Some(reason @ (Reason::HistoryUnavailable | Reason::Halted)) => {
+                    Err(RequestError::IncompleteIndex { url: node.url().to_owned(), reason })
+                }
+                _ => Ok(status),
+            }
+        };
+        let status = self.call_with_retries(read_status).await?;
+        if !status.status.is_outcome() {
+            return Err(Error::RetiredTransaction(status.id));
+        }
+        let mut id = status.id;
+        // After this rejection, the signer has sent the payment again under another id, unless a row of `pay` had made it.
+        if let (Some(Reason::GuardConflict), Some(guard), Some(transfer)) =
+            (status.reason, body.find_guard(), get_sole_transfer(transaction))
+        {
+            let asset = self.genesis().get_currency(&transfer.asset).code.clone();
+            let query = ReferenceQuery { recipient: transfer.recipient, asset, reference: transfer.reference.clone() };
+            let list = self.look_up_references(&body.sender, &[query], Some(guard.read_height + 1)).await?;
+            let mut matches = list.results.into_iter().flatten();
+            let other = matches.find(|other| {
+                other.amount == transfer.amount && other.position.is_some() && !other.transaction_id.is_batch()
+            });
+            id = other.map_or(id, |other| other.transaction_id);
+        }
+        Ok(self.wait_for_ids(&[id], true, options).await?.remove(0))
+    }
+}

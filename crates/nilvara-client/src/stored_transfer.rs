@@ -1,0 +1,232 @@
+//! Transfers without an idempotency key. Each has one file from before it is sent until its outcome is reported.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use nilvara_types::{Action, Payment, PaymentId, PublicKey, Transaction, Transfer};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Error, PaymentOptions, PaymentOutcome, TransactionFile, VersionedFile, WaitOptions, Wallet, is_same_payment,
+    state_file::{LockedFile, list_paths},
+    stored_transaction::{TRANSACTIONS_DIRECTORY, get_sole_transfer, list_stored_transactions},
+};
+
+const PAYMENTS_DIRECTORY: &str = "payments-v2";
+/// Calls with one `from_height` share their requests.
+const FROM_HEIGHT_CACHE_DURATION: Duration = Duration::from_secs(60);
+
+/// The content of `NETWORK_ID/SENDER/CONTENT_HASH-PAYMENT_ID.json`.
+#[derive(Serialize, Deserialize)]
+struct PaymentFile {
+    version: u32,
+    /// The id is random, so it has no outcome below this height, and a node needs no earlier history.
+    from_height: u64,
+}
+
+impl VersionedFile for PaymentFile {
+    const NAME: &str = "payment file";
+    const VERSION: u32 = 2;
+    const MAX_BYTES: usize = 1 << 10;
+}
+
+#[derive(Debug)]
+enum Identity {
+    Payment { id: PaymentId, from_height: u64 },
+    Transaction(Transaction),
+}
+
+/// A transfer whose file this call owns. If it is dropped without [`Self::remove_file`], the transfer is abandoned.
+#[derive(Debug)]
+pub struct StoredTransfer {
+    file: LockedFile,
+    transfer: Transfer,
+    identity: Identity,
+    is_resumed: bool,
+}
+
+impl StoredTransfer {
+    /// Returns `payment ID` or `transaction ID`.
+    pub fn describe_identity(&self) -> String {
+        match &self.identity {
+            Identity::Payment { id, .. } => format!("payment {id}"),
+            Identity::Transaction(transaction) => format!("transaction {}", transaction.id()),
+        }
+    }
+
+    pub fn get_transaction(&self) -> Option<&Transaction> {
+        if let Identity::Transaction(transaction) = &self.identity { Some(transaction) } else { None }
+    }
+
+    /// Returns whether the transfer may have settled, or may still settle, after `error`.
+    pub fn is_unresolved(&self, error: &Error) -> bool {
+        error.is_unresolved(self.is_resumed)
+    }
+
+    /// Call this once the result is reported. An identical call is then a new payment.
+    pub fn remove_file(self) -> Result<(), Error> {
+        let directory = self.file.path.with_file_name("");
+        self.file.remove().map_err(|cause| Error::StateDirectory { directory, cause })
+    }
+}
+
+impl Wallet {
+    /// Pays `transfer` under a random id, and returns its outcome. Fails with [`Error::AbandonedPayment`] if an identical call
+    /// on this machine has ended without one.
+    pub async fn send_transfer(&self, transfer: Transfer, options: WaitOptions) -> Result<PaymentOutcome, Error> {
+        let start_time = Instant::now();
+        let stored = timeout(options.timeout, self.store_transfer(transfer)).await.map_err(|_| Error::Timeout)??;
+        self.finish_transfer(stored, options.subtract_elapsed(start_time)).await
+    }
+
+    /// Resumes a call of [`Self::send_transfer`] that has ended without an outcome. Never makes a new payment.
+    pub async fn retry_transfer(&self, transfer: Transfer, options: WaitOptions) -> Result<PaymentOutcome, Error> {
+        self.finish_transfer(self.resume_transfer(transfer)?, options).await
+    }
+
+    async fn finish_transfer(&self, mut stored: StoredTransfer, options: WaitOptions) -> Result<PaymentOutcome, Error> {
+        let result = self.settle_transfer(&mut stored, self.compute_deadline_ms(), options.into(), || {}).await;
+        if !result.as_ref().is_err_and(|error| stored.is_unresolved(error)) {
+            // A remaining file refuses identical calls, which is safe, while an error would hide the outcome.
+            let _ = stored.remove_file();
+        }
+        result
+    }
+
+    /// The first step of [`Self::send_transfer`]. Sends nothing.
+    pub async fn store_transfer(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
+        self.check_new_transfer(&transfer)?;
+        self.create_payment_file(transfer).await
+    }
+
+    async fn create_payment_file(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
+        let (id, from_height) = (PaymentId(rand::random()), self.get_next_height().await?);
+        let (directory, prefix) = self.locate_files(&transfer);
+        let content = PaymentFile { version: PaymentFile::VERSION, from_height }.to_json();
+        let file = self.create_file(directory.join(format!("{prefix}{id}.json")), content).await?;
+        Ok(StoredTransfer { file, transfer, identity: Identity::Payment { id, from_height }, is_resumed: false })
+    }
+
+    /// Like [`Self::store_transfer`], for a plain transaction in the wallet's lane.
+    pub async fn store_plain_transfer(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
+        self.check_new_transfer(&transfer)?;
+        let transaction = self.sign_transfers(std::slice::from_ref(&transfer), 1).await?.remove(0);
+        let path = self.state_directory.join(TRANSACTIONS_DIRECTORY).join(format!("{}.json", transaction.id().digest));
+        let file = self.create_file(path, TransactionFile::new(&transaction).to_json()).await?;
+        Ok(StoredTransfer { file, transfer, identity: Identity::Transaction(transaction), is_resumed: false })
+    }
+
+    /// The first step of [`Self::retry_transfer`]. Sends nothing.
+    pub fn resume_transfer(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
+        self.find_abandoned_transfer(&transfer, true)?.ok_or(Error::NothingToRetry)
+    }
+
+    /// Returns the outcome of `stored`, and keeps its file. `report_acceptance` is called once a node holds a plain transaction.
+    pub async fn settle_transfer(
+        &self,
+        stored: &mut StoredTransfer,
+        deadline_ms: Option<u64>,
+        options: PaymentOptions,
+        report_acceptance: impl FnMut(),
+    ) -> Result<PaymentOutcome, Error> {
+        if let Identity::Transaction(transaction) = &stored.identity {
+            match self.settle_stored_transaction(transaction, options, report_acceptance).await {
+                // The old file goes first, so that a crash never leaves two files for one payment.
+                Err(Error::RetiredTransaction(_)) => {
+                    fs::remove_file(&stored.file.path).map_err(|cause| self.convert_error(cause))?;
+                    *stored = self.create_payment_file(stored.transfer.clone()).await?;
+                }
+                result => return result,
+            }
+        }
+        let Identity::Payment { id, from_height } = stored.identity else { unreachable!("the case is handled above") };
+        let payment = Payment { id, deadline_ms, action: Action::Transfer(stored.transfer.clone()) };
+        Ok(self.send_payment(payment, PaymentOptions { from_height: Some(from_height), ..options }).await?)
+    }
+
+    /// Returns the `from_height` of `id`, if a call without a key has stored it.
+    pub(crate) fn find_from_height(&self, id: PaymentId) -> Option<u64> {
+        let path = list_paths(&self.get_payments_directory(), "", &format!("-{id}.json")).ok()?.pop()?;
+        Some(PaymentFile::from_json(&fs::read(path).ok()?).ok()?.from_height)
+    }
+
+    fn check_new_transfer(&self, transfer: &Transfer) -> Result<(), Error> {
+        transfer.recipient.check_validity()?;
+        Action::Transfer(transfer.clone()).check_format()?;
+        self.find_abandoned_transfer(transfer, false)?.map_or(Ok(()), |stored| {
+            Err(Error::AbandonedPayment { identity: stored.describe_identity(), path: stored.file.path.clone() })
+        })
+    }
+
+    fn find_abandoned_transfer(
+        &self,
+        transfer: &Transfer,
+        is_exclusive: bool,
+    ) -> Result<Option<StoredTransfer>, Error> {
+        let create_stored =
+            |file, identity| StoredTransfer { file, transfer: transfer.clone(), identity, is_resumed: true };
+        let find_transfer = || -> io::Result<_> {
+            let (directory, prefix) = self.locate_files(transfer);
+            for path in list_paths(&directory, &prefix, ".json")? {
+                let Some(file) = LockedFile::open_abandoned(path, is_exclusive)? else { continue };
+                let name = file.path.file_stem().unwrap_or_default().to_string_lossy();
+                let convert_error = |error| io::Error::other(format!("{}: {error}", file.path.display()));
+                let id = name[prefix.len()..].parse().map_err(convert_error)?;
+                let from_height = PaymentFile::from_json(&fs::read(&file.path)?).map_err(convert_error)?.from_height;
+                return Ok(Some(create_stored(file, Identity::Payment { id, from_height })));
+            }
+            for (path, transaction) in list_stored_transactions(&self.state_directory, &self.address())? {
+                if get_sole_transfer(&transaction).is_some_and(|other| is_same_payment(other, transfer))
+                    && self.client.is_signed_for_network(&transaction)
+                    && let Some(file) = LockedFile::open_abandoned(path, is_exclusive)?
+                {
+                    return Ok(Some(create_stored(file, Identity::Transaction(transaction))));
+                }
+            }
+            Ok(None)
+        };
+        find_transfer().map_err(|cause| self.convert_error(cause))
+    }
+
+    async fn get_next_height(&self) -> Result<u64, Error> {
+        let mut cached = self.cached_from_height.lock().await;
+        match *cached {
+            Some((time, height)) if time.elapsed() < FROM_HEIGHT_CACHE_DURATION => Ok(height),
+            _ => Ok(cached.insert((Instant::now(), self.client.get_next_height(&self.address()).await?)).1),
+        }
+    }
+
+    fn get_payments_directory(&self) -> PathBuf {
+        let network_directory =
+            self.state_directory.join(PAYMENTS_DIRECTORY).join(self.client.network_id().to_string());
+        network_directory.join(self.address().to_string())
+    }
+
+    /// Returns the directory of the files of `transfer`, and the start of their names.
+    fn locate_files(&self, transfer: &Transfer) -> (PathBuf, String) {
+        (self.get_payments_directory(), format!("{}-", Action::Transfer(transfer.clone()).compute_content_hash()))
+    }
+
+    async fn create_file(&self, path: PathBuf, content: String) -> Result<LockedFile, Error> {
+        let result = tokio::task::spawn_blocking(move || LockedFile::create(path, &content)).await;
+        result.map_err(io::Error::other).flatten().map_err(|cause| self.convert_error(cause))
+    }
+
+    fn convert_error(&self, cause: io::Error) -> Error {
+        Error::StateDirectory { directory: self.state_directory.clone(), cause }
+    }
+}
+
+/// Returns whether `sender` has an abandoned transfer on any network. Needs no node.
+pub fn has_abandoned_transfer(state_directory: &Path, sender: &PublicKey) -> bool {
+    let transactions = list_stored_transactions(state_directory, sender).unwrap_or_default();
+    let networks = list_paths(&state_directory.join(PAYMENTS_DIRECTORY), "", "").unwrap_or_default();
+    let payment_paths =
+        networks.iter().flat_map(|path| list_paths(&path.join(sender.to_string()), "", ".json")).flatten();
+    let mut paths = transactions.into_iter().map(|(path, _)| path).chain(payment_paths);
+    paths.any(|path| !matches!(LockedFile::open_abandoned(path, false), Ok(None)))
+}
