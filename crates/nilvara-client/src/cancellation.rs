@@ -113,7 +113,8 @@ impl Wallet {
         let (client, key) = (&self.client, &self.signer.key);
         let body = client.build_cancellation(self.address(), id)?;
         let is_retired_lane = RETIRED_LANES.contains(&body.lane);
-        if !client.get_transaction(id).await?.status.is_outcome() {
+        let status = client.get_transaction(id).await?;
+        if !status.status.is_outcome() && status.conflicting_id.is_none() {
             if is_retired_lane {
                 return Err(CancellationError::PaymentMayContinue(*id).into());
             }

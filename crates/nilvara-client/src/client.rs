@@ -122,7 +122,7 @@ impl Client {
     /// A directory that cannot be used has no effect.
     pub fn with_last_block_directory(self, state_directory: &Path) -> std::result::Result<Self, Error> {
         match LastFinalBlock::open(Some(
-            state_directory.join("final-blocks").join(format!("{}.json", self.network_id())),
+            state_directory.join("final-blocks-v1").join(format!("{}.json", self.network_id())),
         )) {
             Err(Error::Io(error)) if error.kind() != io::ErrorKind::Other => Ok(self),
             result => Ok(Self { last_block: result?.into(), ..self }),

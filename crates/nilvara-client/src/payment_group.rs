@@ -277,7 +277,7 @@ impl Group {
             && is_close == entry.is_closing
         {
             let is_held = status.transaction_id == Some(*self.attempts[index].transaction.id());
-            return if is_held && !self.options.skips_outcome { Step::Wait } else { Step::Resend(index) };
+            return if is_held { Step::Wait } else { Step::Resend(index) };
         }
         match self.options.max_checked_height.filter(|&height| !is_close && height < list.checked_height) {
             Some(height) if !is_valid_from(height) => Step::Fail(PaymentFailure::OutdatedCheck(height)),

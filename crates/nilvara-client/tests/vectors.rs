@@ -1,6 +1,6 @@
 //! The test vectors that the Python SDK also checks, which keep the two byte-compatible.
 
-use nilvara_client::{Offer, Receipt, TrustAnchor, VersionedFile, api::Encoded, types::*};
+use nilvara_client::{Offer, PlainOffer, Receipt, TrustAnchor, VersionedFile, api::Encoded, types::*};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -18,6 +18,29 @@ struct Vectors {
     acceptance: Encoded<Transaction>,
     checkpoint: Value,
     receipts: Vec<Value>,
+    fee_payer_seed: Hash,
+    payment_ids: Vec<PaymentIdVector>,
+    invalid_idempotency_keys: Vec<String>,
+    batches: Vec<BatchVector>,
+    offer_v2: Value,
+    offer_v2_acceptance: Encoded<Transaction>,
+}
+
+#[derive(Deserialize)]
+struct PaymentIdVector {
+    key: String,
+    id: PaymentId,
+}
+
+#[derive(Deserialize)]
+struct BatchVector {
+    name: String,
+    body: Encoded<Batch>,
+    id: TransactionId,
+    content_hashes: Vec<ContentHash>,
+    sender_message: Hash,
+    fee_payer_message: Option<Hash>,
+    encoding: Encoded<Transaction>,
 }
 
 #[derive(Deserialize)]
@@ -94,10 +117,44 @@ fn signature_rules_match() {
 #[test]
 fn offer_and_receipts_match() {
     let Vectors { genesis, network_id, seed, offer, acceptance, checkpoint, receipts, .. } = read_vectors();
-    let body = parse_file::<Offer>(&offer).verify(&genesis).unwrap();
+    let body = parse_file::<PlainOffer>(&offer).verify(&genesis).unwrap();
     assert_eq!(body.sign(&network_id, &SecretKey::from_seed(seed.0)).unwrap(), acceptance.0);
     for receipt in receipts.iter().map(parse_file::<Receipt>) {
         assert_eq!(receipt.verify(&parse_file(&checkpoint)), Ok(receipt.summary.clone()));
         assert_eq!(receipt.verify(&TrustAnchor::from_genesis(genesis.clone())).is_ok(), receipt.first_epoch == 0);
     }
+}
+
+#[test]
+fn payment_ids_and_batches_match() {
+    let Vectors { genesis, network_id, seed, fee_payer_seed, payment_ids, invalid_idempotency_keys, batches, .. } =
+        read_vectors();
+    assert!(payment_ids.iter().all(|vector| PaymentId::from_idempotency_key(&vector.key).unwrap() == vector.id));
+    assert!(invalid_idempotency_keys.iter().all(|key| PaymentId::from_idempotency_key(key).is_err()));
+    for BatchVector { name, body: Encoded(batch), id, content_hashes, sender_message, fee_payer_message, encoding } in
+        batches
+    {
+        assert_eq!(batch.compute_id(), id, "{name}");
+        assert!(
+            batch.payments.iter().map(|payment| payment.action.compute_content_hash()).eq(content_hashes),
+            "{name}"
+        );
+        assert_eq!(Role::Sender.compute_signing_hash(&network_id, &id), sender_message, "{name}");
+        let mut signed = SignedBatch::from(batch.clone());
+        signed.add_signature(&network_id, Role::Sender, &SecretKey::from_seed(seed.0));
+        if batch.fee_payer.is_some() {
+            let role = if batch.find_trade().is_some() { Role::Taker } else { Role::FeePayer };
+            assert_eq!(Some(role.compute_signing_hash(&network_id, &id)), fee_payer_message, "{name}");
+            signed.add_signature(&network_id, role, &SecretKey::from_seed(fee_payer_seed.0));
+        }
+        assert_eq!(batch.fee, genesis.operation_fee * batch.count_fee_units(signed.count_signatures()), "{name}");
+        assert_eq!(Transaction::from_batch(signed).unwrap(), encoding.0, "{name}");
+    }
+}
+
+#[test]
+fn offer_of_version_2_matches() {
+    let Vectors { genesis, network_id, offer_v2, offer_v2_acceptance: Encoded(acceptance), .. } = read_vectors();
+    assert_eq!(acceptance.as_batch(), Some(&parse_file::<Offer>(&offer_v2).verify(&genesis).unwrap()));
+    assert!(verify_transactions(&network_id, &[acceptance]));
 }

@@ -1,28 +1,35 @@
 use std::time::Duration;
 
 use nilvara_client::{
-    Client, Error, Offer, OfferError, OfferRequest, VersionedFile,
-    api::Encoded,
-    types::{Amount, Operation, Transaction, TransactionBody, TransactionFormatError},
+    Client, Draft, Error, Offer, OfferError, OfferRequest, VersionedFile, WaitOptions, Wallet,
+    api::{Encoded, PaymentState},
+    types::{Action, Amount, ApprovalList, Batch, PAYMENT_WINDOW_HEIGHTS, PaymentId, Role},
 };
 use nilvara_http::test_node::*;
 
-use crate::{WAIT, create_client, get_balance_change, receipt::list_alterations};
+use crate::{
+    WAIT, create_client, create_payment, create_wallet, get_balance_change, receipt::list_alterations, start_node,
+};
 
-/// Account 0 offers 100 minor units of USD to account 1, for `height_count` heights.
-async fn sign_offer(client: &Client, taker_amount: Amount, height_count: u64) -> Offer {
-    let request = OfferRequest {
-        taker: derive_address(1),
-        maker_pays: (USD.into(), 100),
-        taker_pays: (EUR.into(), taker_amount),
-        reference: "deal 7".into(),
-        validity: Duration::from_millis(client.genesis().parameters.block_interval_ms * height_count),
-    };
-    client.sign_offer(&derive_account_key(0), request).await.unwrap()
+const SHORT_VALIDITY: Duration = Duration::from_secs(100);
+const LONG_VALIDITY: Duration = Duration::from_secs(3_600);
+
+/// Account 0 offers 100 minor units of USD to account 1.
+fn create_request(taker_amount: Amount, validity: Duration) -> OfferRequest {
+    let (maker_pays, taker_pays) = ((USD.into(), 100), (EUR.into(), taker_amount));
+    OfferRequest { taker: derive_address(1), maker_pays, taker_pays, reference: "deal 7".into(), validity }
 }
 
-async fn settle_transaction(node: &TestNode, client: &Client, transaction: Transaction) -> String {
-    node.finalize_until(client.settle_transactions(&[transaction], WAIT, |_| {})).await.unwrap()[0].describe_state()
+async fn sign_offer(node: &TestNode, key: Option<&str>, request: OfferRequest) -> Result<Offer, Error> {
+    let id = key.map(|key| PaymentId::from_idempotency_key(key).unwrap());
+    node.finalize_until(create_wallet(&[node]).sign_offer(id, request, WAIT)).await
+}
+
+async fn accept_offer(node: &TestNode, offer: &Offer) -> String {
+    let client = create_client(&[node]);
+    let transaction = client.sign_acceptance(&derive_account_key(1), offer).await.unwrap();
+    assert_eq!(*transaction.id(), offer.verify(node.genesis()).unwrap().compute_id());
+    node.finalize_until(client.settle_transaction(&transaction, WAIT)).await.unwrap().describe_state()
 }
 
 /// Returns the changes of the maker's USD and EUR, and then of the taker's.
@@ -31,49 +38,74 @@ async fn list_balance_changes(client: &Client) -> Vec<i64> {
     futures::future::join_all(balances.map(|(index, code)| get_balance_change(client, index, code))).await
 }
 
+/// Signs `offer` again after `change`, as a dishonest maker could.
+fn forge_offer(node: &TestNode, offer: Offer, change: impl FnOnce(Batch) -> Batch) -> Offer {
+    let (batch, mut approvals) = (change(offer.verify(node.genesis()).unwrap()), ApprovalList::default());
+    approvals.add_signature(
+        &derive_account_key(0),
+        &Role::Sender.compute_signing_hash(&offer.network_id, &batch.compute_id()),
+    );
+    Offer { fee: batch.fee, checked_height: batch.checked_height, maker_approvals: Encoded(approvals), ..offer }
+}
+
 #[tokio::test]
-async fn both_legs_settle_exactly_once() {
-    let (node, taker_key) = (TestNode::start(), derive_account_key(1));
-    let client = create_client(&[&node]);
-    let offer = Offer::from_json(sign_offer(&client, 92, 100_000).await.to_json().as_bytes()).unwrap();
-    let body = offer.verify(node.genesis()).unwrap();
-    for variant in
-        [TransactionBody { fee: 11, ..body.clone() }, TransactionBody { expiry_height: u64::MAX, ..body.clone() }]
-    {
-        let variant = variant.sign(client.network_id(), &taker_key).unwrap();
-        let error = client.submit_transactions(&[variant], WAIT.timeout).await.unwrap_err();
-        assert!(error.to_string().contains("an exchange must have"), "{error}");
-    }
+async fn both_legs_settle_exactly_once_even_after_the_window() {
+    let node = start_node();
+    let offer = sign_offer(&node, None, create_request(92, LONG_VALIDITY)).await.unwrap();
+    let offer = Offer::from_json(offer.to_json().as_bytes()).unwrap();
+    (0..=PAYMENT_WINDOW_HEIGHTS).for_each(|_| drop(node.finalize_mempool()));
     for _ in 0..2 {
-        let transaction = client.sign_acceptance(&taker_key, &offer).await.unwrap();
-        assert_eq!(transaction.id(), &body.compute_id());
-        assert_eq!(settle_transaction(&node, &client, transaction).await, "final");
+        assert_eq!(accept_offer(&node, &offer).await, "final");
+        node.advance_ledger_time(LONG_VALIDITY);
+        node.finalize_mempool();
     }
-    let other_sequence = TransactionBody { sequence: 1, ..body }.sign(client.network_id(), &taker_key);
-    assert_eq!(other_sequence, Err(TransactionFormatError::ExchangeSlotMismatch));
+    assert_eq!(list_balance_changes(&create_client(&[&node])).await, [-100, 92, 100, -92]);
+}
+
+#[tokio::test]
+async fn offers_with_one_key_settle_once_in_total() {
+    let node = start_node();
+    let sign_deal = async || sign_offer(&node, Some("deal-7"), create_request(92, SHORT_VALIDITY)).await;
+    let (first, second) = (sign_deal().await.unwrap(), sign_deal().await.unwrap());
+    assert_eq!(accept_offer(&node, &second).await, "final");
+    assert_eq!(accept_offer(&node, &first).await, "rejected (duplicate)");
+    assert!(matches!(sign_deal().await, Err(Error::ClosedPayment(_, PaymentState::Final))));
+    let client = create_client(&[&node]);
+    assert!(!client.withdraw_offer(&derive_account_key(0), &first, WAIT).await.unwrap().is_cancelled);
     assert_eq!(list_balance_changes(&client).await, [-100, 92, 100, -92]);
 }
 
 #[tokio::test]
-async fn neither_leg_settles_without_funds_or_after_expiry() {
-    let (node, taker_key) = (TestNode::start(), derive_account_key(1));
+async fn neither_leg_settles_without_funds_after_expiry_or_after_a_withdrawal() {
+    let node = start_node();
     let client = create_client(&[&node]);
-    let unfunded = client.sign_acceptance(&taker_key, &sign_offer(&client, OPENING_BALANCE + 1, 100_000).await).await;
-    assert_eq!(settle_transaction(&node, &client, unfunded.unwrap()).await, "rejected (insufficient_funds)");
+    let unfunded = sign_offer(&node, None, create_request(OPENING_BALANCE + 1, SHORT_VALIDITY)).await.unwrap();
+    assert_eq!(accept_offer(&node, &unfunded).await, "rejected (insufficient_funds)");
 
-    let offer = sign_offer(&client, 92, 1).await;
-    node.finalize_mempool();
-    assert!(matches!(client.sign_acceptance(&taker_key, &offer).await, Err(Error::Offer(OfferError::Expired { .. }))));
-    let late = offer.verify(node.genesis()).unwrap().sign(client.network_id(), &taker_key).unwrap();
-    assert_eq!(settle_transaction(&node, &client, late).await, "rejected (expired)");
+    let withdrawn = sign_offer(&node, None, create_request(92, SHORT_VALIDITY)).await.unwrap();
+    for _ in 0..2 {
+        assert!(
+            node.finalize_until(client.withdraw_offer(&derive_account_key(0), &withdrawn, WAIT))
+                .await
+                .unwrap()
+                .is_cancelled
+        );
+    }
+    assert_eq!(accept_offer(&node, &withdrawn).await, "cancelled");
+
+    let late = sign_offer(&node, None, create_request(92, SHORT_VALIDITY)).await.unwrap();
+    node.advance_ledger_time(SHORT_VALIDITY);
+    for _ in ["included", "repeated"] {
+        assert_eq!(accept_offer(&node, &late).await, "expired (expired)");
+    }
     assert_eq!(list_balance_changes(&client).await, [0; 4]);
 }
 
 #[tokio::test]
-async fn altered_or_misdirected_offers_are_refused() {
-    let node = TestNode::start();
-    let client = create_client(&[&node]);
-    let offer = sign_offer(&client, 92, 100).await;
+async fn altered_misdirected_or_dishonest_offers_are_refused() {
+    let node = start_node();
+    let client = create_client(&[&node]).with_failover_timeout(Duration::from_millis(300));
+    let offer = sign_offer(&node, None, create_request(92, SHORT_VALIDITY)).await.unwrap();
     for altered in list_alterations(&serde_json::to_value(&offer).unwrap()) {
         let result = Offer::from_json(altered.to_string().as_bytes());
         assert!(!result.is_ok_and(|offer| offer.verify(node.genesis()).is_ok()), "{altered}");
@@ -81,30 +113,57 @@ async fn altered_or_misdirected_offers_are_refused() {
     let result = client.sign_acceptance(&derive_account_key(2), &offer).await;
     assert!(matches!(result, Err(Error::Offer(OfferError::WrongTaker(_)))));
 
-    let Operation::Exchange(mut exchange) = offer.verify(node.genesis()).unwrap().operations.remove(0) else {
-        panic!()
+    let sign_forgery = async |change: &dyn Fn(Batch) -> Batch| {
+        client.sign_acceptance(&derive_account_key(1), &forge_offer(&node, offer.clone(), change)).await.unwrap_err()
     };
-    exchange.terms.taker_lane = 0;
-    let maker_signature =
-        Encoded(derive_account_key(0).sign(&exchange.terms.compute_signing_hash(client.network_id())));
-    let result = Offer { taker_lane: 0, maker_signature, ..offer }.verify(node.genesis());
-    assert!(matches!(result, Err(Error::Offer(OfferError::PaymentLane(0)))));
+    assert!(matches!(
+        sign_forgery(&|batch| Batch { fee: OPENING_BALANCE, ..batch }).await,
+        Error::Offer(OfferError::Fee { .. })
+    ));
+    assert!(
+        sign_forgery(&|batch| Batch { checked_height: 1_000, ..batch }).await.to_string().contains("is below 1000")
+    );
+    assert_eq!(accept_offer(&node, &offer).await, "final");
+    let checked_height = node.finalize_mempool().block.height();
+    assert!(matches!(sign_forgery(&|batch| Batch { checked_height, ..batch }).await, Error::ClosedPayment(..)));
 }
 
 #[tokio::test]
-async fn acceptance_is_unresolved_while_an_earlier_one_may_settle() {
-    let (node, taker_key) = (TestNode::start(), derive_account_key(1));
+async fn acceptance_is_unresolved_until_its_deadline_is_final() {
+    let node = start_node();
     let client = create_client(&[&node]);
-    let offer = sign_offer(&client, 92, 1).await;
-    let assert_unresolved = async |expected_text| {
-        let error = client.sign_acceptance(&taker_key, &offer).await.unwrap_err();
-        assert!(
-            matches!(error, Error::UnresolvedAcceptance { .. }) && error.to_string().contains(expected_text),
-            "{error}"
-        );
+    let offer = sign_offer(&node, None, create_request(92, SHORT_VALIDITY)).await.unwrap();
+    let transaction = client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap();
+    node.set_submit_hook(|_| Some(Ok(())));
+    node.advance_ledger_time(SHORT_VALIDITY);
+    let options = WaitOptions { timeout: Duration::from_secs(1), ..WAIT };
+    assert!(client.settle_transaction(&transaction, options).await.unwrap_err().is_unresolved(true));
+    node.finalize_mempool();
+    assert_eq!(client.settle_transaction(&transaction, WAIT).await.unwrap().status, PaymentState::Expired);
+}
+
+#[tokio::test]
+async fn drafts_and_calls_with_one_key_pay_once_and_any_account_can_retain_a_draft() {
+    let (node, payment) = (start_node(), create_payment("a", 5));
+    let client = create_client(&[&node]);
+    let prepare_draft = async |action: Action| {
+        let draft = client.prepare_payment(derive_address(0), Some(payment.id), action, Some(LONG_VALIDITY)).await?;
+        let mut draft = Draft::from_json(draft.to_json().as_bytes()).unwrap();
+        draft.add_signature(&derive_account_key(0)).map(|()| draft)
     };
-    node.update_consensus(|status| status.tip_height = offer.expiry_height);
-    assert_unresolved("not final yet").await;
-    node.stop_server();
-    assert_unresolved("no valid response").await;
+    let drafts =
+        [prepare_draft(payment.action.clone()).await.unwrap(), prepare_draft(payment.action.clone()).await.unwrap()];
+    let other = prepare_draft(create_payment("a", 7).action).await.unwrap();
+    let payer = Wallet::new(client.clone(), derive_account_key(2));
+    node.finalize_until(payer.retain_draft(&drafts[0], LONG_VALIDITY, WAIT)).await.unwrap();
+    (0..=PAYMENT_WINDOW_HEIGHTS).for_each(|_| drop(node.finalize_mempool()));
+    for draft in &drafts {
+        let outcome =
+            node.finalize_until(client.settle_transaction(&draft.to_transaction().unwrap(), WAIT)).await.unwrap();
+        assert_eq!((outcome.status, outcome.id), (PaymentState::Final, drafts[0].body().compute_id()));
+    }
+    assert!(!client.settle_transaction(&other.to_transaction().unwrap(), WAIT).await.unwrap_err().is_unresolved(true));
+    assert!(create_wallet(&[&node]).send_payment(payment.clone(), WAIT.into()).await.unwrap().is_repeated);
+    assert!(matches!(prepare_draft(payment.action.clone()).await, Err(Error::ClosedPayment(..))));
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
 }

@@ -94,3 +94,18 @@ async fn latest_cursor_needs_a_node_whose_finality_advances() {
     assert!(client.get_latest_cursor().await.unwrap_err().is_retryable());
     assert_eq!(create_client(&[&partitioned, &current]).get_latest_cursor().await.unwrap().height, 2);
 }
+
+#[tokio::test]
+async fn batch_yields_only_its_settled_transfers() {
+    let node = crate::start_node();
+    let mut follower = create_client(&[&node]).follow_events(&[derive_address(1)], Cursor::from_height(1));
+    for payments in [&[("a", 1)][..], &[("b", u64::MAX / 2)], &[("a", 1), ("c", u64::MAX / 2), ("d", 4)]] {
+        let payments = payments.iter().map(|&(key, amount)| crate::create_payment(key, amount)).collect();
+        node.finalize_transactions(&[node.sign_batch(0, 1, payments)]);
+    }
+    for (key, amount) in [("a", 1), ("d", 4)] {
+        let transfers = follower.receive_payment().await.unwrap().transfers;
+        let actual = Vec::from_iter(transfers.iter().map(|transfer| (transfer.payment_id, transfer.amount)));
+        assert_eq!(actual, [(Some(crate::create_payment(key, amount).id), amount)]);
+    }
+}

@@ -4,25 +4,65 @@ mod cancellation;
 mod exchange;
 mod follower;
 mod history;
-mod idempotency;
-mod journal_interleavings;
-mod known_issues;
 mod last_final_block;
+mod payments;
 mod policy_changes;
 mod proxy;
 mod receipt;
-mod repetitions;
-mod successor;
+mod stored_transfers;
+mod transport;
 mod wallet;
 mod wrong_answers;
 
 use std::{ops::Deref, time::Duration};
 
 use nilvara_client::{Client, WaitOptions, Wallet};
-use nilvara_http::test_node::{OPENING_BALANCE, TestNode, derive_account_key, derive_address};
+use nilvara_http::test_node::{
+    EPOCH_LENGTH, OPENING_BALANCE, TestNode, create_transfer, derive_account_key, derive_address,
+};
+use nilvara_types::{Action, Payment, PaymentId, Transaction};
 use tempfile::TempDir;
+use tokio::sync::mpsc;
 
 const WAIT: WaitOptions = WaitOptions { timeout: Duration::from_secs(120), max_risk: None };
+
+const SHORT_WAIT: WaitOptions = WaitOptions { timeout: Duration::from_millis(300), max_risk: None };
+
+/// A node answers look-ups only once a block is final. That block is the same on all nodes.
+fn start_node() -> TestNode {
+    let node = TestNode::start();
+    node.finalize_mempool();
+    node
+}
+
+/// Finalizes the first epoch of `archive`, and returns a node that has joined at its end.
+fn create_pruned_node(archive: &TestNode) -> TestNode {
+    while archive.finalize_mempool().block.height() < EPOCH_LENGTH {}
+    let node = TestNode::start();
+    node.install_snapshot(archive);
+    node
+}
+
+/// Unless `is_admitted`, the node accepts each transaction and loses it.
+fn record_submissions(node: &TestNode, is_admitted: bool) -> mpsc::UnboundedReceiver<Transaction> {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    node.set_submit_hook(move |transaction| {
+        let _ = sender.send(transaction.clone());
+        (!is_admitted).then_some(Ok(()))
+    });
+    receiver
+}
+
+/// Pays account 1.
+fn create_payment(key: &str, amount: u64) -> Payment {
+    let id = PaymentId::from_idempotency_key(key).unwrap();
+    Payment { id, deadline_ms: None, action: Action::Transfer(create_transfer(1, amount)) }
+}
+
+/// Returns a wallet of account 0, for calls that write no file.
+fn create_wallet(nodes: &[&TestNode]) -> Wallet {
+    Wallet::new(create_client(nodes), derive_account_key(0))
+}
 
 fn create_client(nodes: &[&TestNode]) -> Client {
     Client::new(nodes.iter().map(|node| node.url()), nodes.last().unwrap().genesis().clone()).unwrap()
@@ -33,7 +73,7 @@ async fn get_balance_change(client: &Client, account_index: u64, code: &str) -> 
     account.balances[code] as i64 - OPENING_BALANCE as i64
 }
 
-/// A wallet with a journal of its own.
+/// A wallet with a state directory of its own.
 struct TestWallet {
     wallet: Wallet,
     state_directory: TempDir,

@@ -15,11 +15,13 @@ pub enum ProxyMode {
     Forward(String),
     /// Holds the HTTP status and the body of every response.
     Respond(u16, String),
-    Stall,
+    /// Holds a JSON body, which follows 2.5 s of whitespace.
+    RespondSlowly(String),
 }
 
 pub struct Proxy {
     pub client: Client,
+    pub url: String,
     mode: watch::Sender<ProxyMode>,
     _listener_task: JoinSet<()>,
 }
@@ -27,14 +29,15 @@ pub struct Proxy {
 impl Proxy {
     pub async fn start(node: &TestNode) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = Client::new([format!("http://{}", listener.local_addr().unwrap())], node.genesis().clone());
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let client = Client::new([&url], node.genesis().clone());
         let (mode, receiver) = watch::channel(ProxyMode::Forward(node.url()));
         let accept_connections = async move {
             while let Ok((stream, _)) = listener.accept().await {
                 tokio::spawn(serve_connection(stream, receiver.clone()));
             }
         };
-        Self { client: client.unwrap(), mode, _listener_task: JoinSet::from_iter([accept_connections]) }
+        Self { client: client.unwrap(), url, mode, _listener_task: JoinSet::from_iter([accept_connections]) }
     }
 
     /// Also closes all connections.
@@ -57,7 +60,18 @@ async fn serve_connection(mut stream: TcpStream, mut receiver: watch::Receiver<P
                 stream.write_all((head + &body).as_bytes()).await?;
                 stream.read_to_end(&mut Vec::new()).await.map(drop)
             }
-            ProxyMode::Stall => std::future::pending().await,
+            ProxyMode::RespondSlowly(body) => {
+                let mut request = Vec::new();
+                while !request.ends_with(b"\r\n\r\n") {
+                    request.push(stream.read_u8().await?);
+                }
+                stream.write_all(b"HTTP/1.1 200 \r\nconnection: close\r\n\r\n").await?;
+                for _ in 0..50 {
+                    stream.write_all(&[b' '; 2_048]).await?;
+                    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+                }
+                stream.write_all(body.as_bytes()).await
+            }
         }
     };
     tokio::select! {

@@ -390,3 +390,29 @@ async fn a_table_states_its_thresholds() {
         assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected, "{epochs:?}");
     }
 }
+
+#[tokio::test]
+async fn receipt_of_a_batch_proves_only_a_settled_payment() {
+    let node = crate::start_node();
+    let (client, anchor) = (create_client(&[&node]), TrustAnchor::from_genesis(node.genesis().clone()));
+    let payments = [("skipped", 1), ("rejected", u64::MAX / 2), ("settled", 3)]
+        .map(|(key, amount)| crate::create_payment(key, amount));
+    node.finalize_transactions(&[node.sign_batch(0, 1, payments[..1].to_vec())]);
+    let transaction = node.sign_batch(0, 1, payments.to_vec());
+    node.finalize_transactions(std::slice::from_ref(&transaction));
+    let receipt = client.get_payment_receipt(transaction.id(), Some(payments[2].id), &anchor).await.unwrap();
+    assert_eq!(Vec::from_iter(receipt.verify(&anchor).unwrap().transfers.iter().map(|transfer| transfer.amount)), [3]);
+    let result = client.get_receipt(transaction.id(), &anchor).await;
+    assert!(matches!(result, Err(Error::Receipt(ReceiptError::SeveralPayments))));
+    let legs = nilvara_client::api::list_legs(&transaction);
+    for (leg, reason) in legs.zip([Reason::Duplicate, Reason::InsufficientFunds]) {
+        let result = client.get_payment_receipt(transaction.id(), leg.payment_id, &anchor).await;
+        assert!(matches!(result, Err(Error::Receipt(ReceiptError::Rejected(actual))) if actual == reason));
+        let view = leg.to_view(node.genesis()).unwrap();
+        for transfers in [vec![view.clone()], vec![receipt.summary.transfers[0].clone(), view], Vec::new()] {
+            let mut forged = receipt.clone();
+            forged.summary.transfers = transfers;
+            assert!(forged.verify(&anchor).is_err());
+        }
+    }
+}

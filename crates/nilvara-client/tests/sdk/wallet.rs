@@ -1,14 +1,28 @@
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use nilvara_client::{
     Client, Error, SettlementFailure, SettlementProgress, WaitOptions, Wallet,
-    api::{ErrorCode, Reason, Status},
+    api::{ErrorCode, Reason, Status, TransactionStatus},
     types::Transfer,
 };
 use nilvara_http::{SubmitError, test_node::*};
 
 use crate::{TestWallet, WAIT, create_client, get_balance_change, open_wallet};
+
+async fn send_plain_transfer(
+    wallet: &Wallet,
+    transfer: Transfer,
+    options: WaitOptions,
+) -> Result<TransactionStatus, Error> {
+    Ok(wallet.settle_transactions(&wallet.sign_transfers(&[transfer], 1).await?, options, |_| {}).await?.remove(0))
+}
+
+#[tokio::test]
+async fn plain_transfer_with_a_reference_has_no_guard() {
+    let node = TestNode::start();
+    let transactions = crate::create_wallet(&[&node]).sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap();
+    assert_eq!(transactions[0].as_plain().unwrap().body.operations.len(), 1);
+}
 
 #[tokio::test]
 async fn lost_transaction_of_a_burst_is_resent() {
@@ -22,8 +36,9 @@ async fn lost_transaction_of_a_burst_is_resent() {
     });
     let client = create_client(&[&node]);
     let wallet = open_wallet(&client).await;
-    let payments = (1..=20).map(|amount| wallet.send_transfer(create_transfer(1, amount), WAIT));
-    let outcomes = node.finalize_until(try_join_all(payments)).await.unwrap();
+    let transactions =
+        wallet.sign_transfers(&Vec::from_iter((1..=20).map(|amount| create_transfer(1, amount))), 1).await.unwrap();
+    let outcomes = node.finalize_until(wallet.settle_transactions(&transactions, WAIT, |_| {})).await.unwrap();
     assert!(outcomes.iter().all(|outcome| outcome.status == Status::Final), "{outcomes:?}");
     assert_eq!(get_balance_change(&client, 1, "USD").await, 210);
 }
@@ -42,7 +57,7 @@ async fn gap_left_by_a_crash_is_filled_and_its_transaction_cancelled() {
 
     let wallet = open_wallet(&client).await;
     let transfer = Transfer { reference: String::new(), ..create_transfer(1, 8) };
-    let outcome = node.finalize_until(wallet.send_transfer(transfer, WAIT)).await.unwrap();
+    let outcome = node.finalize_until(send_plain_transfer(&wallet, transfer, WAIT)).await.unwrap();
     assert_eq!((outcome.status, outcome.id.sequence), (Status::Final, 3));
     let outcomes = wallet.settle_transactions(&[lost], WAIT, |_| {}).await.unwrap();
     assert_eq!(outcomes[0].reason, Some(Reason::Conflict));
@@ -61,7 +76,7 @@ async fn settlement_passes_over_dead_foreign_overloaded_and_isolated_nodes() {
         .with_failover_timeout(Duration::from_secs(1));
 
     let wallet = open_wallet(&client).await;
-    let outcome = healthy.finalize_until(wallet.send_transfer(create_transfer(1, 5), WAIT)).await.unwrap();
+    let outcome = healthy.finalize_until(send_plain_transfer(&wallet, create_transfer(1, 5), WAIT)).await.unwrap();
     assert_eq!((outcome.status, outcome.id.sequence), (Status::Final, 0));
     assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
     assert_eq!(isolated.finalize_mempool().payload[0].id(), &outcome.id);
@@ -92,7 +107,7 @@ async fn a_lost_transfer_can_be_resent_from_its_timeout_error() {
     let wallet = open_wallet(&client).await;
     node.set_submit_hook(|_| Some(Ok(())));
     let options = WaitOptions { timeout: Duration::from_millis(300), ..WAIT };
-    let result = wallet.send_transfer(create_transfer(1, 5), options).await;
+    let result = send_plain_transfer(&wallet, create_transfer(1, 5), options).await;
     let Err(nilvara_client::Error::Settlement(error)) = result else { panic!("expected a timeout: {result:?}") };
 
     node.set_submit_hook(|_| None);
@@ -125,7 +140,9 @@ async fn invalid_input_fails_without_using_a_sequence_number() {
     assert_eq!(wallet.sign_transfers(&[create_transfer(1, 1)], 1).await.unwrap()[0].id().sequence, 0);
 
     let unfunded = TestWallet::open(&client, 9, tempfile::tempdir().unwrap()).await;
-    let Err(Error::Settlement(error)) = unfunded.send_transfer(create_transfer(1, 1), WAIT).await else { panic!() };
+    let Err(Error::Settlement(error)) = send_plain_transfer(&unfunded, create_transfer(1, 1), WAIT).await else {
+        panic!()
+    };
     assert!(matches!(error.cause, SettlementFailure::Refused(refusal) if refusal.code == ErrorCode::UnfundedFee));
 
     client.submit_transactions(&[node.sign_transfer(2, 1 << 20, create_transfer(1, 1))], WAIT.timeout).await.unwrap();

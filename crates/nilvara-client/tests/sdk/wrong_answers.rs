@@ -14,7 +14,7 @@ use crate::{
 
 #[tokio::test]
 async fn unspendable_and_unprotected_recipients_are_refused() {
-    let node = TestNode::start();
+    let node = crate::start_node();
     let client = create_client(&[&node]);
     let wallet = open_wallet(&client).await;
     for recipient in [PublicKey([0; 32]), PublicKey([2; 32])] {

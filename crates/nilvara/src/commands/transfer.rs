@@ -197,7 +197,7 @@ impl Run {
             }
             Ok(outcome) => {
                 if outcome.is_repeated {
-                    eprintln!("An earlier run has decided this payment. This run made no new payment.");
+                    eprintln!("An earlier run has sent this payment. This run made no new payment.");
                 }
                 check_payment(&outcome)
             }
