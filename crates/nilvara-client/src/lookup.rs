@@ -14,7 +14,7 @@ const CONCURRENT_REQUEST_COUNT: usize = 4;
 type Result<T> = std::result::Result<T, RequestError>;
 
 impl Client {
-    /// Returns the state of any number of `ids`, none of them `unknown`. Each holds at `checked_height` or later.
+    /// Returns the state of one or more `ids`, none of them `unknown`. Each holds at `checked_height` or later.
     ///
     /// Prefers a node whose finality advances. If no node has a complete index within the failover timeout, fails with
     /// [`RequestError::IncompleteIndex`].
@@ -45,7 +45,7 @@ impl Client {
         Ok(merged.expect("there is at least one request"))
     }
 
-    /// Returns the settled and pending transfers of `sender` for any number of `queries`. Fails over like
+    /// Returns the settled and pending transfers of `sender` for one or more `queries`. Fails over like
     /// [`Self::look_up_payments`].
     pub async fn look_up_references(
         &self,
@@ -94,7 +94,7 @@ impl Client {
     }
 }
 
-/// Returns at least one chunk, so that an empty look-up yields a height.
+/// Returns at least one chunk, so that a node refuses an empty look-up.
 fn split_request<T: Clone>(items: &[T]) -> Vec<Vec<T>> {
     if items.is_empty() { vec![Vec::new()] } else { items.chunks(MAX_BATCH_LENGTH).map(<[T]>::to_vec).collect() }
 }

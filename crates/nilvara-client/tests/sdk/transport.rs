@@ -7,12 +7,18 @@ use nilvara_http::test_node::*;
 
 use crate::proxy::{Proxy, ProxyMode};
 
+/// Lets the connection pool notice what a change of the proxy's mode has closed.
+async fn wait_for_closed_connections() {
+    tokio::time::sleep(Duration::from_millis(100)).await;
+}
+
 #[tokio::test]
 async fn overload_of_a_proxy_is_retried() {
     let (node, address) = (TestNode::start(), derive_address(0));
     let proxy = Proxy::start(&node).await;
     for status in [429, 503] {
         proxy.set_mode(ProxyMode::Respond(status, "<html>".into()));
+        wait_for_closed_connections().await;
         let recover = async {
             tokio::time::sleep(Duration::from_millis(500)).await;
             proxy.set_mode(ProxyMode::Forward(node.url()));
@@ -36,6 +42,7 @@ async fn response_that_makes_progress_has_no_timeout_and_no_second_request() {
             .unwrap();
     let status = client.get_status().await.unwrap();
     proxy.set_mode(ProxyMode::RespondSlowly(serde_json::to_string(&status).unwrap()));
+    wait_for_closed_connections().await;
     let get_status = async |node: NodeClient| node.with_request_timeout(Duration::from_secs(1)).get_status().await;
     assert_eq!(client.call_any_node(get_status).await.unwrap().final_hash, status.final_hash);
     listener.set_nonblocking(true).unwrap();
