@@ -188,7 +188,7 @@ async fn check_two_of_three(fixture: &Fixture<'_>) {
     fixture.run_online("draft accept joint-offer.json --output acceptance.json").await.parse_json(0);
     fixture.run_offline("draft sign acceptance.json --key 7.key").await.parse_json(0);
     fixture.run_online("draft submit acceptance.json").await.parse_json(0);
-    assert_eq!(fixture.run_online("draft submit withdrawal.json").await.parse_json(1)["reason"], "offer_consumed");
+    assert_eq!(fixture.run_online("draft submit withdrawal.json").await.parse_json(1)["outcome"]["status"], "final");
     assert_eq!(fixture.get_account(6).await["balances"]["USD"], "7000");
 }
 

@@ -146,8 +146,9 @@ async fn check_sequence_gap_and_resends(fixture: &Fixture<'_>) {
         }
     };
     let restarted_wallet = fixture.open_wallet(5).await;
-    let send_transfer = async { restarted_wallet.send_transfer(transfers[0].clone(), options).await.unwrap() };
-    assert_eq!(tokio::join!(send_transfer, resend_until_final).0.status, Status::Final);
+    let transactions = restarted_wallet.sign_transfers(&transfers[..1], 1).await.unwrap();
+    let settlement = restarted_wallet.settle_transactions(&transactions, options, |_| {});
+    assert_eq!(tokio::join!(settlement, resend_until_final).0.unwrap()[0].status, Status::Final);
     assert_eq!(client.settle_transactions(&[lost], options, |_| {}).await.unwrap()[0].reason, Some(Reason::Conflict));
     assert_eq!(fixture.get_balance(recipient, "USD").await, 100);
 }
@@ -159,13 +160,13 @@ async fn check_timeout_and_resumption(fixture: &Fixture<'_>, devnet: &Devnet) ->
     (2..4).for_each(|index| devnet.pause_node(index).unwrap());
     let output = fixture.run_command(&format!("{arguments} --timeout 1s")).await;
     (2..4).for_each(|index| devnet.resume_node(index).unwrap());
-    let id = output.parse_json(3)["id"].as_str().unwrap().to_owned();
-    assert!(output.stderr.starts_with(&format!("Sending transaction {id}")));
+    let id = output.parse_json(3)["payment_id"].as_str().unwrap().to_owned();
+    assert!(output.stderr.starts_with(&format!("Sending payment {id}")));
 
-    let outcome = fixture.run_command(&arguments).await.parse_json(0);
-    assert_eq!([&outcome["id"], &outcome["status"]], [&id, "final"]);
+    let outcome = fixture.run_command(&format!("{arguments} --retry")).await.parse_json(0);
+    assert_eq!([&outcome["payment_id"], &outcome["status"]], [&id, "final"]);
     assert_eq!(fixture.get_balance(recipient, "USD").await, 500);
-    id
+    outcome["id"].as_str().unwrap().to_owned()
 }
 
 async fn check_receipt(fixture: &Fixture<'_>, id: &str) {
@@ -185,7 +186,10 @@ async fn check_receipt(fixture: &Fixture<'_>, id: &str) {
 async fn check_failover(fixture: &Fixture<'_>, devnet: &mut Devnet) {
     // A new client starts at node 0.
     let client = Client::connect(devnet.manifest().nodes.iter().map(|node| &node.api_url)).await.unwrap();
-    let wallet = Wallet::open(client.clone(), fixture.accounts.derive_key(7), 0).await.unwrap();
+    let wallet = Wallet::open(client.clone(), fixture.accounts.derive_key(7), 0)
+        .await
+        .unwrap()
+        .with_state_directory(fixture.directory);
     let recipient = create_recipient();
     let mut follower = client.follow_events(&[recipient], Cursor::from_height(1));
     assert!(tokio::time::timeout(Duration::from_millis(500), follower.receive_payment()).await.is_err());

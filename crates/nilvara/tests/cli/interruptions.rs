@@ -2,7 +2,6 @@
 
 use std::{fs, process::Stdio, time::Duration};
 
-use nilvara_api::TransactionStatus;
 use nilvara_client::{Client, WaitOptions};
 use nilvara_config::{read_key_file, write_key_file};
 use nilvara_http::test_node::{TestNode, derive_account_key, derive_address};
@@ -18,7 +17,7 @@ use crate::{
     process::build_command,
     retries::{
         create_key_directory, format_transfer_arguments, get_recipient_balance, run_on_node, run_with_blocks,
-        write_payment_file,
+        start_node,
     },
 };
 
@@ -46,8 +45,8 @@ fn lock_key_file(directory: &TempDir) -> fs::File {
 }
 
 #[tokio::test]
-async fn payment_whose_report_fails_stays_in_the_journal() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+async fn payment_whose_report_fails_stays_stored() {
+    let (directory, node, arguments) = (create_key_directory(), start_node(), format_transfer_arguments());
     run_on_node(&directory, &node, &format!("{arguments} --timeout 0s")).await.parse_json(3);
     let (mut child, lines) = start_transfer(&directory, &node, " --retry", "Sending").await;
     drop(lines);
@@ -60,14 +59,13 @@ async fn payment_whose_report_fails_stays_in_the_journal() {
 
 #[tokio::test]
 async fn lock_of_lane_0_blocks_only_that_lane_and_only_until_the_timeout() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
-    write_payment_file(&directory);
+    let (directory, node, arguments) = (create_key_directory(), start_node(), format_transfer_arguments());
     let _lock = lock_key_file(&directory);
     for (command, exit_code) in [
-        (format!("{arguments} --timeout 1s"), 1),
+        (format!("{arguments} --lane 0 --timeout 1s"), 1),
         (format!("{arguments} --lane 1"), 0),
         (format!("{arguments} --idempotency-key a"), 0),
-        ("pay rows.csv --key 0.key".into(), 0),
+        (arguments.clone(), 0),
     ] {
         let output = timeout(TEST_TIMEOUT, run_with_blocks(&directory, &node, &command)).await.expect(&command);
         assert_eq!(output.exit_code, exit_code, "{command}: {}", output.stderr);
@@ -75,62 +73,9 @@ async fn lock_of_lane_0_blocks_only_that_lane_and_only_until_the_timeout() {
 }
 
 #[tokio::test]
-async fn retry_finds_a_transfer_that_has_not_signed_yet_even_after_its_end() {
-    let (directory, node) = (create_key_directory(), TestNode::start());
-    let retry = format!("{} --retry", format_transfer_arguments().replace("0.key", "copy.key"));
-    write_key_file(&directory.path().join("copy.key"), &derive_account_key(0)).unwrap();
-    let lock = lock_key_file(&directory);
-    let (mut child, _lines) = start_transfer(&directory, &node, "", "Waiting").await;
-    assert_eq!(run_with_blocks(&directory, &node, &retry).await.exit_code, 3);
-    lock.unlock().unwrap();
-    assert!(node.finalize_until(child.wait()).await.unwrap().success());
-    run_with_blocks(&directory, &node, &retry).await.parse_json(0);
-    assert_eq!(get_recipient_balance(&directory, &node).await, "100");
-}
-
-#[tokio::test]
-async fn retry_after_a_crash_before_signing_does_not_claim_an_identical_running_payment() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
-    let lock = lock_key_file(&directory);
-    start_transfer(&directory, &node, "", "Waiting").await.0.kill().await.unwrap();
-    lock.unlock().unwrap();
-    let (mut running, _lines) = start_transfer(&directory, &node, " --lane 1", "Sending").await;
-    run_on_node(&directory, &node, &format!("{arguments} --retry --no-wait")).await.parse_json(4);
-    run_on_node(&directory, &node, &format!("{arguments} --no-wait")).await.parse_json(0);
-    node.finalize_until(running.wait()).await.unwrap();
-    assert_eq!(get_recipient_balance(&directory, &node).await, "200");
-}
-
-#[tokio::test]
-async fn retry_after_a_crash_before_signing_does_not_claim_a_payment_that_another_call_has_reported() {
-    let (directory, node) = (create_key_directory(), TestNode::start());
-    let (lock, retry) = (lock_key_file(&directory), format!("{} --retry --lane 1", format_transfer_arguments()));
-    start_transfer(&directory, &node, "", "Waiting").await.0.kill().await.unwrap();
-    let (mut running, _lines) = start_transfer(&directory, &node, "", "Waiting").await;
-    assert_eq!(run_with_blocks(&directory, &node, &retry).await.exit_code, 3);
-    lock.unlock().unwrap();
-    node.finalize_until(running.wait()).await.unwrap();
-    run_with_blocks(&directory, &node, &retry).await.parse_json(4);
-}
-
-#[tokio::test]
-async fn retry_that_reaches_no_node_keeps_the_entry_of_the_running_transfer() {
-    let (directory, node, stopped_node) = (create_key_directory(), TestNode::start(), TestNode::start());
-    let retry = format!("{} --retry", format_transfer_arguments().replace("--amount 1", "--amount 1.00"));
-    stopped_node.stop_server();
-    let (mut running, _lines) = start_transfer(&directory, &node, "", "Sending").await;
-    assert_eq!(run_on_node(&directory, &stopped_node, &retry).await.exit_code, 3);
-    assert!(node.finalize_until(running.wait()).await.unwrap().success());
-    for expected in ["100", "200"] {
-        run_with_blocks(&directory, &node, &retry).await.parse_json(0);
-        assert_eq!(get_recipient_balance(&directory, &node).await, expected);
-    }
-}
-
-#[tokio::test]
-async fn payment_whose_outcome_cannot_be_written_stays_in_the_journal() {
+async fn payment_whose_outcome_cannot_be_written_stays_stored() {
     for options in ["", " --no-wait"] {
-        let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+        let (directory, node, arguments) = (create_key_directory(), start_node(), format_transfer_arguments());
         let mut command = build_command(directory.path(), &format!("{arguments}{options} --node {}", node.url()));
         command.stdout(fs::File::options().write(true).open("/dev/full").unwrap());
         assert_eq!(node.finalize_until(command.status()).await.unwrap().code(), Some(3));
@@ -141,33 +86,15 @@ async fn payment_whose_outcome_cannot_be_written_stays_in_the_journal() {
 
 #[tokio::test]
 async fn transaction_file_needs_no_state_directory_in_any_lane() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+    let (directory, node, arguments) = (create_key_directory(), start_node(), format_transfer_arguments());
     fs::write(directory.path().join("payments-v1"), "").unwrap();
     run_with_blocks(&directory, &node, &format!("{arguments} --transaction-file 1.json --lane 1")).await.parse_json(0);
 }
 
 #[tokio::test]
-async fn retry_names_the_transaction_file_of_the_first_release() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
-    let status =
-        run_with_blocks(&directory, &node, &format!("{arguments} --transaction-file 1.json")).await.parse_json(0);
-    let status: TransactionStatus = serde_json::from_value(status).unwrap();
-    let name = format!("transaction-{:.16}.json", status.id.digest.to_string());
-    fs::rename(directory.path().join("1.json"), directory.path().join(&name)).unwrap();
-    let successor =
-        TestNode::start_with(&node.genesis().format_successor_name(&Default::default()), Default::default());
-    for node in [&node, &successor] {
-        let output = run_with_blocks(&directory, node, &format!("{arguments} --retry")).await;
-        assert!(output.exit_code == 4 && output.stderr.contains(&name), "{}", output.stderr);
-    }
-    let output = run_with_blocks(&directory, &successor, &format!("{arguments} --transaction-file {name}")).await;
-    assert!(output.exit_code == 3 && output.stderr.contains("has replaced another"), "{}", output.stderr);
-}
-
-#[tokio::test]
 async fn transfers_of_one_machine_through_different_nodes_take_distinct_sequence_numbers() {
-    let (directory, nodes) = (create_key_directory(), [(); 2].map(|()| TestNode::start()));
-    let arguments = format!("{} --no-wait", format_transfer_arguments());
+    let (directory, nodes) = (create_key_directory(), [(); 2].map(|()| start_node()));
+    let arguments = format!("{} --lane 0 --no-wait", format_transfer_arguments());
     run_on_node(&directory, &nodes[0], &arguments).await.parse_json(0);
     let propagate_transfer = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -180,7 +107,7 @@ async fn transfers_of_one_machine_through_different_nodes_take_distinct_sequence
 
 #[tokio::test]
 async fn transfer_that_reaches_no_node_is_unpaid_beside_an_identical_running_one() {
-    let (directory, node, stopped_node) = (create_key_directory(), TestNode::start(), TestNode::start());
+    let (directory, node, stopped_node) = (create_key_directory(), start_node(), start_node());
     stopped_node.stop_server();
     let _running = start_transfer(&directory, &node, "", "Sending").await;
     assert_eq!(run_on_node(&directory, &stopped_node, &format_transfer_arguments()).await.exit_code, 1);
@@ -188,7 +115,7 @@ async fn transfer_that_reaches_no_node_is_unpaid_beside_an_identical_running_one
 
 #[tokio::test]
 async fn concurrent_rotations_replace_both_keys() {
-    let (directory, node, address) = (create_key_directory(), TestNode::start(), derive_address(0));
+    let (directory, node, address) = (create_key_directory(), start_node(), derive_address(0));
     let client = Client::new([node.url()], node.genesis().clone()).unwrap();
     write_key_file(&directory.path().join("b.key"), &derive_account_key(1).with_address(address)).unwrap();
     let policy = SigningPolicy::new(1, vec![address, derive_address(1)]).unwrap();
@@ -215,4 +142,37 @@ async fn concurrent_rotations_replace_both_keys() {
     for name in ["0-2.key", "b-2.key"] {
         assert!(keys.contains(&read_key_file(&directory.path().join(name)).unwrap().public_key()), "{name}");
     }
+}
+
+#[tokio::test]
+async fn retry_pays_nothing_beside_a_run_that_waits_runs_or_has_reported() {
+    let (directory, node) = (create_key_directory(), start_node());
+    let check_retry = async || {
+        assert_eq!(
+            run_on_node(&directory, &node, &format!("{} --retry", format_transfer_arguments())).await.exit_code,
+            4
+        );
+    };
+    let lock = lock_key_file(&directory);
+    start_transfer(&directory, &node, " --lane 0", "Waiting").await.0.kill().await.unwrap();
+    let (mut waiting, _lines) = start_transfer(&directory, &node, " --lane 0", "Waiting").await;
+    check_retry().await;
+    let (mut running, _lines) = start_transfer(&directory, &node, "", "Sending").await;
+    check_retry().await;
+    lock.unlock().unwrap();
+    for child in [&mut waiting, &mut running] {
+        assert!(node.finalize_until(child.wait()).await.unwrap().success());
+    }
+    check_retry().await;
+    assert_eq!(get_recipient_balance(&directory, &node).await, "200");
+}
+
+#[tokio::test]
+async fn killed_transfer_in_a_lane_is_resumed_by_its_transaction_id() {
+    let (directory, node, arguments) = (create_key_directory(), start_node(), format_transfer_arguments());
+    start_transfer(&directory, &node, " --lane 3", "Sending transaction").await.0.kill().await.unwrap();
+    for (options, exit_code) in [("", 4), (" --lane 3", 4), (" --lane 3 --retry", 0), (" --retry", 4)] {
+        assert_eq!(run_with_blocks(&directory, &node, &format!("{arguments}{options}")).await.exit_code, exit_code);
+    }
+    assert_eq!(get_recipient_balance(&directory, &node).await, "100");
 }

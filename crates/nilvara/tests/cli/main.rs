@@ -8,6 +8,7 @@ mod https;
 mod interruptions;
 mod missing_history;
 mod offline;
+mod open_files;
 mod pay;
 #[path = "../support/process.rs"]
 mod process;

@@ -19,6 +19,13 @@ pub fn create_key_directory() -> TempDir {
     directory
 }
 
+/// A node answers look-ups only once a block is final. That block is the same on all nodes.
+pub fn start_node() -> TestNode {
+    let node = TestNode::start();
+    node.finalize_mempool();
+    node
+}
+
 pub async fn run_on_node(directory: &TempDir, node: &TestNode, arguments: &str) -> CommandOutput {
     run_command(directory.path(), &format!("{arguments} --node {} --json", node.url())).await
 }
@@ -31,15 +38,9 @@ pub fn format_transfer_arguments() -> String {
     format!("transfer --key 0.key --to {} --amount 1 --asset USD --reference INV-1", derive_address(10))
 }
 
-/// Writes `rows.csv` with the payment of [`format_transfer_arguments`].
-pub fn write_payment_file(directory: &TempDir) {
-    let content = format!("recipient,asset,amount,reference\n{},USD,1,INV-1\n", derive_address(10));
-    fs::write(directory.path().join("rows.csv"), content).unwrap();
-}
-
 #[tokio::test]
 async fn identical_transfers_through_disconnected_nodes_report_one_success() {
-    let (directory, nodes) = (create_key_directory(), [TestNode::start(), TestNode::start()]);
+    let (directory, nodes) = (create_key_directory(), [start_node(), start_node()]);
     let commands =
         [0, 1].map(|index| format!("{} --lane 0 --transaction-file {index}.json", format_transfer_arguments()));
     for (node, arguments) in nodes.iter().zip(&commands) {
@@ -51,7 +52,7 @@ async fn identical_transfers_through_disconnected_nodes_report_one_success() {
 
 #[tokio::test]
 async fn transfer_whose_file_a_concurrent_run_has_created_has_an_unknown_outcome() {
-    let (directory, node) = (create_key_directory(), TestNode::start());
+    let (directory, node) = (create_key_directory(), start_node());
     let arguments = format!("{} --transaction-file 1.json --no-wait", format_transfer_arguments());
     let key_lock = fs::File::open(directory.path().join("0.key")).unwrap();
     key_lock.lock().unwrap();
@@ -69,9 +70,9 @@ async fn transfer_whose_file_a_concurrent_run_has_created_has_an_unknown_outcome
 
 #[tokio::test]
 async fn repeated_acceptance_that_reaches_no_node_has_an_unknown_outcome() {
-    let (directory, node, taker) = (create_key_directory(), TestNode::start(), derive_address(1));
+    let (directory, node, taker) = (create_key_directory(), start_node(), derive_address(1));
     let arguments = format!("exchange offer --key 0.key --taker {taker} --pay 1 USD --receive 1 EUR --output 1.json");
-    run_on_node(&directory, &node, &arguments).await.parse_json(0);
+    run_with_blocks(&directory, &node, &arguments).await.parse_json(0);
     run_with_blocks(&directory, &node, "exchange accept 1.json --key 1.key").await.parse_json(0);
     assert_eq!(run_on_node(&directory, &node, "exchange accept 1.json --key 0.key").await.exit_code, 1);
     node.stop_server();
@@ -82,7 +83,7 @@ async fn repeated_acceptance_that_reaches_no_node_has_an_unknown_outcome() {
 
 #[tokio::test]
 async fn interrupted_transfer_resumes_and_its_receipt_can_be_fetched_twice() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+    let (directory, node, arguments) = (create_key_directory(), start_node(), format_transfer_arguments());
     let mut command = build_command(directory.path(), &format!("{arguments} --node {}", node.url()));
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
@@ -90,7 +91,9 @@ async fn interrupted_transfer_resumes_and_its_receipt_can_be_fetched_twice() {
     let id = read_last_word().await;
     kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
     assert_eq!(child.wait().await.unwrap().code(), Some(3));
-    assert_eq!(run_on_node(&directory, &node, &format!("{arguments} --no-wait")).await.parse_json(0)["id"], id);
+    let outcome = run_on_node(&directory, &node, &format!("{arguments} --retry --no-wait")).await.parse_json(0);
+    assert_eq!(outcome["payment_id"], id);
+    let id = outcome["id"].as_str().unwrap();
     node.finalize_mempool();
     for _ in 0..2 {
         run_on_node(&directory, &node, &format!("receipt get {id} --output receipt.json")).await.parse_json(0);
@@ -106,20 +109,24 @@ pub async fn get_recipient_balance(directory: &TempDir, node: &TestNode) -> serd
 
 #[tokio::test]
 async fn killed_transfer_stays_unresolved_until_a_retry_reports_it() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+    let (directory, node, arguments) = (create_key_directory(), start_node(), format_transfer_arguments());
     let mut command = build_command(directory.path(), &format!("{arguments} --node {}", node.url()));
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
     let line = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
-    while NodeClient::new(&node.url()).unwrap().get_account(&derive_address(0)).await.unwrap().lanes.is_empty() {}
+    let client = NodeClient::new(&node.url()).unwrap();
+    while client.get_account(&derive_address(0)).await.unwrap().oldest_pending_checked_height.is_none() {}
     child.kill().await.unwrap();
     node.finalize_mempool();
     node.stop_server();
     assert_eq!(run_on_node(&directory, &node, &arguments).await.exit_code, 3);
     node.start_server();
-    for (option, exit_code) in [("", 4), ("", 4), (" --retry", 0)] {
-        let status = run_on_node(&directory, &node, &format!("{arguments}{option}")).await.parse_json(exit_code);
-        assert!(line.ends_with(status["id"].as_str().unwrap()));
+    let id = line.rsplit(' ').next().unwrap();
+    for _ in 0..2 {
+        let output = run_on_node(&directory, &node, &arguments).await;
+        assert!(output.exit_code == 4 && output.stderr.contains(id), "{}", output.stderr);
     }
+    assert_eq!(run_on_node(&directory, &node, &format!("{arguments} --retry")).await.parse_json(0)["payment_id"], id);
+    assert_eq!(run_with_blocks(&directory, &node, &format!("{arguments} --retry")).await.exit_code, 4);
     assert_eq!(get_recipient_balance(&directory, &node).await, "100");
     run_with_blocks(&directory, &node, &arguments).await.parse_json(0);
     assert_eq!(get_recipient_balance(&directory, &node).await, "200");
@@ -127,7 +134,7 @@ async fn killed_transfer_stays_unresolved_until_a_retry_reports_it() {
 
 #[tokio::test]
 async fn idempotency_key_resumes_a_transfer_of_another_machine() {
-    let (node, arguments) = (TestNode::start(), format!("{} --idempotency-key order-7", format_transfer_arguments()));
+    let (node, arguments) = (start_node(), format!("{} --idempotency-key order-7", format_transfer_arguments()));
     let run = async |arguments: &str| run_on_node(&create_key_directory(), &node, arguments).await;
     let id = run(&format!("{arguments} --no-wait")).await.parse_json(0)["id"].take();
     for _ in ["pending", "final"] {
@@ -141,68 +148,86 @@ async fn idempotency_key_resumes_a_transfer_of_another_machine() {
     assert_eq!(run(&format!("status --wait {}", id.as_str().unwrap())).await.parse_json(3)["reason"], "halted");
 }
 
-/// Leaves the transaction of a `transfer` with `arguments` in the journal, and sends it only to a node of its own.
-async fn abandon_transfer(directory: &tempfile::TempDir, arguments: &str) -> nilvara_types::TransactionId {
-    let node = TestNode::start();
-    // Each repetition resumes the journal entry, until the node has received it.
-    loop {
-        assert_eq!(run_on_node(directory, &node, &format!("{arguments} --timeout 1s")).await.exit_code, 3);
-        if let Some(transaction) = node.finalize_mempool().payload.first() {
-            return *transaction.id();
+#[tokio::test]
+async fn stored_transaction_resolves_the_cancellation_of_an_unseen_loser() {
+    for (options, target) in [("--lane 0", None), ("--transaction-file 1.json", Some("--transaction-file 1.json"))] {
+        let (directory, node) = (create_key_directory(), start_node());
+        let arguments = format!("{} {options} --timeout 1s", format_transfer_arguments());
+        let id = run_on_node(&directory, &start_node(), &arguments).await.parse_json(3)["id"].take();
+        let id: nilvara_types::TransactionId = serde_json::from_value(id).unwrap();
+        node.finalize_transactions(&[node.sign_transfer(0, 0, nilvara_http::test_node::create_transfer(1, 5))]);
+        let mut mistyped_id = id;
+        mistyped_id.digest.0[0] ^= 1;
+        for (target, exit_code) in [(mistyped_id.to_string(), 3), (target.map_or(id.to_string(), Into::into), 0)] {
+            let output = run_on_node(&directory, &node, &format!("cancel {target} --key 0.key")).await;
+            assert_eq!(output.exit_code, exit_code, "{}", output.stderr);
         }
     }
 }
 
 #[tokio::test]
-async fn journal_entry_resolves_the_cancellation_of_an_unseen_loser() {
-    let (directory, node) = (create_key_directory(), TestNode::start());
-    let id = abandon_transfer(&directory, &format_transfer_arguments()).await;
-    node.finalize_transactions(&[node.sign_transfer(0, 0, nilvara_http::test_node::create_transfer(1, 5))]);
-    let mut mistyped_id = id;
-    mistyped_id.digest.0[0] ^= 1;
-    for (id, exit_code) in [(mistyped_id, 3), (id, 0)] {
-        let output = run_on_node(&directory, &node, &format!("cancel {id} --key 0.key")).await;
-        assert_eq!(output.exit_code, exit_code, "{}", output.stderr);
+async fn find_and_cancel_work_by_key() {
+    let (directory, node) = (create_key_directory(), start_node());
+    let run = async |command: &str, key: &str| {
+        run_with_blocks(&directory, &node, &format!("{command} --idempotency-key {key}")).await
+    };
+    let (transfer, find, cancel) = (&format_transfer_arguments(), "find --key 0.key", "cancel --key 0.key");
+    assert_eq!(run(find, "a").await.parse_json(0)["status"], "not_found");
+    run_on_node(&directory, &node, &format!("{transfer} --idempotency-key a --no-wait")).await.parse_json(0);
+    assert_eq!(
+        run_on_node(&directory, &node, &format!("{find} --idempotency-key a")).await.parse_json(0)["status"],
+        "pending"
+    );
+    node.finalize_mempool();
+    assert_eq!(run(cancel, "a").await.parse_json(1)["is_cancelled"], false);
+    assert_eq!(run(cancel, "b").await.parse_json(0)["is_cancelled"], true);
+    assert_eq!(run(transfer, "b").await.parse_json(1)["status"], "cancelled");
+    assert_eq!(
+        run(&format!("{transfer} --deadline 2020-01-01T00:00:00Z"), "c").await.parse_json(1)["status"],
+        "expired"
+    );
+    run(&transfer.replace("--amount 1", "--amount 100000000000000000"), "d").await.parse_json(1);
+    for (key, status) in [("a", "final"), ("b", "cancelled"), ("c", "expired"), ("d", "rejected")] {
+        assert_eq!(run(find, key).await.parse_json(0)["status"], status);
     }
+    assert_eq!(get_recipient_balance(&directory, &node).await, "100");
+    node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::InsufficientSigners));
+    assert_eq!(run_on_node(&directory, &node, &format!("{find} --idempotency-key e")).await.exit_code, 3);
 }
 
 #[tokio::test]
-async fn retry_ignores_an_interrupted_call_with_thousands_separators() {
-    use nilvara_client::{Client, Deduplication, WaitOptions, Wallet};
+async fn fee_payer_drafts_and_rotations_take_keys() {
+    let (directory, node) = (create_key_directory(), start_node());
+    let run = async |arguments: &str| run_with_blocks(&directory, &node, arguments).await;
+    let transfer = format!("{} --idempotency-key a", format_transfer_arguments());
+    let draft = transfer.replace("transfer --key 0.key", &format!("draft transfer --account {}", derive_address(0)));
+    run(&format!("{draft} --retention-payer 1.key --output draft.json")).await.parse_json(0);
+    run("draft check draft.json").await.parse_json(0);
+    run_command(directory.path(), "draft sign draft.json --key 0.key --json").await.parse_json(0);
+    let id = run(&format!("{transfer} --fee-payer 1.key")).await.parse_json(0)["id"].take();
+    assert_eq!(run("draft submit draft.json").await.parse_json(0)["id"], id);
+    assert_eq!(get_recipient_balance(&directory, &node).await, "100");
+    let balance = run("balance --key 0.key").await.parse_json(0)["balances"]["NIL"].take();
+    assert_eq!(balance, nilvara_http::test_node::OPENING_BALANCE.to_string());
 
-    let (node, transfer) = (TestNode::start(), nilvara_http::test_node::create_transfer(1, 5));
-    for (amount, is_identical) in [("5,000.00", false), ("$5", false), ("$0,05", true)] {
-        let (directory, listener) =
-            (create_key_directory(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_nilvara"));
-        command.current_dir(&directory).env("NILVARA_STATE_DIRECTORY", directory.path());
-        command.args([
-            "transfer",
-            "--key=0.key",
-            "--asset=USD",
-            "--amount",
-            amount,
-            "--reference",
-            &transfer.reference,
-        ]);
-        command.args([
-            format!("--to={}", transfer.recipient),
-            format!("--node=http://{}", listener.local_addr().unwrap()),
-        ]);
-        let mut process = command.kill_on_drop(true).spawn().unwrap();
-        let _connection = tokio::select! {
-            connection = listener.accept() => connection,
-            status = process.wait() => panic!("the command has ended before its first request: {status:?}"),
-        };
-        process.kill().await.unwrap();
-
-        let client = Client::new([node.url()], node.genesis().clone()).unwrap();
-        let wallet = Wallet::open(client, nilvara_http::test_node::derive_account_key(0), 0).await.unwrap();
-        let wallet = wallet.with_state_directory(directory.path());
-        let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
-        let options = WaitOptions { timeout: std::time::Duration::ZERO, max_risk: None };
-        running.settle(options, |_| Ok(()), |_| {}).await.unwrap_err();
-        let result = wallet.begin_payment(transfer.clone(), Deduplication::Retry);
-        assert_eq!(result.is_ok_and(|payment| payment.is_resumed()), !is_identical, "{amount}");
+    for _ in 0..2 {
+        run("key rotate --key 0.key --output 2.key --idempotency-key b").await.parse_json(0);
     }
+    run("key rotate --key 2.key --output 3.key --idempotency-key b").await.assert_failure("different payment");
+}
+
+#[tokio::test]
+async fn repeated_offer_settles_once_and_shows_its_withdrawal() {
+    let (directory, node, taker) = (create_key_directory(), start_node(), derive_address(1));
+    let run = async |arguments: &str| run_with_blocks(&directory, &node, &format!("exchange {arguments}")).await;
+    let offer = format!("offer --key 0.key --taker {taker} --pay 1 USD --receive 1 EUR --idempotency-key");
+    for (key, file) in [("a", 1), ("a", 1), ("a", 2), ("b", 3)] {
+        run(&format!("{offer} {key} --output {file}.json")).await.parse_json(0);
+    }
+    run("withdraw 3.json --key 0.key").await.parse_json(0);
+    for (file, exit_code, status) in [(1, 0, "final"), (2, 1, "rejected"), (3, 1, "cancelled")] {
+        assert_eq!(run(&format!("accept {file}.json --key 1.key")).await.parse_json(exit_code)["status"], status);
+        assert_eq!(run(&format!("show {file}.json")).await.parse_json(0)["transaction"]["status"], status);
+    }
+    run(&format!("{offer} a --output 4.json")).await.assert_failure("is final");
 }

@@ -1,0 +1,146 @@
+//! What earlier releases have left open pays nothing again. Their last blocks have version 3, and their transfers have guards.
+
+use std::{fs, slice::from_ref};
+
+use nilvara_api::Encoded;
+use nilvara_client::{TransactionFile, VersionedFile};
+use nilvara_http::test_node::{TestNode, USD, derive_account_key, derive_address};
+use nilvara_types::{Guard, Lock, Operation, Transaction, TransactionBody, Transfer};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::retries::{
+    create_key_directory, format_transfer_arguments, get_recipient_balance, run_on_node, run_with_blocks,
+};
+
+const CALL_ID: &str = "0123456789abcdef";
+
+fn start_old_node() -> TestNode {
+    let node = TestNode::start();
+    node.set_block_version(3);
+    node.finalize_mempool();
+    node
+}
+
+fn upgrade_node(node: &TestNode) {
+    node.set_block_version(4);
+    node.finalize_mempool();
+}
+
+/// Signs the payment of [`format_transfer_arguments`] in `lane`, with a guard if there is a `lock`.
+fn sign_transfer(node: &TestNode, lane: u16, lock: Option<Lock>) -> Transaction {
+    let transfer =
+        Transfer { recipient: derive_address(10), asset: USD.into(), amount: 100, reference: "inv-1".into() };
+    let mut body =
+        TransactionBody { lane, nonce: Some(7), ..node.sign_transfer(0, 0, transfer).as_plain().unwrap().body.clone() };
+    body.operations
+        .extend(lock.map(|lock| Operation::Guard(Guard { read_height: 1, locks: vec![lock], ..Guard::default() })));
+    body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
+}
+
+fn write_journal_entry(transaction: &Transaction) -> TempDir {
+    let directory = create_key_directory();
+    let journal_directory = directory.path().join("payments-v1");
+    fs::create_dir(&journal_directory).unwrap();
+    for path in [journal_directory.join(format!("prefix-m100-{CALL_ID}.json")), directory.path().join("1.json")] {
+        fs::write(path, TransactionFile::new(transaction).to_json()).unwrap();
+    }
+    directory
+}
+
+/// Returns the result of the retry.
+async fn check_journal_entry_pays_once(directory: &TempDir, node: &TestNode) -> Value {
+    let arguments = format_transfer_arguments();
+    assert_eq!(run_with_blocks(directory, node, &arguments).await.exit_code, 4);
+    let outcome = run_with_blocks(directory, node, &format!("{arguments} --retry")).await.parse_json(0);
+    assert_eq!(run_with_blocks(directory, node, &format!("{arguments} --retry")).await.exit_code, 4);
+    assert_eq!(get_recipient_balance(directory, node).await, "100");
+    outcome
+}
+
+#[tokio::test]
+async fn journal_entry_pays_once_whether_or_not_it_has_settled_before_the_upgrade() {
+    for (lock, is_settled) in
+        [(None, false), (None, true), (Some(Lock::new(1, false)), false), (Some(Lock::new(1, false)), true)]
+    {
+        let node = start_old_node();
+        let transaction = sign_transfer(&node, 0, lock);
+        if is_settled {
+            node.finalize_transactions(from_ref(&transaction));
+        }
+        upgrade_node(&node);
+        let directory = write_journal_entry(&transaction);
+        let outcome = check_journal_entry_pays_once(&directory, &node).await;
+        let is_retired = lock.is_some() && !is_settled;
+        assert_eq!(outcome["id"] == json!(transaction.id()), !is_retired);
+        assert!(node.finalize_transactions(&[transaction]).payload.is_empty());
+        let output =
+            run_with_blocks(&directory, &node, &format!("{} --transaction-file 1.json", format_transfer_arguments()))
+                .await;
+        assert_eq!(output.exit_code, i32::from(is_retired), "{}", output.stderr);
+        assert_eq!(get_recipient_balance(&directory, &node).await, "100");
+    }
+}
+
+#[tokio::test]
+async fn entry_that_was_signed_again_after_a_guard_conflict_reports_that_payment() {
+    let node = start_old_node();
+    let [winner, loser] = [(31_744, true), (0, false)]
+        .map(|(lane, is_exclusive)| sign_transfer(&node, lane, Some(Lock::new(1, is_exclusive))));
+    for transaction in [&winner, &loser] {
+        node.finalize_transactions(from_ref(transaction));
+    }
+    upgrade_node(&node);
+    let directory = write_journal_entry(&loser);
+    assert_eq!(check_journal_entry_pays_once(&directory, &node).await["id"], json!(winner.id()));
+    assert_eq!(
+        run_on_node(&directory, &node, &format!("status --wait {}", loser.id())).await.parse_json(3)["reason"],
+        "guard_conflict"
+    );
+    assert_eq!(run_with_blocks(&directory, &node, &format!("cancel {} --key 0.key", loser.id())).await.exit_code, 3);
+}
+
+#[tokio::test]
+async fn guarded_entry_stays_open_on_a_node_that_has_not_reached_the_upgrade() {
+    let node = start_old_node();
+    let directory = write_journal_entry(&sign_transfer(&node, 0, Some(Lock::new(1, false))));
+    let output =
+        run_with_blocks(&directory, &node, &format!("{} --retry --timeout 2s", format_transfer_arguments())).await;
+    assert_eq!(output.exit_code, 3, "{}", output.stderr);
+    upgrade_node(&node);
+    check_journal_entry_pays_once(&directory, &node).await;
+}
+
+#[tokio::test]
+async fn reported_entry_does_not_block_a_new_payment() {
+    let node = start_old_node();
+    upgrade_node(&node);
+    let directory = write_journal_entry(&sign_transfer(&node, 0, None));
+    fs::write(directory.path().join(format!("payments-v1/{CALL_ID}.reported")), "").unwrap();
+    assert_eq!(
+        run_with_blocks(&directory, &node, &format!("{} --retry", format_transfer_arguments())).await.exit_code,
+        4
+    );
+    run_with_blocks(&directory, &node, &format_transfer_arguments()).await.parse_json(0);
+}
+
+#[tokio::test]
+async fn guarded_draft_reports_its_payment_or_that_it_never_settles() {
+    for is_settled in [false, true] {
+        let (directory, node) = (create_key_directory(), start_old_node());
+        let transaction = sign_transfer(&node, 40_000, Some(Lock::new(1, false)));
+        let draft = json!({
+            "version": 1, "kind": "transaction", "policy": { "threshold": 1, "keys": [derive_address(0)] },
+            "body": Encoded(transaction.as_plain().unwrap().body.clone()),
+            "approvals": Encoded(nilvara_types::Approvals::default()), "genesis": node.genesis(),
+        });
+        fs::write(directory.path().join("draft.json"), draft.to_string()).unwrap();
+        if is_settled {
+            node.finalize_transactions(&[transaction]);
+        }
+        upgrade_node(&node);
+        crate::run_command(directory.path(), "draft sign draft.json --key 0.key --json").await.parse_json(0);
+        let output = run_with_blocks(&directory, &node, "draft submit draft.json").await;
+        assert_eq!(output.exit_code, i32::from(!is_settled), "{}", output.stderr);
+    }
+}
