@@ -70,7 +70,7 @@ impl PaymentRun {
     /// Pays every unpaid row. `report_progress` receives the number of rows with an outcome. After an error, the pending
     /// rows may still settle.
     pub async fn settle_rows(&mut self, mut report_progress: impl FnMut(usize)) -> Result<()> {
-        let wallet = Wallet::open(self.client.clone(), self.key.clone(), 0).await?;
+        let wallet = Wallet::new(self.client.clone(), self.key.clone());
         while self.file.count_rows(RowStatus::Unpaid) > 0 {
             self.send_rows(&wallet, &mut report_progress).await?;
             if self.file.count_rows(RowStatus::Unpaid) > 0 {

@@ -249,11 +249,12 @@ impl Group {
             (PaymentState::Pending, Some(id)) if entry.attempt_indexes.is_empty() && has_other_content() => {
                 return Step::Fail(PaymentFailure::KeyReuse(id));
             }
-            (PaymentState::Pending, Some(id)) => {
-                if self.options.skips_outcome && status.content_hash == Some(entry.content_hash) {
-                    return Step::Finish(PaymentOutcome::new(status.clone(), id, !is_own).into());
-                }
+            (PaymentState::Pending, Some(id))
+                if self.options.skips_outcome && status.content_hash == Some(entry.content_hash) =>
+            {
+                return Step::Finish(PaymentOutcome::new(status.clone(), id, !is_own).into());
             }
+            (PaymentState::Pending, _) => {}
             (state, Some(id)) if is_own || matches!(state, PaymentState::Final | PaymentState::Cancelled) => {
                 return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
                     Err(cause) => Step::Fail(cause.into()),

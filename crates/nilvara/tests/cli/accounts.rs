@@ -139,8 +139,14 @@ async fn check_rotation(fixture: &Fixture<'_>) {
     }
     fixture.run_online("key rotate --key new.key --output 4.key").await.assert_failure("is not a new key");
     let transfer = format!("transfer --to {taker} --amount 1 --asset USD --transaction-file resumed.json");
-    let rejected_offer = fixture.run_online("exchange accept old-offer.json --key 5.key").await.parse_json(1);
-    assert_eq!(rejected_offer["reason"], "offer_unauthorized");
+    // The old key could return to the policy, so only a withdrawal or the deadline decides the offer.
+    fixture.run_online("exchange accept old-offer.json --key 5.key").await.assert_failure("signing policy");
+    assert_eq!(fixture.run_online("exchange show old-offer.json").await.parse_json(0)["is_authorized"], false);
+    fixture.run_online("exchange withdraw old-offer.json --key new.key").await.parse_json(0);
+    assert_eq!(
+        fixture.run_online("exchange accept old-offer.json --key 5.key").await.parse_json(1)["status"],
+        "cancelled"
+    );
     fixture.run_online(&format!("{transfer} --key 4.key")).await.assert_failure("signing policy");
     fixture.run_online(&format!("{transfer} --key new.key")).await.parse_json(0);
     fixture.run_online(&format!("{offer} --key new.key --output new-offer.json")).await.parse_json(0);
