@@ -207,5 +207,8 @@ def test_guarded_entry_of_a_release_is_unpaid_only_if_a_node_has_its_history(dev
         Wallet(Client(url), devnet.keys[1]).send_transfer(transfer, is_retry=True)
     with pytest.raises(PermanentRefusalError):
         sender.send_transfer(transfer, is_retry=True)
-    sender.send_transfer(transfer)
+    leave_old_entry(devnet, release_sdk, transfer, 471)
+    row = sender.send_transfer(transfer, idempotency_key=transfer.recipient)
+    with pytest.raises(UnresolvedError, match=f"{row.id} has its reference"):
+        sender.send_transfer(transfer, is_retry=True)
     assert devnet.client.get_balances(transfer.recipient)["USD"] == 1

@@ -116,7 +116,7 @@ def time_latency(devnet: Devnet, recipients: list[str]) -> None:
                 "plain", 50, lambda _: start_thread(wallet.settle_transactions, wallet.sign_transfers([transfer]))
             )
             time_calls("futures", 1_200, lambda key: wallet.start_transfer(transfer, idempotency_key=key))
-            time_calls("keyless", 50, lambda _: start_thread(wallet.send_transfer, transfer))
+            time_calls("keyless", 50, lambda key: start_thread(wallet.send_transfer, transfer._replace(reference=key)))
             time_calls("threads", 1_200, lambda key: start_thread(wallet.send_transfer, transfer, idempotency_key=key))
 
 

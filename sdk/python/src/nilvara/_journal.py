@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from ._batch import generate_payment_id
 from ._encoding import convert_errors, format_json, parse_versioned_json
+from ._fork import register_fork_handler
 from ._state import lock_file, sync_directory
 from .errors import InvalidInputError
 from .genesis import Genesis
@@ -31,10 +32,15 @@ class PaymentJournal:
 
     def __init__(self, state_directory: Path, genesis: Genesis, address: str) -> None:
         self._directory = state_directory / "payments-v2" / genesis.network_id.hex() / address
+        # The entries that this object's calls hold. Skipping them keeps many identical calls linear in system calls.
+        self._held_names: set[str] = set()
+        register_fork_handler(self, lambda journal: journal._held_names.clear())
 
     def find_abandoned_entry(self, content_hash: str, stack: ExitStack, *, is_exclusive: bool) -> JournalEntry | None:
         with self._convert_errors():
-            for path in sorted(self._directory.glob(f"{content_hash}-*.json")):
+            names = set(os.listdir(self._directory) if self._directory.exists() else []) - self._held_names
+            for name in sorted(name for name in names if name.startswith(content_hash) and name.endswith(".json")):
+                path = self._directory / name
                 with ExitStack() as lock:
                     if not (file := lock.enter_context(lock_file(path, is_exclusive=is_exclusive))):
                         continue
@@ -58,6 +64,8 @@ class PaymentJournal:
             if not file or file.write(content) != len(content):
                 raise OSError(f"cannot write {temporary_path}")
             os.fsync(file)
+            stack.callback(self._held_names.discard, path.name)
+            self._held_names.add(path.name)
             temporary_path.rename(path)
             for child in (path, *new_directories):
                 sync_directory(child.parent)

@@ -95,7 +95,7 @@ class PresignedCall(PaymentCall):
     def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> None:
         # Only now has a look-up confirmed `checked_height`, which is just the assertion of whoever prepared the batch.
         self._may_submit = True
-        if head.ledger_time_ms > (self._batch.payments[0].deadline_ms or 0) and status.status != "pending":
+        if head.ledger_time_ms > (self._batch.payments[0].deadline_ms or 0):
             if self.action == CANCEL:
                 self.fail("the draft of the cancellation has expired")
             else:
@@ -116,7 +116,9 @@ def settle_long_lived_batch(
 ) -> PaymentStatus:
     """Returns the outcome, whichever it is."""
     call, results = PresignedCall(batch, transaction, timeout, max_risk), list[PaymentStatus | Exception]()
-    call.from_height, call.on_result, call.on_status = from_height, results.append, on_status
+    # A higher `from_height` could hide the batch's own outcome.
+    call.from_height = from_height and min(from_height, batch.checked_height + 1)
+    call.on_result, call.on_status = results.append, on_status
     PaymentRun(pool, format_address(batch.sender), [call], None).complete_calls()
     if isinstance(result := results[0], Exception):
         raise result

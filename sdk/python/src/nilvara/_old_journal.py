@@ -31,7 +31,7 @@ class OldEntry(NamedTuple):
     @property
     def can_settle(self) -> bool:
         """No block of version 4 contains a guard or a retired lane."""
-        return not self.body.operations[-1].is_guard and self.body.lane not in RETIRED_LANES
+        return self.body.operations[-1].read_height is None and self.body.lane not in RETIRED_LANES
 
     def create_error(self, cause: object) -> UnresolvedError:
         message = (
@@ -92,11 +92,26 @@ def look_up_old_entry(pool: NodePool, entry: OldEntry) -> PaymentStatus:
                 return repetition
             min_height = head.checked_height
         body = {"ids": [entry.transaction_id], "are_computed": True}
-        views = pool.call_all_nodes(partial(_fetch_status, body, min_height))
+        statuses = pool.call_all_nodes(partial(_fetch_status, body, min_height))
+        status = max(statuses, key=lambda status: status.is_outcome)
+        if not entry.can_settle and not status.is_final:
+            _check_rows(pool, entry)
     except RequestError as error:
         raise entry.create_error(error) from error
-    status = max(views, key=lambda status: status.is_outcome)
     return convert_status(status) if status.is_outcome else PaymentStatus("", "not_found", None, status.id)
+
+
+def _check_rows(pool: NodePool, entry: OldEntry) -> None:
+    """Fails if a transfer that the guard would have excluded, such as a row of `nilvara pay`, has made the payment."""
+    [leg], from_height = entry.body.list_legs(), (entry.body.operations[-1].read_height or 0) + 1
+    query = {name: leg[name] for name in ("recipient", "asset", "reference")}
+    path, body = f"accounts/{leg['sender']}/references/lookup", {"queries": [query], "from_height": from_height}
+    for answer in pool.call_all_nodes(lambda node, timeout: node.fetch_json(path, None, body, timeout)):
+        for match in answer["results"][0]:
+            if match["transaction_id"] != entry.transaction_id:
+                raise entry.create_error(
+                    f"it moves no funds, but transaction {match['transaction_id']} has its reference"
+                )
 
 
 def _fetch_status(body: Json, min_height: int, node: Node, timeout: float) -> TransactionStatus:

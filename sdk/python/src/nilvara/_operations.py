@@ -52,7 +52,8 @@ class Operation(NamedTuple):
     legs: tuple[Json, ...] = ()
     exchange: Exchange | None = None
     new_policy: SigningPolicy | None = None
-    is_guard: bool = False
+    # Set for a guard: the final height that its signer had read.
+    read_height: int | None = None
 
 
 def encode_funds(genesis: Genesis, address: str, asset: str, amount: Amount) -> bytes:
@@ -117,10 +118,11 @@ def read_operation(reader: Reader, genesis: Genesis, sender: bytes, index: int) 
     if tag == SET_POLICY_TAG:
         return Operation(new_policy=SigningPolicy.from_reader(reader))
     if tag == GUARD_TAG:
-        # A height and an owner, a list of locks, and a link.
-        reader.read_bytes(12)
+        # An owner, a list of locks and a link follow the height.
+        read_height = reader.read_integer(8)
+        reader.read_bytes(4)
         reader.read_bytes(2 * reader.read_integer(4))
         reader.read_bytes(8 if reader.read_bytes(1) == LINKED_GUARD_TAG else 0)
-        return Operation(is_guard=True)
+        return Operation(read_height=read_height)
     verify_condition(tag == NOOP_TAG, f"operation tag is {tag[0]}, expected 0 to 5")
     return Operation()

@@ -101,12 +101,8 @@ class Account:
     ) -> Draft:
         """Like `Wallet.sign_offer`. `Draft.to_offer` returns the signed offer."""
         action = encode_trade(self._genesis, (self.address, *pay), (taker, *receive), reference)
-        if idempotency_key is not None:
-            return self._prepare_payment(derive_payment_id(idempotency_key), action, validity, parse_address(taker))
-        # A new random id has no history.
-        account = Account(self._client, self.address, from_height=self._pool.get_recent_height())
-        account._retention_payer = self._retention_payer
-        return account._prepare_payment(generate_payment_id(), action, validity, parse_address(taker))
+        payment_id = None if idempotency_key is None else derive_payment_id(idempotency_key)
+        return self._prepare_payment(payment_id, action, validity, parse_address(taker))
 
     def prepare_acceptance(self, offer: Offer) -> Draft:
         verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
@@ -224,11 +220,15 @@ class Account:
         ids = [transaction.id for transaction in transactions]
         return Settlement(self._pool, ids, transactions, timeout, max_risk, None).wait_for_outcomes()
 
-    def _prepare_payment(self, payment_id: bytes, action: bytes, validity: float, taker: bytes | None = None) -> Draft:
+    def _prepare_payment(
+        self, payment_id: bytes | None, action: bytes, validity: float, taker: bytes | None = None
+    ) -> Draft:
         if not (payer := self._retention_payer):
             raise InvalidInputError("an offer or a keyed draft needs Account(..., retention_key=A_FUNDED_KEY)")
-        payment = Payment(payment_id, None, action)
-        checked_height, payment = retain_payment(self._pool, self._sender, payment, self._from_height, validity, payer)
+        # A new random id has no history.
+        from_height = self._from_height if payment_id else self._pool.get_recent_height()
+        payment = Payment(payment_id or generate_payment_id(), None, action)
+        checked_height, payment = retain_payment(self._pool, self._sender, payment, from_height, validity, payer)
         return self._create_batch_draft(checked_height, payment, taker)
 
     def _create_batch_draft(self, checked_height: int, payment: Payment, taker: bytes | None) -> Draft:

@@ -124,7 +124,9 @@ class Body(NamedTuple):
         operation_count = reader.read_integer(4)
         indexes = range(min(operation_count, MAX_OPERATIONS + 1))
         operations = [read_operation(reader, genesis, sender, index) for index in indexes]
-        check_operation_count("operation_count", operation_count - bool(operations and operations[-1].is_guard))
+        check_operation_count(
+            "operation_count", operation_count - bool(operations and operations[-1].read_height is not None)
+        )
         if version == VERSION_WITH_NONCE:
             reader.read_bytes(NONCE_LENGTH)
         return cls(reader.get_bytes_since(start_offset), sender, lane, sequence, expiry_height, fee, operations)
