@@ -71,7 +71,7 @@ async fn compacted_heights_serve_clients_a_lagging_node_and_an_empty_node() {
         let read_balance = async |height| client.get_balances(&miner, height).await.unwrap().balances["NIL"];
         let rewards = read_balance(last_height).await - read_balance(0).await;
         assert_eq!(rewards, reward_count as u64 * anchor.genesis().vote_reward);
-        let (sender, url) = (transactions[0].body().sender, client.url());
+        let (sender, url) = (transactions[0].sender(), client.url());
         let arguments = format!("statement {sender} --to-height {last_height} --node {url}");
         let output = build_command(directory.path(), &arguments).output().await.unwrap();
         assert!(String::from_utf8_lossy(&output.stdout).contains(&transactions[0].id().to_string()), "{output:?}");
