@@ -43,7 +43,7 @@ impl From<PaymentOptions> for GroupOptions {
 
 pub(crate) enum Report {
     /// The result if the call's timeout passes now.
-    Provisional(PaymentError),
+    Provisional(Box<PaymentError>),
     Result(Box<PaymentResult>),
 }
 
@@ -59,6 +59,8 @@ pub(crate) struct Entry {
     attempt_indexes: Vec<usize>,
     is_closing: bool,
     last_status: Option<Box<PaymentStatus>>,
+    /// The state in the last provisional result, or `None` if that had an error.
+    reported_state: Option<PaymentState>,
 }
 
 impl Entry {
@@ -72,6 +74,7 @@ impl Entry {
             attempt_indexes: Vec::new(),
             is_closing: false,
             last_status: None,
+            reported_state: Some(PaymentState::NotFound),
         }
     }
 
@@ -196,7 +199,9 @@ impl Group {
         let (mut resent_indexes, mut unsigned) = (BTreeSet::new(), Vec::new());
         for (index, status) in std::mem::take(&mut list.results).into_iter().enumerate() {
             let (step, entry) = (self.select_step(&self.entries[index], &status, &list), &mut self.entries[index]);
-            entry.last_status = Some(status.into());
+            if !matches!(step, Step::Finish(_)) {
+                entry.last_status = Some(status.into());
+            }
             match step {
                 Step::Finish(outcome) => entry.finish(Ok(*outcome)),
                 Step::Fail(cause) => entry.fail(cause),
@@ -394,6 +399,7 @@ impl Group {
         let is_incomplete = self.incomplete_since.is_some_and(|time| time.elapsed() > self.client.failover_timeout);
         for entry in &mut self.entries {
             let timeout = SettlementFailure::Timeout { last_error: error.cloned().map(Box::new) };
+            let state = entry.last_status.as_ref().filter(|_| error.is_none()).map(|status| status.status);
             let is_unknown = entry.last_status.as_ref().is_some_and(|status| status.status == PaymentState::Unknown);
             if is_halted {
                 entry.fail(SettlementFailure::Halted.into());
@@ -402,8 +408,10 @@ impl Group {
                 && !entry.attempt_indexes.iter().any(|&index| self.attempts[index].may_be_delivered)
             {
                 entry.fail(timeout.into());
-            } else if let Some(reports) = &entry.reports {
-                let _ = reports.send((entry.index, Report::Provisional(entry.create_error(timeout.into()))));
+            } else if let Some(reports) = &entry.reports
+                && (std::mem::replace(&mut entry.reported_state, state) != state || error.is_some())
+            {
+                let _ = reports.send((entry.index, Report::Provisional(entry.create_error(timeout.into()).into())));
             }
         }
     }

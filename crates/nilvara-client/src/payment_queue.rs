@@ -28,6 +28,7 @@ use crate::{
 /// wallet thus adds no delay. A busy one runs about 50 groups, each with one connection, and about 200 after a minute
 /// without finality.
 const GROUP_INTERVAL_UNIT: Duration = Duration::from_micros(20);
+const MAX_CACHED_RECIPIENT_COUNT: usize = 1 << 16;
 
 pub type PaymentResult = Result<PaymentOutcome, PaymentError>;
 /// Yields the index and the result of each payment once. After it is dropped, nothing more is signed or sent.
@@ -39,6 +40,8 @@ pub(crate) struct PaymentQueue {
     waiting: Mutex<VecDeque<(GroupOptions, VecDeque<Entry>)>>,
     last_start_time: Mutex<Option<Instant>>,
     running_count: AtomicU32,
+    /// Checking an address took an eighth of a busy wallet's time.
+    valid_recipients: Mutex<HashSet<PublicKey>>,
 }
 
 impl Wallet {
@@ -50,10 +53,9 @@ impl Wallet {
     /// Starts any number of independent payments, as [`Self::send_payment`] does, and yields each result as it arrives.
     pub fn send_payments(&self, payments: Vec<Payment>, options: PaymentOptions) -> PaymentStream {
         let (mut entries, results) = create_entries(payments, options.wait.timeout);
-        let mut valid_recipients = HashSet::new();
         entries.retain_mut(|entry| {
-            let result = check_payment(&entry.payment, &mut valid_recipients)
-                .map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
+            let result =
+                self.queue.check_payment(&entry.payment).map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
             result.is_ok()
         });
         let from_height = options.from_height.or(self.client.from_height);
@@ -94,19 +96,23 @@ impl PaymentQueue {
             }
         }
     }
-}
 
-/// Keeps one caller's mistake from invalidating a shared transaction.
-fn check_payment(payment: &Payment, valid_recipients: &mut HashSet<PublicKey>) -> Result<(), String> {
-    payment.action.check_format().map_err(|error| error.to_string())?;
-    match &payment.action {
-        Action::Transfer(transfer) if !valid_recipients.contains(&transfer.recipient) => {
-            transfer.recipient.check_validity().map_err(|error| error.to_string())?;
-            valid_recipients.insert(transfer.recipient);
-            Ok(())
+    /// Keeps one caller's mistake from invalidating a shared transaction.
+    fn check_payment(&self, payment: &Payment) -> Result<(), String> {
+        payment.action.check_format().map_err(|error| error.to_string())?;
+        match &payment.action {
+            Action::Transfer(transfer) if !self.valid_recipients.lock().contains(&transfer.recipient) => {
+                transfer.recipient.check_validity().map_err(|error| error.to_string())?;
+                let mut recipients = self.valid_recipients.lock();
+                if recipients.len() == MAX_CACHED_RECIPIENT_COUNT {
+                    recipients.clear();
+                }
+                recipients.insert(transfer.recipient);
+                Ok(())
+            }
+            Action::Exchange(_) => Err("an exchange needs the taker's signature; use sign_offer".into()),
+            _ => Ok(()),
         }
-        Action::Exchange(_) => Err("an exchange needs the taker's signature; use sign_offer".into()),
-        _ => Ok(()),
     }
 }
 
@@ -126,7 +132,7 @@ pub(crate) fn create_entries(payments: Vec<Payment>, timeout: Duration) -> (Vec<
             tokio::select! {
                 biased;
                 report = receiver.recv() => match report {
-                    Some((index, Report::Provisional(error))) => open_errors[index] = Some(error),
+                    Some((index, Report::Provisional(error))) => open_errors[index] = Some(*error),
                     Some((index, Report::Result(result))) => {
                         open_errors[index] = None;
                         break (index, *result);
