@@ -53,7 +53,7 @@ attempts until their timeout, so a signer checks that the chain's own predecesso
 
 ## Figures
 
-The previous SDK ran alternately with [the new one](../docs/repeating-payments.md#latency), against one node build, at a load average of 80 to 330.
+The previous SDK ran alternately with the new one, against one node build, at a load average of 80 to 330.
 Each run had 390 payments at 13 per second, or 750 at 50.
 
 | p99 before | 13 per second | 50 per second | What removes the gap |
