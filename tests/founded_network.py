@@ -9,7 +9,7 @@ from typing import Any
 
 import urllib3
 
-from devnet import BINARY
+from devnet import BINARY, wait_until
 
 
 def fetch_json(url: str, path: str) -> Any:
@@ -81,3 +81,24 @@ def spend_balance(node: Node, recipient: str, timeout: int) -> str | None:
     command += ["--amount", "900", "--asset", "NIL", "--timeout", f"{timeout}s", "--json"]
     result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
     return json.loads(result.stdout)["id"] if result.returncode == 0 else None
+
+
+def wait_for_hash_rate(nodes: list[Node], hash_rate: float) -> None:
+    """Waits until each node measures about `hash_rate`. Its moving average starts at the reference hash rate."""
+
+    def is_measured(node: Node) -> bool:
+        view = fetch_json(node.url, "consensus")
+        return bool(0.7 < view.get("measured_vote_rate", 0) * view.get("vote_work", 0) / hash_rate < 1.3)
+
+    wait_until(lambda: all(map(is_measured, nodes)))
+
+
+def approve_parameter(node: Node, change: str) -> subprocess.CompletedProcess[str]:
+    command = [BINARY, "parameters", "approve", "--config", str(node.config_file), change, "--json"]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def approve_hash_rate(nodes: list[Node], hash_rate: float) -> None:
+    wait_for_hash_rate(nodes, hash_rate)
+    for node in nodes:
+        approve_parameter(node, f"reference_hash_rate={hash_rate}").check_returncode()

@@ -4,7 +4,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from founded_network import fetch_json, found_network, is_ready, spend_balance
+from founded_network import approve_hash_rate, fetch_json, found_network, is_ready, spend_balance
 
 from devnet import wait_until
 
@@ -21,9 +21,9 @@ def test_long_secret_history_stays_pending(tmp_path: Path, victim_percent: int) 
         attacker_hash_rate = sum(node.settings["hash_rate"] for node in nodes) / 4
         for node in attackers:
             node.settings["hash_rate"] = attacker_hash_rate / len(attackers)
-            node.settings["consensus.reference_hash_rate"] = attacker_hash_rate
         for node in nodes:
             node.start()
+        approve_hash_rate(attackers, attacker_hash_rate)
         wait_until(lambda: is_ready(attackers[0].url))
         transaction_id = spend_balance(attackers[0], victim.address, 180)
         assert transaction_id

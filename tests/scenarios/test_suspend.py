@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from founded_network import fetch_json, found_network, is_ready, spend_balance
+from founded_network import approve_hash_rate, fetch_json, found_network, is_ready, spend_balance
 
 from devnet import wait_until
 
@@ -28,12 +28,12 @@ def test_slow_history_stays_pending_after_suspend(tmp_path: Path) -> None:
         attacker_hash_rate = 0.3 * sum(node.settings["hash_rate"] for node in nodes)
         for node in attackers:
             node.settings["hash_rate"] = attacker_hash_rate / len(attackers)
-            node.settings["consensus.reference_hash_rate"] = attacker_hash_rate
             node.start()
         with pytest.MonkeyPatch.context() as environment:
             environment.setenv("LD_PRELOAD", str(library))
             environment.setenv("CLOCK_LAG_FILE", str(lag_file))
             victim.start()
+        approve_hash_rate(attackers, attacker_hash_rate)
         wait_until(lambda: is_ready(attackers[0].url))
         wait_until(lambda: fetch_json(victim.url, "status").get("tip_height", 0) >= 10)
         wait_until(lambda: fetch_json(victim.url, "status").get("withheld_reason") == "low_hash_rate")

@@ -1,4 +1,5 @@
-//! One chain state per epoch, with which a receipt proves the work behind that epoch's signer table.
+//! One chain state per epoch, with which a receipt proves the work behind that epoch's signer table, if the table
+//! predates block version 4 and so states no thresholds.
 //!
 //! The store keeps only two snapshots, so the chain state of each epoch's last one is copied, and pruned with its block.
 
@@ -30,8 +31,9 @@ pub fn is_last_epoch_state(parameters: &Parameters, height: u64) -> bool {
     height / parameters.epoch_length < height.saturating_add(parameters.snapshot_interval) / parameters.epoch_length
 }
 
-pub fn write_epoch_state(store: &StoreReader, height: u64, chain_state: &[u8]) {
-    if !store.has_span_value(KIND, &(height..=height)) {
+pub fn write_epoch_state(store: &StoreReader, height: u64, chain_state: &[u8], epoch_length: u64) {
+    let proof = (height / epoch_length).checked_sub(1).and_then(|epoch| store.read_epoch_proof(epoch).ok()?);
+    if proof.is_none_or(|proof| proof.next_table.bounds.is_none()) && !store.has_span_value(KIND, &(height..=height)) {
         store.write_span_value(KIND, &(height..=height), &chain_state);
     }
 }
@@ -42,7 +44,7 @@ pub fn save_epoch_state(context: &Context, epoch: u64) {
     let mut heights =
         list_snapshot_heights(context, epoch).take_while(|&height| !store.has_span_value(KIND, &(height..=height)));
     if let Some((height, state)) = heights.find_map(|height| Some((height, read_snapshot_state(store, height)?))) {
-        write_epoch_state(store, height, &state);
+        write_epoch_state(store, height, &state, context.backend.genesis().parameters.epoch_length);
     }
 }
 

@@ -110,7 +110,12 @@ impl StorageWorker {
             }
             StorageTask::WriteEpochState(ChainSnapshot { block, chain_state }) => {
                 self.store.commit()?;
-                nilvara_http::write_epoch_state(&self.context.store, block.height(), &chain_state);
+                nilvara_http::write_epoch_state(
+                    &self.context.store,
+                    block.height(),
+                    &chain_state,
+                    self.context.genesis.parameters.epoch_length,
+                );
             }
             StorageTask::InstallSnapshot(snapshot) => self.install_snapshot(snapshot)?,
             StorageTask::StoreConflict(conflict) => {

@@ -34,3 +34,21 @@ impl From<LegacyBasis> for VoteBasis {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::encode;
+
+    use super::{super::attesting::split_vote_basis, *};
+
+    #[test]
+    fn the_basis_of_block_version_3_keeps_the_rate_of_its_risks_and_precedes_the_limits() {
+        let inclusion_history = (vec![[1.0_f32; 3]], 2_u64, Some((3_u64, 4_u128)));
+        let rates = (100.0_f64, 400.0_f64, Some([100.0_f64; 2]));
+        let fields = (6_u8, [90_u64, 80], rates, 2_u8, inclusion_history, vec![(70_u64, 1e-20_f64)], Some(5_u64));
+        let bytes = encode(&(fields, *b"limits"));
+        let (Some(basis), b"limits") = split_vote_basis(&bytes) else { panic!("the basis does not decode") };
+        assert_eq!((basis.hash_rate.to_attempts_per_second(), basis.rate_height), (400.0, 80));
+        assert_eq!((basis.requirement, basis.lowered_risks), (VoteRequirement::HiddenAttacker, vec![(70, 1e-20)]));
+    }
+}

@@ -1,0 +1,47 @@
+"""Operators lower the reference hash rate of a network that has lost most of its miners."""
+
+import json
+from contextlib import ExitStack
+from pathlib import Path
+
+from founded_network import approve_parameter, fetch_json, found_network, is_ready, wait_for_hash_rate
+
+from devnet import wait_until
+
+
+def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        nodes = found_network(stack, tmp_path, [1] * 4, "--parameter", "initial_vote_work=64")
+        hash_rate = sum(node.settings["hash_rate"] for node in nodes) / 4
+        for node in nodes:
+            node.settings["hash_rate"] = hash_rate / len(nodes)
+            node.start()
+        wait_for_hash_rate(nodes, hash_rate)
+        assert "reference_hash_rate" not in fetch_json(nodes[0].url, "network")["parameters"]
+        for change, cause in [
+            (f"reference_hash_rate={hash_rate / 10}", "too low"),
+            (f"reference_hash_rate={hash_rate * 10}", "too high"),
+            ("reference_hash_rate=nan", "invalid hash rate"),
+            ("attacker_share=0.1", "cannot be changed"),
+        ]:
+            result = approve_parameter(nodes[0], change)
+            assert result.returncode != 0 and cause in result.stderr, result.stderr
+
+        change = f"reference_hash_rate={hash_rate}"
+        report = json.loads(approve_parameter(nodes[0], change).stdout)
+        assert (report["is_in_force"], report["approved_weight_share"]) == (False, 0.25)
+        assert all(fetch_json(node.url, "status")["final_height"] == 0 for node in nodes)
+        # The approval outlasts a crash.
+        nodes[0].process.kill()
+        nodes[0].process.wait()
+        nodes[0].start()
+        assert all(approve_parameter(node, change).returncode == 0 for node in nodes[1:3])
+        wait_until(lambda: all(is_ready(node.url) for node in nodes[:3]))
+        for node in nodes:
+            assert fetch_json(node.url, "network")["parameters"]["reference_hash_rate"] == hash_rate
+
+        # The last node cannot tell the other signers from an attacker with their keys.
+        consensus = fetch_json(nodes[3].url, "consensus")
+        assert (consensus["final_height"], consensus["awaited_vote_bound"]) == (0, "reduced")
+        assert json.loads(approve_parameter(nodes[3], change).stdout)["is_in_force"]
+        wait_until(lambda: is_ready(nodes[3].url))
