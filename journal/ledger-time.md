@@ -1,0 +1,35 @@
+# Ledger time
+
+## Problem
+
+Up to block version 3, a block's timestamp was the median of `k` votes that its leader selects. It could run backwards, so `/v1/heights` inferred the end of a day from
+medians of medians, in 200 lines with seven expected-to-fail tests. Deadlines need a time that never decreases. That makes every error ahead permanent.
+
+## Options
+
+| Source | Result |
+|---|---|
+| The vote median, at most `8·max(T, Δ)` per block (the first design) | On paper: a 25% miner mines 65 of 128 votes in half a second, and gains 16 s in each block that it leads. That is 4 s per block of under a second, so the time runs away for good. After a day's pause it lags for 45 minutes |
+| Each signer's latest vote timestamp, weighted | Votes are unsigned. One vote per honest key sets any time |
+| The median of the votes of many blocks | 64 blocks fail once in 1e5 windows at 25% (computed), and lag by 32 blocks: 8 minutes on `one-block` |
+| Times in prepares | Signers then sign different messages, which prevents their aggregation. The first block after a pause carries a certificate from before it |
+| Signers refuse a block that is ahead of their clock, as in Tendermint | Signing would depend on clocks |
+| Heartbeats alone | Sound, but the time would move in steps of about 4 s |
+| **Heartbeats limit the vote median** | Chosen |
+
+Heartbeats are signed and gossiped already. The proof of a time needs over half of the weight, not a third: a time that lags recovers, and one that is ahead does not.
+
+## Cost
+
+A reading takes 114 bytes, and a proof has those of half of the weight, about every `2Δ`. That is 0.5 kB/s with 32 equal signers, and 11 kB/s with 800, beside 41 kB/s of votes (computed).
+Readings are neither replaced by references in compact blocks, nor pruned from old blocks. Both are possible.
+
+## What the model-run review found
+
+- Readings never expired, so a leader could collect those of clocks that were wrong in different months. They now count only for `32 + 8Δ/T` heights.
+- Without a proof, the first block after an upgrade had the time of the genesis, in a day that was long closed. That block now needs one. It ignores its parent's timestamp, which a leader can forge.
+- The durations behind the lost work used `timestamp_ms`. They use the votes' times.
+
+## Left open
+
+A faulty leader can omit the proof in the first block after a pause, and settle an offer whose deadline passed meanwhile. Only a signing rule could prevent that.

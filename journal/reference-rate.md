@@ -1,0 +1,38 @@
+# The reference hash rate and the thresholds in the chain
+
+## Problem
+
+Each node derived five floating-point rates from the history that it had seen, and `consensus.reference_hash_rate` could replace them. A joiner, a restored node and a receipt each estimated
+the lost work in another way, and needed more signers than their peers. Too low a setting made one node report a rival history final.
+
+## Where the thresholds are recorded
+
+| Option | Result |
+|---|---|
+| Only in the chain state | A receipt needs a state per window, of up to 2 MB, and a parser of its layout in each SDK |
+| In the header | A second header layout, in storage and in both SDKs |
+| **In the signer table** | Chosen. Every epoch proof and checkpoint has it, for 36 bytes. A `signer_risk` of -1 announces it, so older tables keep their hashes |
+
+The estimate for older tables remains in `proof_bound.rs`, since their receipts must verify.
+
+## Lowering the rate
+
+Stolen keys can record any rate on a secret history, so one value per node remains: the rate that it has accepted. It is compared with the node's own last value, not with the parent's. Otherwise two
+halvings would pass where one quartering does not.
+
+The thresholds need no such gate on a unique history, because a proposal needs `1/3 + f` of the weight. After a boundary that may have a rival, an attacker can continue alone, gain the whole table and
+approve any rate. So `majority` then counts only at the rate before that boundary. Receipts do the same.
+
+Approvals travel in heartbeats, which are already signed, limited per signer, relayed and repeated. A message of their own would have needed all four again.
+
+The price: a setting took effect at a restart. A proposal needs blocks, and the thresholds follow at the next boundary, up to an hour later. A network that commits nothing needs a recovery.
+
+## Nodes without weight
+
+They have no prepares as anchors. Waiting for the vote bound would cost each of them 1/2,000 of the network's hash rate, so at most a few hundred could exist. Counting votes from a block's arrival needs no
+anchor, but an attacker defeats that by releasing its history in bursts. They therefore state that they have no bound, and clients can ask for one.
+
+## What failed
+
+The first epoch had no start time, and took rule C6's estimate, which ignores stalls. In the engine test with repeated stalls, the table then stated `f` = 0.323 while the attacker held 0.362. The first
+epoch now starts at the first block's votes. The epochs before an upgrade still have only estimates.
