@@ -27,7 +27,9 @@ def test_receipt_of_a_joiner_needs_no_chain_state_after_weight_has_moved(tmp_pat
         wait_until(lambda: is_ready(joiner.url))
         transaction_id, receipt_file = spend_balance(joiner, joiner.address, 60), tmp_path / "receipt.json"
         assert transaction_id
-        subprocess.check_call([BINARY, "receipt", "get", transaction_id, "--node", joiner.url, "--output", receipt_file])
+        subprocess.check_call(
+            [BINARY, "receipt", "get", transaction_id, "--node", joiner.url, "--output", receipt_file]
+        )
         assert "state_proofs" not in json.loads(receipt_file.read_text())
         genesis = Genesis(json.loads((tmp_path / "genesis.json").read_text()))
         signer_risk = fetch_json(nodes[0].url, f"transactions/{transaction_id}?wait=30s")["signer_risk"]

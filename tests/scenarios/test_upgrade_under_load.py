@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import subprocess
 import time
@@ -48,8 +49,10 @@ def test_upgrade_loses_nothing(tmp_path: Path, release_binary: str, stop_signal:
         assert period["is_closed"]
 
         def upgrade_node(node: Any) -> subprocess.Popen[bytes]:
-            os.kill(node["pid"], stop_signal)
-            wait_until(lambda: not Path(f"/proc/{node['pid']}/fd/0").exists())
+            descriptor = os.pidfd_open(node["pid"])
+            stack.callback(os.close, descriptor)
+            signal.pidfd_send_signal(descriptor, stop_signal)
+            assert select.select([descriptor], [], [], 60)[0], "the node still runs after 60 s"
             return start_process(stack, [BINARY, *node["command"][1:]])
 
         # The old nodes continue without the first, and neither side has a quorum after the second.
@@ -65,7 +68,7 @@ def test_upgrade_loses_nothing(tmp_path: Path, release_binary: str, stop_signal:
         start_time = time.monotonic()
         wait_until(lambda: all(is_ready(node["api_url"]) for node in nodes[:3]), 60)
         print(f"finality resumed {time.monotonic() - start_time:.1f} s after the third upgrade")
-        upgrade_node(nodes[3])
+        process = upgrade_node(nodes[3])
         height = get_final_height(nodes[0])
         wait_until(lambda: all(get_final_height(node) > height + EPOCH_LENGTH for node in nodes))
 
@@ -77,3 +80,8 @@ def test_upgrade_loses_nothing(tmp_path: Path, release_binary: str, stop_signal:
             assert fetch_json(node["api_url"], "consensus")["signing"]["is_disk_trusted"]
             block = fetch_json(node["api_url"], f"blocks/{get_final_height(node)}")
             assert abs(block["timestamp_ms"] / 1_000 - time.time()) < 30
+
+        # The release must not sign from limits that it cannot read.
+        process.terminate()
+        process.wait()
+        assert start_process(stack, nodes[3]["command"]).wait(60) != 0

@@ -188,11 +188,14 @@ fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds()
         "70860ms restart 6,3,9,8 empty",
         "77965ms heal",
     ];
-    let mut options = SimulationOptions { seed: 730_493, ..create_honest_options(12, 125, &faults) };
-    (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
-    let seconds = run_within_limits(&options).longest_recovery_seconds;
-    assert!(seconds < 40.0, "a recovery of {seconds} s");
-    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+    // Only some seeds exceed the limit, and which ones depends on the blocks' hashes.
+    for seed in 730_493..730_505 {
+        let mut options = SimulationOptions { seed, ..create_honest_options(12, 125, &faults) };
+        (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
+        let seconds = run_within_limits(&options).longest_recovery_seconds;
+        assert!(seconds < 40.0, "a recovery of {seconds} s");
+        assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s with seed {seed}");
+    }
 }
 
 /// Of the seeds 1 to 16, only this one exceeds the limit.
