@@ -87,9 +87,11 @@ pub fn decode_payment_chunks(
             _ => return Err(MALFORMED),
         }
     }
-    for segment in segments.into_iter().map(|(height, keys)| Segment::new(height, keys)) {
-        state.window.push_segment(segment.clone());
-        state.window.finalize_segment(&segment);
+    for (segment_height, keys) in segments {
+        keys.into_iter().for_each(|key| state.window.insert_key(key, segment_height));
+        if let Some(segment) = state.window.close_segment() {
+            state.window.finalize_segment(&segment);
+        }
     }
     state.last_legacy_height = last_legacy_height;
     Ok(state)

@@ -30,14 +30,10 @@ pub fn create_window_key(account: AccountIndex, id: &PaymentId) -> WindowKey {
 pub struct Segment {
     pub height: u64,
     pub keys: Box<[WindowKey]>,
+    /// Includes those of `keys` that the window had already.
+    repeated_keys: Vec<WindowKey>,
     /// The hashes of the segment's snapshot chunks, once a manifest has needed them.
     pub chunk_hashes: OnceLock<Vec<Hash>>,
-}
-
-impl Segment {
-    pub fn new(height: u64, keys: Vec<WindowKey>) -> Arc<Self> {
-        Arc::new(Self { height, keys: keys.into(), chunk_hashes: OnceLock::new() })
-    }
 }
 
 pub struct PaymentWindow {
@@ -45,6 +41,7 @@ pub struct PaymentWindow {
     segments: VecDeque<(u64, Arc<Segment>)>,
     /// The keys of the block that is executing. They follow those of `segments`.
     open_keys: Vec<WindowKey>,
+    open_repeated_keys: Vec<WindowKey>,
     open_height: u64,
     first_open_serial: u64,
     /// The low 32 bits of the serial numbers. Of a key's final occurrences, only the last is present.
@@ -58,6 +55,7 @@ impl Default for PaymentWindow {
         Self {
             segments: VecDeque::new(),
             open_keys: Vec::new(),
+            open_repeated_keys: Vec::new(),
             open_height: 0,
             first_open_serial: 0,
             shards: std::array::from_fn(|_| IndexTable::default()),
@@ -74,7 +72,10 @@ impl PaymentWindow {
 
     /// Adds `key` to the block that is executing at `height`.
     pub fn insert_key(&mut self, key: WindowKey, height: u64) {
-        self.index_key(&key, self.first_open_serial + self.open_keys.len() as u64);
+        let (shard_index, hash) = self.hash_key(&key);
+        let shard = &mut self.shards[shard_index];
+        self.open_repeated_keys.extend(shard.list_indexes(hash).next().map(|_| key));
+        shard.insert_index(hash, (self.first_open_serial + self.open_keys.len() as u64) as u32);
         self.open_keys.push(key);
         self.open_height = height;
     }
@@ -82,13 +83,20 @@ impl PaymentWindow {
     /// Ends the block that is executing. Returns its segment, unless that would be empty.
     pub fn close_segment(&mut self) -> Option<Arc<Segment>> {
         let keys = Some(std::mem::take(&mut self.open_keys)).filter(|keys| !keys.is_empty())?;
-        let segment = Segment::new(self.open_height, keys);
+        let segment = Arc::new(Segment {
+            height: self.open_height,
+            keys: keys.into(),
+            repeated_keys: std::mem::take(&mut self.open_repeated_keys),
+            chunk_hashes: OnceLock::new(),
+        });
         self.append_segment(segment.clone());
         Some(segment)
     }
 
     pub fn push_segment(&mut self, segment: Arc<Segment>) {
-        (self.first_open_serial..).zip(&segment.keys).for_each(|(serial, key)| self.index_key(key, serial));
+        for (serial, (shard_index, hash)) in (self.first_open_serial..).zip(self.hash_segment(&segment)) {
+            self.shards[shard_index].insert_index(hash, serial as u32);
+        }
         self.append_segment(segment);
     }
 
@@ -101,11 +109,8 @@ impl PaymentWindow {
 
     /// Removes the earlier occurrences of the keys of `segment` from the index, so that repeating an id slows no look-up.
     pub fn finalize_segment(&mut self, segment: &Segment) {
-        for key in &segment.keys {
+        for key in &segment.repeated_keys {
             let (shard_index, hash) = self.hash_key(key);
-            if self.shards[shard_index].list_indexes(hash).nth(1).is_none() {
-                continue;
-            }
             let earlier = self.list_occurrences(key).find(|&(_, height)| height < segment.height);
             if let Some((short_serial, _)) = earlier {
                 self.shards[shard_index].remove_index(hash, short_serial);
@@ -152,16 +157,15 @@ impl PaymentWindow {
         (&segment.keys[(serial - first_serial) as usize], segment.height)
     }
 
-    fn index_key(&mut self, key: &WindowKey, serial: u64) {
-        let (shard_index, hash) = self.hash_key(key);
-        self.shards[shard_index].insert_index(hash, serial as u32);
-    }
-
     fn unindex_segment(&mut self, first_serial: u64, segment: &Segment) {
-        for (serial, key) in (first_serial..).zip(&segment.keys) {
-            let (shard_index, hash) = self.hash_key(key);
+        for (serial, (shard_index, hash)) in (first_serial..).zip(self.hash_segment(segment)) {
             self.shards[shard_index].remove_index_if_present(hash, serial as u32);
         }
+    }
+
+    /// Hashing all keys first lets the processor overlap the cache misses of the following accesses.
+    fn hash_segment(&self, segment: &Segment) -> Vec<(usize, u32)> {
+        segment.keys.iter().map(|key| self.hash_key(key)).collect()
     }
 
     /// Returns a shard index and a short hash.
