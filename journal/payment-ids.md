@@ -1,0 +1,92 @@
+# Payment ids in the ledger
+
+## Problem
+
+A payment's identity was a slot in a lane. Idempotency keys were hashed into 1,024 shared lanes, and guards with 2,048 buckets kept the
+processes of one sender from repeating a payment. Buckets collided, so unrelated transfers were rejected, and a full ledger could deny an
+account the lane of its key. Version 4 gives each payment a 16-byte id. This entry covers how the ledger remembers those ids.
+
+## What consensus remembers
+
+| Option | State at 10,000 payments/s | Verdict |
+|---|---|---|
+| Every id for ever | 17 GB a day at 20 bytes (computed) | No bound |
+| Ids until a signed expiry | Bounded, but a key that is signed again after the expiry pays twice | Wrong for idempotency keys |
+| The ids of the last 256 blocks, and a signed `checked_height` from an index look-up | About a million ids | Chosen |
+
+Offers and drafts outlive the window. A longer window per account would keep all ids of a busy account. A retention record keeps one.
+
+## The window's structure
+
+It must follow the tentative branch, roll back, and appear in snapshots without being hashed again.
+
+| Option | Bytes per id | Notes |
+|---|---|---|
+| Cells | Over 60 (computed) | Rows are never removed |
+| A map from (account, id) to height, plus a list per height | 49 to 77 (computed) | Stores each key twice, and needs an undo log for repeated ids |
+| One immutable list per height, and a hash table of 32-bit serial numbers | 38.4 (measured with 262,144 ids, after the window turned over) | Chosen |
+
+A list is the block's delta, the snapshot's chunk and the unit of pruning, and caches its hash. A repeated id is one more table entry, so
+reverting a block needs no undo log. A sender could close one id in every block and make each look-up visit 256 entries, so finalization removes
+the earlier entry. The table uses SipHash with a random key, because senders choose ids freely. Only the ledger's thread reads the window, so it has
+no lock. The cost is that a decided batch is refused only after its signature is verified.
+
+One chunk per height gives a snapshot up to 256 small chunks. The snapshot writer slept 100 ms per chunk, and now paces by bytes.
+
+## Outcome chains
+
+A chain is five consecutive cells, about 95 bytes per sending account (computed). A table of its own would take 40, but would need its own
+branch switching and copy-on-write for exports. The cells are in no pool and use no prepaid cell. Otherwise a first batch would raise the price of the
+account's later balances, and could fail in a full ledger.
+
+## Limits that the first design lacked
+
+- A Cancel has 18 bytes, so the limit on operations allowed 786,432 ids per block: a window of 7.7 GB for about 2,000 NIL (computed). A block now has at
+  most `max_payload_bytes` / 256 payments, which gives 970 MB.
+- Retention records cost only a fee, so they have a capacity of their own. Filling it costs 375 NIL a day at the defaults, and blocks new offers.
+- A batch at the end of its window is gossiped, never included, and never pays. Admission requires 16 remaining heights.
+
+## Early payloads
+
+A busy leader executes its payload before it knows the block's ledger time. The executor records the interval of times in which every comparison
+with a deadline or an expiry has the same result, and the payload is reused if the real time lies in it. A Retain stores the time, so it forces a rebuild.
+
+## Measurements
+
+One thread of a shared 32-core Xeon at a load average of 19 to 56, in the dev profile with `opt-level = 3` for the ledger and the types. There are a
+million accounts, eight of which send half of the traffic, and 4,000 payments per block, so the window holds a million ids. Signature verification
+is not included. The table has the range of the medians of three alternating runs, in µs per payment.
+
+| Traffic | Admit | Build (leader only) | Check | Finalize | State root |
+|---|---|---|---|---|---|
+| Plain, single | 1.2 to 1.5 | 1.2 to 1.6 | 1.4 to 1.8 | 1.0 to 1.3 | 86 to 107 ms |
+| With ids, single | 3.5 to 4.0 | 3.6 to 5.0 | 4.2 to 5.7 | 2.9 to 3.5 | 155 to 188 ms |
+| Plain, 250 per transaction | 0.02 | 0.29 to 0.33 | 0.31 to 0.35 | 0.12 to 0.14 | 56 to 77 ms |
+| With ids, 250 per batch | 0.44 to 0.66 | 1.3 to 1.6 | 1.3 to 1.8 | 0.41 to 0.64 | 79 to 114 ms |
+
+```sh
+cargo run --release -p nilvara-ledger --example ledger_benchmark -- --blocks 600 --transfers-per-block 4000 --payment-ids --transfers-per-transaction 250
+```
+
+A validator thus spends 11 to 13 µs on a single payment and 2.2 to 3.0 µs on a batched one, against 3.6 to 4.5 and 0.45 to 0.51 without ids. The profile is flat:
+SHA-256 and the window's cache misses lead. Unlike accounts, the window and the chain cells are not prefetched, so there is headroom. The state root of
+this run hashes the whole window, and with single payments also the 3.5 million chain cells of 700,000 senders.
+
+The first version visited every key of a block at finalization to find repeated ids, and hashed each key between two cache misses when pruning.
+Recording the repetitions at insertion and hashing a list first took finalization from 967, 883 and 949 ns per batched payment to 587, 605 and 482 ns
+(alternating runs, load average 29 to 33). The two changes were not measured separately.
+
+## The model test
+
+`tests/ledger/model` compares three ledgers on random block trees with a model that never forgets an outcome. It crosses the version switch on rival
+branches, restores snapshots, skips ahead to the end of the window, and draws checked heights next to every boundary. It failed for each of twelve
+mutations:
+
+| Part | Mutations |
+|---|---|
+| Window | Skip only above `C + 1`; valid one height longer; pruned two heights early; two heights missing from the snapshot; one key lost when a branch is applied again; an atomic batch with a skip is valid |
+| Retention | Not updated by an outcome; not seeded from the window; covers one more height; not reverted with its block |
+| `U` | Not checked for a long-lived batch; not reverted with its block |
+
+It also found a bug in admission. A retention record has only the tip's last outcome, so a tentative outcome hid a final one, and a decided batch
+stayed in the mempool. The check now consults the window as well. Block validity was not affected.
