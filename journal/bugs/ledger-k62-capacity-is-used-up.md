@@ -41,4 +41,5 @@ Both tests above are expected to fail.
 ## Sender cells (K63)
 
 The same argument covers lanes. Guaranteeing every account its 1,024 shared lanes would allow 1.5 billion cells (computed). No fix was attempted.
-`other_accounts_cannot_use_up_the_shared_lanes_of_a_later_account` is expected to fail.
+`other_accounts_cannot_use_up_the_shared_lanes_of_a_later_account` was expected to fail. Payment ids need no lane, and
+`other_accounts_cannot_use_up_the_payment_ids_of_a_later_account` passes.

@@ -48,12 +48,6 @@ pub struct Account {
     /// The lane whose `next_sequence` a policy change takes, so that concurrent changes conflict.
     #[serde(default = "get_default_policy_lane")]
     pub policy_lane: u16,
-    /// How many more cells for shared lanes and guards are exempt from raised prices. Null if all are.
-    #[schema(required)]
-    pub guaranteed_cell_count: Option<usize>,
-    /// Whether the account has the cell that its new locks share in a nearly full ledger.
-    #[serde(default)]
-    pub has_fallback_lock: bool,
     #[serde(flatten)]
     pub freshness: Freshness,
 }

@@ -11,7 +11,7 @@ use crate::{
     WindowError,
     capacity::Pool,
     cell::TipDifferences,
-    execution::{check_signer_order, find_unknown_asset, is_noncanonical_exchange, list_credits},
+    execution::{check_signer_order, find_unknown_asset, has_retired_format, is_noncanonical_exchange, list_credits},
     policy::Policies,
     pricing::{InclusionPrice, PriceSchedule, compute_byte_reserve, compute_minimum_fee},
     tables::{CellKey, Field, Tables},
@@ -270,6 +270,9 @@ pub fn check_includable(
     tip: Option<&TipDifferences>,
     transaction: &Transaction,
 ) -> Result<SenderState, AdmissionError> {
+    if has_retired_format(transaction) {
+        return Err(AdmissionError::RetiredFormat);
+    }
     check_signer_order(transaction)?;
     list_credits(transaction).try_for_each(|(recipient, ..)| recipient.check_order())?;
     if is_noncanonical_exchange(genesis, transaction) {

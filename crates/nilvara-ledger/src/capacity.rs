@@ -2,9 +2,9 @@
 //!
 //! Each [`Pool`] has its own capacity and price, so filling one leaves the others usable.
 
-use std::ops::{Index, IndexMut, Range};
+use std::ops::{Index, IndexMut};
 
-use nilvara_types::{Genesis, NATIVE_ASSET};
+use nilvara_types::{Genesis, NATIVE_ASSET, RETIRED_LANES};
 
 use crate::tables::{AccountIndex, CellIndex, CellKey, Field, Tables};
 
@@ -12,9 +12,7 @@ use crate::tables::{AccountIndex, CellIndex, CellKey, Field, Tables};
 const STEP_COUNT: u64 = 48;
 const BASE_PRICE_STEP_COUNT: u64 = 32;
 const ACCOUNTS_PER_RETENTION: u64 = 4;
-/// The lanes that clients derive from a reference or an idempotency key.
-pub const SHARED_LANES: Range<u16> = 31_744..32_768;
-/// This many accounts, in creation order, can always create their [`SHARED_LANES`], guards and policy.
+/// The policies and the [`RETIRED_LANES`] and guards of this many accounts, in creation order, count toward no limit.
 pub const FOUNDING_ACCOUNT_COUNT: AccountIndex = 512;
 /// Holds the account capacity of a network that reached block version 3 with too large a state for that of its genesis.
 pub const CAPACITY_KEY: CellKey = CellKey { account: 0, field: Field::CAPACITY };
@@ -23,7 +21,7 @@ pub const CAPACITY_KEY: CellKey = CellKey { account: 0, field: Field::CAPACITY }
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
     Accounts,
-    /// Lanes, guards and signing policies. An account creates only its own, so no single one can fill this pool.
+    /// Lanes, signing policies and what guards have left. An account creates only its own, so it cannot fill this pool.
     SenderCells,
     Balances,
     /// The cells without which an account could not pay. The account count bounds theirs, so the price never rises.
@@ -40,7 +38,7 @@ impl Pool {
             | Field::RESERVE
             | Field::CAPACITY
             | Field::FALLBACK_LOCK => Self::GuaranteedCells,
-            Field::Sequence(lane) if account < FOUNDING_ACCOUNT_COUNT && SHARED_LANES.contains(&lane) => {
+            Field::Sequence(lane) if account < FOUNDING_ACCOUNT_COUNT && RETIRED_LANES.contains(&lane) => {
                 Self::GuaranteedCells
             }
             Field::Attribute(_) if account < FOUNDING_ACCOUNT_COUNT => Self::GuaranteedCells,

@@ -5,8 +5,8 @@ mod batches;
 use std::{borrow::Borrow, ops::RangeInclusive};
 
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, Operation, PlainTransaction, PublicKey, Rejection,
-    RejectionReason, Rejections, Transaction, TransactionBody, TransactionId,
+    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, Operation, PlainTransaction, PublicKey,
+    RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction, TransactionBody, TransactionId,
 };
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
     tables::{AccountIndex, CellKey, Field},
 };
 
-/// The first block version with the rules that `docs/ledger.md` marks as new in version 3.
+/// The first block version with reserves, a capacity and signing policies.
 pub const RULES_VERSION: u8 = 3;
 /// The first block version with batches.
 pub const BATCH_RULES_VERSION: u8 = 4;
@@ -88,11 +88,21 @@ pub fn list_credits(transaction: &Transaction) -> impl Iterator<Item = (&PublicK
     operations.chain(payments).chain(taker_leg)
 }
 
+/// Returns whether `transaction` may be an earlier client's attempt at a payment that a batch now identifies by its id.
+pub fn has_retired_format(transaction: &Transaction) -> bool {
+    transaction
+        .as_plain()
+        .is_some_and(|plain| plain.body.find_guard().is_some() || RETIRED_LANES.contains(&plain.body.lane))
+}
+
 /// Returns whether a block of `version` can contain `transaction`.
 fn is_allowed_in_version(transaction: &Transaction, version: u8) -> bool {
-    match transaction.as_plain() {
-        None => version >= BATCH_RULES_VERSION,
-        Some(plain) => version >= RULES_VERSION || (plain.approvals().is_none() && plain.body.find_guard().is_none()),
+    match version {
+        BATCH_RULES_VERSION.. => !has_retired_format(transaction),
+        RULES_VERSION => transaction.as_plain().is_some(),
+        _ => {
+            transaction.as_plain().is_some_and(|plain| plain.approvals().is_none() && plain.body.find_guard().is_none())
+        }
     }
 }
 

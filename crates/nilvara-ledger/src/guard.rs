@@ -1,4 +1,4 @@
-//! Checks and records a [`Guard`] in cells of its sender, whose number does not grow with the number of payments.
+//! Replays the [`Guard`]s of version 3 blocks, which are recorded in cells of their sender.
 
 use nilvara_types::{GUARD_BUCKET_COUNT, Guard, Link, Lock, TransactionId};
 

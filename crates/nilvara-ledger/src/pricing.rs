@@ -67,7 +67,7 @@ pub struct PoolUsage {
     pub capacity: u64,
     /// What one more row adds to its sender's reserve, in minor units of the native asset. `None` if the pool is full.
     pub price: Option<Amount>,
-    /// Whether rewards and guards create no rows in the pool.
+    /// Whether three quarters are used. Rewards then create no account.
     pub is_nearly_full: bool,
 }
 
@@ -75,7 +75,7 @@ pub struct PoolUsage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StatePrices {
     pub accounts: PoolUsage,
-    /// Lanes, guards and signing policies.
+    /// Lanes and signing policies.
     pub sender_cells: PoolUsage,
     pub balances: PoolUsage,
     pub currency: Amount,

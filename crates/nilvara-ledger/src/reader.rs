@@ -8,15 +8,15 @@ use std::{
 use foldhash::HashSet;
 use nilvara_types::{
     Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET,
-    OpeningBalance, Operation, OutcomeChain, POLICY_LANE, Payment, PaymentId, PublicKey, SigningPolicy, Transaction,
-    TransactionId,
+    OpeningBalance, Operation, OutcomeChain, POLICY_LANE, Payment, PaymentId, PublicKey, RETIRED_LANES, SigningPolicy,
+    Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
     admission::{SenderState, check_includable},
-    capacity::{FOUNDING_ACCOUNT_COUNT, Pool, SHARED_LANES},
+    capacity::Pool,
     cell::TipDifferences,
     execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
@@ -196,7 +196,7 @@ impl LedgerReader {
                 .is_some_and(|account| tables.count_unused_prepaid_cells(account, schedule.counts) == 0)
     }
 
-    /// Returns [`POLICY_LANE`], unless no later block can open that lane for `key`. Its lanes other than 0 and the shared ones are
+    /// Returns [`POLICY_LANE`], unless no later block can open that lane for `key`. Its lanes other than 0 and the retired ones are
     /// then fixed, and the result is the highest of them, or 0. So policy changes in two different results cannot both settle.
     pub fn select_policy_lane(&self, key: &PublicKey) -> u16 {
         let tables = self.tables.read();
@@ -205,9 +205,8 @@ impl LedgerReader {
         let is_full = tables.final_height > 0 && schedule.compute_row_price(Pool::SenderCells).is_none();
         match tables.find_account(key) {
             Some(account) if is_full && tables.count_unused_prepaid_cells(account, schedule.counts) == 0 => {
-                // Clients read a transaction without transfers in a shared lane as a cancellation.
                 let find_lane = |key: CellKey| match key.field {
-                    Field::Sequence(lane) if !SHARED_LANES.contains(&lane) => Some(lane),
+                    Field::Sequence(lane) if !RETIRED_LANES.contains(&lane) => Some(lane),
                     _ => None,
                 };
                 let cells = tables.list_cells(account).filter(|cell| cell.final_value > 0);
@@ -215,22 +214,6 @@ impl LedgerReader {
             }
             _ => POLICY_LANE,
         }
-    }
-
-    /// Returns how many cells for shared lanes and guards `key` can still create at the base price, if there is a limit.
-    pub fn count_guaranteed_cells(&self, key: &PublicKey) -> Option<usize> {
-        let tables = self.tables.read();
-        match tables.find_account(key) {
-            Some(account) if account < FOUNDING_ACCOUNT_COUNT => None,
-            account => {
-                Some(account.map_or(0, |account| tables.count_unused_prepaid_cells(account, tables.final_counts)))
-            }
-        }
-    }
-
-    /// Returns whether `key` has the cell that its new locks share in a nearly full pool.
-    pub fn has_fallback_lock(&self, key: &PublicKey) -> bool {
-        self.tables.read().get_final_value(key, Field::FALLBACK_LOCK) != 0
     }
 
     /// Returns the lowest sequence of a lane that no final block has consumed.

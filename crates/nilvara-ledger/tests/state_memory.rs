@@ -6,7 +6,7 @@ mod fixture;
 
 use fixture::*;
 use nilvara_ledger::Ledger;
-use nilvara_types::{Action, NATIVE_ASSET, Operation, PAYMENT_WINDOW_HEIGHTS};
+use nilvara_types::{Action, NATIVE_ASSET, Operation, PAYMENT_WINDOW_HEIGHTS, RETIRED_LANES};
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]
@@ -38,7 +38,10 @@ fn check_lane_bytes() {
         let setup = Setup::new(&Vec::from_iter((0..account_count).map(|account| (account, NATIVE_ASSET, 1 << 40))));
         let mut chain = setup.create_chain();
         let transactions = Vec::from_iter((0..account_count).flat_map(|account| {
-            (0..lanes_per_account).map(move |lane| create_transaction(account, lane, 0, &[Operation::Noop]))
+            (0..)
+                .filter(|lane| !RETIRED_LANES.contains(lane))
+                .take(lanes_per_account)
+                .map(move |lane| create_transaction(account, lane, 0, &[Operation::Noop]))
         }));
         transactions.chunks(2_000).for_each(|block| assert_eq!(chain.settle_all(block), []));
 
@@ -46,6 +49,6 @@ fn check_lane_bytes() {
         let ledger = Ledger::from_snapshot(setup.genesis.into(), chain.copy_snapshot(), setup.limits).unwrap();
         let lane_bytes = (ALLOCATOR.current_usage() - initial_bytes) / transactions.len();
         assert!(lane_bytes <= 40, "a lane takes {lane_bytes} bytes with account_count {account_count}");
-        assert_eq!(ledger.reader().get_account(&derive_key(1)).next_sequences.len(), usize::from(lanes_per_account));
+        assert_eq!(ledger.reader().get_account(&derive_key(1)).next_sequences.len(), lanes_per_account);
     }
 }

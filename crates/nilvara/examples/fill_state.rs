@@ -8,12 +8,14 @@ use futures::StreamExt;
 use nilvara_client::{Client, WaitOptions};
 use nilvara_config::read_key_file;
 use nilvara_types::{
-    Amount, Asset, Guard, IssuedCurrency, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody,
-    Transfer,
+    Action, Amount, Asset, Batch, IssuedCurrency, MAX_OPERATIONS, Operation, Payment, PaymentId, RETIRED_LANES,
+    SecretKey, Transaction, TransactionBody, Transfer,
 };
 
 const CONCURRENT_REQUEST_COUNT: usize = 48;
 const OPERATIONS_PER_REQUEST: usize = 1_024;
+/// These settle long before their checked height leaves the window.
+const BATCHES_PER_CHECKED_HEIGHT: usize = 20_000;
 const ACCOUNT_FUNDS: Amount = 3_000;
 /// Pays for every lane of an account at the highest price.
 const LANE_FUNDS: Amount = 1 << 42;
@@ -93,17 +95,40 @@ impl Filler {
     async fn pay_from_each_account(&self, account_count: u64) -> Result<()> {
         let transfer =
             Transfer { recipient: self.key.address(), asset: Asset::NATIVE, amount: 1, reference: "full".into() };
-        let guard = Guard { locks: vec![Lock::new(0, true)], ..Guard::default() };
-        let operations = vec![Operation::Transfer(transfer), Operation::Guard(guard)];
+        let operations = vec![Operation::Transfer(transfer.clone())];
         let transactions =
             (0..account_count).map(|index| self.sign_operations(&derive_key(index), 0, 0, operations.clone()));
-        self.settle_until_failure(transactions, OPERATIONS_PER_REQUEST).await
+        self.settle_until_failure(transactions, OPERATIONS_PER_REQUEST).await?;
+        let payments = vec![Payment { id: PaymentId([0; 16]), deadline_ms: None, action: Action::Transfer(transfer) }];
+        for first_index in (0..account_count).step_by(BATCHES_PER_CHECKED_HEIGHT) {
+            let checked_height = self.client.get_account(&self.key.address()).await?.freshness.final_height;
+            let sign_batch = |key: SecretKey| {
+                let (sender, fee, payments) = (key.address(), self.client.genesis().operation_fee, payments.clone());
+                let batch = Batch {
+                    sender,
+                    fee_payer: None,
+                    checked_height,
+                    fee,
+                    nonce: 0,
+                    is_atomic: false,
+                    is_long_lived: false,
+                    payments,
+                };
+                batch.sign(self.client.network_id(), &key).expect("the batch is well formed")
+            };
+            let keys = (first_index..account_count).take(BATCHES_PER_CHECKED_HEIGHT).map(derive_key);
+            self.settle_until_failure(keys.map(sign_batch), OPERATIONS_PER_REQUEST).await?;
+        }
+        Ok(())
     }
 
     async fn open_lanes(&self, account_count: u64, lanes: std::ops::RangeInclusive<u16>) -> Result<()> {
-        let transactions = (0..account_count)
-            .map(derive_key)
-            .flat_map(|key| lanes.clone().map(move |lane| self.sign_operations(&key, lane, 0, vec![Operation::Noop])));
+        let transactions = (0..account_count).map(derive_key).flat_map(|key| {
+            lanes
+                .clone()
+                .filter(|lane| !RETIRED_LANES.contains(lane))
+                .map(move |lane| self.sign_operations(&key, lane, 0, vec![Operation::Noop]))
+        });
         self.settle_until_failure(transactions, OPERATIONS_PER_REQUEST).await
     }
 }

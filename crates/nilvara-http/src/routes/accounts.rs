@@ -66,8 +66,6 @@ pub async fn get_account(
         oldest_pending_checked_height,
         should_reuse_lanes: context.backend.ledger().should_reuse_lanes(&address),
         policy_lane: context.backend.ledger().select_policy_lane(&address),
-        guaranteed_cell_count: context.backend.ledger().count_guaranteed_cells(&address),
-        has_fallback_lock: context.backend.ledger().has_fallback_lock(&address),
         freshness,
     }))
 }
@@ -138,6 +136,8 @@ mod tests {
             let body = TransactionBody::create_cancellation(address, lane, 0, node.genesis().operation_fee);
             Transaction::new(body, Signature::ZERO).unwrap()
         }));
+        // Only this version can open the retired lanes.
+        node.set_block_version(3);
         transactions.chunks(4_096).for_each(|block| drop(node.finalize_transactions(block)));
         let (context, connection) =
             (std::sync::Arc::new(node.create_context()), ClientTable::default().add_connection([127, 0, 0, 1].into()));

@@ -47,7 +47,7 @@ fn fill_state(chain: &mut Chain) {
     }
     let noops = Vec::from_iter((1..4_000).map(|lane| create_transaction(0, lane, 0, &[Operation::Noop])));
     let (index, cause) = (4 * CAPACITY as usize, InclusionError::LaneCapacity);
-    assert_eq!(chain.check_settlement(BLOCK_VERSION, &noops), Err(PayloadError::Transaction { index, cause }));
+    assert_eq!(chain.check_settlement(chain.version, &noops), Err(PayloadError::Transaction { index, cause }));
     assert_eq!(*chain.append_final(&[], Selection::Given(&noops)).transactions, noops[..index]);
 }
 
@@ -92,15 +92,15 @@ fn existing_accounts_pay_each_other_in_a_full_ledger() {
     for (sender, lane, transfer, new_cell_count) in [
         (512, 0, create_transfer(900, NATIVE_ASSET, 2_000), 2),
         (900, 0, create_transfer(513, USD, 1), 1),
-        (511, 31_744, create_transfer(513, USD, 1), 1),
+        (511, 0, create_transfer(513, USD, 1), 1),
     ] {
         let payment = create_transaction(sender, lane, 0, &[transfer]);
         assert_eq!(chain.admit_one(&payment), Ok(Admission::Admitted));
         assert_eq!(chain.settle_all(&[payment]), []);
         assert_eq!(chain.get_account(sender).reserve, new_cell_count * 100 * FEE);
     }
-    let noop = create_transaction(512, 31_744, 0, &[Operation::Noop]);
-    assert_eq!(chain.admit_one(&noop), Err(AdmissionError::LaneCapacity(31_744)));
+    let noop = create_transaction(512, 1, 0, &[Operation::Noop]);
+    assert_eq!(chain.admit_one(&noop), Err(AdmissionError::LaneCapacity(1)));
 }
 
 #[test]
@@ -122,6 +122,21 @@ fn an_account_without_a_prepaid_cell_sends_a_batch_in_a_full_ledger_for_its_fee(
 }
 
 #[test]
+fn other_accounts_cannot_use_up_the_payment_ids_of_a_later_account() {
+    let mut setup = Setup::new(&Vec::from_iter((0..=512).map(|account| (account, NATIVE_ASSET, 1 << 40))));
+    setup.genesis.account_capacity = NonZeroU32::new(CAPACITY);
+    let mut chain = setup.create_chain();
+    // Account 512 uses its prepaid cells, and each other account takes about 1% of the 3,840 sender cells.
+    let create_noops = |sender| (1..=40).map(move |lane| create_transaction(sender, lane, 0, &[Operation::Noop]));
+    chain.append_final(&[], Selection::Given(&Vec::from_iter([512].into_iter().chain(0..120).flat_map(create_noops))));
+    assert_eq!(chain.ledger.reader().get_state_prices().sender_cells.price, None);
+    let batches =
+        Vec::from_iter((0..1_024).map(|id| create_batch(512, 1, &[create_transfer_payment(id, 0, NATIVE_ASSET, 1)])));
+    chain.admit_at(0, &batches);
+    assert_eq!(chain.settle_all(&batches), []);
+}
+
+#[test]
 fn retention_records_have_a_capacity_that_their_expiry_frees() {
     let mut chain = create_setup().create_chain();
     let create_retention = |id| {
@@ -137,7 +152,7 @@ fn retention_records_have_a_capacity_that_their_expiry_frees() {
 
 #[test]
 fn policy_lane_changes_only_once_the_previous_one_cannot_be_opened() {
-    let mut chain = create_setup().create_chain();
+    let mut chain = Chain { version: 3, ..create_setup().create_chain() };
     let reader = chain.ledger.reader();
     let list_lanes = || [0, 511, 512].map(|account| reader.select_policy_lane(&derive_key(account)));
     settle_operations(&mut chain, 512, 31_744, &[Operation::Noop]);
@@ -170,7 +185,7 @@ fn lane_is_refused_permanently_only_once_the_prepaid_cells_are_final() {
 
 #[test]
 fn guard_in_a_full_ledger_settles_and_still_rejects_a_repeated_payment() {
-    let mut chain = create_setup().create_chain();
+    let mut chain = Chain { version: 3, ..create_setup().create_chain() };
     fill_state(&mut chain);
     let old_height = chain.ledger.final_height();
     for (read_height, bucket, expected) in [

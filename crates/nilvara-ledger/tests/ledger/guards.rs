@@ -1,3 +1,6 @@
+//! Guards, which only blocks of version 3 contain.
+
+use nilvara_ledger::*;
 use nilvara_types::{RejectionReason::*, *};
 use rand::{RngExt, SeedableRng};
 
@@ -7,11 +10,27 @@ fn create_guarded(lane: u16, sequence: u64, amount: Amount, guard: Guard) -> Tra
     create_transaction(0, lane, sequence, &[create_transfer(1, NATIVE_ASSET, amount), Operation::Guard(guard)])
 }
 
+#[test]
+fn guards_and_retired_lanes_are_invalid_on_each_branch_from_version_4() {
+    let create_noop = |lane| create_transaction(0, lane, 0, &[Operation::Noop]);
+    for transaction in [create_guarded(0, 0, 1, Guard::default()), create_noop(31_744), create_noop(32_767)] {
+        let (mut chain, transactions) = (Setup::with_two_accounts().create_chain(), [transaction]);
+        assert_eq!(chain.check_settlement(3, &transactions), Ok(()));
+        let expected = PayloadError::Transaction { index: 0, cause: InclusionError::TransactionVersion };
+        assert_eq!(chain.check_settlement(4, &transactions), Err(expected));
+        assert_eq!(chain.admit_one(&transactions[0]), Err(AdmissionError::RetiredFormat));
+        // The leader also considers the transactions of the rival block.
+        assert_eq!(chain.append_final(&[], WHOLE_MEMPOOL).transactions.len(), 0);
+        assert_eq!(chain.ledger.reader().get_mempool_usage(), MempoolUsage::default());
+        assert_eq!(chain.settle_all(&[create_noop(31_743), create_noop(32_768)]), []);
+    }
+}
+
 /// The model keeps every settled lock, and the ledger only the last of each cell.
 #[test]
 fn locks_conflict_exactly_as_in_the_complete_history() {
     let (setup, mut random) = (Setup::with_two_accounts(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
-    let (mut chain, mut settled, mut conflict_count) = (setup.create_chain(), Vec::new(), 0);
+    let (mut chain, mut settled, mut conflict_count) = (Chain { version: 3, ..setup.create_chain() }, Vec::new(), 0);
     for height in 1..=200_u64 {
         let (mut transactions, mut expected) = (Vec::new(), Vec::new());
         for lane in 0..5 {
@@ -47,7 +66,7 @@ fn link_settles_only_after_its_settled_predecessor() {
     for (predecessor, winner, expected) in
         [(&first, &first, None), (&first, &rival, Some(GuardConflict)), (&unfunded, &unfunded, Some(GuardConflict))]
     {
-        let mut chain = setup.create_chain();
+        let mut chain = Chain { version: 3, ..setup.create_chain() };
         chain.settle_all(std::slice::from_ref(winner));
         chain.restart_from_snapshot(&setup);
         let guard = Guard { link: Link::from_predecessor(predecessor.id()), ..Guard::default() };
@@ -63,7 +82,7 @@ fn guard_follows_up_to_256_transfers_for_no_fee() {
     let body = create_body([vec![transfer.clone(); MAX_OPERATIONS], vec![guard.clone()]].concat());
     let transaction = Transaction::new(TransactionBody { fee: 256 * FEE, ..body }, Signature::ZERO).unwrap();
     let decoded = borsh::from_slice(&encode(&transaction)).unwrap();
-    assert_eq!(Setup::with_two_accounts().create_chain().settle_all(&[decoded]), []);
+    assert_eq!(Chain { version: 3, ..Setup::with_two_accounts().create_chain() }.settle_all(&[decoded]), []);
     for (operations, expected) in [
         (vec![guard.clone()], TransactionFormatError::OperationCount(0)),
         (vec![guard.clone(), transfer.clone()], TransactionFormatError::GuardPosition),

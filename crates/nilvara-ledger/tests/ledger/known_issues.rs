@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU32;
 
-use nilvara_ledger::{AdmissionError, Selection};
 use nilvara_types::*;
 
 use crate::fixture::*;
@@ -37,24 +36,4 @@ fn one_balance_cannot_use_up_the_capacity_through_the_accounts_that_it_creates()
     }
     let payment = create_transaction(0, 0, 0, &[create_transfer(1_000, NATIVE_ASSET, 1)]);
     assert_eq!(chain.settle_all(&[payment]), [], "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn other_accounts_cannot_use_up_the_shared_lanes_of_a_later_account() {
-    // Account 512 is the first without guaranteed shared lanes.
-    let mut setup = Setup::new(&Vec::from_iter((0..=512).map(|account| (account, NATIVE_ASSET, 1 << 40))));
-    setup.genesis.account_capacity = NonZeroU32::new(960);
-    let mut chain = setup.create_chain();
-    let create_payment = |lane| create_transaction(512, lane, 0, &[create_transfer(0, NATIVE_ASSET, 1)]);
-    // These use its prepaid cells.
-    assert_eq!(chain.settle_all(&Vec::from_iter((31_744..31_752).map(create_payment))), []);
-    // Each account takes about 1% of the 3,840 sender cells.
-    let noops = Vec::from_iter(
-        (0..120).flat_map(|sender| (1..=40).map(move |lane| create_transaction(sender, lane, 0, &[Operation::Noop]))),
-    );
-    chain.append_final(&[], Selection::Given(&noops));
-    let admission = chain.admit_one(&create_payment(31_752));
-    assert_ne!(admission, Err(AdmissionError::LaneCapacity(31_752)), "known issue");
-    admission.unwrap();
 }
