@@ -1,5 +1,7 @@
 # Paying each row at most once
 
+Superseded by [row-identity.md](row-identity.md), except for amounts, malformed files and statements.
+
 ## Problem
 
 A rerun of `nilvara pay` must never pay a row twice: after SIGKILL, concurrently, on another node, with an edited file

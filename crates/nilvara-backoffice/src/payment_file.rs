@@ -79,6 +79,8 @@ struct RowParser<'a> {
     file: PaymentFile,
     /// The index of the first row with each recipient, asset and reference.
     reference_indexes: HashMap<PaymentId, usize>,
+    /// Those of [`VALUE_DATE_COLUMNS`] that the header has. Set by the first row.
+    date_columns: Option<Vec<&'static str>>,
     /// By their text. Validating an address costs more than the rest of a row.
     recipients: HashMap<String, PublicKey>,
 }
@@ -93,8 +95,8 @@ impl PaymentFile {
             aliases: &COLUMN_ALIASES,
             encoding: options.encoding,
         };
-        let (reference_indexes, recipients) = Default::default();
-        let mut parser = RowParser { genesis, options, file: Self::default(), reference_indexes, recipients };
+        let (file, reference_indexes, date_columns, recipients) = Default::default();
+        let mut parser = RowParser { genesis, options, file, reference_indexes, date_columns, recipients };
         let add_row =
             |row: &TableRow| if parser.file.rows.len() == MAX_ROW_COUNT { Ok(()) } else { parser.add_row(row) };
         let (row_count, path) = (format.read_file(path, add_row)?.len(), path.display());
@@ -176,7 +178,9 @@ impl RowParser<'_> {
         if let Some(&index) = self.file.indexes.get(&id) {
             return Err(format!("row {} has the same {KEY_COLUMN}", self.file.rows[index].number));
         }
-        let value_time = parse_value_time(row, &self.options.time_zone);
+        let list_date_columns = || VALUE_DATE_COLUMNS.into_iter().filter(|column| row.has_column(column)).collect();
+        let date_columns = self.date_columns.get_or_insert_with(list_date_columns);
+        let value_time = parse_value_time(row, date_columns, &self.options.time_zone);
         let defect = find_padded_header(row)
             .or_else(|| find_unstable_identity(key, &transfer.reference))
             .or_else(|| find_truncation(row, &transfer, self.genesis, !self.options.totals.is_empty()))
@@ -235,8 +239,8 @@ fn parse_reference(row: &TableRow) -> Result<String, String> {
     Err(format!("reference {:?} {cause}", format!("{reference:.MAX_REFERENCE_BYTES$}")))
 }
 
-fn parse_value_time(row: &TableRow, time_zone: &TimeZone) -> Result<Option<Timestamp>, String> {
-    let cells = VALUE_DATE_COLUMNS.into_iter().map(|column| (column, row.get_text(column)));
+fn parse_value_time(row: &TableRow, columns: &[&str], time_zone: &TimeZone) -> Result<Option<Timestamp>, String> {
+    let cells = columns.iter().map(|column| (column, row.get_text(column)));
     cells.filter(|(_, text)| !text.is_empty()).try_fold(None, |latest_time, (column, text)| {
         let start = parse_date(text).and_then(|date| Ok(date.to_zoned(time_zone.clone())?));
         let start = start

@@ -24,6 +24,8 @@ const RISK_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct RunOptions {
     /// Its timeout covers the whole run.
     pub wait: WaitOptions,
+    /// The start of the timeout and of the wait for other transfers. Default: the call of [`PaymentRun::prepare`].
+    pub start_time: Option<Instant>,
     /// Accepts nodes that lack the history below this height, so a row that was paid there can be paid again.
     pub from_height: Option<u64>,
     /// Pays a keyed row although its recipient, asset and reference have settled under another id.
@@ -53,7 +55,8 @@ impl PaymentRun {
     /// Marks the rows that are paid or cancelled, and checks that all others can be paid. Sends nothing.
     pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, options: RunOptions) -> Result<Self> {
         // A later balance could lack the amounts of rows that the look-up still shows as unpaid.
-        let (start_time, account) = (Instant::now(), client.get_account(&key.address()).await?);
+        let (start_time, account) =
+            (options.start_time.unwrap_or_else(Instant::now), client.get_account(&key.address()).await?);
         let mut run = Self { client, key, file, options, start_time, checked_height: 0 };
         run.check_rows().await?;
         if run.file.count_rows(RowStatus::Unpaid) > 0 {

@@ -18,6 +18,9 @@ pub(crate) fn find_truncation(
     genesis: &Genesis,
     has_total: bool,
 ) -> Option<String> {
+    if row.has_line_break() {
+        return None;
+    }
     let is_open = |column: &&str| row.may_be_truncated(column);
     let is_keyless = row.get_text(KEY_COLUMN).is_empty();
     let mut unconfirmable_columns = is_keyless.then_some("reference").into_iter().chain(VALUE_DATE_COLUMNS);

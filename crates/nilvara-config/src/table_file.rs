@@ -95,6 +95,10 @@ impl TableRow<'_> {
         text.parse().map_err(|error| format!("{column} is {text:?}: {error}"))
     }
 
+    pub fn has_line_break(&self) -> bool {
+        self.reader.count_complete_cells() == usize::MAX
+    }
+
     /// Returns whether the file ends without a line break before the cell of `column`, or in it without a closing quotation
     /// mark.
     pub fn may_be_truncated(&self, column: &str) -> bool {

@@ -80,6 +80,7 @@ pub struct Arguments {
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run(mut arguments: Arguments) -> Result<()> {
+    let start_time = Some(tokio::time::Instant::now());
     if !arguments.dry_run {
         arguments.results_file.get_or_insert(arguments.payments_file.with_extension("results.csv"));
     }
@@ -102,6 +103,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     progress_bar.enable_steady_tick(Duration::from_millis(200));
     let options = RunOptions {
         wait: arguments.wait.to_options(),
+        start_time,
         from_height: arguments.from_height,
         allows_repeated_references: arguments.allow_repeated_references,
         skips_propagation: arguments.dry_run || arguments.ignore_other_transfers,

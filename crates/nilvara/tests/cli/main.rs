@@ -10,6 +10,7 @@ mod missing_history;
 mod offline;
 mod open_files;
 mod pay;
+mod pay_releases;
 #[path = "../support/process.rs"]
 mod process;
 mod releases;

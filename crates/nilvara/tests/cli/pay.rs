@@ -1,6 +1,6 @@
 //! The exit codes, options and results file of `pay`.
 
-use std::{fs, time::Duration};
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use nilvara_client::NodeClient;
 use nilvara_http::test_node::{TestNode, create_transfer, derive_account_key, derive_address};
@@ -81,6 +81,36 @@ async fn row_that_shares_only_its_key_or_only_its_reference_is_refused() {
     }
     assert_eq!(run_pay("INV-1,b", " --allow-repeated-references").await.parse_json(0)["paid_count"], 1);
     assert_eq!(get_recipient_balance(&node).await, 200);
+}
+
+#[tokio::test]
+async fn keyless_row_is_found_and_cancelled_by_the_id_in_the_results_file() {
+    let (directory, node) = create_fixture();
+    run_on_node(&directory, &node, &format!("{COMMAND} --dry-run --results ids.csv")).await.parse_json(0);
+    let results = fs::read_to_string(directory.path().join("ids.csv")).unwrap();
+    let id = results.trim_end().rsplit(',').next().unwrap().trim_matches('"');
+    run_with_blocks(&directory, &node, &format!("cancel --payment-id {id} --key 0.key")).await.parse_json(0);
+    let output = run_on_node(&directory, &node, &format!("find --payment-id {id} --key 0.key")).await;
+    assert!(output.stdout.contains(r#""status":"cancelled""#), "{}{}", output.stdout, output.stderr);
+    for options in ["", " --ignore-cancellations"] {
+        assert_eq!(
+            run_with_blocks(&directory, &node, &format!("{COMMAND}{options}")).await.parse_json(1)["cancelled_count"],
+            1
+        );
+    }
+    assert_eq!(get_recipient_balance(&node).await, 0);
+}
+
+#[tokio::test]
+async fn results_file_keeps_its_symbolic_link_and_its_mode() {
+    let (directory, node) = create_fixture();
+    let [link, target] = ["rows.results.csv", "private.csv"].map(|name| directory.path().join(name));
+    fs::write(&target, "").unwrap();
+    fs::set_permissions(&target, fs::Permissions::from_mode(0o600)).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    run_with_blocks(&directory, &node, &format!("{COMMAND} --ignore-other-transfers")).await.parse_json(0);
+    assert!(link.is_symlink() && fs::read_to_string(&target).unwrap().contains(r#"2,"paid""#));
+    assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[tokio::test]

@@ -89,7 +89,7 @@ async fn extract_backups(name: &str) -> tempfile::TempDir {
 }
 
 /// No tool can restore a ctime, so this assigns the disk identity that a node assigns to an original directory.
-async fn extract_originals(name: &str) -> tempfile::TempDir {
+pub async fn extract_originals(name: &str) -> tempfile::TempDir {
     let directory = extract_backups(name).await;
     for index in 0..4 {
         let config_file = directory.path().join(format!("devnet/nodes/{index}/node.toml"));

@@ -1,0 +1,65 @@
+# The identity of a row of `pay`
+
+## Problem
+
+Up to `9d47542`, `pay` identified a row by its reference, and tried to recognize every form that a spreadsheet or a wrong encoding
+could make of a paid one: code page tables, month names of 13 languages, appended separators, truncated references marked by a
+fee surcharge, a journal for cancellations, and locks with a padding transfer. Each review found another form. Seven known issues
+came from it: five paid twice or paid a wrong amount, and two refused valid files.
+
+## Options for a row without a key
+
+| Option | Result |
+|---|---|
+| Recognize damaged copies (the old design) | The set of copies is open, and each rule also matches distinct references (`Mägi`, `Mõgi`) |
+| Require a key in every row | Sound and smallest, but it breaks every existing file, also with `INV-1001` |
+| Identify a row by its file and line | A reordered or regenerated file pays again |
+| **Accept only cells that no spreadsheet rewrites** | Chosen. It needs no history, and the remedy for any other row is one column |
+
+A spreadsheet rewrites a cell only if the whole cell parses as a value. A value contains only digits, punctuation, an exponent, a
+currency symbol, and the words of dates and times. So one other word proves that the cell stays text. Short integers are values, but
+are saved as they were read, up to 11 digits. The rule has a second line of defence: what a spreadsheet writes for a value
+(`1-Dec`, `1.23457E+19`, `USD 5.00`) is refused too, so a misjudged cell mostly causes a refusal of its copy and no second payment.
+Keys follow the same rule. It follows the spreadsheets' documented behaviour; no spreadsheet program was run.
+
+Month names come from all locales that ICU4X compiles in, by prefix from three letters. That is 455 of the 17,576 three-letter words,
+among them `OUT`, `SET` and `SUB`. Two wrong guesses: CLDR lacks `Mrz`, which German Windows writes, and it has `pay`, November in
+Asturian, which would refuse the key `pay-1`. Both are named constants. A cell with four hyphens is always text: by a formula, a few in
+a million UUIDs have only digits and one `e`, which would refuse many files of 200,000 rows.
+
+A defect refuses a row only while it is unpaid, so a file that an earlier release has paid still reads `already_paid`. What remains open:
+a row that an earlier release has paid with a now refused reference, and that a spreadsheet then turns into an accepted one
+(`Oktober 2027` to `46661`, `Gebühr 7` to `Gebhr 7`), pays again. Closing that needs the old tables.
+
+## A reference that has settled under another id
+
+Adding or changing a key changes the id. A keyless row with the same amount is `already_paid`, as before. A keyed row is refused, and not
+recognized: `rent` with a new key may as well be next month's payment, and `already_paid` would then be a wrong answer.
+`--allow-repeated-references` makes keys the only identity. It is off because a regenerated key column would pay a whole file again.
+
+Guards are gone, so nothing excludes a concurrent transfer with another id. `pay` still waits for the delay bound and a new final block
+before the look-up by reference, because a partitioned node would otherwise hide a final transfer. Parsing and the look-up by id overlap with
+that wait. `--ignore-other-transfers` skips only the wait. Skipping the look-up, as its name once implied, would pay the rows of earlier
+releases again.
+
+## Truncation
+
+The old fee surcharge paid a possibly cut reference and then blocked its continuations, also `INV-10` after a complete `INV-1`. Now an
+unpaid last row without a line break is refused if any continuation could change its payment. A test checks every prefix of eleven rows.
+`--total` waives that for an amount, an asset and the cells of a keyed row, where the complete row would still match by key or reference.
+It does not for a keyless reference: the total of a file cut inside it is right, and the complete file would pay again.
+
+## Cancellations of earlier releases
+
+They name a lane and no row. Reading the old journal fails on another machine, and the file's modification time fails for a copy. So the
+index reports the lanes with such a cancellation, and `pay` refuses the unpaid rows that map to them. The cost is a false refusal of 1 in
+1,024 new rows for each lane (2 with a key), until the account's scripts pass `--ignore-cancellations`, which never pays a cancelled id.
+
+## Value dates
+
+Holding future rows back would give exit code 0 to a file that is not paid, or need a new status. `pay` refuses the file instead. It reads
+only `YYYY-MM-DD`, because `05/01/2027` has two readings.
+
+## Speed
+
+MEASUREMENTS
