@@ -22,7 +22,7 @@ def fetch_json(url: str, path: str) -> Any:
     return urllib3.request("GET", f"{url}/v1/{path}", retries=False).json()
 
 
-def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path) -> None:
+def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     # Two devnets have the same genesis and keys, so the signer equivocates, and each side has a quorum.
     with run_devnet(tmp_path, 1, "--no-proxy") as devnet, ExitStack() as stack:
         shutil.copytree(devnet.directory, tmp_path / "rival/devnet", ignore=shutil.ignore_patterns("nodes", "devnet.*"))
@@ -32,6 +32,8 @@ def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path) -> None:
         operation = Transfer(create_address(), "USD", "1").to_operation(genesis)
         transactions = [sign_transaction(genesis, key, 0, 0, 1_000_000, [operation]) for key in devnet.keys[:2]]
         for url, transaction in zip(urls, transactions, strict=True):
+            # A client that has seen one side refuses the other.
+            monkeypatch.setenv("NILVARA_STATE_DIRECTORY", str(tmp_path / transaction.id))
             urllib3.request("POST", f"{url}/v1/transactions", json={"transaction": transaction.encoding.hex()})
             assert Client([url]).wait_for_outcomes([transaction.id], timeout=180)[0].is_final
 
@@ -43,6 +45,7 @@ def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path) -> None:
         start_process(stack, command)
         wait_until(lambda: all(fetch_json(url, "status")["withheld_reason"] == "halted" for url in urls))
         for url, transaction in zip(urls, transactions, strict=True):
+            monkeypatch.setenv("NILVARA_STATE_DIRECTORY", str(tmp_path / f"new-{transaction.id}"))
             with pytest.raises(UnresolvedError, match=r"pending \(halted\)"):
                 Client([url]).wait_for_outcomes([transaction.id], timeout=3)
             assert fetch_json(url, f"accounts/{devnet.keys[0].address}")["error"]["code"] == "halted"

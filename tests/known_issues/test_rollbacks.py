@@ -51,8 +51,17 @@ def pay_and_stop_quorum(devnet: Devnet) -> None:
     run_command("fault", "--devnet", devnet.directory, "partition", "0-2", "3")
 
 
-@pytest.mark.xfail(reason="an old machine keeps its own marker, so its disk is trusted")
-def test_quorum_on_its_old_machines_finalizes_no_double_spend(tmp_path: Path) -> None:
+def forget_final_block(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("NILVARA_STATE_DIRECTORY", str(devnet.directory / "other-client"))
+
+
+OLD_MACHINE_MARK = pytest.mark.xfail(reason="an old machine keeps its own marker, so its disk is trusted")
+
+
+@pytest.mark.parametrize("is_same_client", [True, pytest.param(False, marks=OLD_MACHINE_MARK)])
+def test_quorum_on_its_old_machines_finalizes_no_double_spend(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_same_client: bool
+) -> None:
     with run_devnet(tmp_path) as devnet, ExitStack() as stack:
         directories = [devnet.directory / f"nodes/{index}" for index in QUORUM]
         for index, directory in enumerate(directories):
@@ -61,6 +70,8 @@ def test_quorum_on_its_old_machines_finalizes_no_double_spend(tmp_path: Path) ->
             start_node(stack, devnet, index)
             wait_until(lambda index=index: is_ready(devnet.urls[index]))
         pay_and_stop_quorum(devnet)
+        if not is_same_client:
+            forget_final_block(devnet, monkeypatch)
         for index, directory in enumerate(directories):
             directory.rename(tmp_path / f"new-{index}")
             (tmp_path / f"old-{index}").rename(directory)
@@ -70,7 +81,7 @@ def test_quorum_on_its_old_machines_finalizes_no_double_spend(tmp_path: Path) ->
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts disk images")
 @pytest.mark.xfail(reason="a volume snapshot includes the marker, so the disk is trusted")
-def test_quorum_on_volume_snapshots_finalizes_no_double_spend(tmp_path: Path) -> None:
+def test_quorum_on_volume_snapshots_finalizes_no_double_spend(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     volumes = [(tmp_path / f"{index}.image", tmp_path / f"devnet/nodes/{index}") for index in QUORUM]
     with ExitStack() as mounts:
         for image_file, directory in volumes:
@@ -86,6 +97,7 @@ def test_quorum_on_volume_snapshots_finalizes_no_double_spend(tmp_path: Path) ->
                 finally:
                     run_program("fsfreeze", "--unfreeze", directory)
             pay_and_stop_quorum(devnet)
+            forget_final_block(devnet, monkeypatch)
             for index, (image_file, directory) in enumerate(volumes):
                 run_program("umount", "--lazy", directory)
                 run_program("mount", "-o", "loop", image_file.with_suffix(".snapshot"), directory)
