@@ -29,7 +29,9 @@ const NETWORK_DIRECTORY: &str = "network";
 pub const FORMAT_FILE: &str = "format";
 const LOCK_FILE: &str = "lock";
 const ADDRESS_FILE: &str = "peers";
-const FORMAT: &str = "nilvara-storage 3";
+const FORMAT: &str = "nilvara-storage 4";
+/// Differs only in the versions of its blocks and proofs.
+const THIRD_FORMAT: &str = "nilvara-storage 3";
 /// Each format only adds kinds of records and files, so it reads older directories as they are.
 const PREVIOUS_FORMAT: &str = "nilvara-storage 2";
 const LEGACY_FORMAT: &str = "nilvara-storage 1";
@@ -64,6 +66,7 @@ pub struct DataDirectory {
     /// Whether the format file exists. It is written after the first log segment.
     pub is_initialized: bool,
     pub has_legacy_format: bool,
+    is_format_outdated: bool,
     _mount_guard: MountGuard,
     _lock: FileLock,
 }
@@ -96,15 +99,23 @@ impl DataDirectory {
         let lock = FileLock::try_acquire(&path.join(LOCK_FILE))?.ok_or_else(|| StorageError::Locked(path.clone()))?;
         let format_path = path.join(FORMAT_FILE);
         let is_initialized = format_path.try_exists().with_path(&format_path)?;
-        let mut has_legacy_format = false;
+        let (mut has_legacy_format, mut is_format_outdated) = (false, false);
         if is_initialized {
             let found = fs::read_to_string(&format_path).with_path(&format_path)?.trim().to_owned();
             has_legacy_format = found == LEGACY_FORMAT || found == PREVIOUS_FORMAT;
-            if found != FORMAT && !has_legacy_format {
+            is_format_outdated = has_legacy_format || found == THIRD_FORMAT;
+            if found != FORMAT && !is_format_outdated {
                 return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
             }
         }
-        Ok(Self { _mount_guard: MountGuard::new(&path)?, path, is_initialized, has_legacy_format, _lock: lock })
+        Ok(Self {
+            _mount_guard: MountGuard::new(&path)?,
+            path,
+            is_initialized,
+            has_legacy_format,
+            is_format_outdated,
+            _lock: lock,
+        })
     }
 
     /// Creates the subdirectories, removes interrupted writes, and makes what an earlier process or a restore has written
@@ -140,7 +151,8 @@ impl DataDirectory {
     }
 
     pub fn upgrade_format(&mut self) -> Result<()> {
-        if !std::mem::take(&mut self.has_legacy_format) {
+        self.has_legacy_format = false;
+        if !std::mem::take(&mut self.is_format_outdated) {
             return Ok(());
         }
         let legacy_path = self.path.join(ADDRESS_FILE);

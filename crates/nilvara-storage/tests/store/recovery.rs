@@ -237,6 +237,19 @@ fn trust_belongs_to_one_key_and_the_signing_state_is_never_reset() {
 }
 
 #[test]
+fn a_directory_of_format_3_stays_trusted_and_gets_format_4() {
+    let fixture = Fixture::new(0, 0, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    store.append_signing_state(b"signed").and_then(|()| store.commit()).unwrap();
+    drop(store);
+    fs::write(fixture.path().join("format"), "nilvara-storage 3\n").unwrap();
+    let (mut store, recovered) = fixture.open_store().unwrap();
+    store.commit().unwrap();
+    assert!(recovered.is_disk_trusted);
+    assert_eq!(fs::read_to_string(fixture.path().join("format")).unwrap(), "nilvara-storage 4\n");
+}
+
+#[test]
 fn directory_is_locked_and_bound_to_one_network_and_format() {
     let mut fixture = Fixture::new(0, 0, SMALL_FILES);
     let opened = fixture.open_store().unwrap();
@@ -245,7 +258,7 @@ fn directory_is_locked_and_bound_to_one_network_and_format() {
     drop(opened);
     fixture.genesis.name = "other".into();
     assert!(matches!(fixture.open_store(), Err(StorageError::WrongNetwork { .. })));
-    fs::write(fixture.path().join("format"), "nilvara-storage 4\n").unwrap();
+    fs::write(fixture.path().join("format"), "nilvara-storage 5\n").unwrap();
     assert!(matches!(fixture.open_store(), Err(StorageError::UnsupportedFormat { .. })));
 }
 
