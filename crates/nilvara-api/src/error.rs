@@ -31,8 +31,6 @@ pub enum ErrorCode {
     RequestTimeout,
     /// The node has pruned these blocks, or joined from a later snapshot.
     HistoryUnavailable,
-    /// A successor network has adopted the block at the cursor, which this node does not report final.
-    NetworkReplaced,
     RequestTooLarge,
     UnsupportedMediaType,
     Overloaded,
@@ -60,7 +58,7 @@ impl ErrorCode {
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
             Self::SequenceInUse => 409,
-            Self::HistoryUnavailable | Self::NetworkReplaced => 410,
+            Self::HistoryUnavailable => 410,
             Self::RequestTooLarge => 413,
             Self::UnsupportedMediaType => 415,
             Self::Overloaded => 429,

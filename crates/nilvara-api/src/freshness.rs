@@ -14,7 +14,4 @@ pub struct Freshness {
     pub age_seconds: f64,
     /// Null while finality advances. Otherwise other nodes may have final blocks that this one lacks.
     pub withheld_reason: Option<Reason>,
-    /// Present if a successor network has adopted blocks above `final_height`: the height of the last one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub adopted_height: Option<u64>,
 }

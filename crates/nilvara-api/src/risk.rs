@@ -31,6 +31,10 @@ pub struct Risk {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Assumptions {
     pub attacker_share: f64,
+    /// Whether operators have confirmed the loss of signers before this block. `attacker_share` is then of the survivors
+    /// and later miners, and the history is unique only if that confirmation was true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_after_confirmed_recovery: bool,
     /// Neither bound depends on it. Nodes whose messages meet it never finalize conflicting blocks, whatever the keys.
     pub delay_bound_seconds: f64,
     pub vote_risk: String,
@@ -50,6 +54,7 @@ impl Risk {
             risk_per_day: compute_daily_risk(vote_risk, block_seconds).max(daily_signer_risk),
             assumptions: Assumptions {
                 attacker_share: parameters.attacker_share,
+                is_after_confirmed_recovery: false,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,
                 vote_risk: match bounds.vote_risk {
                     Some(_) => "attacker_share of the reference hash rate holds now; this node's key is not stolen",

@@ -1,23 +1,19 @@
 //! Bulk payments from CSV, and account statements.
 
-mod adopted_outcomes;
 mod calendar_names;
 mod funds_check;
 mod payment_file;
 mod payment_results;
 mod payment_run;
-mod predecessor;
 mod reconciliation;
 mod row_identity;
 mod stable_cell;
 mod statement;
 mod truncation;
 
-pub use adopted_outcomes::format_outcomes;
 pub use payment_file::*;
 pub use payment_results::*;
 pub use payment_run::*;
-pub use predecessor::*;
 pub use reconciliation::RowErrors;
 pub use row_identity::compute_row_id;
 pub use stable_cell::ReferenceFormat;

@@ -1,13 +1,15 @@
 //! Receipts: files that prove offline that a transaction settled.
 
+use std::borrow::Cow;
+
 use nilvara_api::{Encoded, ErrorCode, Reason, TransactionProof, TransactionResult, TransferView};
 use nilvara_risk::{
     EpochWork, FIRST_BOUNDED_VERSION, ProofHistory, WindowWork, WorkHistory, compute_ambiguous_rate,
     compute_signed_share,
 };
 use nilvara_types::{
-    Action, Batch, Checkpoint, EpochProof, FinalityProof, Genesis, Hash, HashRate, NetworkId, Payment, PaymentId,
-    ProofError, StateProof, TransactionId, merkle, verify_transactions,
+    Action, Batch, Checkpoint, ConfirmedRecoveries, EpochProof, FinalityProof, Genesis, Hash, HashRate, NetworkId,
+    Payment, PaymentId, ProofError, StateProof, TransactionId, merkle, verify_batch, verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +61,8 @@ pub struct TrustAnchor {
     work_history: Vec<EpochWork>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     boundary_timestamps_ms: Vec<u64>,
+    #[serde(skip)]
+    confirmed_recoveries: ConfirmedRecoveries,
 }
 
 impl VersionedFile for Receipt {
@@ -125,7 +129,21 @@ impl TrustAnchor {
             genesis,
             work_history: Vec::new(),
             boundary_timestamps_ms: Vec::new(),
+            confirmed_recoveries: ConfirmedRecoveries::new(),
         }
+    }
+
+    /// Also trusts the operators' statement, in each of these recoveries, that the other signers were lost. Without that,
+    /// a proof that passes such a recovery fails with its hash.
+    pub fn with_confirmed_recoveries(mut self, hashes: impl IntoIterator<Item = Hash>) -> Self {
+        self.confirmed_recoveries.extend(hashes);
+        self
+    }
+
+    /// Returns the checkpoint whose table has signed `proof`, which is of this anchor's epoch.
+    fn verify_signatures(&self, proof: &FinalityProof) -> Result<Cow<'_, Checkpoint>, ProofError> {
+        self.checkpoint().verify_signatures(proof, &self.confirmed_recoveries, verify_batch)?;
+        self.checkpoint().apply_recoveries(proof)
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -157,8 +175,11 @@ impl TrustAnchor {
         let (epoch, window_epochs) = (self.checkpoint().epoch, self.genesis.parameters.window_epochs);
         let windows = windows.iter().filter(|window| window.epoch.abs_diff(epoch) < window_epochs).cloned().collect();
         let history = ProofHistory { windows, ..self.build_history() };
+        let ambiguous_rate = ambiguous_rate.filter(|_| !has_confirmed_recovery(proof));
         proof.headers[0].version < FIRST_BOUNDED_VERSION
-            || history.excludes_rivals(&self.genesis, self.checkpoint(), &proof.certificate, ambiguous_rate)
+            || self.checkpoint().apply_recoveries(proof).is_ok_and(|checkpoint| {
+                history.excludes_rivals(&self.genesis, &checkpoint, &proof.certificate, ambiguous_rate)
+            })
     }
 
     /// Advances to `checkpoint`, which the verified `proof` yields.
@@ -181,7 +202,7 @@ impl TrustAnchor {
         check_condition(trusted.network_id == self.genesis.compute_network_id(), ReceiptError::InconsistentAnchor)?;
         let mut anchor = match first_epoch {
             epoch if epoch == trusted.epoch => self.clone(),
-            0 => Self::from_genesis(self.genesis.clone()),
+            0 => Self::from_genesis(self.genesis.clone()).with_confirmed_recoveries(self.confirmed_recoveries.clone()),
             epoch => return Err(ReceiptError::MissingCheckpoint(epoch)),
         };
         // A state also applies to the boundaries before it, so it is read before its checkpoint can verify it.
@@ -197,15 +218,16 @@ impl TrustAnchor {
         let mut ambiguous_rate = None;
         loop {
             if let Some((_, Encoded(proof))) = states.next_if(|(window, _)| window.epoch == anchor.checkpoint().epoch) {
-                anchor.checkpoint().verify_state(proof)?;
+                anchor.checkpoint().verify_state(proof, &self.confirmed_recoveries)?;
             }
             let Some(Encoded(proof)) = proofs.next() else { break };
-            let checkpoint = anchor.checkpoint().verify_epoch(proof)?;
-            let signed_share = compute_signed_share(&anchor.checkpoint().table, &proof.finality.certificate);
+            let checkpoint = anchor.checkpoint().check_epoch_headers(proof)?;
+            let signers = anchor.verify_signatures(&proof.finality)?;
+            ambiguous_rate.take_if(|_| has_confirmed_recovery(&proof.finality));
+            let signed_share = compute_signed_share(&signers.table, &proof.finality.certificate);
             let is_unique = (ambiguous_rate.is_none() && signed_share > MAX_BOUNDARY_SHARE)
                 || anchor.excludes_rivals(&proof.finality, &windows, ambiguous_rate);
-            ambiguous_rate =
-                (!is_unique).then(|| compute_ambiguous_rate(&self.genesis, anchor.checkpoint(), ambiguous_rate));
+            ambiguous_rate = (!is_unique).then(|| compute_ambiguous_rate(&self.genesis, &signers, ambiguous_rate));
             anchor.advance_epoch(proof, checkpoint);
             if anchor.checkpoint().epoch == trusted.epoch {
                 check_condition(anchor.checkpoint() == trusted, ReceiptError::CheckpointMismatch(trusted.epoch))?;
@@ -216,6 +238,11 @@ impl TrustAnchor {
         self.check_epoch(anchor.checkpoint().epoch)?;
         Ok(VerifiedChain { anchor, ambiguous_rate, windows })
     }
+}
+
+/// Returns whether the verifier of `proof` trusts the statement that its history has no rival.
+fn has_confirmed_recovery(proof: &FinalityProof) -> bool {
+    proof.recoveries.iter().any(|recovery| recovery.proposal.needs_confirmation)
 }
 
 struct VerifiedChain {
@@ -245,8 +272,7 @@ impl Receipt {
         check_condition(actual == expected, ReceiptError::WrongNetwork { actual, expected })?;
         let chain = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs, &self.state_proofs)?;
         let mut summary = verify_proof(
-            &anchor.genesis,
-            chain.anchor.checkpoint(),
+            &chain.anchor,
             &self.proof,
             self.summary.transfers.first().and_then(|transfer| transfer.payment_id),
         )?;
@@ -311,12 +337,12 @@ fn select_version(genesis: &Genesis, summary: &ReceiptSummary, state_proofs: &[E
 
 /// `payment_id` selects one payment of a batch.
 fn verify_proof(
-    genesis: &Genesis,
-    checkpoint: &Checkpoint,
+    anchor: &TrustAnchor,
     proof: &TransactionProof,
     payment_id: Option<PaymentId>,
 ) -> Result<ReceiptSummary, ReceiptError> {
-    let header = checkpoint.verify_finality(&proof.finality.0)?;
+    let (genesis, header) = (&anchor.genesis, anchor.checkpoint().check_finality_headers(&proof.finality.0)?);
+    let checkpoint = anchor.verify_signatures(&proof.finality.0)?;
     let (Encoded(transaction), Encoded(rejections), payload) = (&proof.transaction, &proof.rejections, &header.payload);
     let is_in_block = merkle::verify_path(
         &payload.transactions_root,
@@ -396,7 +422,7 @@ impl Client {
             epoch_proofs.push(Encoded(proof));
         }
         let chain = anchor.verify_epochs(first_epoch, &epoch_proofs, &[])?;
-        let summary = verify_proof(&anchor.genesis, chain.anchor.checkpoint(), &proof, payment_id)?;
+        let summary = verify_proof(&chain.anchor, &proof, payment_id)?;
         let mut receipt = Receipt {
             version: select_version(&anchor.genesis, &summary, &[]),
             network_id: anchor.checkpoint().network_id,
@@ -426,7 +452,9 @@ impl Client {
         anchor.check_epoch(epoch)?;
         while anchor.checkpoint().epoch < epoch {
             let proof = self.get_epoch_proof(anchor.checkpoint().epoch).await?;
-            anchor.advance_epoch(&proof, anchor.checkpoint().verify_epoch(&proof).map_err(ReceiptError::from)?);
+            let checkpoint = anchor.checkpoint().check_epoch_headers(&proof).map_err(ReceiptError::from)?;
+            anchor.verify_signatures(&proof.finality).map_err(ReceiptError::from)?;
+            anchor.advance_epoch(&proof, checkpoint);
         }
         Ok(anchor)
     }

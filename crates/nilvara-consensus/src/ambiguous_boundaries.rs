@@ -81,7 +81,13 @@ impl AmbiguousBoundaries {
             let (header, certificate) = (&finality.headers[0], &finality.certificate);
             if checkpoint.epoch != epoch {
                 result.untracked_height = result.untracked_height.max(height);
-            } else if epoch >= first_epoch {
+            } else if let Some(checkpoint) =
+                checkpoint.apply_recoveries(&finality).ok().filter(|_| epoch >= first_epoch)
+            {
+                // The node has stored the proof, so its operator has stated that no rival history exists.
+                if finality.recoveries.iter().any(|recovery| recovery.proposal.needs_confirmation) {
+                    (result, ambiguous_rate) = (Self::new(0), None);
+                }
                 let keys = list_signer_keys(&checkpoint.table, certificate);
                 while result.boundaries.back().is_some_and(|boundary| boundary.is_settled_by(&keys)) {
                     result.boundaries.pop_back();

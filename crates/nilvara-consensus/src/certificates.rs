@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashMap;
 use nilvara_types::{
-    Attestation, Certificate, CertificateError, Checkpoint, Hash, Phase, Signature, SignerIndex, Statement, is_quorum,
+    Attestation, Certificate, CertificateError, Checkpoint, Hash, Phase, RecoveryProposal, Signature, SignerIndex,
+    Statement, is_quorum,
 };
 
 use crate::Keyring;
@@ -25,6 +26,8 @@ struct Tally {
 pub struct CertificatePool {
     /// By epoch. The last is the current one.
     checkpoints: BTreeMap<u64, Checkpoint>,
+    /// The checkpoints that recoveries have replaced, oldest first.
+    replaced_checkpoints: Vec<Checkpoint>,
     total_weight: u128,
     certificates: BTreeMap<Statement, Certificate>,
     /// Of the current epoch. A prepare tally grows beyond its quorum, since each prepare is its signer's anchor.
@@ -41,6 +44,7 @@ impl CertificatePool {
         Self {
             total_weight: checkpoint.table.compute_total_weight(),
             checkpoints: BTreeMap::from([(checkpoint.epoch, checkpoint)]),
+            replaced_checkpoints: Vec::new(),
             certificates: BTreeMap::new(),
             tallies: HashMap::default(),
             unknown_counts: HashMap::default(),
@@ -52,7 +56,32 @@ impl CertificatePool {
     pub(crate) fn enter_epoch(&mut self, checkpoint: Checkpoint, start_height: u64) {
         let mut previous = std::mem::replace(self, Self::new(checkpoint, start_height));
         self.checkpoints.append(&mut previous.checkpoints);
-        self.certificates = previous.certificates;
+        (self.certificates, self.replaced_checkpoints) = (previous.certificates, previous.replaced_checkpoints);
+    }
+
+    /// Continues the current epoch under the `checkpoint` that `proposal` yields. The recovery prepares its base (rule G6).
+    pub(crate) fn replace_checkpoint(&mut self, checkpoint: Checkpoint, proposal: &RecoveryProposal) {
+        let base_certificate = checkpoint.build_base_certificate(proposal);
+        self.replaced_checkpoints.extend(self.checkpoints.remove(&checkpoint.epoch));
+        self.enter_epoch(checkpoint, proposal.base_height);
+        self.insert_certificate(&base_certificate);
+    }
+
+    /// Undoes the last [`Self::replace_checkpoint`], which must be of the current epoch.
+    pub(crate) fn restore_checkpoint(&mut self, height: u64) {
+        let checkpoint = self.replaced_checkpoints.pop().expect("a recovery has replaced a checkpoint");
+        self.checkpoints.remove(&checkpoint.epoch);
+        self.enter_epoch(checkpoint, height);
+    }
+
+    pub(crate) fn list_replaced_checkpoints(&self) -> impl DoubleEndedIterator<Item = &Checkpoint> {
+        self.replaced_checkpoints.iter()
+    }
+
+    /// Returns whether the statements of `epoch` have `boundary`, or had it before a recovery.
+    pub(crate) fn has_boundary(&self, epoch: u64, boundary: Hash) -> bool {
+        let mut checkpoints = self.checkpoints.get(&epoch).into_iter().chain(&self.replaced_checkpoints);
+        checkpoints.any(|checkpoint| (checkpoint.epoch, checkpoint.boundary) == (epoch, boundary))
     }
 
     pub(crate) fn set_relayed_commit_share(&mut self, share: f64) {
@@ -90,9 +119,7 @@ impl CertificatePool {
 
     /// Returns whether an epoch after that of `statement` starts at `boundary`.
     pub(crate) fn precedes_boundary(&self, statement: &Statement, boundary: Hash) -> bool {
-        self.checkpoints
-            .values()
-            .any(|checkpoint| checkpoint.epoch > statement.epoch && checkpoint.boundary == boundary)
+        self.checkpoints.keys().any(|epoch| *epoch > statement.epoch && self.has_boundary(*epoch, boundary))
     }
 
     pub fn find_certificate(&self, statement: &Statement) -> Option<&Certificate> {
@@ -138,6 +165,10 @@ impl CertificatePool {
     ) -> Result<(), CertificateError> {
         let tally = self.tallies.get(&certificate.statement);
         let stored = self.certificates.get(&certificate.statement);
+        // That includes the certificate of a recovery's base, which has no signature.
+        if stored == Some(certificate) {
+            return Ok(());
+        }
         let is_verified = |entry: &(SignerIndex, Signature)| {
             tally.is_some_and(|tally| tally.signatures.get(&entry.0) == Some(&entry.1))
                 || stored.is_some_and(|stored| stored.signatures.binary_search(entry).is_ok())
@@ -229,7 +260,10 @@ impl CertificatePool {
     /// Returns the certificate over `statement` with every signature that the pool holds.
     pub fn build_full_certificate(&self, statement: Statement) -> Option<Certificate> {
         let mut signatures: BTreeMap<_, _> = self.certificates.get(&statement)?.signatures.iter().copied().collect();
-        signatures.extend(self.list_attestations(statement).map(|entry| (entry.signer_index, entry.signature)));
+        // The certificate of a recovery's base is valid only without signatures.
+        if !signatures.is_empty() {
+            signatures.extend(self.list_attestations(statement).map(|entry| (entry.signer_index, entry.signature)));
+        }
         Some(Certificate { statement, signatures: Arc::new(Vec::from_iter(signatures)) })
     }
 
@@ -239,6 +273,7 @@ impl CertificatePool {
         let lowest_open_height = self.highest_height.saturating_sub(TALLY_HEIGHTS);
         self.tallies.retain(|statement, _| statement.height >= lowest_open_height);
         self.unknown_counts.retain(|(height, _), _| *height >= lowest_open_height);
+        self.replaced_checkpoints.retain(|checkpoint| checkpoint.get_end_height() >= lowest_height);
         self.checkpoints.retain(|_, checkpoint| checkpoint.get_end_height() >= lowest_height);
         self.certificates
             .retain(|statement, _| statement.height >= lowest_height && !skipped_heights.contains(&statement.height));

@@ -216,6 +216,10 @@ impl DelayMonitor {
         table.signers.iter().filter_map(weigh)
     }
 
+    pub fn is_present(&self, now: Duration, key: &PublicKey) -> bool {
+        self.find_present_sample(now, key).is_some()
+    }
+
     /// Returns whether another node with `key` is timely and says that it signs.
     pub fn is_signing(&self, now: Duration, key: &PublicKey) -> bool {
         self.find_present_sample(now, key).is_some_and(|sample| sample.is_signing && self.is_timely(&sample))

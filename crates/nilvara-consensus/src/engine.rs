@@ -139,6 +139,8 @@ pub struct EngineOptions {
     pub retired_keys: std::collections::BTreeSet<PublicKey>,
     /// The other keys that have run in the data directory. They affect only the status.
     pub unconfigured_keys: Vec<PublicKey>,
+    /// The recoveries that the node follows although they rest on their operators' statement (rule G5).
+    pub confirmed_recoveries: nilvara_types::ConfirmedRecoveries,
     /// For the simulator. A node has no setting for it.
     pub variant: Option<Variant>,
 }
@@ -215,6 +217,13 @@ pub enum Input {
     ApproveParameterChange(ParameterChange),
     /// A verified conflict from the disk, from sync or from [`Effect::CheckOldCertificate`]. Causes [`Effect::Halt`].
     Conflict(Conflict),
+    /// Adds to [`EngineOptions::confirmed_recoveries`].
+    ConfirmRecovery(Hash),
+    /// A command of the node's operator. Causes [`Effect::RecoveryResult`].
+    RecoveryCommand {
+        request_id: u64,
+        command: crate::RecoveryCommand,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -330,6 +339,11 @@ pub enum Effect {
     ThrottleTransactions(Duration),
     /// The driver stores the conflict, and replays it at each start. The engine signs and finalizes nothing further.
     Halt(Conflict),
+    /// The driver passes it to the operator once the preceding [`Effect::Persist`] is durable.
+    RecoveryResult {
+        request_id: u64,
+        result: Result<(), crate::RecoveryRefusal>,
+    },
 }
 
 /// The source of the node's own messages once they are durable.

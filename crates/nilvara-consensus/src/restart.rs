@@ -5,7 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use foldhash::HashMap;
 use nilvara_types::{Heartbeat, PublicKey, SignerTable, VACANT_KEY, is_quorum};
 
-use crate::{signing::Position, timing::Timing};
+use crate::{
+    signing::{Position, Term},
+    timing::Timing,
+};
 
 const MAX_OPEN_NONCES: usize = 8;
 /// After this many requests, missing reports indicate that relays drop them.
@@ -92,7 +95,7 @@ impl ReportCollector {
     pub fn record_heartbeat(&mut self, now: Duration, heartbeat: &Heartbeat) -> Option<Duration> {
         let (_, request_time) = self.nonces.iter().rfind(|(nonce, _)| heartbeat.nonces.contains(nonce))?;
         if heartbeat.is_trusted {
-            self.reports.entry(heartbeat.key).or_insert((heartbeat.epoch, heartbeat.height));
+            self.reports.entry(heartbeat.key).or_insert((Term(heartbeat.epoch), heartbeat.height));
         }
         Some(now - *request_time)
     }

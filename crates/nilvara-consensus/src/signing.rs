@@ -1,4 +1,4 @@
-//! What a signer may sign: rules S1 to S3, E3, R2 and R3. The model checker drives this code.
+//! What a signer may sign: rules S1 to S3, E3, R2, R3, G1, G3 and G7. The model checker drives this code.
 //!
 //! A commit quorum on a block and a prepare quorum on a rival of its height share an honest signer. S1 forbids one
 //! order of that signer's two signatures, and S2 the other.
@@ -6,10 +6,41 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::Hash;
 
+/// An epoch and the number of recoveries so far, ordered by that number first. Signatures count within one term. Before any
+/// recovery, its value is the epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Term(pub u64);
+
+impl Term {
+    const EPOCH_BITS: u32 = 44;
+
+    pub fn new(recovery_count: u32, epoch: u64) -> Self {
+        Self(u64::from(recovery_count) << Self::EPOCH_BITS | epoch)
+    }
+
+    pub fn get_recovery_count(self) -> u32 {
+        (self.0 >> Self::EPOCH_BITS) as u32
+    }
+
+    pub fn get_epoch(self) -> u64 {
+        self.0 & ((1 << Self::EPOCH_BITS) - 1)
+    }
+}
+
+/// How a recovery's proposal names a signer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Listing {
+    /// With a pledge that this disk has made. No copy can use that pledge, so the key has not signed in the new term.
+    OwnPledge,
+    /// With the pledge of another disk, which may have signed in the new term.
+    OtherPledge,
+    Absent,
+}
+
 /// What must be durable before a signature leaves the node (rule S3).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct DurableState {
-    pub epoch: u64,
+    pub term: Term,
     /// The height of the highest prepare.
     pub prepared_height: u64,
     /// Nothing is signed at or below this height: that of the highest sent commit, or `H` of rule R2.
@@ -20,8 +51,8 @@ pub struct DurableState {
     pub is_trusted: bool,
 }
 
-/// An epoch and a height in it, in the order of the chain's progress.
-pub type Position = (u64, u64);
+/// A term and a height in it, in the order of the chain's progress.
+pub type Position = (Term, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SigningRules {
@@ -35,6 +66,8 @@ pub struct SigningRules {
     /// The decided commits that are not sent yet, by ascending height. They are not durable, because after a restart of
     /// all nodes nobody might hold their certificates, and their heights could then never be prepared again.
     decided_commits: Vec<(u64, Hash)>,
+    /// Rules G1 and G5. The caller stores the cause.
+    is_stopped: bool,
 }
 
 impl SigningRules {
@@ -42,7 +75,14 @@ impl SigningRules {
     pub fn new(stored_state: Option<DurableState>, is_disk_trusted: bool) -> Self {
         let is_trusted = is_disk_trusted && stored_state.is_none_or(|state| state.is_trusted);
         let state = DurableState { is_trusted, ..stored_state.unwrap_or_default() };
-        Self { state, resume_height: None, trust_height: None, only_block: None, decided_commits: Vec::new() }
+        Self {
+            state,
+            resume_height: None,
+            trust_height: None,
+            only_block: None,
+            decided_commits: Vec::new(),
+            is_stopped: false,
+        }
     }
 
     pub fn state(&self) -> &DurableState {
@@ -56,23 +96,65 @@ impl SigningRules {
     /// Returns the lowest position that this signer may report: every block that it has prepared carries the certificate
     /// of the height below.
     pub fn get_report_position(&self) -> Position {
-        (self.state.epoch, self.state.prepared_height.saturating_sub(1).max(self.state.committed_height))
+        (self.state.term, self.state.prepared_height.saturating_sub(1).max(self.state.committed_height))
     }
 
     /// Rules E3 and R3. An untrusted signer may have signed in `epoch` before, and must resume again, unless it has resumed
     /// below the boundary, which nobody had committed then.
-    pub fn enter_epoch(&mut self, epoch: u64, start_height: u64) {
-        if epoch > self.state.epoch {
+    pub fn enter_epoch(&mut self, term: Term, start_height: u64) {
+        let is_trusted = self.state.is_trusted || self.trust_height.is_some();
+        self.enter_term(term, start_height, is_trusted, self.is_resumed() && is_trusted);
+    }
+
+    /// Rule G7. The term starts above the recovery's base.
+    pub fn enter_recovery(&mut self, term: Term, base_height: u64, listing: Listing) {
+        if term.get_recovery_count() == self.state.term.get_recovery_count() {
+            // The signer has followed this recovery before, in the epoch that its base closes.
+            return self.enter_epoch(term, base_height);
+        }
+        let is_own = listing == Listing::OwnPledge;
+        let is_trusted = is_own || (listing == Listing::Absent && self.state.is_trusted);
+        self.enter_term(term, base_height, is_trusted, is_own || (is_trusted && self.is_resumed()));
+    }
+
+    /// Stops in the `term` before a recovery, so that a rival of that recovery can start its own.
+    pub fn leave_recovery(&mut self, term: Term) {
+        self.state.term = term;
+        self.set_stopped(true);
+    }
+
+    fn enter_term(&mut self, term: Term, start_height: u64, is_trusted: bool, is_resumed: bool) {
+        if term > self.state.term {
             let state = DurableState {
-                epoch,
+                term,
                 prepared_height: start_height,
                 committed_height: start_height,
                 commit_limit: start_height,
-                is_trusted: self.state.is_trusted || self.trust_height.is_some(),
+                is_trusted,
             };
-            let resume_height = (self.is_resumed() && state.is_trusted).then_some(start_height);
-            *self = Self { resume_height, ..Self::new(Some(state), true) };
+            let resume_height = is_resumed.then_some(start_height);
+            *self = Self { resume_height, is_stopped: self.is_stopped, ..Self::new(Some(state), true) };
         }
+    }
+
+    /// Rule G1. A stopped signer signs nothing in any term.
+    pub fn set_stopped(&mut self, is_stopped: bool) {
+        self.is_stopped = is_stopped;
+        self.decided_commits.retain(|_| !is_stopped);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
+    /// Returns whether a restored disk may resume on this signer's report (rules R1 and G1).
+    pub fn has_trusted_report(&self) -> bool {
+        self.state.is_trusted && !self.is_stopped
+    }
+
+    /// Rule G3. A prepared block at `position` extends every block that this signer has helped to commit.
+    pub fn may_approve(&self, position: Position) -> bool {
+        self.is_stopped && position >= (self.state.term, self.state.committed_height)
     }
 
     /// Rule R2. `height` is at least that of every counted report, and `end_height` is the epoch's closing boundary.
@@ -115,6 +197,8 @@ impl SigningRules {
     }
 
     fn is_open_height(&self, height: u64) -> bool {
-        self.is_resumed() && height > self.decided_commits.last().map_or(self.state.committed_height, |commit| commit.0)
+        self.is_resumed()
+            && !self.is_stopped
+            && height > self.decided_commits.last().map_or(self.state.committed_height, |commit| commit.0)
     }
 }

@@ -38,6 +38,7 @@ pub struct ConsensusStatus {
     /// The validated blocks above the stored ones, by ascending height.
     pub blocks: Vec<TentativeBlockStatus>,
     pub signing: SigningStatus,
+    pub recovery: crate::RecoveryStatus,
 }
 
 #[derive(Clone, Copy, Debug)]

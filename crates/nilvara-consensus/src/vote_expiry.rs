@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use nilvara_types::{Block, BlockHeader, Hash, Parameters};
 
-use crate::{BlockTree, TreeBlock, chain::compute_median, signing::Position, timing::Timing};
+use crate::{BlockTree, TreeBlock, chain::compute_median, timing::Timing};
 
 /// The tip of a stall and the candidates above it.
 const EXPIRED_HEIGHT_COUNT: u64 = 2;
@@ -21,7 +21,7 @@ const TIMESTAMP_COUNT: usize = 9;
 
 pub(crate) struct VoteExpiry {
     timing: Timing,
-    position: Position,
+    position: (u64, u64),
     position_time: Duration,
     /// This node's blocks include no late vote below this height.
     first_included_height: u64,
@@ -51,7 +51,7 @@ impl VoteExpiry {
     }
 
     /// Records the tip's `position`, and the height of the highest known certificate.
-    pub fn record_position(&mut self, now: Duration, position: Position, certified_height: u64) {
+    pub fn record_position(&mut self, now: Duration, position: (u64, u64), certified_height: u64) {
         let (previous_height, height) = (self.position.1, position.1);
         if std::mem::replace(&mut self.position, position) != position {
             self.position_time = now;

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -54,9 +53,6 @@ pub trait Backend: Send + Sync + 'static {
     fn submit_finality_proof(&self, proof: FinalityProof);
 
     fn get_backfill_state(&self) -> BackfillState;
-
-    /// Returns the heights in the `outcomes.csv` of this network's successor. Empty before `successor create`.
-    fn get_adopted_heights(&self) -> Range<u64>;
 
     /// Returns a validated block above the final block.
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>>;

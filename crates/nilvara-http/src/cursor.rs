@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilvara_api::{Cursor, ErrorCode, Reason};
+use nilvara_api::{Cursor, ErrorCode};
 use nilvara_consensus::compute_withheld_timeout;
 use nilvara_storage::StoreReader;
 use nilvara_types::Parameters;
@@ -66,22 +66,4 @@ pub async fn validate_cursor(context: &Arc<Context>, cursor: Option<Cursor>) -> 
         }
     }
     Ok(cursor.max(Cursor::from_height(1)).with_network(&context.network_id))
-}
-
-/// Fails if a stream at `cursor` would wait for a block that only a successor network has executed.
-pub fn check_not_replaced(context: &Context, cursor: Cursor) -> Result<()> {
-    let (heights, Cursor { height, index, .. }) = (context.backend.get_adopted_heights(), cursor);
-    // The peers of a syncing node may have finalized the block.
-    if !heights.contains(&height)
-        || context.get_withheld_reason() == Some(Reason::Syncing)
-        || height <= context.get_final_height()
-    {
-        return Ok(());
-    }
-    let message = format!(
-        "a successor network has adopted the blocks up to height {}, which are not final on this node; credit the final \
-         rows of its outcomes.csv from height {height}, index {index} on, and then follow the successor from 1-0",
-        heights.end - 1
-    );
-    Err(HttpError::new(ErrorCode::NetworkReplaced, message))
 }

@@ -1,6 +1,6 @@
 //! A node for tests of the server and its clients: a real ledger, store and server, with consensus left to the test.
 
-use std::{num::NonZeroU32, ops::Range, sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::{Cursor, PeerView};
@@ -72,7 +72,6 @@ struct TestBackend {
     status_hook: Mutex<Box<dyn FnMut() + Send>>,
     is_congested: Mutex<bool>,
     backfill_state: Mutex<BackfillState>,
-    adopted_heights: Mutex<Range<u64>>,
     _directory: TempDir,
 }
 
@@ -160,7 +159,6 @@ impl TestNode {
             status_hook: Mutex::new(Box::new(|| {})),
             is_congested: Mutex::default(),
             backfill_state: Mutex::new(BackfillState::Complete),
-            adopted_heights: Mutex::default(),
             _directory: directory,
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -186,10 +184,6 @@ impl TestNode {
 
     pub fn genesis(&self) -> &Genesis {
         &self.backend.genesis
-    }
-
-    pub fn set_adopted_heights(&self, heights: Range<u64>) {
-        *self.backend.adopted_heights.lock() = heights;
     }
 
     pub fn store(&self) -> &StoreReader {
@@ -529,10 +523,6 @@ impl Backend for TestBackend {
     fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
         self.status_hook.lock()();
         self.consensus.lock().clone()
-    }
-
-    fn get_adopted_heights(&self) -> Range<u64> {
-        self.adopted_heights.lock().clone()
     }
 
     fn is_history_unconfirmed(&self) -> bool {

@@ -130,8 +130,7 @@ impl Context {
             self.run_blocking(Pool::PointReads, move |context| context.read_timestamp_ms(final_height)).await?;
         let age = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(timestamp_ms));
         let age_seconds = age.as_millis() as f64 / 1000.0;
-        let adopted_height = self.backend.get_adopted_heights().next_back().filter(|height| *height > final_height);
-        Ok(Freshness { final_height, age_seconds, withheld_reason: self.get_withheld_reason(), adopted_height })
+        Ok(Freshness { final_height, age_seconds, withheld_reason: self.get_withheld_reason() })
     }
 
     pub fn read_timestamp_ms(&self, height: u64) -> Result<u64> {

@@ -8,6 +8,7 @@ use crate::{
     model::{Model, Statements, list_statements},
     subsumption::{NetworkState, SignerState, StateSet},
 };
+use nilvara_consensus::signing::Term;
 
 /// Rule R2's share of the weight after its timeout.
 const REPORT_PERCENTAGE: u32 = 60;
@@ -142,12 +143,13 @@ impl Search<'_> {
         reporter: &SignerState,
     ) -> Option<SignerState> {
         let reporters = signer.reporters | 1 << reporter_index;
-        let (epoch, height) = self.get_automaton_state(reporter).report.filter(|_| reporters != signer.reporters)?;
+        let (Term(epoch), height) =
+            self.get_automaton_state(reporter).report.filter(|_| reporters != signer.reporters)?;
         let highest_report = signer.highest_report.max((epoch as u8, height as u8));
         if reporters.count_ones() < self.required_report_count {
             return Some(SignerState { highest_report, reporters, ..*signer });
         }
-        let event = Event::Reports((highest_report.0.into(), highest_report.1.into()));
+        let event = Event::Reports((Term(highest_report.0.into()), highest_report.1.into()));
         let automaton_index = self.get_automaton_state(signer).follow_event(event);
         Some(SignerState { automaton_index, signatures: signer.signatures, ..SignerState::default() })
     }

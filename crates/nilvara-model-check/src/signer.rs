@@ -3,7 +3,7 @@
 //! The model allows more than the engine does. A signer may use any certificate that exists, in any order. It reports
 //! the lowest position that the rules allow, and with a trusted disk it resumes without reports.
 
-use nilvara_consensus::signing::{DurableState, Position, SigningRules};
+use nilvara_consensus::signing::{DurableState, Position, SigningRules, Term};
 use nilvara_types::Phase;
 
 use crate::{
@@ -24,7 +24,7 @@ pub struct Signer {
 impl Signer {
     pub fn start(model: &Model, stored_state: Option<DurableState>, is_disk_trusted: bool) -> Self {
         let mut rules = SigningRules::new(stored_state, is_disk_trusted || model.is_weakened(UndetectedRollback));
-        rules.enter_epoch(0, model.get_start_height(0));
+        rules.enter_epoch(Term(0), model.get_start_height(0));
         Self { rules, epoch: 0, highest_report: None }
     }
 
@@ -43,9 +43,10 @@ impl Signer {
 
     /// Returns `None` if other signers do not count this one's report.
     pub fn get_report(&self, model: &Model) -> Option<Position> {
-        let (epoch, height) = self.rules.get_report_position();
-        let height = height.saturating_sub(model.is_weakened(LowReport).into()).max(model.get_start_height(epoch));
-        (self.rules.state().is_trusted || model.is_weakened(UntrustedReports)).then_some((epoch, height))
+        let (term, height) = self.rules.get_report_position();
+        let height =
+            height.saturating_sub(model.is_weakened(LowReport).into()).max(model.get_start_height(term.get_epoch()));
+        (self.rules.state().is_trusted || model.is_weakened(UntrustedReports)).then_some((term, height))
     }
 
     /// Returns the result of each step that needs no other signer, with the signatures that it sends.
@@ -101,8 +102,8 @@ impl Signer {
     }
 
     fn can_resume(&self, model: &Model, height: u64) -> bool {
-        let position = (self.epoch, height);
-        let is_forced = model.is_weakened(ResumeInEarlierEpoch) && self.epoch < self.rules.state().epoch;
+        let position = (Term(self.epoch), height);
+        let is_forced = model.is_weakened(ResumeInEarlierEpoch) && Term(self.epoch) < self.rules.state().term;
         !self.rules.is_resumed()
             && !self.needs_reports()
             && Some(position) >= self.highest_report
@@ -132,7 +133,7 @@ impl Signer {
     fn enter_next_epoch(mut self, model: &Model) -> Self {
         let was_resumed = self.rules.is_resumed();
         self.epoch += 1;
-        self.rules.enter_epoch(self.epoch, model.get_start_height(self.epoch));
+        self.rules.enter_epoch(Term(self.epoch), model.get_start_height(self.epoch));
         if model.is_weakened(FreshEpochState) && was_resumed {
             self.resume_without_limits();
         }

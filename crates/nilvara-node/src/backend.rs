@@ -1,6 +1,6 @@
 //! The node as the HTTP server sees it.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -35,7 +35,6 @@ pub struct NodeBackend {
     pub dropped_id_file: DroppedIdFile,
     /// Whether the key has retired, and this data directory reports every block that its node has reported final.
     pub is_retired: bool,
-    pub adopted_heights: Range<u64>,
 }
 
 /// Refuses a transaction for its sender's funds or keys only if that still holds after a further final block. Without such
@@ -150,20 +149,13 @@ impl Backend for NodeBackend {
 
     fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
         let status = self.context.get_current_status();
-        // Retired keys send no reports, so such a node would wait for them for ever. While it catches up, it stores blocks
-        // above its final height.
-        if self.is_retired
-            && status.withheld_reason == Some(PendingReason::Syncing)
-            && self.context.store.get_stored_height().max(1) == self.context.finality.borrow().height
+        // Retired keys send no reports, so such a node would wait for them for ever.
+        if self.is_retired && status.withheld_reason == Some(PendingReason::Syncing) && status.conflict_height.is_none()
         {
             let withheld_reason = Some(PendingReason::InsufficientSigners);
             return ConsensusStatus { withheld_reason, ..Arc::unwrap_or_clone(status) }.into();
         }
         status
-    }
-
-    fn get_adopted_heights(&self) -> Range<u64> {
-        self.adopted_heights.clone()
     }
 
     fn is_history_unconfirmed(&self) -> bool {

@@ -160,6 +160,10 @@ impl ConsensusWorker {
             }
             ConsensusTask::Input(Input::PayloadChecked { block, .. }) if self.discarded_blocks.contains(&block) => {}
             ConsensusTask::BlocksDiscarded(block_count) => drop(self.discarded_blocks.drain(..block_count)),
+            ConsensusTask::Input(input @ Input::ConfirmRecovery(hash)) => {
+                self.launcher.setup.options.confirmed_recoveries.insert(hash);
+                self.core.handle_input(now, input);
+            }
             ConsensusTask::Input(input) => self.core.handle_input(now, input),
             ConsensusTask::Event(event) => drop(self.core.handle_event(now, event)),
             ConsensusTask::PayloadBuilt { request_id, built } => {
@@ -261,6 +265,7 @@ impl ConsensusWorker {
                 context.send_to_storage(StorageTask::LowerRisk { height, vote_risk })
             }
             Effect::CheckOldCertificate(certificate) => context.check_old_certificate(certificate),
+            Effect::RecoveryResult { request_id, result } => context.recovery.send_reply(request_id, result),
             Effect::Halt(conflict) => self.record_conflict(conflict),
             Effect::Broadcast { .. }
             | Effect::Send { .. }
@@ -355,6 +360,7 @@ impl ConsensusWorker {
         let delay_bound = Duration::from_millis(self.context.genesis.parameters.delay_bound_ms);
         self.context.status_age.write().record_commits(now.monotonic, &status, delay_bound);
         self.context.status_age.write().record_status(now.monotonic, &status, reported_height);
+        crate::recovery::log_recovery_changes(&previous.recovery, &status.recovery);
         if status.conflict_height != previous.conflict_height {
             self.context.finality.send_modify(|_| {});
         }

@@ -55,6 +55,7 @@ pub struct Context {
     /// The executed blocks above the stored block.
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
     pub histograms: Histograms,
+    pub recovery: crate::recovery::RecoveryState,
     pub upgrade_items: RwLock<ServedItems>,
 
     pub verifier: VerifierQueue,
@@ -98,6 +99,7 @@ impl Context {
             backfill_state: RwLock::default(),
             tentative_blocks: RwLock::default(),
             histograms: Histograms::default(),
+            recovery: Default::default(),
             upgrade_items: RwLock::default(),
             verifier: VerifierQueue::new(config.ledger.verification_delay),
             consensus_tasks,

@@ -21,7 +21,7 @@ use tokio::{
     net::TcpListener,
 };
 
-use crate::context::Context;
+use crate::{context::Context, recovery};
 
 const CONTROL_VERSION: u8 = 1;
 const MAX_REQUEST_BYTES: u64 = 64 << 10;
@@ -31,19 +31,21 @@ const MAX_CONNECTIONS: usize = 16;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum ControlRequest {
-    /// Returns the node's public key.
-    GetKey,
     /// Returns an [`ApprovalReport`](crate::ApprovalReport).
     ApproveParameterChange(nilvara_types::ParameterChange),
+    Recovery(nilvara_consensus::RecoveryCommand),
+    /// Returns a [`RecoverySummary`](crate::RecoverySummary).
+    RecoveryStatus,
 }
 
 /// Returns the response as JSON. It may block, and must not return before the request's effect is durable.
 fn answer_request(context: &Context, request: ControlRequest) -> Result<String> {
     Ok(match request {
-        ControlRequest::GetKey => serde_json::to_string(&context.miner)?,
         ControlRequest::ApproveParameterChange(change) => {
             serde_json::to_string(&crate::parameter_approval::approve_parameter_change(context, change)?)?
         }
+        ControlRequest::Recovery(command) => serde_json::to_string(&recovery::execute_command(context, command)?)?,
+        ControlRequest::RecoveryStatus => serde_json::to_string(&recovery::build_summary(context))?,
     })
 }
 

@@ -15,6 +15,7 @@ mod metrics;
 mod miner;
 mod own_checkpoint;
 mod parameter_approval;
+mod recovery;
 mod regossip;
 mod run_token;
 mod runtime;
@@ -23,7 +24,6 @@ mod state_loading;
 mod status_age;
 mod storage_worker;
 mod stored_history;
-mod successor;
 mod sync_server;
 mod sync_worker;
 mod task_timer;
@@ -37,8 +37,8 @@ pub use key_state::list_key_state_directories;
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use nilvara_network::ActionHook;
 pub use parameter_approval::ApprovalReport;
+pub use recovery::RecoverySummary;
 pub use runtime::run_node;
-pub use successor::{CertifiedRange, RestartRequest, RetirementReport, StoppedNode, Successor};
 
 /// Creates the consensus participant, at start-up and again after the node has installed a snapshot.
 pub type EngineFactory = Box<dyn Fn(EngineSetup, Now) -> anyhow::Result<Box<dyn Engine>> + Send>;

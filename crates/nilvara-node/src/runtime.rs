@@ -32,7 +32,6 @@ use crate::{
     state_loading::{UnreadableBlock, recover_state},
     storage_worker::{StorageTask, StorageWorker},
     stored_history::StoredHistory,
-    successor::wait_for_restart,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
     upgrade::{UpgradeWorker, open_store},
@@ -105,7 +104,7 @@ pub(crate) fn build_engine_setup(
             trusted_boundary: config.consensus.checkpoint,
             retired_keys: configured_keys.filter(|_| recovered.is_retired).collect(),
             unconfigured_keys: recovered.unconfigured_keys.clone(),
-            variant: None,
+            ..EngineOptions::default()
         },
         ..EngineSetup::new(genesis, Arc::new(key), rand::random())
     };
@@ -150,14 +149,6 @@ pub fn run_node(
     let min_free_bytes = store_options.min_free_bytes;
     let (store, recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     let has_retired_log = has_retired_log(&store, &recovered);
-    let adopted_heights = store.read_adopted_heights()?;
-    if let Some(inferred) = store.get_inferred_retirement() {
-        tracing::warn!(
-            "the key counts as retired, because {} records that it has run on a newer successor with this network's name; \
-             that ends if this network commits a newer block",
-            inferred.path.display()
-        );
-    }
     let state = match recover_state(&config, &genesis, &store.create_reader(), &recovered) {
         Err(error) if let Some(&UnreadableBlock(height)) = error.downcast_ref() => {
             tracing::warn!("{error:#}");
@@ -166,7 +157,8 @@ pub fn run_node(
         }
         state => state?,
     };
-    let setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
+    let mut setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
+    setup.options.confirmed_recoveries = crate::recovery::read_confirmed_recoveries(&config)?;
     if recovered.is_retired {
         config.hash_rate = 0.0;
     }
@@ -192,6 +184,7 @@ pub fn run_node(
         required_boundary: config.consensus.checkpoint,
         replays_history: config.storage.replay_history,
         is_halted: recovered.conflict.is_some(),
+        confirmed_recoveries: setup.options.confirmed_recoveries.clone(),
         ..SyncSetup::new(genesis.clone(), setup.keyring.clone())
     };
     let upgrade = (!has_current_rules(&genesis, state.chain_snapshot.as_ref()))
@@ -225,7 +218,6 @@ pub fn run_node(
     let launcher = EngineLauncher { create_engine, setup, conflict };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
     let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);
-    let restart_request = wait_for_restart(&store);
     let index_options = IndexOptions::new(&config.data_directory, min_free_bytes, lower_thread_priority);
     let payment_index = PaymentIndex::start(context.store.clone(), index_options)?;
     let storage = StorageWorker::new(context.clone(), network.clone(), store);
@@ -266,8 +258,6 @@ pub fn run_node(
         spawn_worker("upgrade", &failures, move || upgrade.run_upgrade(&network, &runtime))?;
     }
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
-    let restart_sender = failures.clone();
-    runtime.spawn(async move { restart_request.await.map(|request| restart_sender.send(request.into())) });
     runtime.spawn(runtime.block_on(start_control_server(context.clone()))?);
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
     let dropped_id_file =
@@ -278,7 +268,6 @@ pub fn run_node(
         payment_index,
         dropped_id_file,
         is_retired: has_retired_log,
-        adopted_heights,
     };
     let result = runtime.block_on(serve_until_stopped(backend.into(), failure_receiver));
     network.stop();

@@ -117,7 +117,6 @@ impl SyncWorker {
                 // The resolution must precede the checkpoint in the log, because a node that has reached it resolves nothing.
                 reply_receiver.recv().ok();
             }
-            SyncEffect::UnconfirmedRecovery(_) => {}
             SyncEffect::StoreRequiredProof(proof) => {
                 let height = proof.certificate.statement.height;
                 tracing::info!(
@@ -127,6 +126,9 @@ impl SyncWorker {
                 if let Err(error) = context.store.write_node_record(&RequiredProof(proof)) {
                     tracing::warn!(%error, "cannot store a client's proof");
                 }
+            }
+            SyncEffect::UnconfirmedRecovery(certificate) => {
+                crate::recovery::record_unconfirmed_recovery(&context, *certificate)
             }
             SyncEffect::StartEngine => self.engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task)),
             SyncEffect::Engine(input) => context.send_input(input),

@@ -88,6 +88,25 @@ pub fn compute_assumed_bounds(parameters: &Parameters, reference_hash_rate: Hash
     TableBounds { reference_hash_rate, mined_share: attacker_share, attacker_share, majority_share }
 }
 
+/// Returns the bounds after a recovery whose reporters have `weight` of `total_weight`, or `None` if they have none. The
+/// attacker keeps all of its weight and hash rate, unless the operators confirm that it has `α` of the reporters'.
+pub fn compute_recovered_bounds(
+    parameters: &Parameters,
+    bounds: TableBounds,
+    [weight, total_weight]: [u128; 2],
+    is_confirmed: bool,
+) -> Option<TableBounds> {
+    let share = Some(compute_ratio(weight, total_weight)).filter(|share| *share > 0)?;
+    if is_confirmed {
+        let rate = bounds.reference_hash_rate.0;
+        return Some(compute_assumed_bounds(parameters, HashRate(rate / ONE * share + rate % ONE * share / ONE)));
+    }
+    let [mined_share, attacker_share, majority_share] =
+        [bounds.mined_share, bounds.attacker_share, bounds.majority_share]
+            .map(|old_share| (u128::from(old_share) * ONE).div_ceil(share).try_into().unwrap_or(u32::MAX));
+    Some(TableBounds { mined_share, attacker_share, majority_share, ..bounds })
+}
+
 /// The work behind a signer table.
 pub struct WindowSample<'a> {
     pub votes: SignerSample,
@@ -128,7 +147,9 @@ impl WindowSample<'_> {
         }
         // A key with a third counts as the attacker's, even if it has more than `α` of the hash rate.
         let (mut attacker_share, (key_share, has_third)) = (mined_share, compute_largest_share(&table.signers));
-        if has_third && !compute_largest_share(&genesis.founders).1 {
+        // Only the founders of a recovery have bounds.
+        let founders = self.founders.bounds.map_or(&genesis.founders, |_| &self.founders.signers);
+        if has_third && !compute_largest_share(founders).1 {
             attacker_share = attacker_share.max(key_share);
             majority_share += (key_share * (ONE - lost_sum / window_epochs) / ONE).saturating_sub(alpha) / 2;
         }

@@ -19,7 +19,6 @@ use crate::{
     },
     error::PathContext,
     identity::{FileIdentity, erase_marker},
-    lineage::to_unix_ms,
     log::inspect_log,
     record::read_value_file,
 };
@@ -189,12 +188,16 @@ pub fn erase_marks(data_directory: &Path, key: &PublicKey) -> Result<()> {
         .try_for_each(|path| erase_marker(path))
 }
 
+fn to_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
 #[cfg(test)]
 mod tests {
     use nilvara_types::*;
 
     use super::*;
-    use crate::{Recovered, Store, StoreOptions, identity::KeyState, log::Log, record::RecordKind};
+    use crate::{Recovered, Store, StoreOptions, log::Log, record::RecordKind};
 
     const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 
@@ -261,36 +264,6 @@ mod tests {
         Genesis { name: predecessor.format_successor_name(&predecessor.build_block().hash()), ..predecessor }
     }
 
-    #[test]
-    fn a_successor_with_a_recorded_lineage_retires_the_key_only_from_that_lineage() {
-        // Only timestamp 0 is the network of `open_store`. The key runs on the successor of a successor.
-        for (timestamp_ms, has_first_link, expected) in [(1, true, false), (1, false, true), (0, true, true)] {
-            let directory = tempfile::tempdir().unwrap();
-            let (root, first) = (directory.path(), Genesis { timestamp_ms, ..create_genesis() });
-            let second = create_successor(first.clone());
-            let store = open_network(root, "third", &create_successor(second.clone()), &KEYS[0]).0;
-            for genesis in [&second].into_iter().chain(has_first_link.then_some(&first)) {
-                store.record_predecessor(genesis, &genesis.build_block().hash()).unwrap();
-            }
-            let (store, recovered) = open_network(root, "data", &create_genesis(), &KEYS[0]);
-            assert_eq!(recovered.is_retired, expected);
-            assert_eq!(store.get_inferred_retirement().is_some_and(|inferred| inferred.path.is_file()), expected);
-        }
-    }
-
-    #[test]
-    fn an_original_that_is_upgraded_before_its_successor_is_retired_at_every_later_start() {
-        let directory = tempfile::tempdir().unwrap();
-        let root = directory.path();
-        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
-        assert!(!open_store(root, "data", None).unwrap().is_retired);
-        drop(open_network(root, "successor", &create_successor(create_genesis()), &KEYS[0]));
-        for _ in 0..2 {
-            let recovered = open_store(root, "data", None).unwrap();
-            assert!(recovered.is_retired && recovered.is_disk_trusted);
-        }
-    }
-
     /// A third of the block's votes have `minority_timestamp_ms`.
     fn commit_first_block(path: &Path, timestamp_ms: u64, minority_timestamp_ms: u64) -> Log {
         let parent = create_genesis().build_block();
@@ -322,76 +295,24 @@ mod tests {
     }
 
     #[test]
-    fn a_successor_retires_no_key_from_a_network_that_has_committed_a_block_since_its_founding() {
-        // The first block is newer than the successor's last one, as after `--allow-lost-finality`.
-        for (timestamp_ms, expected) in [(2, true), (to_unix_ms(SystemTime::now()) + 500_000, false)] {
-            for is_damaged in [false, true] {
-                let directory = tempfile::tempdir().unwrap();
-                let (root, successor) =
-                    (directory.path(), create_successor(Genesis { timestamp_ms: 1, ..create_genesis() }));
-                create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
-                drop(commit_first_block(&root.join("data"), timestamp_ms, timestamp_ms));
-                drop(open_network(root, "successor", &successor, &KEYS[0]));
-                if is_damaged {
-                    let hash = successor.find_predecessor_hash().unwrap();
-                    fs::write(root.join(format!("keys/{hash}.predecessor")), "damaged").unwrap();
-                    assert_eq!(open_store(root, "data", None).unwrap().is_retired, expected);
-                    fs::write(get_marker_directory(root, &successor).join("successor"), "damaged").unwrap();
-                }
-                let recovered = open_store(root, "data", None).unwrap();
-                assert_eq!((recovered.is_retired, recovered.is_disk_trusted), (expected, true));
-                assert!(!open_network(root, "successor", &successor, &KEYS[0]).1.is_retired);
-            }
-        }
-    }
-
-    #[test]
-    fn a_block_of_miners_whose_clocks_were_ahead_ends_no_retirement() {
-        // Minutes from now. The successor was founded two hours ago.
-        for (is_trusted, majority_minutes, minority_minutes, expected) in [
-            (true, -60, -180, true),
-            (false, 0, -180, true),
-            (true, 60, 60, true),
-            (false, 60, 60, true),
-            (false, -60, -60, true),
-            (true, -60, -60, false),
-            (false, 0, -60, false),
-        ] {
-            let now_ms = to_unix_ms(SystemTime::now());
-            let to_timestamp = |minutes: i64| now_ms.saturating_add_signed(minutes * 60_000);
-            let (directory, successor) = (tempfile::tempdir().unwrap(), create_successor(create_genesis()));
-            let (root, path) = (directory.path(), directory.path().join("data"));
-            create_original(&path, &create_genesis(), &KEYS[..is_trusted.into()]);
-            drop(commit_first_block(&path, to_timestamp(majority_minutes), to_timestamp(minority_minutes)));
-            let state = KeyState::open_unlocked(&root.join("keys"), &KEYS[0], successor.compute_network_id()).unwrap();
-            state.record_successor(&successor, false, &[to_timestamp(-120)]).unwrap();
-            let recovered = open_store(root, "data", None).unwrap();
-            assert_eq!(
-                (recovered.is_retired, recovered.is_disk_trusted),
-                (expected, is_trusted),
-                "{majority_minutes} {minority_minutes}"
-            );
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_block_from_before_the_founding_ends_no_retirement_even_if_every_clock_was_ahead() {
-        let directory = tempfile::tempdir().unwrap();
-        let (root, timestamp_ms) = (directory.path(), to_unix_ms(SystemTime::now()) + 500_000);
-        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
-        drop(commit_first_block(&root.join("data"), timestamp_ms, timestamp_ms));
-        drop(open_network(root, "successor", &create_successor(create_genesis()), &KEYS[0]));
-        assert!(open_store(root, "data", None).unwrap().is_retired, "known issue");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
     fn a_successor_of_another_network_with_the_same_name_retires_no_key() {
         let directory = tempfile::tempdir().unwrap();
         let successor = create_successor(Genesis { timestamp_ms: 1, ..create_genesis() });
         drop(open_network(directory.path(), "successor", &successor, &KEYS[0]));
-        assert!(!open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+        assert!(!open_store(directory.path(), "data", None).unwrap().is_retired);
+    }
+
+    #[test]
+    fn a_retirement_by_c5a38ba_holds_in_every_directory_once_its_own_has_been_opened() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, genesis) = (directory.path(), create_genesis());
+        create_original(&root.join("data"), &genesis, &KEYS[..1]);
+        let mut log = Log::open(root.join("data").join(LOG_DIRECTORY), genesis.compute_network_id()).unwrap();
+        let record = SignerRecord { is_retired: true, ..log.state.signers[&KEYS[0]].clone() };
+        log.segment.append_record(RecordKind::Signer, &encode(&(KEYS[0], record))).unwrap();
+        log.segment.commit_group().unwrap();
+        drop(log);
+        assert!(["data", "empty"].iter().all(|name| open_store(root, name, None).unwrap().is_retired));
     }
 
     #[test]
@@ -464,30 +385,6 @@ mod tests {
     fn a_retirement_by_c5a38ba_on_a_backup_gives_no_last_block_after_it_began_another_segment() {
         assert_eq!(read_backup_retirement_height(&[(1, false), (1, true)]), None);
         assert_eq!(read_backup_retirement_height(&[(1, true)]), None, "known issue");
-    }
-
-    #[test]
-    fn a_key_that_retired_in_a_copy_under_c5a38ba_is_retired_in_the_original() {
-        let directory = tempfile::tempdir().unwrap();
-        create_original(&directory.path().join("data"), &create_genesis(), &KEYS[..1]);
-        drop(open_network(directory.path(), "successor", &create_successor(create_genesis()), &KEYS[0]));
-        assert!(open_store(directory.path(), "data", None).unwrap().is_retired);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_key_is_retired_before_the_upgrade_of_its_successor_directory() {
-        let directory = tempfile::tempdir().unwrap();
-        create_original(&directory.path().join("successor"), &create_successor(create_genesis()), &KEYS[..1]);
-        assert!(open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
-    }
-
-    #[test]
-    fn a_key_that_ran_on_a_successor_only_under_c5a38ba_is_retired_in_an_empty_directory() {
-        let (directory, successor) = (tempfile::tempdir().unwrap(), create_successor(create_genesis()));
-        create_original(&directory.path().join("successor"), &successor, &KEYS);
-        drop(open_network(directory.path(), "successor", &successor, &KEYS[1]));
-        assert!(open_store(directory.path(), "data", None).unwrap().is_retired);
     }
 
     #[test]
@@ -585,58 +482,6 @@ mod tests {
         File::open(marker_path).unwrap().set_modified(use_time).unwrap();
         File::open(root.join("copy/identity")).unwrap().set_modified(signing_time).unwrap();
         assert!(open_network(root, "data", &genesis, &KEYS[0]).1.is_disk_trusted);
-    }
-
-    /// Records a successor of the block `[seed; 32]` for the first key.
-    fn record_founding(root: &Path, seed: u8, founding_time_ms: u64) {
-        let successor = Genesis { name: create_genesis().format_successor_name(&Hash([seed; 32])), ..create_genesis() };
-        let state = KeyState::open_unlocked(&root.join("keys"), &KEYS[0], successor.compute_network_id()).unwrap();
-        state.record_successor(&successor, false, &[founding_time_ms]).unwrap();
-    }
-
-    #[test]
-    fn a_refuted_successor_prevents_another_only_if_it_may_extend_the_stored_block() {
-        // The stored block is from 30 ms. In the second case, every miner's clock was ahead.
-        for (timestamp_ms, founding_time_ms, expected) in [(5, 10, false), (30, 10, true), (5, 40, true)] {
-            let directory = tempfile::tempdir().unwrap();
-            let (root, genesis) = (directory.path(), create_genesis());
-            create_original(&root.join("data"), &genesis, &KEYS[..1]);
-            drop(commit_first_block(&root.join("data"), 30, 30));
-            let successor = Genesis { timestamp_ms, ..create_successor(genesis.clone()) };
-            let path = get_marker_directory(root, &successor);
-            fs::create_dir_all(&path).unwrap();
-            let record: (u64, _, u64, Option<u64>) = (timestamp_ms, Some(successor.name), founding_time_ms, None);
-            crate::record::write_value_file(&path.join("successor"), &record).unwrap();
-            let (store, recovered) = open_network(root, "data", &genesis, &KEYS[0]);
-            assert_eq!(recovered.is_retired, founding_time_ms > 30);
-            assert_eq!(store.find_successor_name(&genesis).unwrap().is_some(), expected);
-        }
-    }
-
-    #[test]
-    fn a_refutation_holds_in_every_directory_but_for_no_other_successor() {
-        let directory = tempfile::tempdir().unwrap();
-        let root = directory.path();
-        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
-        drop(commit_first_block(&root.join("data"), 30, 30));
-        record_founding(root, 1, 10);
-        record_founding(root, 2, 20);
-        for (name, expected) in [("empty", true), ("data", false), ("empty", false)] {
-            assert_eq!(open_store(root, name, None).unwrap().is_retired, expected, "{name}");
-        }
-        record_founding(root, 3, 15);
-        assert!(open_store(root, "empty", None).unwrap().is_retired);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_block_since_the_founding_ends_a_retirement_even_if_one_clock_is_behind() {
-        let directory = tempfile::tempdir().unwrap();
-        let root = directory.path();
-        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
-        record_founding(root, 1, 20);
-        drop(commit_first_block(&root.join("data"), 30, 10));
-        assert!(!open_store(root, "data", None).unwrap().is_retired, "known issue: the other clocks may be ahead");
     }
 
     #[test]

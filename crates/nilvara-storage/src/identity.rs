@@ -102,13 +102,10 @@ pub struct KeyState {
 }
 
 impl KeyState {
-    pub fn open_unlocked(root: &Path, key: &PublicKey, network_id: NetworkId) -> Result<Self> {
-        let root = std::path::absolute(root).with_path(root)?;
-        Ok(Self { directory: root.join(format!("{key}-{:.16}", network_id.to_string())), marker: None, lock: None })
-    }
-
     pub fn open(root: &Path, key: &PublicKey, network_id: NetworkId, record: Option<MarkerRecord>) -> Result<Self> {
-        let mut state = Self::open_unlocked(root, key, network_id)?;
+        let root = std::path::absolute(root).with_path(root)?;
+        let directory = root.join(format!("{key}-{:.16}", network_id.to_string()));
+        let mut state = Self { directory, marker: None, lock: None };
         state.acquire_lock()?;
         let Some(record) = record.filter(|_| state.has_lock()) else { return Ok(state) };
         for token in [record.previous_token, record.token] {
@@ -130,6 +127,10 @@ impl KeyState {
         create_directory(&self.directory)?;
         self.lock = FileLock::try_acquire(&self.directory.with_added_extension("lock"))?;
         Ok(())
+    }
+
+    pub fn get_root(&self) -> &Path {
+        self.directory.parent().expect("the directory is below its root")
     }
 
     pub fn has_lock(&self) -> bool {

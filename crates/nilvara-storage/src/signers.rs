@@ -15,7 +15,6 @@ use crate::{
     directory::{IDENTITY_DIRECTORY, read_legacy_creation_time_ms},
     first_start::{find_newer_original, has_legacy_mark, is_original},
     identity::{KeyState, LastBlock, MarkerRecord},
-    lineage::InferredRetirement,
     log::{Log, LogState},
 };
 
@@ -136,8 +135,6 @@ pub struct Signers {
     /// Whether the signing state covers every signature of these keys, or itself records that it may not.
     pub is_trusted: bool,
     pub is_retired: bool,
-    /// The cause of `is_retired`, unless the retirement is recorded.
-    pub inferred_retirement: Option<InferredRetirement>,
     /// `None` before the retirement.
     pub last_block: Option<LastBlock>,
     /// Whether the directory has format 1 and a block that is newer than itself, which no copy of a stopped node has,
@@ -160,7 +157,7 @@ impl Signers {
         let last_timestamp_ms = last_timestamp.ok().and_then(Lookup::into_option);
         let last_block_time =
             SystemTime::UNIX_EPOCH + Duration::from_millis(last_timestamp_ms.unwrap_or(genesis.timestamp_ms));
-        let (history, log, network_id) = (&log.history, &log.state, genesis.compute_network_id());
+        let (log, network_id) = (&log.state, genesis.compute_network_id());
         let creation_time_ms = read_legacy_creation_time_ms(data_directory)?;
         let is_legacy_original = creation_time_ms.is_some()
             && creation_time_ms < last_timestamp_ms
@@ -202,7 +199,6 @@ impl Signers {
             key_states: Vec::new(),
             is_trusted: !drops_state,
             is_retired: false,
-            inferred_retirement: None,
             last_block: None,
             is_legacy_original,
         };
@@ -230,20 +226,10 @@ impl Signers {
             if record.retirement != LoggedRetirement::None {
                 state.record_retirement()?;
             }
-            if log.signers.contains_key(&key) {
-                state.record_legacy_use()?;
-            }
             signers.is_retired |= state.is_retired()?;
             signers.last_block = signers.last_block.max(state.read_last_block()?);
             signers.key_states.push((key, state));
         }
-        for (_, state) in &signers.key_states {
-            if !signers.is_retired && (!signers.is_trusted || state.has_legacy_use()?) {
-                let inferred = state.infer_retirement(genesis, signers.is_trusted, history)?;
-                signers.inferred_retirement = signers.inferred_retirement.max(inferred);
-            }
-        }
-        signers.is_retired |= signers.inferred_retirement.is_some();
         Ok(signers)
     }
 
@@ -264,7 +250,7 @@ impl Signers {
 
     /// Does nothing unless the retirement is recorded.
     pub fn raise_last_block(&mut self, block: LastBlock) -> Result<()> {
-        if self.is_retired && self.inferred_retirement.is_none() && self.last_block < Some(block) {
+        if self.is_retired && self.last_block < Some(block) {
             for (_, state) in &self.key_states {
                 // The other key may go on signing, and its file would then be outdated.
                 if state.is_retired()? {

@@ -1,7 +1,6 @@
 //! The single writer of a data directory.
 
 use std::{
-    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
 };
@@ -20,10 +19,9 @@ use crate::{
         SNAPSHOT_DIRECTORY, read_available_bytes, read_legacy_creation_time_ms, require_available_bytes,
     },
     first_start::{erase_legacy_mark, erase_marks, is_legacy_new_key, preserve_original, write_legacy_mark},
-    identity::{KeyState, LastBlock},
+    identity::LastBlock,
     index::Index,
     index_maintenance::IndexWriter,
-    lineage::{InferredRetirement, merge_adopted_heights, record_adopted_heights, to_unix_ms},
     log::{Log, ReportingState, initialize_log},
     log_repair::repair_log,
     mount_guard::check_mount,
@@ -162,7 +160,6 @@ impl Store {
             failure,
             directory,
         };
-        store.record_successor(genesis)?;
         store.register_keys()?;
         store.restore_last_block()?;
         let tentative_blocks = std::mem::take(&mut store.log.tentative_blocks);
@@ -188,51 +185,6 @@ impl Store {
                 .map(|evidence| (evidence, state.reporting.conflict_height.max(1))),
         };
         Ok((store, recovered))
-    }
-
-    /// Records a successor network for the configured keys, and beside them for every other key of the log.
-    fn record_successor(&self, genesis: &Genesis) -> Result<()> {
-        if genesis.find_predecessor_hash().is_none() {
-            return Ok(());
-        }
-        let network_id = genesis.compute_network_id();
-        // A moved directory is newer than its blocks, and a pruned one older.
-        let birth_time = self.directory.path.metadata().and_then(|metadata| metadata.created());
-        let block_times_ms = ([1, self.reader.get_first_contiguous_height()].into_iter())
-            .filter_map(|height| Some(self.reader.read_summary(height).ok()?.into_option()?.timestamp_ms));
-        let times_ms = Vec::from_iter(block_times_ms.chain(birth_time.map(to_unix_ms)));
-        for (_, state) in &self.signers.key_states {
-            state.record_successor(genesis, self.log.state.stored_height == 0, &times_ms)?;
-            for key in self.signers.list_unconfigured_keys() {
-                let other_state = KeyState::open_unlocked(state.get_root(), key, network_id)?;
-                other_state.record_successor(genesis, false, &times_ms)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Records that a successor which starts from the block `last_hash` continues `genesis`.
-    pub fn record_predecessor(&self, genesis: &Genesis, last_hash: &Hash) -> Result<()> {
-        self.signers.key_states.iter().try_for_each(|(_, state)| state.record_predecessor(genesis, last_hash))
-    }
-
-    /// Records the heights of the blocks that a successor has adopted, in addition to those of earlier calls.
-    pub fn record_adopted_heights(&self, heights: Range<u64>) -> Result<()> {
-        record_adopted_heights(&self.list_adoption_directories(), heights)
-    }
-
-    pub fn read_adopted_heights(&self) -> Result<Range<u64>> {
-        merge_adopted_heights(&self.list_adoption_directories(), 0..0)
-    }
-
-    /// Either directory can be lost, or restored from an older backup.
-    fn list_adoption_directories(&self) -> [&Path; 2] {
-        [&self.signers.key_states[0].1.directory, &self.log.history.log_files.directory]
-    }
-
-    /// Returns why the key counts as retired, unless its retirement is recorded.
-    pub fn get_inferred_retirement(&self) -> Option<&InferredRetirement> {
-        self.signers.inferred_retirement.as_ref()
     }
 
     /// Stores a changed replacement, and gives trusted keys their markers. The mark of a new key then ends.
@@ -269,20 +221,6 @@ impl Store {
     /// Returns whether the directory was an original of storage format 1 when it was opened.
     pub fn is_legacy_original(&self) -> bool {
         self.signers.is_legacy_original
-    }
-
-    /// Returns the name of a network that has replaced `genesis`, and on which a key of this store has run.
-    pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
-        let summary = self.reader.read_summary(self.reader.get_stored_height())?.into_option();
-        let timestamp_ms = summary.map_or(0, |summary| summary.timestamp_ms);
-        let mut states = self.signers.key_states.iter();
-        states.find_map(|(_, state)| state.find_successor_name(genesis, timestamp_ms).transpose()).transpose()
-    }
-
-    /// Returns whether the key has run on the successor network `genesis`.
-    pub fn has_run_on_successor(&self, genesis: &Genesis) -> Result<bool> {
-        let (key, state) = &self.signers.key_states[0];
-        state.has_run_on_successor(key, genesis.compute_network_id())
     }
 
     /// Closes the store, and rolls its log back to below `height`, whose block the caller needs and cannot read.
@@ -375,10 +313,11 @@ impl Store {
         if self.signers.is_retired && is_latest_log { self.record_last_block() } else { Ok(()) }
     }
 
-    /// Records that the key and the previous key must never sign on this network again, from any data directory.
+    /// Records that the key and the previous key must never sign on this network again, from any data directory. Only
+    /// earlier releases retire keys, so this converts their records.
     pub fn retire_key(&mut self) -> Result<()> {
         self.guard_write(|store| {
-            (store.signers.is_retired, store.signers.inferred_retirement) = (true, None);
+            store.signers.is_retired = true;
             store.signers.key_states.iter().try_for_each(|(_, state)| state.record_retirement())?;
             store.signers.replace_retirement(LoggedRetirement::None, LoggedRetirement::Incomplete);
             if store.signers.is_trusted {

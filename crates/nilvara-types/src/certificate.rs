@@ -83,10 +83,17 @@ impl SignerTable {
     }
 
     /// Returns the `signer_risk` that outcomes report: 1 while one key holds a third of the weight, unless `genesis`
-    /// gave a founder that much.
+    /// gave a founder that much, or the table's bounds exempt the key because a recovery did.
     pub fn compute_reported_risk(&self, genesis: &Genesis) -> f64 {
         let has_third = |signers| compute_largest_share(signers) >= 1.0 / 3.0;
-        if has_third(&self.signers) && !has_third(&genesis.founders) { 1.0 } else { self.signer_risk }
+        // The margin covers the rounding of `attacker_share`.
+        let is_exempt =
+            |bounds: TableBounds| TableBounds::to_fraction(bounds.attacker_share) + 1e-5 < self.compute_largest_share();
+        if has_third(&self.signers) && !has_third(&genesis.founders) && !self.bounds.is_some_and(is_exempt) {
+            1.0
+        } else {
+            self.signer_risk
+        }
     }
 }
 

@@ -12,6 +12,8 @@ pub const MAX_CHAIN_OPERATION_COUNT: usize = 8;
 pub enum ChainOperation {
     ClockProof(ClockProof),
     Parameters(ParameterCertificate),
+    /// Only in a child of the recovery's base. It takes effect before the block's other content.
+    Recovery(crate::RecoveryCertificate),
 }
 
 impl ChainOperation {
@@ -19,6 +21,7 @@ impl ChainOperation {
         match self {
             Self::ClockProof(proof) => proof.readings.len(),
             Self::Parameters(certificate) => certificate.approvals.len(),
+            Self::Recovery(certificate) => certificate.approvals.len(),
         }
     }
 }

@@ -41,7 +41,6 @@ pub enum Domain {
     OperationsBody = 26,
     ClockReading = 27,
     ParameterApproval = 28,
-    RetirementReport = 31,
     RecoveryReport = 70,
     /// An approval signs this hash.
     RecoveryProposal = 71,

@@ -40,10 +40,11 @@ pub struct Heartbeat {
     pub sequence: u32,
     /// The signer's wall clock, in milliseconds since the Unix epoch.
     pub timestamp_ms: u64,
+    /// The epoch, with the number of recoveries in its high bits.
     pub epoch: u64,
     /// The height of the signer's highest prepare certificate of `epoch`, or else of the epoch's start.
     pub height: u64,
-    /// Whether the signer's disk records everything that the key has signed.
+    /// Whether the signer's disk records everything that the key has signed, and the key has not stopped for a recovery.
     pub is_trusted: bool,
     /// Whether the signer would prepare a valid block now, given enough other signers.
     pub is_signing: bool,

@@ -172,9 +172,12 @@ impl Checkpoint {
         Ok(header)
     }
 
-    pub fn verify_state(&self, proof: &StateProof) -> Result<(), ProofError> {
+    pub fn verify_state(&self, proof: &StateProof, confirmed: &ConfirmedRecoveries) -> Result<(), ProofError> {
         let is_certified = match &proof.finality {
-            Some(finality) => *self.verify_finality(finality)? == proof.header,
+            Some(finality) => {
+                self.verify_signatures(finality, confirmed, verify_batch)?;
+                *self.check_finality_headers(finality)? == proof.header
+            }
             None => proof.header.compute_hash() == self.boundary,
         };
         let state_hash = Hash::compute_raw(Domain::ChainState, &proof.chain_state);

@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Certificate, Checkpoint, Domain, Hash, NetworkId, Phase, PublicKey, Signature, SignatureClaim, SignerTable,
-    Statement, VACANT_KEY, is_quorum,
+    BlockBody, Certificate, ChainOperation, Checkpoint, Domain, Hash, NetworkId, Phase, PublicKey, Signature,
+    SignatureClaim, SignerTable, Statement, TableBounds, VACANT_KEY, is_quorum,
 };
 
-/// The unit of the shares in this module.
-const SHARE_SCALE: u128 = 1_000_000;
+const SHARE_SCALE: u128 = TableBounds::SCALE as u128;
 /// No verifier assumes a smaller attacker, whatever the table states.
 const MIN_ATTACKER_SHARE: u128 = SHARE_SCALE / 4;
 
@@ -25,7 +24,7 @@ pub struct Pledge {
     pub is_binding: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryProposal {
     pub network_id: NetworkId,
     /// 1 for a chain's first recovery.
@@ -36,6 +35,10 @@ pub struct RecoveryProposal {
     /// Whether the proposal rests on the operators' statement that the other signers are lost. It then also lowers the
     /// assumptions to those of a network of the reporters.
     pub needs_confirmation: bool,
+    /// `f` before the recovery, in millionths. A table without bounds does not state it.
+    pub attacker_share: u32,
+    /// Of the new table. Each approver computes them and `attacker_share` from its own chain.
+    pub bounds: TableBounds,
     pub reporters: BTreeMap<PublicKey, Pledge>,
 }
 
@@ -74,7 +77,8 @@ pub enum RecoveryError {
     #[error("recovery {0} has approvals of too little weight, or of a key that is no reporter")]
     InsufficientWeight(Hash),
     #[error(
-        "recovery {} rests on its operators' statement that the other signers were lost, and has not been confirmed",
+        "recovery {} rests on its operators' statement that the other signers were lost, and has not been confirmed; \
+         if you trust it, pass that hash to `receipt --confirm-recovery`",
         .0.proposal.compute_hash()
     )]
     Unconfirmed(Box<RecoveryCertificate>),
@@ -98,14 +102,6 @@ impl SignerTable {
         let signers = self.signers.iter().filter(|signer| signer.key != VACANT_KEY && is_counted(&signer.key));
         signers.map(|signer| u128::from(signer.weight)).sum()
     }
-
-    /// Returns the weight that the binding approvals of a recovery without confirmation must exceed. An honest key is then
-    /// in any two such recoveries, and in such a recovery and any set of reports on which a restored disk resumes.
-    pub fn compute_automatic_recovery_weight(&self) -> u128 {
-        let attacker_share = MIN_ATTACKER_SHARE;
-        let restart_share = (SHARE_SCALE * 2 / 5 + attacker_share).min((SHARE_SCALE * 2).div_ceil(3));
-        self.compute_total_weight() * (SHARE_SCALE + attacker_share).div_ceil(2).max(restart_share) / SHARE_SCALE
-    }
 }
 
 impl RecoveryProposal {
@@ -127,7 +123,17 @@ impl RecoveryProposal {
     pub fn derive_table(&self, table: &SignerTable) -> SignerTable {
         let mut table = table.clone();
         table.signers.retain(|signer| signer.key != VACANT_KEY && self.reporters.contains_key(&signer.key));
-        table
+        SignerTable { bounds: Some(self.bounds), ..table }
+    }
+
+    /// Returns the weight that the binding approvals of a recovery without confirmation must exceed. An honest key is then
+    /// in any two such recoveries, and in such a recovery and any set of reports on which a restored disk resumes.
+    fn compute_automatic_weight(&self, table: &SignerTable) -> u128 {
+        let attacker_share =
+            u128::from(self.attacker_share.max(table.bounds.map_or(0, |bounds| bounds.attacker_share)))
+                .max(MIN_ATTACKER_SHARE);
+        let restart_share = (SHARE_SCALE * 2 / 5 + attacker_share).min((SHARE_SCALE * 2).div_ceil(3));
+        table.compute_total_weight() * (SHARE_SCALE + attacker_share).div_ceil(2).max(restart_share) / SHARE_SCALE
     }
 
     /// Returns whether the approvals of the reporters for which `is_approver` holds complete the recovery in `table`.
@@ -138,7 +144,7 @@ impl RecoveryProposal {
         is_quorum(weight, table.sum_weight(|key| self.reporters.contains_key(key)))
             && match self.needs_confirmation {
                 true => 3 * weight > table.compute_total_weight(),
-                false => binding_weight > table.compute_automatic_recovery_weight(),
+                false => binding_weight > self.compute_automatic_weight(table),
             }
     }
 }
@@ -159,6 +165,15 @@ impl RecoveryCertificate {
     pub fn list_claims(&self) -> impl Iterator<Item = SignatureClaim> {
         let message = self.proposal.compute_hash();
         self.approvals.iter().map(move |(&key, &signature)| SignatureClaim { key, message, signature })
+    }
+}
+
+impl BlockBody {
+    pub fn list_recoveries(&self) -> impl Iterator<Item = &RecoveryCertificate> {
+        self.operations.iter().filter_map(|operation| match operation {
+            ChainOperation::Recovery(certificate) => Some(certificate),
+            _ => None,
+        })
     }
 }
 

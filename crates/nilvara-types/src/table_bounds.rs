@@ -43,7 +43,7 @@ impl FromStr for HashRate {
 }
 
 /// The shares are of the table's weight, in units of `1 / SCALE`, and may exceed 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TableBounds {
     pub reference_hash_rate: HashRate,
     /// `attacker_share` for `α` of the reference hash rate, whatever the largest key has.

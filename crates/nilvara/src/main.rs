@@ -22,11 +22,11 @@ mod commands {
     pub mod pay;
     pub mod prices;
     pub mod receipt;
+    pub mod recovery;
     pub mod risk;
     pub mod simulate;
     pub mod statement;
     pub mod status;
-    pub mod successor;
     pub mod transfer;
 }
 mod csv_output;
@@ -73,10 +73,10 @@ enum Command {
     Key(commands::key::Arguments),
     /// Creates the genesis file of a new network.
     Genesis(commands::genesis::Arguments),
-    /// Replaces a network that has permanently lost a third of its signer weight.
-    Successor(commands::successor::Arguments),
     /// Approves a change of a parameter of the network.
     Parameters(commands::parameters::Arguments),
+    /// Resumes finality after a third of the signer weight is lost for good.
+    Recovery(commands::recovery::Arguments),
     /// Sends one transfer, and waits until it is final.
     Transfer(commands::transfer::Arguments),
     /// Pays the rows of a CSV file, each at most once.
@@ -127,7 +127,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
-        Command::Successor(arguments) => commands::successor::run(arguments),
+        Command::Recovery(arguments) => commands::recovery::run(arguments),
         Command::Transfer(arguments) => commands::transfer::run(arguments),
         Command::Parameters(arguments) => commands::parameters::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),

@@ -90,12 +90,9 @@ fn list_risk_fields(position: Option<Position>, risk: Option<&Risk>) -> Fields {
 
 pub fn list_freshness_fields(freshness: &Freshness) -> Vec<(&'static str, String)> {
     let describe_reason = |reason| format!("withheld ({reason}); other nodes may have later final blocks");
-    let mut fields = vec![
+    vec![
         ("Final height", freshness.final_height.to_string()),
         ("Age", format!("{:.1} s", freshness.age_seconds)),
         ("Finality", freshness.withheld_reason.map_or("advancing".into(), describe_reason)),
-    ];
-    let describe_adoption = |height| format!("has adopted the blocks up to height {height}; see its outcomes.csv");
-    fields.extend(freshness.adopted_height.map(|height| ("Successor", describe_adoption(height))));
-    fields
+    ]
 }

@@ -53,3 +53,23 @@ fn rolling_restart_works_with_a_clock_ahead() {
 fn node_with_a_full_disk_stops_and_recovers() {
     assert_scenario_passes("full-disk");
 }
+
+#[test]
+fn network_recovers_from_the_loss_of_40_percent() {
+    assert_scenario_passes("recovery");
+}
+
+#[test]
+fn recovery_survives_kills_and_can_be_repeated() {
+    assert_scenario_passes("recovery-interrupted");
+}
+
+#[test]
+fn three_quarters_of_old_disks_recover_without_losing_a_block() {
+    assert_scenario_passes("recovery-old-disks");
+}
+
+#[test]
+fn no_side_of_a_partition_recovers_without_the_confirmation() {
+    assert_scenario_passes("recovery-refused");
+}

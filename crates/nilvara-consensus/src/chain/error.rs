@@ -76,6 +76,8 @@ pub enum BlockError {
     ApprovalWeight { weight: u128, required_weight: u128 },
     #[error("the block has two parameter proposals")]
     DuplicateProposal,
+    #[error("recovery {0} is not the next one, has another base than the block's parent, or lacks approvals")]
+    Recovery(Hash),
     #[error("next_table_hash does not match the signer table at this height")]
     NextTableHash,
     #[error("chain_state_hash does not match the chain state at this height")]

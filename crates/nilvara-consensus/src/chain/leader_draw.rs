@@ -34,6 +34,11 @@ impl LeaderDraw {
         Self { seed, cumulative_weights: entries.collect() }
     }
 
+    /// Returns the draw for the rest of the epoch in which a recovery at the block `base` has yielded `table`.
+    pub(crate) fn for_recovery(base: Hash, table: &SignerTable) -> Self {
+        Self::new(base, table, table)
+    }
+
     /// Returns the distinct leaders of `height`, best first.
     pub fn list_leaders(&self, height: u64) -> Vec<PublicKey> {
         let total_weight = self.cumulative_weights.last().map_or(0, |entry| entry.1);

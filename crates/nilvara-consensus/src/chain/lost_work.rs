@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::{SignerSample, WindowSample, compute_min_hash_rate, decay_hash_rate};
-use nilvara_types::{Genesis, HashRate, Parameters, PublicKey, Signer, SignerTable, TableBounds};
+use nilvara_types::{Genesis, HashRate, Parameters, PublicKey, RecoveryCertificate, Signer, SignerTable, TableBounds};
 
 use super::{compute_median, push_bounded, weights::merge_equal_keys};
 
@@ -57,6 +57,14 @@ impl LostWork {
         });
         let founders = Arc::new(genesis.build_signer_table());
         Self { reference_hash_rate, epochs: Arc::new(epochs.collect()), start_time_ms: None, founders }
+    }
+
+    /// Starts a new window, whose founders are the `table` that `certificate` yields.
+    pub fn for_recovery(parameters: &Parameters, table: &Arc<SignerTable>, certificate: &RecoveryCertificate) -> Self {
+        let rate = certificate.proposal.bounds.reference_hash_rate;
+        let epoch = EpochRates { estimate: rate, included: rate, duration_ms: None, reference: rate };
+        let epochs = Arc::new(vec![epoch; parameters.window_epochs as usize].into());
+        Self { reference_hash_rate: rate, epochs, start_time_ms: None, founders: table.clone() }
     }
 
     /// Applies `rate` to the whole window, whose estimates would otherwise restore a higher rate at the next boundary.

@@ -8,6 +8,7 @@ mod lost_work;
 mod operations;
 mod proposals;
 mod recent_votes;
+mod recovery;
 mod retarget;
 mod state;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub use error::BlockError;
 pub(crate) use leader_draw::DRAW_COUNT;
 pub use leader_draw::LeaderDraw;
 pub use operations::list_operation_claims;
+pub use recovery::RecoveryLog;
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};
 

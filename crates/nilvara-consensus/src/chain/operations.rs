@@ -14,7 +14,7 @@ pub(super) fn sum_signer_weight(
     weights.sum::<Option<u128>>().ok_or(BlockError::OperationSigners)
 }
 
-/// Returns the signatures of the operations of `block`. `table` is that of the state after its parent.
+/// Returns the signatures of the operations of `block`. `table` is that of the state after its parent and its recoveries.
 pub fn list_operation_claims(
     network_id: &NetworkId,
     table: &SignerTable,
@@ -26,6 +26,7 @@ pub fn list_operation_claims(
     let mut claims = Vec::new();
     for operation in &block.body().operations {
         match operation {
+            ChainOperation::Recovery(certificate) => claims.extend(certificate.list_claims()),
             ChainOperation::ClockProof(proof) => {
                 for (index, reading) in &proof.readings {
                     let message = reading.compute_signing_hash(network_id);

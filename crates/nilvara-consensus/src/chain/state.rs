@@ -46,16 +46,19 @@ pub struct ChainState {
     block_epoch: Option<u64>,
     /// The hash of the last block at a multiple of `epoch_length`, and the table that follows it.
     boundary: Hash,
-    table: Arc<SignerTable>,
-    leader_draw: Arc<LeaderDraw>,
+    pub(super) table: Arc<SignerTable>,
+    pub(super) leader_draw: Arc<LeaderDraw>,
     /// The smallest hash of the votes included since the boundary.
     next_leader_seed: Option<Hash>,
     retarget: Retarget,
     work_estimates: WorkEstimates,
-    weights: WeightWindow,
+    pub(super) weights: WeightWindow,
     /// `None` before the first block of version 4.
     #[borsh(skip)]
     extension: Option<StateExtension>,
+    /// Encoded after `extension`.
+    #[borsh(skip)]
+    pub(super) recoveries: super::RecoveryLog,
 }
 
 impl ChainSnapshot {
@@ -83,6 +86,7 @@ impl ChainState {
             weights: WeightWindow::new(&table),
             table: Arc::new(table),
             extension: None,
+            recoveries: Default::default(),
         }
     }
 
@@ -105,9 +109,9 @@ impl ChainState {
         let hash = Hash::compute_raw(Domain::ChainState, &snapshot.chain_state);
         ensure!(block.header().chain_state_hash == Some(hash), SetupError::SnapshotHash(height));
         let state = bytes.and_then(|bytes| match is_extended {
-            true => {
-                borsh::from_slice(bytes).map(|(state, extension)| Self { extension: Some(extension), ..state }).ok()
-            }
+            true => borsh::from_slice(bytes)
+                .map(|(state, extension, recoveries)| Self { extension: Some(extension), recoveries, ..state })
+                .ok(),
             false => borsh::from_slice::<Self>(bytes).ok(),
         });
         let mut state = state.filter(|state| state.recent_votes.find_ancestor(height).is_some()).ok_or(format_error)?;
@@ -120,7 +124,7 @@ impl ChainState {
         let mut state = self.clone();
         state.set_block_hash(parameters, Hash::ZERO);
         match &self.extension {
-            Some(extension) => encode(&(EXTENDED_STATE_VERSION, state, extension)),
+            Some(extension) => encode(&(EXTENDED_STATE_VERSION, state, extension, &self.recoveries)),
             None => encode(&(STATE_VERSION, state)),
         }
     }
@@ -131,7 +135,7 @@ impl ChainState {
             network_id: genesis.compute_network_id(),
             epoch_length: genesis.parameters.epoch_length,
             epoch: self.height() / genesis.parameters.epoch_length,
-            boundary: self.boundary,
+            boundary: self.recoveries.derive_boundary(self.boundary),
             table: SignerTable::clone(&self.table),
         }
     }
@@ -149,6 +153,9 @@ impl ChainState {
     /// Before the first block of version 4, returns the value with which that block would start.
     fn get_lost_work(&self, genesis: &Genesis) -> Cow<'_, LostWork> {
         let Some(extension) = &self.extension else {
+            if let Some(certificate) = self.recoveries.certificates.last() {
+                return Cow::Owned(LostWork::for_recovery(&genesis.parameters, &self.table, certificate));
+            }
             let estimates = self.work_estimates.list_hash_rates(&genesis.parameters);
             return Cow::Owned(LostWork::from_estimates(
                 genesis,
@@ -157,6 +164,12 @@ impl ChainState {
             ));
         };
         Cow::Borrowed(&extension.lost_work)
+    }
+
+    pub(super) fn replace_lost_work(&mut self, lost_work: LostWork) {
+        if let Some(extension) = &mut self.extension {
+            extension.lost_work = lost_work;
+        }
     }
 
     pub fn get_reference_hash_rate(&self, genesis: &Genesis) -> HashRate {
@@ -260,6 +273,10 @@ impl ChainState {
 
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].
     pub(super) fn apply_body(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
+        self.apply_recoveries(genesis, body.list_recoveries())?.apply_content(genesis, version, body)
+    }
+
+    fn apply_content(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
         let parameters = &genesis.parameters;
         ensure!(version >= LEDGER_TIME_BLOCK_VERSION || self.extension.is_none(), BlockError::VersionDecrease(version));
         let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);
@@ -282,6 +299,7 @@ impl ChainState {
         state.next_leader_seed = smallest_votes.map(|vote| vote.hash()).chain(self.next_leader_seed).min();
         if parameters.is_epoch_boundary(height) {
             state.close_epoch(genesis, self);
+            state.recoveries.certificates = Arc::default();
             let seed = state.next_leader_seed.take().expect("a block has votes");
             state.leader_draw = Arc::new(LeaderDraw::new(seed, &self.table, &state.table));
         }
@@ -303,6 +321,7 @@ impl ChainState {
         }
         for operation in &body.operations {
             match operation {
+                ChainOperation::Recovery(_) => {}
                 ChainOperation::ClockProof(proof) => {
                     extension.ledger_time.add_proof(&genesis.parameters, self.height(), &self.table, proof)?
                 }

@@ -18,6 +18,7 @@ const MAX_WAITING_BLOCKS_PER_PEER: usize = 16;
 impl Consensus {
     pub(super) fn is_certified(&self, block: &Block) -> bool {
         self.pool.is_certified(block.get_epoch(self.parameters().epoch_length), block.height(), block.hash())
+            || self.recovery.is_target(block.hash())
     }
 
     /// Returns whether `block` is new and can still be prepared or committed.
@@ -61,9 +62,13 @@ impl Consensus {
     fn connect_blocks(&mut self, mut blocks: Vec<(PeerId, Arc<Block>)>) {
         while let Some((source, block)) = blocks.pop() {
             let parent = self.tree.find_block(&block.parent());
-            let is_in_epoch =
-                |parent: &TreeBlock| parent.epoch == self.epoch() || parent.hash() == self.pool.checkpoint().boundary;
-            if !self.is_useful_block(source, &block) || !parent.is_some_and(is_in_epoch) {
+            let is_in_epoch = |parent: &TreeBlock| {
+                parent.epoch == self.epoch() || self.pool.has_boundary(self.epoch(), parent.hash())
+            };
+            if !self.is_useful_block(source, &block)
+                || !parent.is_some_and(is_in_epoch)
+                || !self.has_due_recoveries(&block)
+            {
                 continue;
             }
             // Peers may never get an uncertified block, so its new votes are relayed by themselves.
@@ -172,6 +177,7 @@ impl Consensus {
     fn adopt_committed_block(&mut self, block: &Arc<Block>, commit: Option<&Certificate>) -> bool {
         let hash = block.hash();
         if block.parent() != self.tree.stored().hash()
+            || !self.adopt_recoveries(block)
             || (self.tree.find_block(&hash).is_none() && self.insert_block(LOCAL_PEER, block, false).is_err())
         {
             return false;

@@ -6,11 +6,15 @@ use nilvara_types::{Attestation, Certificate, ConsensusMessage, Hash, Phase, enc
 use super::{
     Consensus, VoteBasis,
     legacy_basis::{LEGACY_BASIS_VERSION, LegacyBasis},
+    recovery::RecoveryRecord,
 };
 use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extract_nonce};
 
 /// The first byte of the encoded limits and certificates.
 pub const SIGNING_STATE_VERSION: u8 = 2;
+
+/// Replaces [`SIGNING_STATE_VERSION`] if a [`RecoveryRecord`] follows the certificates.
+const RECOVERY_STATE_VERSION: u8 = 8;
 
 /// The first byte of a signing state in which a [`VoteBasis`] precedes the limits and certificates.
 const VOTE_BASIS_VERSION: u8 = 7;
@@ -33,11 +37,23 @@ pub fn decode_lowered_risks(bytes: &[u8]) -> Vec<(u64, f64)> {
 
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.
 pub fn decode_signing_state(bytes: Option<&[u8]>) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
-    match bytes.map(|bytes| borsh::from_slice(split_vote_basis(bytes).1)) {
-        None => Ok((None, Vec::new())),
-        Some(Ok((SIGNING_STATE_VERSION, state, evidence))) => Ok((Some(state), evidence)),
-        Some(_) => Err(SetupError::SigningStateFormat { expected_version: SIGNING_STATE_VERSION }),
-    }
+    decode_durable_records(bytes).map(|(state, evidence, _)| (state, evidence))
+}
+
+pub(super) fn decode_durable_records(
+    bytes: Option<&[u8]>,
+) -> Result<(Option<DurableState>, Vec<Certificate>, RecoveryRecord), SetupError> {
+    let records = match bytes.map(|bytes| split_vote_basis(bytes).1) {
+        None => Some(Default::default()),
+        Some([SIGNING_STATE_VERSION, bytes @ ..]) => {
+            borsh::from_slice(bytes).ok().map(|(state, evidence)| (Some(state), evidence, RecoveryRecord::default()))
+        }
+        Some([RECOVERY_STATE_VERSION, bytes @ ..]) => {
+            borsh::from_slice(bytes).ok().map(|(state, evidence, record)| (Some(state), evidence, record))
+        }
+        Some(_) => None,
+    };
+    records.ok_or(SetupError::SigningStateFormat { expected_version: SIGNING_STATE_VERSION })
 }
 
 impl Consensus {
@@ -93,8 +109,18 @@ impl Consensus {
         self.persist_state(hash, Vec::new());
     }
 
+    /// Keeps the certificates of the blocks `hashes` with the next signing state.
+    pub(super) fn add_certificate_evidence(&mut self, hashes: &[Hash]) {
+        let certificates = self.pool.list_certificates(self.epoch(), self.tree.committed().height() + 1..=u64::MAX);
+        for certificate in certificates.filter(|certificate| hashes.contains(&certificate.statement.block)) {
+            if self.signing_evidence.iter().all(|known| known.statement != certificate.statement) {
+                self.signing_evidence.push(certificate.clone());
+            }
+        }
+    }
+
     /// Rule S3.
-    fn persist_state(&mut self, hashes: impl IntoIterator<Item = Hash>, messages: Vec<ConsensusMessage>) {
+    pub(super) fn persist_state(&mut self, hashes: impl IntoIterator<Item = Hash>, messages: Vec<ConsensusMessage>) {
         let mut blocks = Vec::new();
         for hash in Vec::from_iter(hashes.into_iter().filter(|hash| self.tree.is_descendant(*hash, self.tree.stored())))
         {
@@ -112,11 +138,15 @@ impl Consensus {
         self.signing_evidence.retain(|Certificate { statement, .. }| match statement.phase {
             Phase::Commit => statement.epoch >= stored_epoch,
             Phase::Prepare => {
-                (statement.epoch, statement.height) >= (state.epoch, state.prepared_height.max(state.committed_height))
+                (statement.epoch, statement.height)
+                    >= (state.term.get_epoch(), state.prepared_height.max(state.committed_height))
             }
         });
-        let signing_state =
-            encode(&(VOTE_BASIS_VERSION, &self.vote_basis, SIGNING_STATE_VERSION, state, &self.signing_evidence));
+        let (basis, evidence, record) = (&self.vote_basis, &self.signing_evidence, &self.recovery.record);
+        let signing_state = match *record == RecoveryRecord::default() {
+            true => encode(&(VOTE_BASIS_VERSION, basis, SIGNING_STATE_VERSION, state, evidence)),
+            false => encode(&(VOTE_BASIS_VERSION, basis, RECOVERY_STATE_VERSION, state, evidence, record)),
+        };
         self.effects.push(Effect::Persist { signing_state, blocks, messages });
     }
 }

@@ -20,6 +20,9 @@ impl Consensus {
             Some(Variant::NoVoteBound | Variant::NoAgeWait) => VoteRequirement::None,
             // Old keys can certify any weight for a node that has no final block.
             _ if self.finality.height == 0 => self.vote_basis.requirement.max(self.initial_requirement),
+            _ if self.recovery.needs_vote_bound(self.finality.height) => {
+                self.vote_basis.requirement.max(VoteRequirement::IncludedAttacker)
+            }
             _ => self.vote_basis.requirement,
         }
     }
@@ -76,6 +79,13 @@ impl Consensus {
         }
     }
 
+    /// Stores every committed block, without making it final.
+    pub(super) fn store_committed_blocks(&mut self) {
+        while let Some(finalization) = self.find_next_target().map(|target| self.build_finalization(&target, false)) {
+            self.store_blocks(finalization);
+        }
+    }
+
     fn find_next_target(&self) -> Option<Target<'_>> {
         list_targets(&self.tree, &self.pool, self.parameters()).next()
     }
@@ -104,7 +114,7 @@ impl Consensus {
             proof: FinalityProof {
                 headers: target.path[target.last_index..].iter().map(|block| block.block.header().clone()).collect(),
                 certificate: target.certificate.clone(),
-                recoveries: Vec::new(),
+                recoveries: self.recovery.list_epoch_certificates(checkpoint.epoch, checkpoint.epoch_length),
             },
             next_table: (last.height() == checkpoint.get_end_height())
                 .then(|| last.state.build_checkpoint(&self.genesis).table),

@@ -11,7 +11,7 @@ impl Consensus {
     pub(super) fn process_messages(&mut self) {
         let (mut attestations, mut heartbeats, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         for received in mem::take(&mut self.inbox.ready) {
-            if self.is_early(&received.message) {
+            if self.is_early(&received.message) || self.awaits_recovery(&received.message) {
                 self.inbox.defer_message(received);
                 continue;
             }
@@ -20,7 +20,7 @@ impl Consensus {
                 ConsensusMessage::Vote(vote) => self.receive_vote(source, vote),
                 ConsensusMessage::Block(block) => self.receive_block(source, block),
                 ConsensusMessage::Certificate(certificate) => self.receive_certificate(source, certificate),
-                ConsensusMessage::Recovery(_) => {}
+                ConsensusMessage::Recovery(message) => self.receive_recovery_message(source, &message),
                 ConsensusMessage::Progress(progress) => self.answer_progress(source, &progress),
                 ConsensusMessage::Attestation(attestation) => attestations.push((source, attestation)),
                 ConsensusMessage::Heartbeat(heartbeat) => heartbeats.push((source, heartbeat)),
@@ -131,6 +131,7 @@ impl Consensus {
         if source != LOCAL_PEER && self.is_overridden(&statement) {
             return;
         }
+        self.check_replaced_certificate(&certificate);
         if statement.height <= self.tree.get_lowest_height() && statement.phase == Phase::Commit {
             self.check_old_certificate(source, certificate);
         } else if statement.height >= self.tree.get_lowest_height()

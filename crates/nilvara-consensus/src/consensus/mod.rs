@@ -3,6 +3,7 @@
 //! ```text
 //! poll:  verify and relay messages       intake.rs, admission.rs, reports.rs
 //!        prepare, commit, change epoch   progress.rs     C2, E
+//!        follow a recovery               recovery/       G
 //!        resume after a start            reports.rs      R
 //!        rank, fetch and propose         proposing.rs    L1 to L5
 //!        sign                            attesting.rs    S
@@ -21,6 +22,7 @@ mod legacy_basis;
 mod operations;
 mod progress;
 mod proposing;
+mod recovery;
 mod repair;
 mod reports;
 mod status;
@@ -48,7 +50,7 @@ use crate::{
     orphans::Orphans,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
-    signing::{Position, SigningRules},
+    signing::{Position, SigningRules, Term},
     status::ConsensusStatus,
     timing::Timing,
     vote_bound::{BlockBound, VoteRequirement, VoteRiskTracker},
@@ -123,6 +125,7 @@ pub struct Consensus {
     boundary_deadline: Option<Duration>,
     finality: Finality,
     repair: RepairSchedule,
+    recovery: recovery::Recovery,
 }
 
 impl Consensus {
@@ -141,7 +144,7 @@ impl Consensus {
             signing_state,
             is_disk_trusted,
             is_key_in_use,
-            options,
+            mut options,
         } = setup;
         let (mut timing, key, time) = (Timing::new(&genesis.parameters), keyring.public_key(), now.monotonic);
         if options.variant == Some(Variant::NoVoteExpiry) {
@@ -152,9 +155,14 @@ impl Consensus {
             None => (ChainState::from_genesis(&genesis), Arc::new(genesis.build_block())),
         };
         let checkpoint = state.build_checkpoint(&genesis);
-        let (stored_state, signing_evidence) = decode_signing_state(signing_state.as_deref())?;
+        let (stored_state, signing_evidence, recovery_record) =
+            attesting::decode_durable_records(signing_state.as_deref())?;
         let mut signing = SigningRules::new(stored_state, is_disk_trusted);
-        signing.enter_epoch(checkpoint.epoch, checkpoint.epoch * checkpoint.epoch_length);
+        let new_nonce = (!is_disk_trusted).then(|| Hash::compute(Domain::RecoveryReport, &seed).get_prefix());
+        let recovery = recovery::Recovery::new(recovery_record, state.recoveries(), new_nonce);
+        options.confirmed_recoveries.extend(recovery.list_confirmed_hashes());
+        signing.set_stopped(recovery.is_stopped());
+        signing.enter_epoch(Term::new(recovery.count, checkpoint.epoch), checkpoint.epoch * checkpoint.epoch_length);
         let (epoch, height) = (block.height().saturating_sub(1) / checkpoint.epoch_length, block.height());
         let vote_bound =
             VoteRiskTracker::new(key, time, state.get_reference_hash_rate(&genesis).to_attempts_per_second());
@@ -215,6 +223,7 @@ impl Consensus {
             vote_bound,
             vote_basis,
             repair: RepairSchedule::default(),
+            recovery,
         };
         consensus.select_signing_key();
         if is_basis_new || height <= consensus.finality.height {
@@ -283,17 +292,21 @@ impl Consensus {
         weight as f64 / self.table().compute_total_weight() as f64
     }
 
-    fn get_position(&self) -> Position {
+    /// Returns the epoch and the height of the tip.
+    fn get_position(&self) -> (u64, u64) {
         (self.epoch(), self.tree.tip().height())
     }
 
     /// Returns whether the node may propose, sign and finalize (rules R1, S4 and F4).
     fn is_active(&self) -> bool {
-        self.signing.is_resumed() && !self.is_cut_off() && self.finality.conflict.is_none()
+        self.signing.is_resumed()
+            && !self.is_cut_off()
+            && self.finality.conflict.is_none()
+            && !self.recovery.is_blocked()
     }
 
     fn can_sign(&self) -> bool {
-        self.is_active() && !self.is_key_in_use
+        self.is_active() && !self.is_key_in_use && !self.signing.is_stopped()
     }
 
     fn is_cut_off(&self) -> bool {
@@ -355,6 +368,7 @@ impl Consensus {
         self.update_vote_risks();
         self.prune_state();
         self.request_reports();
+        self.run_recovery_tasks();
     }
 
     /// Rules C2, C4 and C7.
@@ -391,6 +405,7 @@ impl Engine for Consensus {
             Input::PeerConnected(peer) => self.add_peer(peer),
             Input::PeerDisconnected(peer) => {
                 self.repair.remove_peer(peer);
+                self.recovery.remove_peer(peer);
                 self.evict_waiting_blocks(peer, 0);
                 self.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
             }
@@ -398,6 +413,8 @@ impl Engine for Consensus {
             Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
             Input::ApproveParameterChange(change) => self.approve_parameter_change(change),
             Input::Conflict(conflict) => self.halt_finality(conflict),
+            Input::ConfirmRecovery(hash) => drop(self.options.confirmed_recoveries.insert(hash)),
+            Input::RecoveryCommand { request_id, command } => self.execute_recovery_command(request_id, command),
         }
     }
 
@@ -412,6 +429,7 @@ impl Engine for Consensus {
         loop {
             self.process_messages();
             self.advance_chain();
+            self.advance_recovery();
             if self.inbox.ready.is_empty() {
                 break;
             }

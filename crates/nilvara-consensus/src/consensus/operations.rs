@@ -8,7 +8,7 @@ use nilvara_types::{
 
 use super::Consensus;
 use crate::{
-    ApprovalStatus,
+    ApprovalStatus, TreeBlock,
     chain::{BlockError, ChainState, list_operation_claims},
 };
 
@@ -79,8 +79,10 @@ impl Consensus {
         })
     }
 
-    /// Returns the operations of this node's child of the block with `parent`, or `None` if it lacks a required one.
-    pub(super) fn list_operations(&self, parent: &ChainState) -> Option<Vec<ChainOperation>> {
+    /// Returns the operations of this node's child of `parent`, or `None` if it lacks a required one.
+    pub(super) fn list_operations(&self, parent: &TreeBlock) -> Option<Vec<ChainOperation>> {
+        let recoveries = self.list_due_recoveries(parent);
+        let parent = parent.state.apply_recoveries(&self.genesis, recoveries.iter().copied()).ok()?;
         let proof = parent.build_clock_proof(&self.genesis, |key| self.operation_pool.readings.get(key).copied());
         if proof.is_none() && parent.needs_clock_proof() {
             return None;
@@ -94,12 +96,12 @@ impl Consensus {
         }
         let best = weights.into_iter().max_by(|left, right| left.1.total_cmp(&right.1));
         let certificate = best
-            .map(|(proposal, _)| self.collect_approvals(parent, proposal))
+            .map(|(proposal, _)| self.collect_approvals(&parent, proposal))
             .filter(|certificate| parent.check_parameter_certificate(&self.genesis, certificate).is_ok());
+        let recoveries = recoveries.into_iter().cloned().map(ChainOperation::Recovery);
         Some(
-            proof
-                .map(ChainOperation::ClockProof)
-                .into_iter()
+            recoveries
+                .chain(proof.map(ChainOperation::ClockProof))
                 .chain(certificate.map(ChainOperation::Parameters))
                 .collect(),
         )
@@ -108,7 +110,8 @@ impl Consensus {
     /// Verifies the signatures of the operations of `block`, whose parent the tree holds.
     pub(super) fn verify_operations(&self, block: &Block) -> Result<(), BlockError> {
         let parent = self.tree.find_block(&block.parent()).expect("the tree holds the parent");
-        let claims = list_operation_claims(&self.pool.checkpoint().network_id, parent.state.table(), block)?;
+        let state = parent.state.apply_recoveries(&self.genesis, block.body().list_recoveries())?;
+        let claims = list_operation_claims(&self.pool.checkpoint().network_id, state.table(), block)?;
         if claims.is_empty() || self.keyring.verify_claims(&claims) {
             Ok(())
         } else {

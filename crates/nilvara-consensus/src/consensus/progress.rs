@@ -1,8 +1,8 @@
 //! Follows the certificates: fetches their blocks, marks them prepared or committed, and changes the epoch.
 
-use std::ops::Range;
+use std::{collections::btree_map::Entry, ops::Range};
 
-use nilvara_types::{Certificate, Hash};
+use nilvara_types::{Certificate, Hash, SignerTable};
 
 use super::{Consensus, finalizing::MAX_UNSTORED_HEIGHTS, to_remote_peer};
 use crate::{Effect, Stage, reporter::Requester};
@@ -54,15 +54,17 @@ impl Consensus {
             return;
         }
         let certificates = self.pool.list_certificates(self.epoch(), self.tree.committed().height() + 1..=u64::MAX);
-        for Certificate { statement, .. } in certificates {
-            let hash = statement.block;
-            if self.tree.find_block(&hash).is_none()
-                && !self.orphans.contains_block(statement.height, hash)
-                && !self.block_requests.contains_key(&hash)
-            {
-                self.block_requests.insert(hash, self.now.monotonic);
-                self.effects.push(Effect::RequestBlock { hash, peer: None });
-            }
+        let statements = certificates.map(|certificate| certificate.statement).filter(|statement| {
+            self.tree.find_block(&statement.block).is_none()
+                && !self.orphans.contains_block(statement.height, statement.block)
+        });
+        Vec::from_iter(statements).into_iter().for_each(|statement| self.request_block(statement.block));
+    }
+
+    pub(super) fn request_block(&mut self, hash: Hash) {
+        if let Entry::Vacant(entry) = self.block_requests.entry(hash) {
+            entry.insert(self.now.monotonic);
+            self.effects.push(Effect::RequestBlock { hash, peer: None });
         }
     }
 
@@ -98,14 +100,22 @@ impl Consensus {
         let boundary = self.tree.committed();
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);
         self.leader_draw = boundary.state.leader_draw().clone();
-        self.monitor.change_table(self.now.monotonic, &self.pool.checkpoint().table, &checkpoint.table);
+        let (previous_table, height) = (self.table().clone(), boundary.height());
+        self.pool.enter_epoch(checkpoint, height);
+        self.carry_recoveries_over();
+        self.signing.enter_epoch(self.get_term(), height);
+        self.apply_table(&previous_table);
+    }
+
+    /// Continues with the table of the pool's checkpoint.
+    pub(super) fn apply_table(&mut self, previous_table: &SignerTable) {
+        let checkpoint = self.pool.checkpoint();
+        self.monitor.change_table(self.now.monotonic, previous_table, &checkpoint.table);
         self.operation_pool.retain_signers(&checkpoint.table);
         self.reporter.retain_budgets(|requester| match requester {
             Requester::Signer(key) | Requester::StaleSigner(key) => checkpoint.table.find_index(key).is_some(),
             Requester::Peer(_) => true,
         });
-        self.signing.enter_epoch(checkpoint.epoch, boundary.height());
-        self.pool.enter_epoch(checkpoint, boundary.height());
         self.update_signer_bound();
         self.raise_vote_requirement(self.compute_vote_requirement(self.table()));
         self.select_signing_key();

@@ -164,6 +164,7 @@ impl Consensus {
             return self.monitor.is_signing(self.now.monotonic, key);
         }
         self.signing.is_resumed()
+            && !self.signing.is_stopped()
             && !self.is_syncing
             && self.finality.conflict.is_none()
             && self.monitor.find_suspension_reason() != Some(PendingReason::DelayExceeded)
@@ -213,7 +214,7 @@ impl Consensus {
     /// Returns a block on `parent`, which has `k` votes, with every vote and prepare that it can include. `None` if this
     /// node lacks the prepare certificate of `parent`, or a required operation.
     pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
-        let is_first = parent.hash() == self.pool.checkpoint().boundary
+        let is_first = self.pool.has_boundary(self.epoch(), parent.hash())
             || parent.block.header().version < nilvara_types::MIN_ENGINE_BLOCK_VERSION;
         let statement = self.pool.build_statement(self.epoch(), parent.height(), parent.hash(), Phase::Prepare);
         let certificate = if is_first { None } else { Some(self.pool.build_full_certificate(statement)?) };
@@ -229,7 +230,7 @@ impl Consensus {
         let body = BlockBody {
             certificates: Vec::from_iter(certificate),
             handover: self.find_handover(&parent.state),
-            operations: self.list_operations(&parent.state)?,
+            operations: self.list_operations(parent)?,
             ..BlockBody::default()
         };
         Some(BlockDraft::complete_body(&self.genesis, &parent.state, &sources, body))

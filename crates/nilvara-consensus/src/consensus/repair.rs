@@ -46,6 +46,7 @@ impl Consensus {
         }
         self.repair.peers.insert(peer, PeerState::default());
         self.reporter.record_new_peer();
+        self.recovery.add_peer(peer);
         self.compare_progress(peer);
     }
 

@@ -13,6 +13,7 @@ use crate::{
     LOCAL_PEER,
     reporter::MIN_FULL_RATE_SHARE,
     restart::{is_reduced_quorum, sum_reporting_weight},
+    signing::Term,
 };
 
 impl Consensus {
@@ -30,7 +31,7 @@ impl Consensus {
         if self.find_signer_index().is_none() {
             return;
         }
-        let (epoch, height) = self.get_position().max(self.signing.get_report_position());
+        let (Term(epoch), height) = self.get_signing_position().max(self.signing.get_report_position());
         let mut heartbeat = Heartbeat {
             key: self.key,
             instance: self.get_instance(),
@@ -39,7 +40,7 @@ impl Consensus {
             epoch,
             height,
             // No node may resume, and then finalize, on the reports of halted ones.
-            is_trusted: self.signing.state().is_trusted && self.finality.conflict.is_none(),
+            is_trusted: self.signing.has_trusted_report() && self.finality.conflict.is_none(),
             is_signing,
             is_lagging,
             nonces,
@@ -70,7 +71,7 @@ impl Consensus {
             return;
         }
         // This engine's predecessor cannot have known its nonces, or a certificate above `H + 1` of rule R2.
-        let is_later = |(epoch, height)| heartbeat.epoch >= epoch && heartbeat.height > height + 2;
+        let is_later = |(term, height)| Term(heartbeat.epoch) >= term && heartbeat.height > height + 2;
         if heartbeat.key == self.key && (round_trip.is_some() || self.resume_position.is_some_and(is_later)) {
             self.duplicate_key_time = Some(now);
             // The two could not see each other across a later partition, so the pause must outlast the heartbeats.
@@ -133,14 +134,14 @@ impl Consensus {
     pub(super) fn sum_reported_weight(&self) -> u128 {
         sum_reporting_weight(self.table(), |key| match *key == self.key {
             true => self.signing.state().is_trusted,
-            false => self.report_collector.has_report(key, self.get_position()),
+            false => self.report_collector.has_report(key, self.get_signing_position()),
         })
     }
 
     /// Returns the share of the weight that the reports to an untrusted disk must exceed. Only a reporter can hide a
     /// certificate. A faulty one selects the table with its height, so the largest reporter counts at any share.
     fn get_required_report_share(&self) -> f64 {
-        let (table, position) = (self.table(), self.get_position());
+        let (table, position) = (self.table(), self.get_signing_position());
         let total_weight = table.compute_total_weight() as f64;
         // As in rule F1, a key with a third counts as honest if the genesis gave a founder that much.
         let is_third_suspect = table.compute_reported_risk(&self.genesis) >= 1.0;
@@ -170,12 +171,18 @@ impl Consensus {
         (is_unmet && is_reduced_quorum(weight, self.table())).then_some(share)
     }
 
+    pub(super) fn record_resumption(&mut self) {
+        self.finality.catch_up_height.get_or_insert(self.tree.tip().height());
+        self.resume_position.get_or_insert(self.get_signing_position());
+        self.vote_expiry.record_resumption(self.now.wall_ms, &self.tree);
+    }
+
     /// Rule R2, with this node's tip as `H`.
     pub(super) fn try_resume(&mut self) {
         let (epoch, height) = self.get_position();
         if self.signing.is_resumed()
             || self.is_syncing
-            || (epoch, height) < self.signing.get_report_position()
+            || self.get_signing_position() < self.signing.get_report_position()
             || !self.report_collector.is_sufficient(
                 self.now.monotonic,
                 self.sum_reported_weight(),
@@ -187,9 +194,7 @@ impl Consensus {
             return;
         }
         self.signing.resume_signing(height, self.pool.checkpoint().get_end_height());
-        self.finality.catch_up_height.get_or_insert(height);
-        self.resume_position.get_or_insert((epoch, height));
-        self.vote_expiry.record_resumption(self.now.wall_ms, &self.tree);
+        self.record_resumption();
         let tip_hash = self.tree.tip().hash();
         let certificate = self
             .pool

@@ -47,6 +47,7 @@ impl Consensus {
             is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),
+            recovery: self.build_recovery_status(),
         }
     }
 
@@ -81,7 +82,7 @@ impl Consensus {
         if let Some(reason) = self.monitor.find_suspension_reason() {
             return Some(reason);
         }
-        if self.is_isolated() {
+        if self.is_isolated() || self.recovery.is_blocked() {
             return Some(PendingReason::InsufficientSigners);
         }
         let obstacle = self.find_next_obstacle().map(|(_, reason)| reason);

@@ -66,6 +66,11 @@ impl Consensus {
         let (committed, epoch, basis) = (self.tree.committed(), self.epoch(), &mut self.vote_basis);
         let chain_rate = committed.state.get_reference_hash_rate(&self.genesis);
         if chain_rate < basis.hash_rate {
+            if let Some(proposal) = &committed.state.recoveries().last_confirmed
+                && self.options.confirmed_recoveries.contains(&proposal.compute_hash())
+            {
+                basis.accept_hash_rate(proposal.base_height + 1, proposal.bounds.reference_hash_rate);
+            }
             let is_trusted = |block: &&crate::TreeBlock| {
                 block.bound.met_requirement == VoteRequirement::HiddenAttacker
                     || (self.options.trusted_boundary == Some(block.hash()) && block.height() > self.finality.height)

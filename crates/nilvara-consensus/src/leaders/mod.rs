@@ -12,14 +12,14 @@ use nilvara_types::PublicKey;
 pub(crate) use order::{append_undrawn_signers, list_ticket_order};
 pub(crate) use payload_limit::PayloadLimit;
 
-use crate::{signing::Position, timing::Timing};
+use crate::timing::Timing;
 
 /// Worse ranks propose no transactions (rule L3).
 pub const MAX_PAYLOAD_RANK: usize = 2;
 
 /// The attempt to prepare one height.
 pub struct Round {
-    pub position: Position,
+    pub position: (u64, u64),
     pub start_time: Duration,
     pub is_in_backoff: bool,
     /// Each possible leader with its rank, best first. Ranks ascend, and may repeat.
@@ -34,7 +34,7 @@ impl Round {
     /// disagree on `is_expected` still agree on the best block.
     pub(crate) fn new(
         timing: Timing,
-        position: Position,
+        position: (u64, u64),
         start_time: Duration,
         is_in_backoff: bool,
         order: &[PublicKey],

@@ -48,6 +48,7 @@ pub struct Node {
     pub votes_per_step: usize,
     pub latest_snapshot: Option<ChainSnapshot>,
     pub lowered_risks: Vec<(u64, f64)>,
+    pub recovery_result: Option<Result<(), nilvara_consensus::RecoveryRefusal>>,
     job: Option<MiningJob>,
     pub inputs: Vec<Input>,
 }
@@ -153,6 +154,7 @@ impl Cluster {
             votes_per_step,
             latest_snapshot: None,
             lowered_risks: Vec::new(),
+            recovery_result: None,
             job: None,
             inputs,
         }
@@ -328,6 +330,7 @@ impl Cluster {
             Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
             Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),
             Effect::ThrottleTransactions(_) => node.has_throttled = true,
+            Effect::RecoveryResult { result, .. } => node.recovery_result = Some(result),
             Effect::Penalize { .. } => self.penalty_count += 1,
             _ => {}
         }

@@ -9,6 +9,7 @@ mod ledger_time;
 mod parameters;
 mod proof_bound;
 mod proposals;
+mod recovery;
 mod repair;
 mod request_flood;
 mod restarts;

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::SharedContext;
 use crate::{
     context::{Context, Pool},
-    cursor::{check_not_replaced, validate_cursor},
+    cursor::validate_cursor,
     error::{HttpError, Result},
     extract::{LastEventId, Query},
     history::{AccountFilter, read_page},
@@ -82,7 +82,6 @@ async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Curso
     }
     let cursor = validate_cursor(&context, cursor).await?;
     context.check_not_withdrawn(cursor.height)?;
-    check_not_replaced(&context, cursor)?;
     context.run_blocking(Pool::PointReads, move |context| context.find_held_range(cursor.height)).await?;
     let permit = context.streams.acquire_permit(1)?;
     let mut opening = Vec::new();
@@ -113,7 +112,6 @@ async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Curso
 /// Returns the next messages from `cursor`, or a keep-alive comment, and the cursor after them.
 async fn read_chunk(context: &Arc<Context>, source: &Source, cursor: Cursor) -> Result<(Vec<u8>, Cursor)> {
     context.check_not_withdrawn(cursor.height)?;
-    check_not_replaced(context, cursor)?;
     let mut finality = context.finality.clone();
     let final_height =
         match timeout(KEEP_ALIVE_INTERVAL, finality.wait_for(|state| state.height >= cursor.height)).await {

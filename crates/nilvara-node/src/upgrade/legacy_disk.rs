@@ -13,7 +13,7 @@ use nilvara_config::NodeConfig;
 use nilvara_storage::{Recovered, Store, StoreOptions, StoreReader};
 use nilvara_types::{Genesis, PublicKey};
 
-use super::{LegacyRecord, legacy_successors::record_legacy_successors};
+use super::LegacyRecord;
 use crate::key_state::list_key_state_directories;
 
 /// Opens the store. An original of format 1 gets a disk identity, unless its key has upgraded with another directory.
@@ -29,8 +29,6 @@ pub fn open_store(
             format!("cannot create {}; set key_state_directory to a writable, persistent path", directory.display())
         })?;
     }
-    let keys = Vec::from_iter([*key].into_iter().chain(options.previous_key).zip(&directories));
-    record_legacy_successors(config, &keys)?;
     let (mut store, mut recovered) =
         Store::open_with_key_state(&directories, &config.data_directory, genesis, key, options)?;
     let marker = UpgradeMarker::new(config, genesis)?;

@@ -6,7 +6,6 @@ mod agreement;
 mod exchange;
 mod legacy;
 mod legacy_disk;
-mod legacy_successors;
 mod legacy_weights;
 #[cfg(test)]
 pub mod tests;

@@ -62,6 +62,7 @@ impl Cluster {
             | Effect::ThrottleTransactions(_) => {
                 unreachable!("the core turns this effect into a command")
             }
+            Effect::RecoveryResult { .. } => unreachable!("no simulated operator sends a command"),
             Effect::CheckOldCertificate(certificate) => {
                 self.handle_sync_input(index, SyncInput::OldCertificate(certificate))
             }

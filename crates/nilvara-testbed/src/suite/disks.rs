@@ -33,7 +33,7 @@ impl Harness {
     }
 
     /// Pauses each node during its copy, which makes the copy an atomic snapshot.
-    async fn back_up_running_nodes(&self, nodes: &[usize]) -> Result<()> {
+    pub async fn back_up_running_nodes(&self, nodes: &[usize]) -> Result<()> {
         self.log_step(&format!("Back up {nodes:?}"));
         for &node in nodes {
             self.devnet.pause_node(node)?;
@@ -43,12 +43,12 @@ impl Harness {
         Ok(())
     }
 
-    fn erase_disks(&mut self, nodes: &[usize]) -> Result<()> {
+    pub fn erase_disks(&mut self, nodes: &[usize]) -> Result<()> {
         self.replaced_disks.extend(nodes);
         Ok(nodes.iter().try_for_each(|&node| fs::remove_dir_all(self.get_data_directory(node)))?)
     }
 
-    fn restore_backups(&mut self, nodes: &[usize]) -> Result<()> {
+    pub fn restore_backups(&mut self, nodes: &[usize]) -> Result<()> {
         self.erase_disks(nodes)?;
         let move_backup = |&node| fs::rename(self.get_backup_directory(node), self.get_data_directory(node));
         Ok(nodes.iter().try_for_each(move_backup)?)

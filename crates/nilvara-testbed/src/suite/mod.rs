@@ -3,6 +3,7 @@
 mod clock;
 mod disks;
 mod harness;
+mod recovery;
 mod scenarios;
 
 use std::{
@@ -53,7 +54,7 @@ const DEFAULT_ACCOUNT_WORKER_COUNT: usize = 16;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct SuiteOptions {
-    /// The number of node processes, at least 4. Three scenarios raise it to the 6 or 13 that they need.
+    /// The number of node processes, at least 4. Some scenarios raise it to the 5, 6 or 13 that they need.
     #[arg(long = "nodes", value_name = "N", default_value_t = 8)]
     node_count: usize,
     /// Transfers per second, at least 100.

@@ -15,6 +15,7 @@ use super::{
     clock::ClockShim,
     disks,
     harness::{Harness, RECOVERY_TIMEOUT},
+    recovery,
 };
 use crate::Fault;
 
@@ -49,6 +50,10 @@ pub enum Scenario {
     Bandwidth,
     Loss,
     AccountOperations,
+    Recovery,
+    RecoveryInterrupted,
+    RecoveryOldDisks,
+    RecoveryRefused,
 }
 
 impl fmt::Display for Scenario {
@@ -62,7 +67,15 @@ impl Scenario {
         use Scenario::*;
         matches!(
             self,
-            Kill | KillAll | PartitionMinority | PartitionFlapping | OldDisk | EmptyDisk | Pruning | AccountOperations
+            Kill | KillAll
+                | PartitionMinority
+                | PartitionFlapping
+                | OldDisk
+                | EmptyDisk
+                | Pruning
+                | AccountOperations
+                | RecoveryInterrupted
+                | RecoveryOldDisks
         )
     }
 
@@ -71,6 +84,7 @@ impl Scenario {
         match self {
             Self::OldDisksThird => 13,
             Self::IsolatedPair | Self::EmptyDisksThird => 6,
+            Self::Recovery | Self::RecoveryInterrupted => 5,
             _ => 4,
         }
     }
@@ -79,13 +93,11 @@ impl Scenario {
     pub(super) fn get_required_evidence(self) -> Option<&'static str> {
         use Scenario::*;
         match self {
-            PartitionHalf | PartitionMinority | PartitionOneNode | PartitionOneWay | PartitionFlapping | Delay => {
-                Some("pending_answers")
-            }
+            PartitionHalf | PartitionMinority | PartitionOneNode | PartitionOneWay | PartitionFlapping | Delay
+            | RecoveryRefused => Some("pending_answers"),
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
-            | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations => {
-                Some("returns_after_outage")
-            }
+            | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations
+            | Recovery | RecoveryInterrupted | RecoveryOldDisks => Some("returns_after_outage"),
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -135,6 +147,10 @@ impl Scenario {
                 degrade_links(harness, Fault::Bandwidth { rate, nodes: Vec::new() }).await
             }
             Self::Loss => degrade_links(harness, Fault::Loss { share: 0.1 }).await,
+            Self::Recovery => recovery::lose_signers(harness, node_count).await,
+            Self::RecoveryInterrupted => recovery::interrupt_and_repeat(harness, node_count).await,
+            Self::RecoveryOldDisks => recovery::recover_from_old_disks(harness, node_count).await,
+            Self::RecoveryRefused => recovery::refuse_partitioned_sides(harness, node_count).await,
             Self::AccountOperations => {
                 for scenario in [Self::PartitionFlapping, Self::KillAll, Self::OldDisk] {
                     Box::pin(scenario.inject_faults(harness, rate)).await?;

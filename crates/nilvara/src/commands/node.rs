@@ -9,7 +9,7 @@ use std::{
 };
 
 use nilvara_config::NodeConfig;
-use nilvara_node::{ActionHook, EngineFactory, RestartRequest};
+use nilvara_node::{ActionHook, EngineFactory};
 use nilvara_storage::{StorageError, read_available_bytes};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::NonBlockingBuilder;
@@ -46,11 +46,6 @@ pub fn run(
     ignore_hangup()?;
     let config = edit_config(NodeConfig::read(&arguments.config)?);
     if let Err(error) = nilvara_node::run_node(config.clone(), create_engine, action_hook) {
-        if error.is::<RestartRequest>() {
-            tracing::warn!("{error}");
-            drop(flush_guard);
-            return restart_process();
-        }
         // A direct write to a full pipe would keep the failed process alive.
         writer.write_all(format!("error: {error:#}\n").as_bytes())?;
         // A node that prunes for space frees it only while it runs, so it must not wait.

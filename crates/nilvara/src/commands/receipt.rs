@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use nilvara_client::{Client, Receipt, TrustAnchor};
+use nilvara_client::{Receipt, TrustAnchor};
 use nilvara_config::read_genesis;
-use nilvara_types::TransactionId;
+use nilvara_types::{Hash, TransactionId};
 use serde_json::json;
 
 use crate::{
@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Trusts this checkpoint file instead of a genesis file.
     #[arg(long = "checkpoint", value_name = "FILE", global = true, conflicts_with = "genesis_file")]
     checkpoint_file: Option<PathBuf>,
+    /// Trusts the operators of this recovery that the other signers were lost. Proofs that pass it fail without that.
+    #[arg(long = "confirm-recovery", value_name = "HASH", global = true)]
+    confirmed_recoveries: Vec<Hash>,
     #[command(flatten)]
     output: Output,
 }
@@ -70,6 +73,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         (_, Some(path)) => Some(TrustAnchor::from_genesis(read_genesis(path)?)),
         (None, None) => None,
     };
+    let add_confirmations =
+        |anchor: TrustAnchor| anchor.with_confirmed_recoveries(arguments.confirmed_recoveries.clone());
+    let connect_with_anchor = async |nodes: &NodeArguments, anchor: Option<TrustAnchor>| {
+        let client = nodes.connect_client().await?;
+        let anchor = add_confirmations(anchor.unwrap_or_else(|| TrustAnchor::from_genesis(client.genesis().clone())));
+        anyhow::Ok((client, anchor))
+    };
     match arguments.command {
         Command::Get { id, payment, download } => {
             let (client, anchor) = connect_with_anchor(&download.nodes, anchor).await?;
@@ -78,7 +88,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             verify_and_print(arguments.output, &receipt, &anchor)
         }
         Command::Verify { file } => {
-            let anchor = anchor.context("verification needs --genesis or --checkpoint")?;
+            let anchor = add_confirmations(anchor.context("verification needs --genesis or --checkpoint")?);
             verify_and_print(arguments.output, &read_versioned_file(&file)?, &anchor)
         }
         Command::Checkpoint { epoch, download } => {
@@ -96,12 +106,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             arguments.output.print_result(&result, &text)
         }
     }
-}
-
-async fn connect_with_anchor(nodes: &NodeArguments, anchor: Option<TrustAnchor>) -> Result<(Client, TrustAnchor)> {
-    let client = nodes.connect_client().await?;
-    let anchor = anchor.unwrap_or_else(|| TrustAnchor::from_genesis(client.genesis().clone()));
-    Ok((client, anchor))
 }
 
 fn verify_and_print(output: Output, receipt: &Receipt, anchor: &TrustAnchor) -> Result<()> {

@@ -18,7 +18,6 @@ mod retries;
 mod simulate;
 #[path = "../support/store.rs"]
 mod store;
-mod successor;
 mod unknown_outcomes;
 
 use std::path::Path;

@@ -4,7 +4,7 @@ use std::{fs, path::Path, time::Duration};
 
 use nilvara_api::Reason;
 use nilvara_client::NodeClient;
-use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use nilvara_config::{NodeConfig, read_key_file};
 use nilvara_storage::StoreOptions;
 use nilvara_testbed::Manifest;
 use serde_json::Value;
@@ -289,35 +289,4 @@ async fn a_devnet_of_release_9b2e6f3_resumes_with_its_command() {
     let result = tokio::time::timeout(TEST_TIMEOUT, wait_for_nodes).await;
     Command::new("sh").args(["-c", &format!("kill {}", process.id().unwrap())]).status().await.unwrap();
     assert!(process.wait().await.unwrap().success() && result.is_ok());
-}
-
-#[tokio::test]
-async fn survivors_that_cannot_upgrade_found_a_successor() {
-    let directory = extract_originals(ARCHIVE).await;
-    let run = async |arguments: &str| {
-        run_command(directory.path(), &format!("successor {arguments} --json")).await.parse_json(0)
-    };
-    for index in [0, 3] {
-        run(&format!("retire --config devnet/nodes/{index}/node.toml --output {index}.report")).await;
-    }
-    let successor = run("create --config devnet/nodes/0/node.toml --output-directory next 0.report 3.report").await;
-    // Node 3 is an epoch behind.
-    assert_eq!(
-        run("create --config devnet/nodes/3/node.toml --output-directory next-3 3.report 0.report").await,
-        successor
-    );
-    assert!(successor["last_height"].as_u64() > read_last_outcome(directory.path())["position"]["height"].as_u64());
-    assert_eq!(read_genesis(&directory.path().join("next/genesis.json")).unwrap().version1_parameters, None);
-}
-
-#[tokio::test]
-async fn backups_from_before_the_upgrade_do_not_count_toward_a_successor() {
-    let directory = extract_backups(ARCHIVE).await;
-    for index in [0, 3] {
-        let arguments =
-            format!("successor retire --config devnet/nodes/{index}/node.toml --output {index}.report --json");
-        run_command(directory.path(), &arguments).await.parse_json(0);
-    }
-    let arguments = "successor create --config devnet/nodes/0/node.toml --output-directory next 0.report 3.report";
-    run_command(directory.path(), arguments).await.assert_failure("those from trusted disks 0.0%");
 }

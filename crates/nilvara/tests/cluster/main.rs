@@ -8,6 +8,7 @@ mod overload;
 #[path = "../support/process.rs"]
 mod process;
 mod repair;
+mod retirement;
 mod single_signer;
 #[path = "../support/store.rs"]
 mod store;

@@ -1,0 +1,267 @@
+//! Executes the operator's commands, and derives the proposal that the operators compare.
+
+use std::collections::BTreeMap;
+
+use nilvara_risk::compute_recovered_bounds;
+use nilvara_types::{
+    Hash, Pledge, PublicKey, RecoveryCertificate, RecoveryProposal, RecoveryReport, TableBounds, VACANT_KEY,
+};
+
+use crate::{
+    Consensus, Effect, ProposalStatus, RecoveryCommand, RecoveryRefusal, RecoveryStatus, RecoveryWait, TreeBlock,
+};
+
+/// The proposal appears after this many `Δ` without a change, even if a running signer has not reported.
+const UNREPORTED_TIMEOUT_FACTOR: u32 = 10;
+
+impl Consensus {
+    pub(in crate::consensus) fn execute_recovery_command(&mut self, request_id: u64, command: RecoveryCommand) {
+        let result = match command {
+            _ if self.finality.conflict.is_some() => Err(RecoveryRefusal::Halted),
+            _ if self.is_key_in_use => Err(RecoveryRefusal::KeyInUse),
+            RecoveryCommand::Begin { is_restart, excluded_keys } => {
+                self.begin_recovery(is_restart, excluded_keys);
+                Ok(())
+            }
+            RecoveryCommand::Abort => self.abort_recovery(),
+            RecoveryCommand::Approve { hash, confirms_lost_signers } => {
+                self.approve_recovery(hash, confirms_lost_signers)
+            }
+        };
+        if result.is_ok() {
+            self.signing.set_stopped(self.recovery.is_stopped());
+            self.persist_own_state();
+        }
+        self.effects.push(Effect::RecoveryResult { request_id, result });
+    }
+
+    /// Rule G1.
+    fn begin_recovery(&mut self, is_restart: bool, excluded_keys: Vec<PublicKey>) {
+        let (nonce, state) = (self.draw_entropy().get_prefix(), *self.signing.state());
+        let record = &mut self.recovery.record;
+        record.excluded_keys = excluded_keys;
+        if record.pledge.is_none() || is_restart {
+            record.number = self.recovery.count.max(state.term.get_recovery_count()) + 1;
+            record.pledge = Some(Pledge { nonce, is_binding: state.is_trusted && record.approvals.is_empty() });
+            record.nonces.push(nonce);
+        }
+    }
+
+    fn abort_recovery(&mut self) -> Result<(), RecoveryRefusal> {
+        let record = &mut self.recovery.record;
+        if let Some(proposal) = record.approvals.last() {
+            return Err(RecoveryRefusal::AlreadyApproved(proposal.compute_hash()));
+        }
+        record.pledge = None;
+        Ok(())
+    }
+
+    /// Rules G3 to G5. A complete certificate needs only the confirmation, also from a node that is no reporter.
+    fn approve_recovery(&mut self, hash: Hash, confirms_lost_signers: bool) -> Result<(), RecoveryRefusal> {
+        if self.recovery.list_followed().any(|known| known.proposal.compute_hash() == hash) {
+            return Ok(());
+        }
+        let certificate = self.recovery.candidates.get(&hash).ok_or(RecoveryRefusal::UnknownProposal(hash))?;
+        let (proposal, is_complete) = (certificate.proposal.clone(), self.is_complete(certificate));
+        if proposal.needs_confirmation && !confirms_lost_signers {
+            return Err(RecoveryRefusal::Unconfirmed);
+        }
+        let committed = self.tree.committed();
+        let extends_committed = match self.tree.find_block(&proposal.base_hash) {
+            Some(base) => self.tree.is_descendant(base.hash(), committed),
+            None => proposal.base_height > committed.height(),
+        };
+        if !extends_committed {
+            return Err(RecoveryRefusal::Base(proposal.base_height));
+        }
+        match self.check_approval(&proposal) {
+            Ok(()) if !self.recovery.record.approvals.contains(&proposal) => {
+                self.recovery.record.approvals.push(proposal)
+            }
+            Err(refusal) if !is_complete => return Err(refusal),
+            _ => {}
+        }
+        self.options.confirmed_recoveries.extend(confirms_lost_signers.then_some(hash));
+        Ok(())
+    }
+
+    fn check_approval(&self, proposal: &RecoveryProposal) -> Result<(), RecoveryRefusal> {
+        let record = &self.recovery.record;
+        if !self.has_own_pledge(proposal) {
+            return Err(RecoveryRefusal::MissingPledge);
+        }
+        if let Some(open) = record.approvals.iter().find(|open| self.has_own_pledge(open)) {
+            return if open == proposal { Ok(()) } else { Err(RecoveryRefusal::OtherApproval(open.compute_hash())) };
+        }
+        if self.is_behind_reporters() {
+            return Err(RecoveryRefusal::Behind);
+        }
+        let is_justified = self.list_certified_blocks().any(|block| {
+            let base = self.cut_at_boundary(block);
+            base.hash() == proposal.base_hash
+                && self.derive_proposal(base, &proposal.reporters, proposal.needs_confirmation).as_ref()
+                    == Some(proposal)
+                && self.signing.may_approve((self.get_term(), block.height()))
+        });
+        is_justified.then_some(()).ok_or(RecoveryRefusal::Base(proposal.base_height))
+    }
+
+    pub(super) fn has_own_pledge(&self, proposal: &RecoveryProposal) -> bool {
+        let (record, mut keys) = (&self.recovery.record, self.list_keyrings().map(|keyring| keyring.public_key()));
+        record.number == proposal.number
+            && record.pledge.is_some_and(|pledge| keys.any(|key| proposal.reporters.get(&key) == Some(&pledge)))
+    }
+
+    /// Returns the committed block and its prepared descendants of this epoch, by ascending height.
+    fn list_certified_blocks(&self) -> impl Iterator<Item = &TreeBlock> {
+        let committed = self.tree.committed();
+        let prepared = self.tree.list_blocks(committed.height() + 1..).filter(|block| {
+            block.epoch == self.epoch()
+                && block.get_prepare_time().is_some()
+                && self.tree.is_descendant(block.hash(), committed)
+        });
+        [committed].into_iter().chain(prepared)
+    }
+
+    pub(super) fn cut_at_boundary<'a>(&'a self, block: &TreeBlock) -> &'a TreeBlock {
+        let end_height = self.pool.checkpoint().get_end_height();
+        let mut ancestors = self.tree.list_ancestors(block.hash());
+        ancestors.find(|ancestor| ancestor.height() <= end_height).expect("the committed block is within the epoch")
+    }
+
+    /// Returns the proposal of `reporters` at `base`, with the bounds that follow from the chain, if all their approvals
+    /// would complete it. A base that closes this epoch has two tables.
+    fn derive_proposal(
+        &self,
+        base: &TreeBlock,
+        reporters: &BTreeMap<PublicKey, Pledge>,
+        needs_confirmation: bool,
+    ) -> Option<RecoveryProposal> {
+        let state = self.apply_base_recoveries(base);
+        let reference_hash_rate = state.get_reference_hash_rate(&self.genesis);
+        let bounds = TableBounds { reference_hash_rate, ..state.get_table_bounds(&self.genesis) };
+        // Nodes on both sides of a boundary must derive the same proposal, so the bounds depend on the base's table alone.
+        let (table, parameters) = (state.table(), self.parameters());
+        let weights = [table.sum_weight(|key| reporters.contains_key(key)), table.compute_total_weight()];
+        let proposal = RecoveryProposal {
+            network_id: self.pool.checkpoint().network_id,
+            number: self.recovery.count + 1,
+            base_height: base.height(),
+            base_hash: base.hash(),
+            needs_confirmation,
+            attacker_share: bounds.attacker_share,
+            bounds: compute_recovered_bounds(parameters, bounds, weights, needs_confirmation)?,
+            reporters: reporters.clone(),
+        };
+        [self.table(), table].iter().all(|table| proposal.is_approved(table, |_| true)).then_some(proposal)
+    }
+
+    fn is_running(&self, key: &PublicKey) -> bool {
+        *key == self.key || self.monitor.is_present(self.now.monotonic, key)
+    }
+
+    /// Returns the reports that count. A key that only the next table has sends no heartbeat.
+    fn list_reports(&self) -> impl Iterator<Item = (PublicKey, Pledge, &RecoveryReport)> {
+        self.recovery.reports.iter().filter_map(|(key, (report, _))| {
+            let is_counted = !self.recovery.record.excluded_keys.contains(key)
+                && (self.is_running(key) || self.table().find_index(key).is_none());
+            Some((*key, report.pledge.filter(|_| is_counted)?, report))
+        })
+    }
+
+    fn list_ahead_reporters(&self) -> impl Iterator<Item = PublicKey> {
+        let reports = self.list_reports().filter(|(.., report)| (report.epoch, report.height) > self.get_position());
+        reports.map(|(key, ..)| key)
+    }
+
+    fn is_behind_reporters(&self) -> bool {
+        self.is_syncing || self.list_ahead_reporters().next().is_some()
+    }
+
+    fn list_unreported_signers(&self) -> impl Iterator<Item = PublicKey> {
+        let has_pledge = |key: &PublicKey| self.recovery.reports.get(key).is_some_and(|entry| entry.0.pledge.is_some());
+        self.table().signers.iter().map(|signer| signer.key).filter(move |key| {
+            *key != VACANT_KEY
+                && self.is_running(key)
+                && !has_pledge(key)
+                && !self.recovery.record.excluded_keys.contains(key)
+        })
+    }
+
+    /// Rule G2.
+    fn build_proposal(&self) -> Result<RecoveryProposal, RecoveryWait> {
+        let reporters = BTreeMap::from_iter(self.list_reports().map(|(key, pledge, _)| (key, pledge)));
+        if reporters.is_empty() {
+            return Err(RecoveryWait::InsufficientWeight);
+        }
+        if self.is_behind_reporters() {
+            return Err(RecoveryWait::Behind);
+        }
+        let highest = self.list_certified_blocks().max_by_key(|block| (block.height(), block.hash()));
+        let base = self.cut_at_boundary(highest.expect("the committed block is certified"));
+        let derive_proposal = |needs_confirmation| self.derive_proposal(base, &reporters, needs_confirmation);
+        derive_proposal(false).or_else(|| derive_proposal(true)).ok_or(RecoveryWait::InsufficientWeight)
+    }
+
+    pub(super) fn update_own_proposal(&mut self) {
+        let (proposal, now) = (self.build_proposal().ok(), self.now.monotonic);
+        if proposal.as_ref() != self.recovery.proposal.as_ref().map(|(known, _)| known) {
+            self.recovery.proposal = proposal.map(|proposal| (proposal, now));
+        }
+        if let Ok(proposal) = self.find_settled_proposal().cloned() {
+            self.insert_candidate(RecoveryCertificate { proposal, approvals: BTreeMap::new() });
+        }
+    }
+
+    /// Withholds a proposal that the next report would replace, so that operators do not approve different ones.
+    fn find_settled_proposal(&self) -> Result<&RecoveryProposal, RecoveryWait> {
+        let current = self.build_proposal()?;
+        let (proposal, time) = self.recovery.proposal.as_ref().ok_or(RecoveryWait::Unsettled)?;
+        let factor = if self.list_unreported_signers().next().is_some() { UNREPORTED_TIMEOUT_FACTOR } else { 1 };
+        // After a start, the heartbeats of some signers are still in transit.
+        let start_time = (*time).max(self.start.monotonic + self.timing.heartbeat_interval);
+        let is_settled = *proposal == current && self.now.monotonic >= start_time + factor * self.timing.delay_bound;
+        is_settled.then_some(proposal).ok_or(RecoveryWait::Unsettled)
+    }
+
+    pub(in crate::consensus) fn build_recovery_status(&self) -> RecoveryStatus {
+        let (recovery, table) = (&self.recovery, self.table());
+        let status = RecoveryStatus {
+            recovery_count: recovery.count,
+            followed_proposals: recovery.list_followed().map(|known| known.proposal.clone()).collect(),
+            first_confirmed_height: self.tree.committed().state.recoveries().first_confirmed_height,
+            is_reporting: recovery.record.pledge.is_some(),
+            ..RecoveryStatus::default()
+        };
+        if recovery.reports.is_empty() && recovery.candidates.is_empty() {
+            return status;
+        }
+        let to_share = |weight: u128| weight as f64 / table.compute_total_weight() as f64;
+        let settled = self.find_settled_proposal();
+        let approved = recovery.record.approvals.iter().find(|open| self.has_own_pledge(open));
+        let complete = recovery.candidates.values().find(|certificate| self.is_complete(certificate));
+        // A node that is blocked by one certificate can still take part in another recovery.
+        let own = approved.or(settled.ok()).filter(|own| complete.is_none() || self.has_own_pledge(own));
+        let shown = own.or(complete.or(recovery.record.blocking.as_ref()).map(|certificate| &certificate.proposal));
+        let candidate = shown.and_then(|proposal| recovery.candidates.get(&proposal.compute_hash()));
+        let pledges = match candidate {
+            Some(certificate) => certificate.proposal.reporters.clone(),
+            None => self.list_reports().map(|(key, pledge, _)| (key, pledge)).collect(),
+        };
+        let is_binding = |key: &PublicKey| pledges.get(key).is_some_and(|pledge| pledge.is_binding);
+        RecoveryStatus {
+            reported_weight_share: to_share(table.sum_weight(|key| pledges.contains_key(key))),
+            trusted_weight_share: to_share(table.sum_weight(is_binding)),
+            unreported_signers: self.list_unreported_signers().collect(),
+            ahead_reporters: self.list_ahead_reporters().collect(),
+            wait_reason: candidate.is_none().then(|| settled.err().unwrap_or(RecoveryWait::Unsettled)),
+            proposal: candidate.map(|certificate| ProposalStatus {
+                proposal: certificate.proposal.clone(),
+                approved_weight_share: to_share(table.sum_weight(|key| certificate.approvals.contains_key(key))),
+                has_own_approval: recovery.record.approvals.contains(&certificate.proposal),
+                is_complete: self.is_complete(certificate) || recovery.record.blocking.as_ref() == Some(certificate),
+            }),
+            ..status
+        }
+    }
+}

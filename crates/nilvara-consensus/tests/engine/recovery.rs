@@ -1,0 +1,319 @@
+//! Recovery in place (section G).
+
+use std::collections::BTreeMap;
+
+use nilvara_consensus::{Input, RecoveryCommand, RecoveryRefusal, RecoveryWait};
+use nilvara_types::{
+    Checkpoint, ConfirmedRecoveries, ConsensusMessage, Hash, PendingReason, Phase, Pledge, ProofError,
+    RecoveryCertificate, RecoveryError, RecoveryMessage, RecoveryProposal, verify_batch,
+};
+
+use crate::cluster::Cluster;
+
+const BEGIN: RecoveryCommand = RecoveryCommand::Begin { is_restart: false, excluded_keys: Vec::new() };
+
+impl Cluster {
+    fn run_command(&mut self, index: usize, command: RecoveryCommand) -> Result<(), RecoveryRefusal> {
+        self.nodes[index].inputs.push(Input::RecoveryCommand { request_id: 0, command });
+        self.run_steps(1);
+        self.nodes[index].recovery_result.take().unwrap()
+    }
+
+    fn approve_proposal(&mut self, index: usize, hash: Hash, is_confirmed: bool) -> Result<(), RecoveryRefusal> {
+        self.run_command(index, RecoveryCommand::Approve { hash, confirms_lost_signers: is_confirmed })
+    }
+
+    /// Steps without comparing the chains of the nodes.
+    #[track_caller]
+    fn wait_until(&mut self, max_seconds: usize, condition: impl Fn(&Self) -> bool) {
+        for _ in 0..8 * max_seconds {
+            if condition(self) {
+                return;
+            }
+            self.run_steps(1);
+        }
+        panic!("timeout: {:#?}", Vec::from_iter((0..self.nodes.len()).map(|index| self.get_status(index))));
+    }
+
+    fn find_proposal(&self, index: usize) -> Option<RecoveryProposal> {
+        self.get_status(index).recovery.proposal.map(|status| status.proposal)
+    }
+
+    /// Returns the proposal on which the nodes agree once all of them have begun.
+    #[track_caller]
+    fn begin_recovery(&mut self, indexes: &[usize]) -> RecoveryProposal {
+        indexes.iter().for_each(|&index| self.run_command(index, BEGIN).unwrap());
+        self.wait_for_proposal(indexes)
+    }
+
+    #[track_caller]
+    fn wait_for_proposal(&mut self, indexes: &[usize]) -> RecoveryProposal {
+        self.wait_until(40, |cluster| {
+            let first = cluster.find_proposal(indexes[0]);
+            first.is_some() && indexes.iter().all(|&index| cluster.find_proposal(index) == first)
+        });
+        self.find_proposal(indexes[0]).unwrap()
+    }
+
+    /// Expects the nodes to finalize `height_count` blocks above all that they have prepared.
+    #[track_caller]
+    fn expect_finality(&mut self, indexes: &[usize], height_count: u64) {
+        let height = indexes.iter().map(|&index| self.get_status(index).tip_height).max().unwrap() + height_count;
+        self.wait_until(60, |cluster| indexes.iter().all(|&index| cluster.get_status(index).final_height >= height));
+        // This compares the stored chains, including those of lost nodes.
+        self.run_seconds(0.0);
+        assert_eq!(self.penalty_count, 0);
+    }
+
+    #[track_caller]
+    fn recover_network(&mut self, indexes: &[usize], height_count: u64) -> RecoveryProposal {
+        let proposal = self.begin_recovery(indexes);
+        for &index in indexes {
+            self.approve_proposal(index, proposal.compute_hash(), proposal.needs_confirmation).unwrap();
+        }
+        self.expect_finality(indexes, height_count);
+        proposal
+    }
+
+    fn lose_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            (self.nodes[index].is_paused, self.nodes[index].side) = (true, 9);
+        }
+    }
+
+    fn verify_epoch_proofs(&self, index: usize, confirmed: &ConfirmedRecoveries) -> Result<Checkpoint, ProofError> {
+        let mut proofs = self.nodes[index].disk.epoch_proofs.values();
+        proofs.try_fold(Checkpoint::from_genesis(&self.genesis), |checkpoint, proof| {
+            checkpoint.verify_signatures(&proof.finality, confirmed, verify_batch)?;
+            checkpoint.check_epoch_headers(proof)
+        })
+    }
+
+    /// Returns a recovery at node 0's tip that the keys of the nodes at `indexes` have approved.
+    fn forge_recovery(&self, indexes: &[usize], nonce: u64) -> RecoveryCertificate {
+        let (status, keys) = (self.get_status(0), indexes.iter().map(|&index| &self.nodes[index].key));
+        let proposal = RecoveryProposal {
+            network_id: self.genesis.compute_network_id(),
+            number: 1,
+            base_height: status.tip_height,
+            base_hash: status.tip_hash,
+            needs_confirmation: false,
+            attacker_share: 0,
+            bounds: Default::default(),
+            reporters: keys.clone().map(|key| (key.public_key(), Pledge { nonce, is_binding: true })).collect(),
+        };
+        let approvals = BTreeMap::from_iter(keys.map(|key| (key.public_key(), key.sign(&proposal.compute_hash()))));
+        RecoveryCertificate { proposal, approvals }
+    }
+
+    fn inject_recovery(&mut self, index: usize, certificate: RecoveryCertificate) {
+        let message = RecoveryMessage { certificates: vec![certificate], ..RecoveryMessage::default() };
+        self.inject_message(index, ConsensusMessage::Recovery(message.into()));
+        self.run_steps(2);
+    }
+}
+
+fn start_cluster(node_count: usize, epoch_length: u64) -> Cluster {
+    let mut cluster = Cluster::with_epoch_length(node_count, epoch_length);
+    cluster.wait_until(30, |cluster| cluster.get_status(0).final_height > 0);
+    cluster
+}
+
+#[test]
+fn the_survivors_recover_at_every_offset_from_a_boundary() {
+    const EPOCH_LENGTH: u64 = 12;
+    let mut positions = std::collections::BTreeSet::new();
+    for (tip_height, step_count) in [(23, 0), (24, 0), (25, 0), (25, 1), (25, 2), (25, 6), (26, 0)] {
+        let mut cluster = start_cluster(5, EPOCH_LENGTH);
+        cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height >= tip_height);
+        cluster.run_steps(step_count);
+        cluster.lose_nodes([3, 4]);
+        let proposal = cluster.begin_recovery(&[0, 1, 2]);
+        positions.insert((cluster.get_status(0).signing.epoch, proposal.base_height));
+        cluster.recover_network(&[0, 1, 2], EPOCH_LENGTH + 2);
+
+        let confirmed = [proposal.compute_hash()].into();
+        let table = cluster.verify_epoch_proofs(0, &confirmed).unwrap().table;
+        // The lost keys earn weight only for the late votes that the first new blocks include.
+        assert!(table.sum_weight(|key| proposal.reporters.contains_key(key)) * 100 > table.compute_total_weight() * 99);
+        let result = cluster.verify_epoch_proofs(0, &ConfirmedRecoveries::new());
+        assert!(matches!(result, Err(ProofError::Recovery(RecoveryError::Unconfirmed(_)))), "{result:?}");
+    }
+    assert!(positions.is_superset(&[(1, 23), (1, 24), (2, 24), (2, 25)].into()), "{positions:?}");
+}
+
+#[test]
+fn two_thirds_recover_without_a_confirmation_and_a_returning_node_follows_by_itself() {
+    let mut cluster = start_cluster(3, 1_024);
+    cluster.nodes[2].side = 1;
+    let proposal = cluster.recover_network(&[0, 1], 4);
+    assert!(!proposal.needs_confirmation);
+    cluster.nodes[2].side = 0;
+    cluster.connect_nodes();
+    cluster.expect_finality(&[0, 1, 2], 4);
+    assert_eq!(cluster.get_status(2).signing.own_weight_share, 0.0);
+}
+
+#[test]
+fn no_side_of_a_partition_recovers_without_a_confirmation() {
+    let mut cluster = start_cluster(4, 1_024);
+    (cluster.nodes[2].side, cluster.nodes[3].side) = (1, 1);
+    for side in [[0, 1], [2, 3]] {
+        let hash = cluster.begin_recovery(&side).compute_hash();
+        assert_eq!(cluster.approve_proposal(side[0], hash, false), Err(RecoveryRefusal::Unconfirmed));
+    }
+    (cluster.nodes[2].side, cluster.nodes[3].side) = (0, 0);
+    cluster.connect_nodes();
+    (0..4).for_each(|index| cluster.run_command(index, RecoveryCommand::Abort).unwrap());
+    cluster.expect_finality(&[0, 1, 2, 3], 4);
+    let status = cluster.get_status(0).recovery;
+    assert_eq!((status.recovery_count, status.reported_weight_share), (0, 0.0));
+}
+
+#[test]
+fn a_third_gets_no_proposal() {
+    let mut cluster = start_cluster(3, 1_024);
+    cluster.lose_nodes([1, 2]);
+    cluster.run_command(0, BEGIN).unwrap();
+    cluster.run_seconds(40.0);
+    assert_eq!(cluster.get_status(0).recovery.wait_reason, Some(RecoveryWait::InsufficientWeight));
+}
+
+#[test]
+fn a_node_that_has_not_confirmed_stops_until_it_does() {
+    let mut cluster = start_cluster(5, 1_024);
+    (cluster.nodes[3].side, cluster.nodes[4].side) = (1, 1);
+    let hash = cluster.recover_network(&[0, 1, 2], 4).compute_hash();
+    cluster.nodes[3].side = 0;
+    cluster.connect_nodes();
+    cluster.run_seconds(5.0);
+    cluster.restart_node(3, None);
+    cluster.run_seconds(5.0);
+    let status = cluster.get_status(3);
+    assert!(status.withheld_reason.is_some() && !status.signing.is_signing && !status.recovery.is_reporting);
+    assert_eq!(cluster.find_proposal(3).unwrap().compute_hash(), hash);
+    assert_eq!(cluster.approve_proposal(3, hash, false), Err(RecoveryRefusal::Unconfirmed));
+    cluster.approve_proposal(3, hash, true).unwrap();
+    cluster.expect_finality(&[0, 1, 2, 3], 4);
+}
+
+#[test]
+fn a_recovery_survives_a_restart_of_all_nodes_after_each_step() {
+    let survivors = [0, 1, 2];
+    for step_count in [1, 6, 12, 24] {
+        let mut cluster = start_cluster(5, 16);
+        cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height.is_multiple_of(16));
+        cluster.lose_nodes([3, 4]);
+        let restart_nodes =
+            |cluster: &mut Cluster| survivors.iter().for_each(|&index| cluster.restart_node(index, None));
+        let proposal = cluster.begin_recovery(&survivors);
+        restart_nodes(&mut cluster);
+        assert_eq!(cluster.wait_for_proposal(&survivors), proposal);
+        let hash = proposal.compute_hash();
+        cluster.approve_proposal(0, hash, true).unwrap();
+        restart_nodes(&mut cluster);
+        assert_eq!(cluster.run_command(0, RecoveryCommand::Abort), Err(RecoveryRefusal::AlreadyApproved(hash)));
+        assert_eq!(cluster.wait_for_proposal(&survivors), proposal);
+        [1, 2].into_iter().for_each(|index| cluster.approve_proposal(index, hash, true).unwrap());
+        cluster.run_steps(step_count);
+        restart_nodes(&mut cluster);
+        cluster.expect_finality(&survivors, 4);
+    }
+}
+
+#[test]
+fn a_second_recovery_follows_the_first_with_or_without_a_block_between() {
+    for has_block_between in [false, true] {
+        let mut cluster = start_cluster(5, 16);
+        cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height.is_multiple_of(16));
+        cluster.lose_nodes([3, 4]);
+        let first = cluster.begin_recovery(&[0, 1, 2]);
+        [2, 1, 0].into_iter().for_each(|index| cluster.approve_proposal(index, first.compute_hash(), true).unwrap());
+        if has_block_between {
+            cluster.expect_finality(&[0, 1, 2], 2);
+        }
+        cluster.lose_nodes([2]);
+        cluster.wait_until(10, |cluster| (0..2).all(|index| cluster.get_status(index).recovery.recovery_count == 1));
+        let second = cluster.recover_network(&[0, 1], 18);
+        assert_eq!((second.number, second.base_hash != first.base_hash), (2, has_block_between));
+        let confirmed = [first.compute_hash(), second.compute_hash()].into();
+        assert!(cluster.verify_epoch_proofs(0, &confirmed).unwrap().epoch > second.base_height / 16);
+    }
+}
+
+#[test]
+fn old_disks_recover_only_at_the_block_of_the_trusted_one() {
+    let mut cluster = start_cluster(4, 1_024);
+    let backups = Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.clone()));
+    cluster.run_seconds(8.0);
+    let final_height = cluster.get_status(0).final_height;
+    (1..4).for_each(|index| cluster.restart_node(index, Some(backups[index].clone())));
+    let proposal = cluster.recover_network(&[0, 1, 2, 3], 4);
+    assert!(proposal.needs_confirmation && proposal.base_height >= final_height);
+    assert!((0..4).all(|index| cluster.get_status(index).signing.is_disk_trusted));
+}
+
+#[test]
+fn a_copy_of_the_disk_cannot_use_its_pledge() {
+    let mut cluster = start_cluster(3, 1_024);
+    cluster.lose_nodes([2]);
+    let proposal = cluster.begin_recovery(&[0, 1]);
+    cluster.approve_proposal(1, proposal.compute_hash(), false).unwrap();
+    cluster.restart_node(0, Some(cluster.nodes[0].disk.clone()));
+    cluster.run_seconds(3.0);
+    assert_eq!(cluster.approve_proposal(0, proposal.compute_hash(), false), Err(RecoveryRefusal::MissingPledge));
+
+    cluster.run_command(1, RecoveryCommand::Begin { is_restart: true, excluded_keys: Vec::new() }).unwrap();
+    assert!(cluster.recover_network(&[0, 1], 4).needs_confirmation);
+}
+
+#[test]
+fn a_faulty_reporter_cannot_get_a_base_below_a_commit_approved() {
+    let mut cluster = start_cluster(5, 1_024);
+    let old_tip = cluster.get_status(0);
+    cluster.run_seconds(2.0);
+    cluster.lose_nodes([3, 4]);
+    let proposal = cluster.begin_recovery(&[0, 1, 2]);
+    let proposal = RecoveryProposal { base_height: old_tip.tip_height, base_hash: old_tip.tip_hash, ..proposal };
+    let (key, hash) = (&cluster.nodes[2].key, proposal.compute_hash());
+    cluster
+        .inject_recovery(0, RecoveryCertificate { proposal, approvals: [(key.public_key(), key.sign(&hash))].into() });
+    assert_eq!(cluster.approve_proposal(0, hash, true), Err(RecoveryRefusal::Base(old_tip.tip_height)));
+}
+
+#[test]
+fn stolen_keys_halt_a_node_with_a_rival_of_its_recovery() {
+    for is_rival_a_commit in [false, true] {
+        let mut cluster = start_cluster(4, 1_024);
+        cluster.lose_nodes(1..4);
+        cluster.run_seconds(1.0);
+        let [first, second] = [1, 2].map(|nonce| cluster.forge_recovery(&[1, 2, 3], nonce));
+        let commit = cluster.forge_certificate(first.proposal.base_height + 1, Hash([1; 32]), Phase::Commit);
+        cluster.inject_recovery(0, first);
+        assert_eq!((cluster.get_status(0).recovery.recovery_count, cluster.get_status(0).conflict_height), (1, None));
+        match is_rival_a_commit {
+            true => cluster.inject_message(0, ConsensusMessage::Certificate(commit)),
+            false => cluster.inject_recovery(0, second),
+        }
+        cluster.run_steps(1);
+        assert_eq!(cluster.get_status(0).withheld_reason, Some(PendingReason::Halted));
+    }
+}
+
+#[test]
+fn a_confirmation_replaces_a_recovery_that_has_committed_nothing() {
+    let mut cluster = start_cluster(5, 1_024);
+    cluster.lose_nodes([4]);
+    cluster.nodes[2].side = 1;
+    cluster.nodes[3].side = 1;
+    cluster.run_seconds(3.0);
+    cluster.inject_recovery(3, cluster.forge_recovery(&[0, 1, 2, 4], 1));
+    cluster.nodes[2].is_paused = true;
+    assert_eq!(cluster.get_status(3).recovery.recovery_count, 1);
+    let hash = cluster.recover_network(&[0, 1], 4).compute_hash();
+    cluster.nodes[3].side = 0;
+    cluster.connect_nodes();
+    assert_eq!(cluster.wait_for_proposal(&[3]).compute_hash(), hash);
+    cluster.approve_proposal(3, hash, true).unwrap();
+    cluster.expect_finality(&[0, 1, 3], 4);
+}
