@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from nilvara import InvalidInputError, Offer, SecretKey, Transfer, TrustAnchor, VerificationError, verify_receipt
+from nilvara._batch import is_batch_id
 
 from .brokers import Brokers
 from .network import HTTP_POOL, Network, wait_until
@@ -50,7 +51,8 @@ def send_bad_input(brokers: Brokers) -> None:
     send_request("wrong media type", 415, "transactions", "{}", **{"Content-Type": "text/plain"})
     send_request("foreign Host header", 403, "status", Host="other.example")
     send_request("wrong method", 405, "status", "{}")
-    final_id, tag = brokers.transaction_ids[0], network.genesis.network_id[:4].hex()
+    final_id = next(id for id in brokers.transaction_ids if not is_batch_id(id))
+    tag = network.genesis.network_id[:4].hex()
     for digit_index in (0, 47, 111):
         digit = f"{int(final_id[digit_index], 16) ^ 1:x}"
         send_request("mistyped id", 400, f"transactions/{final_id[:digit_index]}{digit}{final_id[digit_index + 1 :]}")

@@ -13,22 +13,25 @@ def test_killed_and_concurrent_runs_pay_each_row_once(devnet: Devnet, tmp_path: 
     sender, recipient = devnet.keys[3].address, create_address()
 
     def prepare_command(node_index: int, references: Iterable[object]) -> list[object]:
-        path, rows = tmp_path / f"{node_index}.csv", [f"{recipient};usd;1,00;{text}\r\n" for text in references]
+        path, rows = tmp_path / f"{node_index}.csv", [f"{recipient};usd;1,00;INV-{text}\r\n" for text in references]
         path.write_text("Payments\r\nRecipient;Asset;Amount;Reference\r\n" + "".join(rows), "utf-8-sig")
         return ["pay", path, "--key", devnet.key_files[3], "--node", devnet.urls[node_index], "--json"]
 
-    def count_used_lanes() -> int:
-        return len(devnet.client.pool.nodes[0].fetch_json(f"accounts/{sender}")["lanes"])
+    def count_payments() -> int:
+        return int(devnet.client.get_balances(recipient)["USD"])
 
-    command = prepare_command(0, (f"{index:06}" for index in range(500)))
+    def has_pending_batch() -> bool:
+        account = devnet.client.pool.nodes[0].fetch_json(f"accounts/{sender}")
+        return account.get("oldest_pending_checked_height") is not None
+
+    command = prepare_command(0, range(500))
     assert json.loads(run_command(*command, "--dry-run"))["unpaid_totals"] == {"USD": "50000"}
     run_command(*command, "--results", command[1], expected_exit_code=1)
-    assert count_used_lanes() == 0
+    assert not has_pending_batch() and not count_payments()
     with start_command(*command) as process:
-        wait_until(count_used_lanes)
+        wait_until(lambda: has_pending_batch() or count_payments())
         process.kill()
-    # Without --ignore-other-transfers, the timeout could pass before the run sends anything.
-    command = [*prepare_command(1, range(250, 750)), "--ignore-other-transfers", "--timeout", "500ms"]
+    command = [*prepare_command(1, range(250, 750)), "--timeout", "500ms"]
     run_command(*command, expected_exit_code=3)
     with start_command(*prepare_command(2, reversed(range(900)))) as process:
         summary = json.loads(run_command(*prepare_command(3, range(1000))))
@@ -37,11 +40,13 @@ def test_killed_and_concurrent_runs_pay_each_row_once(devnet: Devnet, tmp_path: 
     assert summary["paid_count"] + summary["already_paid_count"] == 1000
     assert json.loads(run_command(*prepare_command(3, range(1000))))["already_paid_count"] == 1000
     results = list(csv.DictReader(Path(summary["results_file"]).read_text("utf-8-sig").splitlines()))
-    assert (results[7]["row"], results[7]["status"], results[7]["reference"]) == ("10", "already_paid", "'7")
+    assert (results[7]["row"], results[7]["status"], results[7]["reference"]) == ("10", "already_paid", "INV-7")
     assert devnet.client.get_balances(recipient)["USD"] == 1000
 
     options = ["--devnet", devnet.directory, "--genesis", devnet.directory / "genesis.json", "--raw-references"]
     rows = list(csv.DictReader(run_command("statement", sender, *options).splitlines()))
-    assert sorted(int(row["reference"]) for row in rows if row["kind"] == "outgoing") == list(range(1000))
+    assert sorted(int(row["reference"].removeprefix("INV-")) for row in rows if row["kind"] == "outgoing") == list(
+        range(1000)
+    )
     closing_balances = {row["asset"]: Decimal(row["balance"]) for row in rows if row["kind"] == "closing_balance"}
     assert closing_balances == devnet.client.get_balances(sender)

@@ -30,8 +30,11 @@ from servers import create_refusal, run_proxy
 
 # Runs with a release's SDK. It ends once the entry is saved, or with the last argument once that is final.
 RELEASE_SCRIPT = """
-import os, sys
+import os, sys, types
+import nilvara
 from nilvara import Client, SecretKey, Transfer, Wallet
+# A guard needs only the final height from this route of the release's nodes.
+nilvara.wallet.fetch_lane_head = lambda pool, *_: types.SimpleNamespace(**pool.fetch_from_any("status"))
 url, key_file, recipient, reference, lane, should_settle = sys.argv[1:]
 wallet = Wallet(Client(url), SecretKey.from_file(key_file), int(lane))
 save_transaction = wallet._journal.save_transaction

@@ -38,7 +38,7 @@ class ScriptedNode:
         self.head: dict[str, Any] = {"checked_height": 100, "ledger_time_ms": 0, "withheld_reason": None}
         self.view: dict[str, Any] = {"status": "not_found"}
         self.refusal: dict[str, Any] = {}
-        self.relation, self.operation_fee = "contains", genesis.operation_fee
+        self.relation = "contains"
         self.on_batch: Callable[[Batch], object] = lambda _: None
 
     def record_outcome(self, status: str, batch: Batch | None, content_hash: str | None = None) -> None:
@@ -69,9 +69,8 @@ class ScriptedNode:
                     self.batches.append(batch)
                     self.on_batch(batch)
             request.send_json({"results": results})
-        elif request.path.startswith(("/v1/status", "/v1/prices")):
-            fields = {"final_height": self.head["checked_height"], "operation_fee": str(self.operation_fee)}
-            request.send_json({"network_id": self.genesis.network_id.hex(), **fields})
+        elif request.path.startswith("/v1/status"):
+            request.send_json({"network_id": self.genesis.network_id.hex()})
         elif request.path.startswith("/v1/blocks/"):
             request.send_json({"height": int(request.path.split("/")[3]), "hash": "0" * 64, "proof": "00"})
         elif request.path.startswith("/v1/finality-proofs"):
@@ -105,12 +104,6 @@ def test_outcome_of_another_attempt_is_not_reported(node: ScriptedNode, status: 
     assert node.send_transfer(on_status=statuses.append).id == node.batches[1].compute_id()
     assert [batch.checked_height for batch in node.batches] == [100, 101]
     assert status not in {entry.status for entry in statuses}
-
-
-def test_batch_pays_the_fee_in_force(node: ScriptedNode) -> None:
-    node.operation_fee, node.on_batch = 777, lambda batch: node.record_outcome("final", batch)
-    node.send_transfer()
-    assert node.batches[0].fee == 777
 
 
 def test_concurrent_call_with_other_content_is_a_conflict(node: ScriptedNode) -> None:

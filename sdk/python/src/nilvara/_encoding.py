@@ -41,6 +41,8 @@ class Domain(IntEnum):
     BATCH_FEE_PAYER = 62
     PAYMENT_CONTENT = 63
     BATCH_TAKER = 66
+    RECOVERY_PROPOSAL = 71
+    RECOVERED_BOUNDARY = 72
 
 
 def compute_hash(domain: Domain, data: bytes) -> bytes:

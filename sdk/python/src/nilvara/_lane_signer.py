@@ -31,7 +31,6 @@ class LaneSigner:
     def __init__(self, pool: NodePool, key: SecretKey, lane: int, validity: float) -> None:
         self._pool, self._key, self._lane, self._validity = pool, key, lane, validity
         self._next_sequence, self._has_read_lane = 0, False
-        self._operation_fee = pool.genesis.operation_fee
         # The sequence numbers of each running settlement, which resends those itself.
         self._active_sequences: dict[object, list[int]] = {}
         self._expiry_height, self._expiry_time, self._gap_check_time = 0, -math.inf, -math.inf
@@ -44,7 +43,6 @@ class LaneSigner:
     def sign_transactions(self, operation_lists: list[list[bytes]]) -> list[Transaction]:
         """After an exception, no sequence number is used."""
         first_sequence, expiry_height = self._read_lane(), self._get_expiry_height()
-        self._operation_fee = self._pool.get_operation_fee()
         with self._lock:
             first_sequence = max(first_sequence, self._next_sequence)
             transactions = [
@@ -98,7 +96,6 @@ class LaneSigner:
         # The calling settlement reports failures of the same nodes.
         with suppress(RequestError):
             _, gaps = get_lane_state(self._pool, self._key.address, self._lane)
-            self._operation_fee = self._pool.get_operation_fee()
             with self._lock:
                 active, next_sequence = set(chain(*self._active_sequences.values())), self._next_sequence
             missing = takewhile(lambda sequence: sequence < next_sequence, chain(*gaps))
@@ -117,5 +114,4 @@ class LaneSigner:
     def _sign_operations(
         self, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int | None = None
     ) -> Transaction:
-        slot, fee = (self._lane, sequence), self._operation_fee
-        return sign_transaction(self._pool.genesis, self._key, *slot, expiry_height, operations, nonce, fee)
+        return sign_transaction(self._pool.genesis, self._key, self._lane, sequence, expiry_height, operations, nonce)

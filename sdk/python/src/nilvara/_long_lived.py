@@ -68,7 +68,7 @@ def retain_payment(
 def create_long_lived_batch(
     pool: NodePool, sender: bytes, taker: bytes | None, checked_height: int, payment: Payment, signature_count: int
 ) -> Batch:
-    batch = create_batch(sender, taker, checked_height, [payment], pool.get_operation_fee(), signature_count)
+    batch = create_batch(sender, taker, checked_height, [payment], pool.genesis.operation_fee, signature_count)
     return Batch.from_reader(Reader(batch._replace(is_long_lived=True).to_bytes()), pool.genesis)
 
 

@@ -6,7 +6,6 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
 from pathlib import Path
@@ -26,7 +25,6 @@ FAN_OUT_TIMEOUT = 1.0
 SILENT_NODE_TIMEOUT, SILENCE_DURATION = 0.1, 10.0
 SYNC_POLL_INTERVAL = 0.2
 RECENT_HEIGHT_DURATION = 60.0
-FEE_CACHE_DURATION = 5.0
 MIN_BACKOFF, MAX_BACKOFF = 0.025, 1.0
 # The first timeout of a polling request, beyond its wait. It doubles once every node has failed, so that slow nodes
 # still succeed.
@@ -83,7 +81,6 @@ class NodePool:
         self.genesis = genesis or Genesis(
             self._call_any_node(lambda node, timeout: node.fetch_json("network", timeout=timeout))["genesis"]
         )
-        self._operation_fee, self._fee_time = self.genesis.operation_fee, -math.inf
         self.last_final_block = LastFinalBlock(
             state_directory / "final-blocks-v1" / f"{self.genesis.network_id.hex()}.json"
         )
@@ -146,14 +143,6 @@ class NodePool:
                 if not is_temporary or time.monotonic() + SYNC_POLL_INTERVAL >= deadline:
                     raise
             time.sleep(SYNC_POLL_INTERVAL)
-
-    def get_operation_fee(self) -> int:
-        """Returns the fee in force, or the last known one if no node answers. Signers can change it by vote."""
-        if time.monotonic() - self._fee_time > FEE_CACHE_DURATION:
-            with suppress(RequestError):
-                self._operation_fee = int(self.fetch_from_any("prices")["operation_fee"])
-                self._fee_time = time.monotonic()
-        return self._operation_fee
 
     def get_recent_height(self) -> int:
         """Returns a height that is final. It changes rarely, so that the look-ups that name it can be shared."""

@@ -151,8 +151,7 @@ class PaymentRun:
         for indexes in pack_payments(payments):
             assert self._sign_payments
             batch = [payments[index] for index in indexes]
-            with limit_requests(self._request_deadline):
-                transaction = self._sign_payments(batch, head.checked_height)
+            transaction = self._sign_payments(batch, head.checked_height)
             attempt = Attempt(transaction.id, transaction.encoding, head.checked_height)
             for call in (call for payment in batch for call in unsigned[payment]):
                 call.record_attempt(attempt)
@@ -274,7 +273,7 @@ class PaymentEngine:
     def _sign_payments(self, payments: Sequence[Payment], checked_height: int) -> Transaction:
         genesis, payer = self._pool.genesis, self._fee_payer
         accounts = (self._key.account_key, payer.account_key if payer else None)
-        batch = create_batch(*accounts, checked_height, payments, self._pool.get_operation_fee(), 2 if payer else 1)
+        batch = create_batch(*accounts, checked_height, payments, genesis.operation_fee, 2 if payer else 1)
         return sign_batch(genesis, batch, self._key, payer)
 
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 from typing import Any, NamedTuple, Self
 
 from ._encoding import FORMAT_VERSION, Domain, Reader, compute_hash, encode_list
+from ._recovery import VACANT_KEY, RecoveryCertificate
 from ._signatures import is_valid_signature
 from .errors import verify_condition
 from .genesis import Genesis
@@ -68,11 +69,24 @@ class FinalityProof(NamedTuple):
     headers: list[BlockHeader]
     statement: Statement
     signatures: list[tuple[Any, ...]]
+    # The recoveries of the epoch that lead to the certificate's signers, oldest first.
+    recoveries: tuple[RecoveryCertificate, ...] = ()
 
     @classmethod
     def from_reader(cls, reader: Reader) -> Self:
-        headers = [BlockHeader.from_reader(reader) for _ in range(reader.read_integer(4))]
-        return cls(headers, Statement(*reader.read_fields(STATEMENT_LAYOUT)), reader.read_records(SIGNATURE_LAYOUT))
+        header_count, recoveries = reader.read_integer(4), list[RecoveryCertificate]()
+        # A proof has a header, so a count of 0 announces recoveries.
+        if not header_count:
+            recoveries = [RecoveryCertificate.from_reader(reader) for _ in range(reader.read_integer(4))]
+            header_count = reader.read_integer(4)
+            verify_condition(bool(recoveries and header_count), "the proof has no header or no recovery")
+        headers = [BlockHeader.from_reader(reader) for _ in range(header_count)]
+        statement, signatures = Statement(*reader.read_fields(STATEMENT_LAYOUT)), reader.read_records(SIGNATURE_LAYOUT)
+        return cls(headers, statement, signatures, tuple(recoveries))
+
+    @property
+    def needs_confirmation(self) -> bool:
+        return any(recovery.needs_confirmation for recovery in self.recoveries)
 
 
 class StateProof(NamedTuple):
@@ -99,6 +113,11 @@ class TableBounds(NamedTuple):
     attacker_share: int
     majority_share: int
 
+    @classmethod
+    def from_reader(cls, reader: Reader) -> Self:
+        low, high, *shares = reader.read_fields(BOUNDS_LAYOUT)
+        return cls(high << 64 | low, *shares)
+
 
 class SignerTable(NamedTuple):
     signers: list[tuple[Any, ...]]
@@ -111,8 +130,7 @@ class SignerTable(NamedTuple):
         signers, (signer_risk,) = reader.read_records(SIGNER_LAYOUT), reader.read_fields(RISK_LAYOUT)
         if signer_risk != TABLE_BOUNDS_MARKER:
             return cls(signers, signer_risk)
-        (signer_risk,), (low, high, *shares) = reader.read_fields(RISK_LAYOUT), reader.read_fields(BOUNDS_LAYOUT)
-        return cls(signers, signer_risk, TableBounds(high << 64 | low, *shares))
+        return cls(signers, reader.read_fields(RISK_LAYOUT)[0], TableBounds.from_reader(reader))
 
     def to_bytes(self) -> bytes:
         signers = encode_list([SIGNER_LAYOUT.pack(*signer) for signer in self.signers])
@@ -173,9 +191,30 @@ class Checkpoint:
         is_match = (header.hash, header.chain_state_hash) == (block_hash, state_hash)
         verify_condition(is_match, f"the chain state of height {header.height} does not match a certified header")
 
+    def apply_recoveries(self, proof: FinalityProof) -> Self:
+        """Verifies the recoveries of `proof`, but not their confirmation. Returns the checkpoint of its signers."""
+        checkpoint = self
+        for recovery in proof.recoveries:
+            is_in_epoch = 0 <= recovery.base_height - self.epoch * self.epoch_length <= self.epoch_length
+            cause = f"recovery {recovery.hash.hex()} has another network, or a base outside epoch {self.epoch}"
+            verify_condition(is_in_epoch and recovery.network_id == self.network_id, cause)
+            table = checkpoint.table
+            recovery.verify_approvals(table.signers, table.bounds.attacker_share if table.bounds else 0)
+            signers = [
+                signer for signer in table.signers if signer[0] != VACANT_KEY and signer[0] in recovery.reporters
+            ]
+            table = SignerTable(signers, table.signer_risk, TableBounds.from_reader(Reader(recovery.encoded_bounds)))
+            boundary = compute_hash(Domain.RECOVERED_BOUNDARY, checkpoint.boundary + recovery.hash)
+            checkpoint = replace(checkpoint, boundary=boundary, table=table)
+        return checkpoint
+
     def _verify_finality_proof(self, proof: FinalityProof) -> BlockHeader:
-        statement = proof.statement
-        is_commit = (statement.phase, statement.epoch, statement.boundary) == (COMMIT_PHASE, self.epoch, self.boundary)
+        statement, signing = proof.statement, self.apply_recoveries(proof)
+        is_commit = (statement.phase, statement.epoch, statement.boundary) == (
+            COMMIT_PHASE,
+            self.epoch,
+            signing.boundary,
+        )
         verify_condition(is_commit, f"the certificate is not a commit certificate of epoch {self.epoch}")
         links = [(header.parent, header.height - 1) for header in proof.headers[1:]]
         blocks = [(header.hash, header.height) for header in proof.headers]
@@ -184,7 +223,7 @@ class Checkpoint:
         header = proof.headers[0]
         is_in_epoch = self.epoch * self.epoch_length < header.height <= (self.epoch + 1) * self.epoch_length
         verify_condition(is_in_epoch, f"height {header.height} lies outside epoch {self.epoch}")
-        self.table.verify_certificate(proof)
+        signing.table.verify_certificate(proof)
         return header
 
     def verify_epoch(self, reader: Reader) -> Self:

@@ -208,10 +208,9 @@ class Account:
         )
         if len(sequences := list(islice(missing, MAX_BATCH_LENGTH + 1))) > MAX_BATCH_LENGTH:
             raise InvalidInputError(f"over {MAX_BATCH_LENGTH} earlier sequence numbers are missing")
-        key, fee = key.with_address(self.address), self._pool.get_operation_fee()
+        key = key.with_address(self.address)
         return [
-            sign_transaction(self._genesis, key, noop.lane, sequence, MAX_U64, [NOOP_TAG], operation_fee=fee)
-            for sequence in sequences
+            sign_transaction(self._genesis, key, noop.lane, sequence, MAX_U64, [NOOP_TAG]) for sequence in sequences
         ]
 
     def _settle_transactions(
@@ -240,6 +239,6 @@ class Account:
     def _create_plain_draft(
         self, lane: int, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int
     ) -> Draft:
-        genesis, policy, fee = self._genesis, self.get_policy(), self._pool.get_operation_fee()
-        body = encode_body(fee, self._sender, lane, sequence, expiry_height, operations, nonce, policy.threshold)
+        genesis, policy = self._genesis, self.get_policy()
+        body = encode_body(genesis, self._sender, lane, sequence, expiry_height, operations, nonce, policy.threshold)
         return Draft(genesis, "transaction", policy, Body.from_reader(Reader(body), genesis))

@@ -120,7 +120,7 @@ def _create_old_offer_error(document: Json, genesis: Genesis, maker: OfferLeg, t
     terms = encode_funds(genesis, *maker) + encode_funds(genesis, *taker)
     terms += EXCHANGE_SLOT_LAYOUT.pack(lane, sequence, expiry_height) + encode_reference(document["reference"])
     operations = [Exchange(terms, bytes.fromhex(document["maker_signature"])).to_operation()]
-    body = encode_body(genesis.operation_fee, parse_address(taker.address), lane, sequence, expiry_height, operations)
+    body = encode_body(genesis, parse_address(taker.address), lane, sequence, expiry_height, operations)
     status = TransactionStatus(hash_body(genesis, body)[0], "unknown", "not_seen")
     message = (
         f"the offer has version 1, which this SDK does not accept. Unless transaction {status.id} has settled it by "

@@ -1,7 +1,7 @@
 """Receipts: files that prove offline that a transaction settled."""
 
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Self
 
@@ -72,6 +72,8 @@ class TrustAnchor:
     genesis: Genesis
     checkpoint: Checkpoint
     history: ProofHistory = field(default_factory=ProofHistory)
+    # Not part of the file.
+    confirmed_recoveries: frozenset[str] = frozenset()
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
@@ -101,12 +103,30 @@ class TrustAnchor:
             }
         return format_json(document)
 
+    def with_confirmed_recoveries(self, proposal_hashes: Iterable[str]) -> Self:
+        """Also trusts the operators' statement, in each of these recoveries, that the other signers were lost."""
+        return replace(
+            self, confirmed_recoveries=self.confirmed_recoveries | {hash.lower() for hash in proposal_hashes}
+        )
+
+    def check_confirmations(self, proof: FinalityProof | None) -> None:
+        """Call it once `proof` is otherwise verified, so that the error names only a real recovery."""
+        for recovery in proof.recoveries if proof else ():
+            verify_condition(
+                not recovery.needs_confirmation or recovery.hash.hex() in self.confirmed_recoveries,
+                f"recovery {recovery.hash.hex()} rests on its operators' statement that the other signers were lost; "
+                "if you trust it, pass that hash to TrustAnchor.with_confirmed_recoveries",
+            )
+
     def excludes_rivals(self, proof: str, ambiguous_rate: float | None) -> bool:
         """Returns whether the verified finality or epoch `proof` has enough weight, given the chain's lost work."""
         finality = _read_finality(proof)
         if finality.headers[0].version < FIRST_BOUNDED_VERSION:
             return True
-        return excludes_rivals(self.genesis, self.history, self.checkpoint, finality, ambiguous_rate)
+        # A confirmation also states that the history before it has no rival.
+        ambiguous_rate = None if finality.needs_confirmation else ambiguous_rate
+        checkpoint = self.checkpoint.apply_recoveries(finality)
+        return excludes_rivals(self.genesis, self.history, checkpoint, finality, ambiguous_rate)
 
     def verify_epochs(
         self, first_epoch: int, epoch_proofs: list[str], state_proofs: Sequence[str] = ()
@@ -119,6 +139,7 @@ class TrustAnchor:
         ambiguous_rate: float | None = None
         verify_condition(first_epoch in (0, trusted.epoch), f"it needs the checkpoint of epoch {first_epoch}")
         anchor = self if first_epoch == trusted.epoch else self.from_genesis(self.genesis)
+        anchor = anchor.with_confirmed_recoveries(self.confirmed_recoveries)
         states = [decode_hex(proof, StateProof.from_reader) for proof in state_proofs]
         states_by_epoch = {state.header.height // trusted.epoch_length: state for state in states}
         epochs = range(first_epoch, first_epoch + len(epoch_proofs) + 1)
@@ -137,18 +158,20 @@ class TrustAnchor:
                 checkpoint.verify_state(states_by_epoch[checkpoint.epoch])
             is_consistent = checkpoint.epoch != trusted.epoch or checkpoint == trusted
             verify_condition(is_consistent, f"its history differs from the checkpoint of epoch {trusted.epoch}")
-            signed_share = compute_signed_share(anchor.checkpoint, _read_finality(proof))
+            self.check_confirmations(finality := _read_finality(proof))
+            signing = anchor.checkpoint.apply_recoveries(finality)
+            signed_share = compute_signed_share(signing, finality)
+            ambiguous_rate = None if finality.needs_confirmation else ambiguous_rate
             is_unique = (
                 checkpoint.epoch == trusted.epoch
                 or (ambiguous_rate is None and signed_share > MAX_BOUNDARY_SHARE)
                 or anchor.excludes_rivals(proof, ambiguous_rate)
             )
-            if is_unique:
-                ambiguous_rate = None
-            else:
-                ambiguous_rate = compute_ambiguous_rate(self.genesis, anchor.checkpoint, ambiguous_rate)
-            history = append_epoch(self.genesis, anchor.history, _read_finality(proof).headers[0])
+            ambiguous_rate = None if is_unique else compute_ambiguous_rate(self.genesis, signing, ambiguous_rate)
+            history = append_epoch(self.genesis, anchor.history, finality.headers[0])
             anchor = replace(anchor, checkpoint=checkpoint, history=history)
+        for state in states:
+            self.check_confirmations(state.finality)
         epoch = anchor.checkpoint.epoch
         verify_condition(epoch >= trusted.epoch, f"epoch {epoch} precedes the checkpoint of epoch {trusted.epoch}")
         return anchor, ambiguous_rate
@@ -184,8 +207,12 @@ def build_receipt(
     The receipt of a batch proves only the payment at `payment_index`.
     """
     anchor, ambiguous_rate = anchor.verify_epochs(first_epoch, epoch_proofs, state_proofs)
-    genesis, checkpoint = anchor.genesis, anchor.checkpoint
-    header = decode_hex(proof["finality"], checkpoint.verify_finality)
+    header, finality = (
+        decode_hex(proof["finality"], anchor.checkpoint.verify_finality),
+        _read_finality(proof["finality"]),
+    )
+    anchor.check_confirmations(finality)
+    genesis, checkpoint = anchor.genesis, anchor.checkpoint.apply_recoveries(finality)
     transaction, transfers = decode_hex(proof["transaction"], lambda reader: read_transaction(reader, genesis))
     index, siblings = int(proof["transaction_index"]), list(proof["merkle_path"])
     path = [decode_hex(sibling, lambda reader: reader.read_bytes(32)) for sibling in siblings]

@@ -136,7 +136,7 @@ class Body(NamedTuple):
 
 
 def encode_body(
-    operation_fee: int,
+    genesis: Genesis,
     sender: bytes,
     lane: int,
     sequence: int,
@@ -146,7 +146,7 @@ def encode_body(
     signature_count: int = 1,
 ) -> bytes:
     """Returns the signed part of a transaction with the minimum fee."""
-    fee = operation_fee * (len(operations) + signature_count - 1)
+    fee = genesis.operation_fee * (len(operations) + signature_count - 1)
     version = VERSION_WITHOUT_NONCE if nonce is None else VERSION_WITH_NONCE
     body = HEADER_LAYOUT.pack(version, sender, lane, sequence, expiry_height, fee) + encode_list(operations)
     return body if nonce is None else body + nonce.to_bytes(NONCE_LENGTH, "little")
@@ -160,11 +160,9 @@ def sign_transaction(
     expiry_height: int,
     operations: Sequence[bytes],
     nonce: int | None = None,
-    operation_fee: int | None = None,
 ) -> Transaction:
-    """Uses version 3 only if the operations or `key` need it. `operation_fee` defaults to that of the genesis."""
-    fee = genesis.operation_fee if operation_fee is None else operation_fee
-    body = encode_body(fee, key.account_key, lane, sequence, expiry_height, operations, nonce)
+    """Uses version 3 only if the operations or `key` need it."""
+    body = encode_body(genesis, key.account_key, lane, sequence, expiry_height, operations, nonce)
     if key.public_key != key.account_key or any(map(requires_approvals, operations)):
         return approve_body(genesis, key, body)
     transaction_id, message = hash_body(genesis, body)

@@ -1,0 +1,39 @@
+# The Python SDK's payment engine
+
+## Problem
+
+At `9d47542` each `send_transfer` read its key's lane, signed one transaction and polled for it alone. Offered 400 keyed
+payments per second, one process achieved 87. A broker needs 1,200, which is 3,000 calls in flight at a latency of 2.5 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One request loop per call, on payment ids | Not built. A request costs about 1 ms of CPU under the GIL, and a payment needs six, so the limit is below 200 per second (estimate) |
+| One loop per wallet that polls all open ids | Not built. The look-up's `wait` ends only when every id has an outcome, so the loop would have to parse 3,000 statuses several times per block |
+| The first caller's thread serves the others | Not built. Ctrl-C or an `on_status` exception in that caller would strand the other calls |
+| **A run every 40 ms, on a thread of its own** | Chosen. A run is the plain sequential algorithm over the calls that arrived meanwhile. They share one look-up, one batch and one long poll, and finish in the same block. An idle wallet starts its run at once |
+
+`_payment_call.py` holds the rules and does no I/O, so `test_payment_rules.py` can script the races.
+
+A blocking caller waits on a `SimpleQueue`, not on a `Future`. A future's condition is entered by Python code, so a
+`KeyboardInterrupt` can leave it acquired, and the run's thread would then block all its other calls.
+
+## Measurements
+
+`docs/python-sdk.md` has the table. A profile at 1,200 per second is flat: HTTP takes 31% of the time under the GIL,
+and nothing else over 15%.
+
+- **Wrong guess:** I expected thread-per-call to match futures. In the first of three runs its p99 was 7.8 s, while the pool
+  created 3,000 threads, and 2.9 s once they existed. The SDK cannot fix that, so the manual recommends futures.
+- **Keyless payments** first had a p99 of 3.7 to 5.1 s at only 50 per second. The calls were identical, and each probed the lock
+  of all 125 running ones, for 14 ms of CPU. A wallet now skips the entries that it holds itself.
+
+## Smaller decisions
+
+- `outcome.id` is a `str` that also carries the payment's index. Programs of the releases call `get_receipt(outcome.id)`,
+  which would otherwise fail whenever a concurrent payment happened to share the batch.
+- A retry of a release's guarded transaction that never settled raises `PermanentRefusalError` instead of paying. So no
+  retry ever creates a payment, also across the upgrade.
+- `cancel_transaction` refuses an id that no node knows. A mistyped sequence number would cancel another transaction.
+- `find_transfers` lets the node compare references, which removed the Unicode tables.
