@@ -22,6 +22,8 @@ def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None
             (f"reference_hash_rate={hash_rate / 10}", "too low"),
             (f"reference_hash_rate={hash_rate * 10}", "too high"),
             ("reference_hash_rate=nan", "invalid hash rate"),
+            ("block_version=5", "upgrade it first"),
+            ("block_version=3", "is in force"),
             ("attacker_share=0.1", "cannot be changed"),
         ]:
             result = approve_parameter(nodes[0], change)
@@ -29,7 +31,7 @@ def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None
 
         change = f"reference_hash_rate={hash_rate}"
         report = json.loads(approve_parameter(nodes[0], change).stdout)
-        assert (report["is_in_force"], report["approved_weight_share"]) == (False, 0.25)
+        assert (report["is_recorded"], report["approved_weight_share"]) == (False, 0.25)
         assert all(fetch_json(node.url, "status")["final_height"] == 0 for node in nodes)
         # The approval outlasts a crash.
         nodes[0].process.kill()
@@ -43,5 +45,5 @@ def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None
         # The last node cannot tell the other signers from an attacker with their keys.
         consensus = fetch_json(nodes[3].url, "consensus")
         assert (consensus["final_height"], consensus["awaited_vote_bound"]) == (0, "reduced")
-        assert json.loads(approve_parameter(nodes[3], change).stdout)["is_in_force"]
+        assert json.loads(approve_parameter(nodes[3], change).stdout)["is_recorded"]
         wait_until(lambda: is_ready(nodes[3].url))

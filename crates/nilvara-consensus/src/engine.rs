@@ -163,6 +163,8 @@ pub enum Variant {
     NoAgeWait,
     /// Without rule F3. Unsafe.
     NoVoteBound,
+    /// Also has the block version after `BLOCK_VERSION`, with the same rules, to test its activation.
+    NextBlockVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

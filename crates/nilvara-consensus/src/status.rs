@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nilvara_types::{Hash, HashRate, ParameterChange, PendingReason, PublicKey, Work};
 
+use crate::chain::VersionSchedule;
 pub use crate::vote_bound::VoteRequirement;
 
 #[derive(Clone, Debug, Default)]
@@ -27,6 +28,9 @@ pub struct ConsensusStatus {
     pub reference_hash_rate: HashRate,
     /// The number of parameter proposals up to the committed block.
     pub proposal_count: u64,
+    pub version_schedule: VersionSchedule,
+    /// Whether the current epoch has a block version that this build lacks. The driver must then stop.
+    pub lacks_block_version: bool,
     /// The operator's latest approval, until it expires.
     pub approval: Option<ApprovalStatus>,
     /// The vote bound that this node waits for.

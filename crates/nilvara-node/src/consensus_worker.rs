@@ -140,7 +140,9 @@ impl ConsensusWorker {
                 deadline = self.poll_engine(now)?;
             }
             if now.monotonic >= self.next_status_time {
+                let previous = self.context.consensus_status.read().clone();
                 self.publish_status(now);
+                crate::parameter_approval::check_block_version(&self.context.consensus_status.read(), &previous)?;
             }
             deadline = deadline.min(self.miner.get_next_slice_time());
         }

@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use nilvara_consensus::Input;
+use nilvara_consensus::{ConsensusStatus, Input};
 use nilvara_risk::check_reference_hash_rate;
-use nilvara_types::ParameterChange;
+use nilvara_types::{BLOCK_VERSION, ParameterChange};
 use serde::{Deserialize, Serialize};
 
 use crate::{consensus_worker::ConsensusTask, context::Context, storage_worker::StorageTask};
@@ -18,7 +18,7 @@ pub struct ApprovalReport {
     /// `NAME=VALUE`.
     pub change: String,
     /// Whether the node's committed block has this value.
-    pub is_in_force: bool,
+    pub is_recorded: bool,
     /// The share of the weight whose approvals the node holds, with its own.
     pub approved_weight_share: f64,
     /// A block records the change once `approved_weight_share` exceeds this.
@@ -27,11 +27,49 @@ pub struct ApprovalReport {
     pub last_epoch: u64,
 }
 
-/// Returns once the approval is durable. Refuses a change that the node's measurements show to be unsafe.
+/// Refuses a change that the node cannot follow, or that its measurements show to be unsafe.
+fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
+    let status = context.consensus_status.read().clone();
+    match change {
+        ParameterChange::ReferenceHashRate(rate) => {
+            let measured_rate = status.measured_vote_rate * status.vote_work as f64;
+            check_reference_hash_rate(&context.genesis.parameters, rate.to_attempts_per_second(), measured_rate)?;
+        }
+        ParameterChange::BlockVersion(version) => {
+            ensure!(
+                version <= BLOCK_VERSION,
+                "block_version is {version}, but this node has only the versions up to {BLOCK_VERSION}; upgrade it first"
+            );
+            let min_version = status.version_schedule.get_version(status.signing.epoch);
+            ensure!(
+                version >= min_version,
+                "block_version is {version}, expected at least {min_version}, which is in force"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Warns once the chain has scheduled a block version that this build lacks, and fails once that version is in force.
+pub fn check_block_version(status: &ConsensusStatus, previous: &ConsensusStatus) -> Result<()> {
+    let schedule = status.version_schedule;
+    let format_message = || {
+        format!(
+            "the network has block version {} from epoch {} on, but this node has only the versions up to {BLOCK_VERSION}; \
+             upgrade it, and start it with the same data directory",
+            schedule.version, schedule.first_epoch
+        )
+    };
+    ensure!(!status.lacks_block_version, format_message());
+    if schedule.version > BLOCK_VERSION && schedule != previous.version_schedule {
+        tracing::warn!("{}", format_message());
+    }
+    Ok(())
+}
+
+/// Returns once the approval is durable.
 pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> Result<ApprovalReport> {
-    let (ParameterChange::ReferenceHashRate(rate), status) = (change, context.consensus_status.read().clone());
-    let measured_rate = status.measured_vote_rate * status.vote_work as f64;
-    check_reference_hash_rate(&context.genesis.parameters, rate.to_attempts_per_second(), measured_rate)?;
+    check_change(context, change)?;
     context.send_to_consensus(ConsensusTask::Input(Input::ApproveParameterChange(change)));
     let deadline = Instant::now() + ENGINE_TIMEOUT;
     loop {
@@ -43,7 +81,10 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
             receiver.recv()?;
             return Ok(ApprovalReport {
                 change: change.to_string(),
-                is_in_force: status.reference_hash_rate == rate,
+                is_recorded: match change {
+                    ParameterChange::ReferenceHashRate(rate) => status.reference_hash_rate == rate,
+                    ParameterChange::BlockVersion(version) => status.version_schedule.version == version,
+                },
                 approved_weight_share: approval.approved_weight_share,
                 required_weight_share: approval.required_weight_share,
                 last_epoch: approval.last_epoch,

@@ -9,7 +9,7 @@ use crate::{
     hash::Hash,
 };
 
-/// The version of new blocks. All versions have one header layout, and a block's version is at least its parent's.
+/// The latest version that this build has. All versions have one header layout, and a block's version is at least its parent's.
 pub const BLOCK_VERSION: u8 = 4;
 
 /// The first version with [`BlockBody::operations`], and whose `timestamp_ms` is the ledger time.

@@ -10,12 +10,14 @@ use crate::{Domain, HashRate, NetworkId, ParseError, Signature, SignerIndex, has
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum ParameterChange {
     ReferenceHashRate(HashRate),
+    BlockVersion(u8),
 }
 
 impl fmt::Display for ParameterChange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::ReferenceHashRate(rate) => write!(formatter, "reference_hash_rate={rate}"),
+            Self::BlockVersion(version) => write!(formatter, "block_version={version}"),
         }
     }
 }
@@ -26,7 +28,11 @@ impl FromStr for ParameterChange {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let cause = match text.split_once('=') {
             Some(("reference_hash_rate", value)) => return Ok(Self::ReferenceHashRate(value.parse()?)),
-            Some((name, _)) => format!("{name:?} cannot be changed, expected reference_hash_rate"),
+            Some(("block_version", value)) => match value.parse() {
+                Ok(version) => return Ok(Self::BlockVersion(version)),
+                Err(_) => format!("block_version is {value:?}, expected an integer up to 255"),
+            },
+            Some((name, _)) => format!("{name:?} cannot be changed, expected reference_hash_rate or block_version"),
             None => format!("{text:?}, expected NAME=VALUE"),
         };
         Err(ParseError::new("parameter change", cause))

@@ -1,9 +1,7 @@
 //! Builds valid blocks from the votes that a node holds.
 
 use foldhash::{HashMap, HashSet};
-use nilvara_types::{
-    BLOCK_VERSION, Block, BlockBody, BlockHeader, Certificate, Genesis, Hash, PayloadCommitment, Vote,
-};
+use nilvara_types::{Block, BlockBody, BlockHeader, Certificate, Genesis, Hash, PayloadCommitment, Vote};
 
 use super::{BlockError, ChainState, MAX_UNCLE_COUNT, recent_votes::Ancestor};
 use crate::Keyring;
@@ -54,7 +52,7 @@ impl BlockDraft {
 
     /// Computes the header for a `body` whose votes the caller has selected and sorted.
     pub fn from_body(genesis: &Genesis, parent: &ChainState, body: BlockBody) -> Result<Self, BlockError> {
-        Self::from_versioned_body(genesis, parent, BLOCK_VERSION, body)
+        Self::from_versioned_body(genesis, parent, parent.get_child_version(&genesis.parameters, &body), body)
     }
 
     /// Like [`Self::from_body`], for any `version` that the engine validates.

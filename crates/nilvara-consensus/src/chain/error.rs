@@ -1,11 +1,11 @@
 //! The rules that a block can break.
 
-use nilvara_types::{BLOCK_VERSION, Hash, MIN_ENGINE_BLOCK_VERSION, Work};
+use nilvara_types::{Hash, MIN_ENGINE_BLOCK_VERSION, Work};
 
 /// Each rule depends only on the block and its ancestors, so every node reaches the same result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BlockError {
-    #[error("block version is {0}, expected {MIN_ENGINE_BLOCK_VERSION} to {BLOCK_VERSION}")]
+    #[error("block version is {0}, expected at least {MIN_ENGINE_BLOCK_VERSION}")]
     Version(u8),
     #[error("the block has {count} chain operations, the limit is {limit}")]
     OperationCount { count: usize, limit: usize },
@@ -40,6 +40,10 @@ pub enum BlockError {
     Height { actual: u64, expected: u64 },
     #[error("block version is {0}, which is below its parent's")]
     VersionDecrease(u8),
+    #[error("block version is {actual}, expected {expected} in the block's epoch")]
+    ScheduledVersion { actual: u8, expected: u8 },
+    #[error("the proposed block version {0} is below the version in force")]
+    ProposedVersion(u8),
     #[error("timestamp_ms is {actual}, expected {expected}")]
     Timestamp { actual: u64, expected: u64 },
     #[error("vote_work is {actual}, expected {expected}")]

@@ -14,6 +14,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod validation;
+mod version_schedule;
 mod weights;
 mod work_estimates;
 
@@ -25,6 +26,7 @@ pub use operations::list_operation_claims;
 pub use recovery::RecoveryLog;
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};
+pub use version_schedule::VersionSchedule;
 
 /// Returns the upper median of `values`, which must not be empty.
 pub(crate) fn compute_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {

@@ -17,6 +17,7 @@ use super::{
     lost_work::{EpochSummary, LostWork},
     recent_votes::RecentVotes,
     retarget::Retarget,
+    version_schedule::VersionSchedule,
     weights::WeightWindow,
     work_estimates::WorkEstimates,
 };
@@ -36,6 +37,7 @@ struct StateExtension {
     lost_work: LostWork,
     /// The number of parameter proposals that the chain has recorded.
     proposal_count: u64,
+    version_schedule: VersionSchedule,
 }
 
 /// Clones share everything large, so each tentative block holds its own state.
@@ -188,6 +190,21 @@ impl ChainState {
         self.get_lost_work(genesis).founders.clone()
     }
 
+    pub fn get_version_schedule(&self) -> VersionSchedule {
+        self.extension.as_ref().map(|extension| extension.version_schedule).unwrap_or_default()
+    }
+
+    fn get_child_epoch(&self, parameters: &Parameters, body: &BlockBody) -> u64 {
+        body.certificates
+            .first()
+            .map_or(self.height() / parameters.epoch_length, |certificate| certificate.statement.epoch)
+    }
+
+    /// Returns the version of a new child with `body`.
+    pub(super) fn get_child_version(&self, parameters: &Parameters, body: &BlockBody) -> u8 {
+        self.get_version_schedule().get_version(self.get_child_epoch(parameters, body))
+    }
+
     pub fn get_proposal_count(&self) -> u64 {
         self.extension.as_ref().map_or(0, |extension| extension.proposal_count)
     }
@@ -284,7 +301,7 @@ impl ChainState {
         let (mut state, height, epoch) = (self.clone(), self.height() + 1, self.height() / parameters.epoch_length);
         let groups = state.recent_votes.add_votes(parameters, body)?;
         state.recent_votes.add_block(parameters, height, Hash::ZERO, self.get_child_vote_work());
-        state.block_epoch = Some(body.certificates.first().map_or(epoch, |certificate| certificate.statement.epoch));
+        state.block_epoch = Some(self.get_child_epoch(parameters, body));
         state.work_estimates.add_estimate(state.retarget.add_votes(parameters, self.height(), &groups));
         groups.iter().for_each(|group| state.weights.add_votes(epoch * parameters.epoch_length, group));
         // Ignoring keys without weight bounds the number of handovers.
@@ -293,6 +310,8 @@ impl ChainState {
             state.weights.add_handover(handover);
         }
         if version >= LEDGER_TIME_BLOCK_VERSION {
+            let expected = self.get_child_version(parameters, body);
+            ensure!(version == expected, BlockError::ScheduledVersion { actual: version, expected });
             state.extension = Some(self.apply_operations(genesis, body)?);
         }
         let smallest_votes = body.votes.first().into_iter().chain(body.late_votes.first());
@@ -315,6 +334,7 @@ impl ChainState {
             ledger_time: self.get_ledger_time(genesis),
             lost_work: self.get_lost_work(genesis).into_owned(),
             proposal_count: self.get_proposal_count(),
+            version_schedule: self.get_version_schedule(),
         };
         if self.height() == 0 {
             extension.lost_work.start_time_ms = Some(body.compute_vote_time_ms());
@@ -329,8 +349,13 @@ impl ChainState {
                     self.check_parameter_certificate(genesis, certificate)?;
                     ensure!(extension.proposal_count == certificate.proposal.sequence, BlockError::DuplicateProposal);
                     extension.proposal_count += 1;
-                    let ParameterChange::ReferenceHashRate(rate) = certificate.proposal.change;
-                    extension.lost_work.set_reference_hash_rate(rate);
+                    match certificate.proposal.change {
+                        ParameterChange::ReferenceHashRate(rate) => extension.lost_work.set_reference_hash_rate(rate),
+                        ParameterChange::BlockVersion(version) => {
+                            let epoch = self.get_child_epoch(&genesis.parameters, body);
+                            extension.version_schedule = extension.version_schedule.apply_proposal(epoch, version)?;
+                        }
+                    }
                 }
             }
         }

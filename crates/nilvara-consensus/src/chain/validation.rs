@@ -1,8 +1,6 @@
 //! Block validation in stages, cheapest first. The engine checks the certificate's signatures, and the driver the payload.
 
-use nilvara_types::{
-    BLOCK_VERSION, Block, Genesis, MAX_CHAIN_OPERATION_COUNT, MIN_ENGINE_BLOCK_VERSION, Parameters, Phase, Vote,
-};
+use nilvara_types::{Block, Genesis, MAX_CHAIN_OPERATION_COUNT, MIN_ENGINE_BLOCK_VERSION, Parameters, Phase, Vote};
 
 use super::{
     error::{BlockError, ensure},
@@ -16,7 +14,7 @@ pub const MAX_UNCLE_COUNT: usize = 128;
 /// Checks the rules that need no other block.
 pub fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Block) -> Result<(), BlockError> {
     let (header, body) = (block.header(), block.body());
-    ensure!((MIN_ENGINE_BLOCK_VERSION..=BLOCK_VERSION).contains(&header.version), BlockError::Version(header.version));
+    ensure!(header.version >= MIN_ENGINE_BLOCK_VERSION, BlockError::Version(header.version));
     let (count, limit) = (body.operations.len(), MAX_CHAIN_OPERATION_COUNT);
     ensure!(count <= limit, BlockError::OperationCount { count, limit });
     let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);

@@ -38,7 +38,7 @@ impl Consensus {
     }
 
     pub(super) fn receive_block(&mut self, source: PeerId, block: Arc<Block>) {
-        if !self.is_useful_block(source, &block) {
+        if self.lacks_block_version() || !self.is_useful_block(source, &block) {
             return;
         }
         if let Err(error) = check_format(self.parameters(), &*self.keyring, &block) {
@@ -142,7 +142,7 @@ impl Consensus {
     pub(super) fn adopt_committed_blocks(&mut self, blocks: Vec<Arc<Block>>, certificate: Option<Certificate>) {
         let (stored_height, committed_height) = (self.tree.stored().height(), self.tree.committed().height());
         for block in blocks.iter().filter(|block| block.height() > stored_height) {
-            if self.finality.conflict.is_some() {
+            if self.finality.conflict.is_some() || self.lacks_block_version() {
                 return;
             }
             if !self.adopt_committed_block(block, certificate.as_ref()) {

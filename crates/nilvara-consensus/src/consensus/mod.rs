@@ -301,6 +301,7 @@ impl Consensus {
     fn is_active(&self) -> bool {
         self.signing.is_resumed()
             && !self.is_cut_off()
+            && !self.lacks_block_version()
             && self.finality.conflict.is_none()
             && !self.recovery.is_blocked()
     }

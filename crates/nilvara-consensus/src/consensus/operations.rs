@@ -2,13 +2,13 @@
 
 use foldhash::HashMap;
 use nilvara_types::{
-    Block, ChainOperation, ClockReading, Heartbeat, ParameterApproval, ParameterCertificate, ParameterChange,
-    ParameterProposal, PublicKey, SignatureClaim, SignerTable,
+    BLOCK_VERSION, Block, ChainOperation, ClockReading, Heartbeat, ParameterApproval, ParameterCertificate,
+    ParameterChange, ParameterProposal, PublicKey, SignatureClaim, SignerTable,
 };
 
 use super::Consensus;
 use crate::{
-    ApprovalStatus, TreeBlock,
+    ApprovalStatus, TreeBlock, Variant,
     chain::{BlockError, ChainState, list_operation_claims},
 };
 
@@ -30,6 +30,12 @@ impl OperationPool {
 }
 
 impl Consensus {
+    /// Returns whether the current epoch has a block version that this build lacks. The node then takes no part in it.
+    pub(super) fn lacks_block_version(&self) -> bool {
+        let max_version = BLOCK_VERSION + u8::from(self.options.variant == Some(Variant::NextBlockVersion));
+        self.tree.committed().state.get_version_schedule().get_version(self.epoch()) > max_version
+    }
+
     pub(super) fn record_operation_parts(&mut self, heartbeat: &Heartbeat) {
         let (key, pool, network_id) = (heartbeat.key, &mut self.operation_pool, self.pool.checkpoint().network_id);
         pool.readings.insert(key, heartbeat.to_clock_reading());

@@ -1,7 +1,7 @@
 //! Rule P, and the reference hash rate that a node accepts.
 
-use nilvara_consensus::{Input, VoteRequirement};
-use nilvara_types::{HashRate, ParameterChange, Parameters, PendingReason};
+use nilvara_consensus::{Input, Variant, VoteRequirement};
+use nilvara_types::{BLOCK_VERSION, HashRate, ParameterChange, Parameters, PendingReason};
 
 use crate::{
     cluster::Cluster,
@@ -170,4 +170,35 @@ fn a_node_without_weight_states_that_it_has_no_vote_bound() {
     let (node, status) = (&cluster.nodes[0], cluster.get_status(0));
     assert!(status.final_height > 0 && status.vote_requirement == VoteRequirement::None, "{status:?}");
     assert!(node.lowered_risks.is_empty() && node.disk.stored_blocks.iter().all(|(_, risk)| risk.vote_risk.is_none()));
+}
+
+#[test]
+fn a_later_block_version_activates_without_a_pause_and_stops_a_node_that_lacks_it() {
+    let mut cluster = Cluster::with_parameters(4, create_parameters());
+    cluster.options.variant = Some(Variant::NextBlockVersion);
+    for index in 0..3 {
+        restart_from_disk(&mut cluster, index);
+        cluster.nodes[index]
+            .inputs
+            .push(Input::ApproveParameterChange(ParameterChange::BlockVersion(BLOCK_VERSION + 1)));
+    }
+    cluster.run_seconds(8.0);
+    let status = cluster.get_status(3);
+    assert_eq!((status.version_schedule.version, status.version_schedule.first_epoch), (BLOCK_VERSION + 1, 2));
+    while cluster.get_status(0).final_height < 100 {
+        assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
+    }
+    for (block, _) in &cluster.nodes[0].disk.stored_blocks {
+        assert_eq!(block.header().version, BLOCK_VERSION + u8::from(block.height() > 80));
+    }
+    let status = cluster.get_status(3);
+    assert!(status.lacks_block_version && !status.signing.is_signing && status.tip_height == 80, "{status:?}");
+    assert!(!cluster.get_status(0).lacks_block_version && cluster.penalty_count == 0);
+
+    // The node continues once it has the version.
+    cluster.nodes[3].disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    cluster.nodes[3].disk.certificate = cluster.nodes[0].disk.certificate.clone();
+    restart_from_disk(&mut cluster, 3);
+    cluster.run_seconds(10.0);
+    cluster.assert_progress();
 }

@@ -26,6 +26,7 @@ enum Command {
         config: PathBuf,
         /// `reference_hash_rate=N`: the attempts per second of all remaining miners. Approve it only if the others have
         /// left for good. If they are only cut off from this node, both sides can finalize.
+        /// `block_version=N`: a later block version, which this node must have.
         #[arg(value_name = "NAME=VALUE")]
         change: ParameterChange,
     },
@@ -36,8 +37,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let request = ControlRequest::ApproveParameterChange(change);
     let report: ApprovalReport = send_control_request(&NodeConfig::read(&config)?, &request)?;
     let [approved, required] = [report.approved_weight_share, report.required_weight_share].map(|share| 100.0 * share);
-    let state = match report.is_in_force {
-        true => "in force".into(),
+    let state = match report.is_recorded {
+        true => "recorded".into(),
         false => format!("approved by {approved:.1}% of the weight, and needs over {required:.1}%"),
     };
     let fields = [

@@ -1,4 +1,5 @@
 mod ledger_time;
+mod proposals;
 mod retarget;
 mod validation;
 mod weights;
