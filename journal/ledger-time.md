@@ -22,7 +22,12 @@ Heartbeats are signed and gossiped already. The proof of a time needs over half 
 ## Cost
 
 A reading takes 114 bytes, and a proof has those of half of the weight, about every `2Δ`. That is 0.5 kB/s with 32 equal signers, and 11 kB/s with 800, beside 41 kB/s of votes (computed).
-Readings are neither replaced by references in compact blocks, nor pruned from old blocks. Both are possible.
+Compaction drops them from old blocks. Compact blocks do not replace them by references, although peers hold those heartbeats.
+
+## Measured
+
+Four processes for 60 s, at a load average of 50, with the clock of 30% of the weight a year ahead or behind (libfaketime). The tip's time was 0.11 to 0.96 s, and 0.23 to 1.35 s,
+behind the true time, and about 180 blocks became final in each run.
 
 ## What the model-run review found
 

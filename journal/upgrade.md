@@ -101,3 +101,11 @@ lowest heights were upgraded first, with a debug build, and in five runs four mo
 | 16 | 10 | New final blocks after 6 to 15 s. All seven nodes then had every node's last old final block |
 | 2 | 2 | The same, with bases at a boundary and just below a certified one |
 | 2 | 1 | Before the table was recomputed: waited, with commits on a boundary that was final nowhere. `successor create` then refused the old short window, and now lengthens it |
+
+## From block version 3 to 4
+
+This upgrade needs no agreement. Statements and signing limits are the same in both versions, and nodes of different wire versions do not connect, so to the signing rules a mixed network is
+a partition. The engine validates both versions, and the first block of version 4 derives its new state from that of version 3 alone.
+
+`tests/scenarios/test_upgrade_under_load.py` upgrades four nodes one by one at 200 transfers/s, and kills one just after its first start. From `9d47542` and `c5a38ba`, stopped by SIGTERM and by SIGKILL,
+finality resumed 5.5 to 7.4 s after the third node (real processes, load average 65). Every history passed the checker.

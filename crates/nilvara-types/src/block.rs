@@ -68,7 +68,7 @@ pub struct BlockBody {
     /// Earlier versions lack this field and the following ones, so [`Block`] encodes them.
     #[borsh(skip)]
     pub handover: Option<KeyHandover>,
-    /// Replaces the signatures of `certificates` after [`Block::prune_signatures`].
+    /// Replaces the signatures of `certificates` and the clock readings after [`Block::prune_signatures`].
     #[borsh(skip)]
     pub pruned_signatures_hash: Option<Hash>,
     #[borsh(skip)]
@@ -83,17 +83,20 @@ pub struct KeyHandover {
 }
 
 impl BlockBody {
-    /// Returns the `body_hash` of [`BLOCK_VERSION`], which covers the certificates' signatures through their own hash. Without
+    /// Returns the `body_hash` of [`BLOCK_VERSION`], which covers the signatures through their own hash. Without
     /// operations it is the same in version 3, and without a certificate too, in every version.
     pub fn compute_hash(&self) -> Hash {
         let base_hash = self.compute_base_hash();
         match self.operations.is_empty() {
             true => base_hash,
-            false => Hash::compute(Domain::OperationsBody, &(base_hash, &self.operations)),
+            false => {
+                let operations = Vec::from_iter(self.operations.iter().map(ChainOperation::prune_readings));
+                Hash::compute(Domain::OperationsBody, &(base_hash, operations, self.compute_signatures_hash()))
+            }
         }
     }
 
-    /// Covers all fields but `operations`.
+    /// Is the whole hash of a body without operations.
     fn compute_base_hash(&self) -> Hash {
         if self.certificates.is_empty() {
             return self.compute_flat_hash();
@@ -113,7 +116,10 @@ impl BlockBody {
     fn compute_signatures_hash(&self) -> Hash {
         self.pruned_signatures_hash.unwrap_or_else(|| {
             let signatures: Vec<_> = self.certificates.iter().map(|certificate| &certificate.signatures).collect();
-            Hash::compute(Domain::CertificateSignatures, &signatures)
+            match self.operations.is_empty() {
+                true => Hash::compute(Domain::CertificateSignatures, &signatures),
+                false => Hash::compute(Domain::CertificateSignatures, &(signatures, &self.operations)),
+            }
         })
     }
 
@@ -130,7 +136,11 @@ impl BlockBody {
         if header.version < EXTENDED_BODY_VERSION {
             return !is_pruned && self.compute_flat_hash() == header.body_hash;
         }
-        let has_signatures = self.certificates.iter().any(|certificate| !certificate.signatures.is_empty());
+        let has_signatures = self.certificates.iter().any(|certificate| !certificate.signatures.is_empty())
+            || self
+                .operations
+                .iter()
+                .any(|operation| matches!(operation, ChainOperation::ClockProof(proof) if !proof.readings.is_empty()));
         let is_prunable = self.is_prunable(header.version);
         (!is_pruned || (is_prunable && !has_signatures)) && self.compute_hash() == header.body_hash
     }
@@ -174,13 +184,14 @@ impl Block {
         Self { hash: header.compute_hash(), header, body: BlockBody::default(), signature: Signature([0; 64]) }
     }
 
-    /// Returns the block without the signatures of its certificate, if its version allows that. The hash stays the same. Only a
+    /// Returns the block without the signatures of its certificate and its clock readings, if its version allows that. The hash stays the same. Only a
     /// commit certificate validates such a block.
     pub fn prune_signatures(&self) -> Self {
         let mut block = self.clone();
         if self.body.is_prunable(self.header.version) {
             block.body.pruned_signatures_hash = Some(self.body.compute_signatures_hash());
             block.body.certificates.iter_mut().for_each(|certificate| certificate.signatures = Default::default());
+            block.body.operations = self.body.operations.iter().map(ChainOperation::prune_readings).collect();
         }
         block
     }

@@ -17,6 +17,16 @@ pub enum ChainOperation {
 }
 
 impl ChainOperation {
+    /// Returns what an old block keeps of the operation.
+    pub(crate) fn prune_readings(&self) -> Self {
+        match self {
+            Self::ClockProof(proof) => {
+                Self::ClockProof(ClockProof { timestamp_ms: proof.timestamp_ms, readings: Vec::new() })
+            }
+            _ => self.clone(),
+        }
+    }
+
     pub fn count_signatures(&self) -> usize {
         match self {
             Self::ClockProof(proof) => proof.readings.len(),

@@ -21,6 +21,23 @@ fn compute_min_reading_height(parameters: &Parameters, parent_height: u64) -> u6
     parent_height.saturating_sub(32 + 8 * parameters.delay_bound_ms / parameters.block_interval_ms)
 }
 
+/// Checks all of `proof` but its signatures.
+pub(super) fn check_clock_proof(
+    parameters: &Parameters,
+    parent_height: u64,
+    table: &SignerTable,
+    proof: &ClockProof,
+) -> Result<(), BlockError> {
+    let weight = sum_signer_weight(table, proof.readings.iter().map(|entry| entry.0))?;
+    let min_height = compute_min_reading_height(parameters, parent_height);
+    let is_reached =
+        |reading: &ClockReading| reading.timestamp_ms >= proof.timestamp_ms && reading.height >= min_height;
+    let is_proven =
+        proof.readings.iter().all(|(_, reading)| is_reached(reading)) && 2 * weight > table.compute_total_weight();
+    ensure!(is_proven, BlockError::ClockProof(proof.timestamp_ms));
+    Ok(())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct LedgerTime {
     pub time_ms: u64,
@@ -33,23 +50,8 @@ impl LedgerTime {
         Self { time_ms, proven_time_ms: time_ms }
     }
 
-    /// Checks all of `proof` but its signatures.
-    pub fn add_proof(
-        &mut self,
-        parameters: &Parameters,
-        parent_height: u64,
-        table: &SignerTable,
-        proof: &ClockProof,
-    ) -> Result<(), BlockError> {
-        let weight = sum_signer_weight(table, proof.readings.iter().map(|entry| entry.0))?;
-        let min_height = compute_min_reading_height(parameters, parent_height);
-        let is_reached = proof
-            .readings
-            .iter()
-            .all(|(_, reading)| reading.timestamp_ms >= proof.timestamp_ms && reading.height >= min_height);
-        ensure!(is_reached && 2 * weight > table.compute_total_weight(), BlockError::ClockProof(proof.timestamp_ms));
+    pub fn add_proof(&mut self, proof: &ClockProof) {
         self.proven_time_ms = self.proven_time_ms.max(proof.timestamp_ms);
-        Ok(())
     }
 
     /// `vote_time_ms` is the median timestamp of the block's quorum.

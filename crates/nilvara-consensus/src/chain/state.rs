@@ -13,7 +13,7 @@ use nilvara_types::{
 use super::{
     error::{BlockError, ensure},
     leader_draw::LeaderDraw,
-    ledger_time::LedgerTime,
+    ledger_time::{LedgerTime, check_clock_proof},
     lost_work::{EpochSummary, LostWork},
     recent_votes::RecentVotes,
     retarget::Retarget,
@@ -343,7 +343,11 @@ impl ChainState {
             match operation {
                 ChainOperation::Recovery(_) => {}
                 ChainOperation::ClockProof(proof) => {
-                    extension.ledger_time.add_proof(&genesis.parameters, self.height(), &self.table, proof)?
+                    // `check_format` refuses a pruned block, so a commit certificate has validated this one.
+                    if body.pruned_signatures_hash.is_none() {
+                        check_clock_proof(&genesis.parameters, self.height(), &self.table, proof)?;
+                    }
+                    extension.ledger_time.add_proof(proof);
                 }
                 ChainOperation::Parameters(certificate) => {
                     self.check_parameter_certificate(genesis, certificate)?;

@@ -22,9 +22,19 @@ fn create_block(version: u8, body_hash: Hash, body: BlockBody) -> Result<Block, 
 
 #[test]
 fn the_header_commits_to_every_byte_of_a_complete_or_a_pruned_body() {
-    let block = create_block(BLOCK_VERSION, create_body().compute_hash(), create_body()).unwrap();
+    let reading = ClockReading { timestamp_ms: 1, height: 2, details_hash: Hash::ZERO, signature: Signature([3; 64]) };
+    let operations = vec![ChainOperation::ClockProof(ClockProof { timestamp_ms: 1, readings: vec![(0, reading)] })];
+    let body = BlockBody { operations, ..create_body() };
+    assert_eq!(create_block(3, body.compute_hash(), body.clone()), Err(BodyMismatch));
+    for (version, body) in [(3, create_body()), (BLOCK_VERSION, create_body()), (BLOCK_VERSION, body)] {
+        check_commitment(create_block(version, body.compute_hash(), body).unwrap());
+    }
+}
+
+fn check_commitment(block: Block) {
     let pruned = block.prune_signatures();
     assert!(pruned.has_pruned_signatures() && pruned.body().certificates[0].signatures.is_empty());
+    assert!(pruned.body().operations.iter().all(|operation| operation.count_signatures() == 0));
     assert_eq!((pruned.hash(), pruned.get_epoch(100), &pruned.prune_signatures()), (block.hash(), 3, &pruned));
     for block in [block, pruned] {
         assert_eq!(borsh::from_slice::<Block>(&encode(&block)).unwrap(), block);
