@@ -134,11 +134,8 @@ impl RequestError {
             | Self::WrongNetwork { .. }
             | Self::HttpStatus { .. }
             | Self::FutureFromHeight { .. } => false,
-            Self::Transport { .. }
-            | Self::ProxyBusy { .. }
-            | Self::IncompleteIndex { .. }
-            | Self::Behind { .. }
-            | Self::WithheldFinality(_) => true,
+            Self::Transport { .. } | Self::ProxyBusy { .. } | Self::Behind { .. } | Self::WithheldFinality(_) => true,
+            Self::IncompleteIndex { reason, .. } => *reason == Reason::Syncing,
             Self::Refused { error, .. } => error.retryable,
         }
     }

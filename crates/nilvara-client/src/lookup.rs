@@ -16,7 +16,7 @@ type Result<T> = std::result::Result<T, RequestError>;
 impl Client {
     /// Returns the state of one or more `ids`, none of them `unknown`. Each holds at `checked_height` or later.
     ///
-    /// Prefers a node whose finality advances. If no node has a complete index within the failover timeout, fails with
+    /// Prefers a node whose finality advances. If no node has a complete index, fails with
     /// [`RequestError::IncompleteIndex`].
     pub async fn look_up_payments(
         &self,

@@ -132,8 +132,8 @@ pub(crate) struct Group {
     entries: Vec<Entry>,
     attempts: Vec<Attempt>,
     failover: Failover,
-    /// Since when every answer has been `unknown` for some id.
-    incomplete_since: Option<Instant>,
+    /// The nodes that lack history for some id.
+    incomplete_urls: BTreeSet<String>,
 }
 
 impl Group {
@@ -147,7 +147,7 @@ impl Group {
             entries,
             attempts: Vec::new(),
             failover,
-            incomplete_since: None,
+            incomplete_urls: BTreeSet::new(),
         }
     }
 
@@ -161,7 +161,7 @@ impl Group {
         entries.iter_mut().for_each(|entry| entry.attempt_indexes.push(0));
         let (sender, failover) = (*transaction.sender(), Failover::new(client.clone()));
         let attempts = vec![Attempt { transaction, may_be_delivered: false, refusal_count: 0 }];
-        Self { client, sender, signer: None, options, entries, attempts, failover, incomplete_since: None }
+        Self { client, sender, signer: None, options, entries, attempts, failover, incomplete_urls: BTreeSet::new() }
     }
 
     /// Ends once each entry has a result, or its caller has left.
@@ -195,7 +195,6 @@ impl Group {
         let has_outcome = list.results.iter().any(|status| status.position.is_some());
         self.failover.remember_block(&node, has_outcome.then_some(list.checked_height)).await?;
         let completeness = check_completeness(&node, &list.results);
-        self.incomplete_since = completeness.is_err().then(|| self.incomplete_since.unwrap_or_else(Instant::now));
         let (mut resent_indexes, mut unsigned) = (BTreeSet::new(), Vec::new());
         for (index, status) in std::mem::take(&mut list.results).into_iter().enumerate() {
             let (step, entry) = (self.select_step(&self.entries[index], &status, &list), &mut self.entries[index]);
@@ -215,7 +214,7 @@ impl Group {
         let first_new_index = self.attempts.len();
         self.sign_entries(unsigned);
         resent_indexes.extend(first_new_index..self.attempts.len());
-        self.submit_attempts(&node, resent_indexes).await.and(completeness)?;
+        completeness.and(self.submit_attempts(&node, resent_indexes).await)?;
         list.withheld_reason.map_or(Ok(()), |reason| Err(RequestError::WithheldFinality(reason)))
     }
 
@@ -396,18 +395,24 @@ impl Group {
         let is_halted = error.is_some_and(|error| {
             *error == RequestError::WithheldFinality(Reason::Halted) || error.get_code() == Some(ErrorCode::Halted)
         });
-        let is_incomplete = self.incomplete_since.is_some_and(|time| time.elapsed() > self.client.failover_timeout);
+        if let Some(RequestError::IncompleteIndex { url, reason: Reason::HistoryUnavailable }) = error {
+            self.incomplete_urls.insert(url.clone());
+        }
+        let index_error = error.filter(|error| {
+            matches!(error, RequestError::IncompleteIndex { .. })
+                && self.incomplete_urls.len() == self.client.count_nodes()
+        });
         for entry in &mut self.entries {
             let timeout = SettlementFailure::Timeout { last_error: error.cloned().map(Box::new) };
             let state = entry.last_status.as_ref().filter(|_| error.is_none()).map(|status| status.status);
             let is_unknown = entry.last_status.as_ref().is_some_and(|status| status.status == PaymentState::Unknown);
             if is_halted {
                 entry.fail(SettlementFailure::Halted.into());
-            } else if is_incomplete
+            } else if let Some(error) = index_error
                 && is_unknown
                 && !entry.attempt_indexes.iter().any(|&index| self.attempts[index].may_be_delivered)
             {
-                entry.fail(timeout.into());
+                entry.fail(SettlementFailure::IncompleteIndex(error.clone().into()).into());
             } else if let Some(reports) = &entry.reports
                 && (std::mem::replace(&mut entry.reported_state, state) != state || error.is_some())
             {

@@ -73,6 +73,9 @@ pub enum SettlementFailure {
          another network; resend the signed transaction to get its outcome"
     )]
     UnverifiedId,
+    /// No node can tell whether the payment was made.
+    #[error(transparent)]
+    IncompleteIndex(Box<RequestError>),
     /// Waiting lowers only `vote_risk`, and only to 1e-30.
     #[error("max_risk is {max_risk:e}, expected {smallest_risk:e} to 1")]
     UnreachableRisk { max_risk: f64, smallest_risk: f64 },

@@ -10,7 +10,8 @@ use nilvara_api::{
     Encoded, PaymentLookupRequest, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference,
 };
 use nilvara_types::{
-    Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody, Transfer, verify_transactions,
+    LaneKey, Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody, TransactionId, Transfer,
+    verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -162,23 +163,33 @@ impl Client {
             }
         };
         let status = self.call_with_retries(read_status).await?;
-        if !status.status.is_outcome() {
-            return Err(Error::RetiredTransaction(status.id));
-        }
-        let mut id = status.id;
-        // After this rejection, the signer has sent the payment again under another id, unless a row of `pay` had made it.
-        if let (Some(Reason::GuardConflict), Some(guard), Some(transfer)) =
-            (status.reason, body.find_guard(), get_sole_transfer(transaction))
-        {
-            let asset = self.genesis().get_currency(&transfer.asset).code.clone();
-            let query = ReferenceQuery { recipient: transfer.recipient, asset, reference: transfer.reference.clone() };
-            let list = self.look_up_references(&body.sender, &[query], Some(guard.read_height + 1)).await?;
-            let mut matches = list.results.into_iter().flatten();
-            let other = matches.find(|other| {
-                other.amount == transfer.amount && other.position.is_some() && !other.transaction_id.is_batch()
-            });
-            id = other.map_or(id, |other| other.transaction_id);
-        }
+        let may_continue = !status.status.is_outcome() || status.reason == Some(Reason::GuardConflict);
+        let other_id = if may_continue { self.find_other_attempt(transaction, body).await? } else { None };
+        let id =
+            other_id.or(status.status.is_outcome().then_some(status.id)).ok_or(Error::RetiredTransaction(status.id))?;
         Ok(self.wait_for_ids(&[id], true, options).await?.remove(0))
+    }
+
+    /// A guard made a transfer yield to a row of `pay`, and its signer sent it again after an unrelated conflict. Returns such a
+    /// final transaction, which is always in a retired lane.
+    async fn find_other_attempt(
+        &self,
+        transaction: &Transaction,
+        body: &TransactionBody,
+    ) -> Result<Option<TransactionId>, Error> {
+        let (Some(guard), Some(transfer)) = (body.find_guard(), get_sole_transfer(transaction)) else {
+            return Ok(None);
+        };
+        let asset = self.genesis().get_currency(&transfer.asset).code.clone();
+        let query = ReferenceQuery { recipient: transfer.recipient, asset, reference: transfer.reference.clone() };
+        let list = self.look_up_references(&body.sender, &[query], Some(guard.read_height + 1)).await?;
+        let is_retired =
+            |id: &TransactionId| RETIRED_LANES.clone().any(|lane| LaneKey::new(&body.sender, lane) == id.lane_key);
+        let matches = list
+            .results
+            .into_iter()
+            .flatten()
+            .filter(|other| other.amount == transfer.amount && other.position.is_some());
+        Ok(matches.map(|other| other.transaction_id).find(is_retired))
     }
 }

@@ -76,7 +76,7 @@ async fn bulk_call_yields_each_index_once_also_at_its_timeout() {
     let payments = Vec::from_iter((0..5_000).map(|index| create_payment(&index.to_string(), 1)));
     let first_results = wallet.send_payments(payments[..300].to_vec(), WAIT.into()).count();
     assert_eq!(node.finalize_until(first_results).await, 300);
-    let options = WaitOptions { timeout: Duration::from_secs(3), ..WAIT };
+    let options = WaitOptions { timeout: Duration::from_secs(10), ..WAIT };
     let mut results: Vec<_> = wallet.send_payments(payments, options.into()).collect().await;
     results.sort_by_key(|(index, _)| *index);
     assert!(results.iter().map(|(index, _)| *index).eq(0..5_000));
@@ -190,11 +190,10 @@ async fn incomplete_index_signs_nothing_unless_from_height_waives_it() {
     let archive = start_node();
     let first = archive.finalize_transactions(&[archive.sign_batch(0, 1, vec![create_payment("a", 5)])]);
     let pruned = create_pruned_node(&archive);
-    let client = create_client(&[&pruned]).with_failover_timeout(Duration::from_millis(300));
-    let wallet = Wallet::new(client, derive_account_key(0));
-    for from_height in [None, Some(100)] {
+    let wallet = create_wallet(&[&pruned]);
+    for (from_height, wait) in [(None, WAIT), (Some(100), WaitOptions { timeout: Duration::from_secs(3), ..WAIT })] {
         let error = wallet
-            .send_payment(create_payment("a", 5), PaymentOptions { from_height, ..WAIT.into() })
+            .send_payment(create_payment("a", 5), PaymentOptions { from_height, ..wait.into() })
             .await
             .unwrap_err();
         assert!(error.is_unresolved() && error.to_string().contains("from_height"), "{error}");

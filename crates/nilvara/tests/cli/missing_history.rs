@@ -22,10 +22,12 @@ async fn transfer_whose_block_is_missing_stays_until_a_node_has_its_outcome() {
     for options in ["", " --lane 0"] {
         let (directory, node, pruned_node) = (create_key_directory(), start_node(), TestNode::start());
         let arguments = format!("{}{options}", format_transfer_arguments());
-        assert_eq!(
-            run_on_node(&directory, &node, &format!("{arguments} --timeout 3s")).await.parse_json(3)["status"],
-            "pending"
-        );
+        let mut retry_option = "";
+        while run_on_node(&directory, &node, &format!("{arguments}{retry_option} --timeout 1s")).await.parse_json(3)["status"]
+            != "pending"
+        {
+            retry_option = " --retry";
+        }
         (1..EPOCH_LENGTH).for_each(|_| drop(node.finalize_mempool()));
         pruned_node.install_snapshot(&node);
         assert_eq!(

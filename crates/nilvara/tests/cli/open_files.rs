@@ -101,6 +101,16 @@ async fn entry_that_was_signed_again_after_a_guard_conflict_reports_that_payment
 }
 
 #[tokio::test]
+async fn unsent_entry_whose_guard_yields_to_a_row_reports_that_row() {
+    let node = start_old_node();
+    let row = sign_transfer(&node, 31_744, Some(Lock::new(1, true)));
+    node.finalize_transactions(from_ref(&row));
+    upgrade_node(&node);
+    let directory = write_journal_entry(&sign_transfer(&node, 0, Some(Lock::new(1, false))));
+    assert_eq!(check_journal_entry_pays_once(&directory, &node).await["id"], json!(row.id()));
+}
+
+#[tokio::test]
 async fn guarded_entry_stays_open_on_a_node_that_has_not_reached_the_upgrade() {
     let node = start_old_node();
     let directory = write_journal_entry(&sign_transfer(&node, 0, Some(Lock::new(1, false))));
@@ -143,4 +153,15 @@ async fn guarded_draft_reports_its_payment_or_that_it_never_settles() {
         let output = run_with_blocks(&directory, &node, "draft submit draft.json").await;
         assert_eq!(output.exit_code, i32::from(!is_settled), "{}", output.stderr);
     }
+}
+
+#[tokio::test]
+async fn stored_transactions_of_the_sdk_keep_their_outcomes() {
+    let node = start_old_node();
+    let transactions = [0, 1].map(|lane| sign_transfer(&node, lane, Some(Lock::new(1, false))));
+    node.finalize_transactions(&transactions[..1]);
+    upgrade_node(&node);
+    let client = nilvara_client::Client::new([node.url()], node.genesis().clone()).unwrap();
+    let error = client.settle_transactions(&transactions, Default::default(), |_| {}).await.unwrap_err();
+    assert_eq!((error.index, error.statuses[0].status), (1, nilvara_api::Status::Final), "{error}");
 }
