@@ -1,8 +1,8 @@
 // Describes an account: its balances and its recent payments.
 
+import { ACTION_NAMES, createStatusBadge } from "./batch.js";
 import {
   ApiError,
-  createBadge,
   createCode,
   createElement,
   createFields,
@@ -63,8 +63,8 @@ async function fetchRecentPage(address, filter) {
 }
 
 function listPaymentRows(genesis, address, event) {
-  const createRow = (direction, amount, counterparty, reference) => [
-    createBadge(event.status === "final" ? "success" : "error", event.status),
+  const createRow = (direction, amount, counterparty, reference, status = event.status) => [
+    createStatusBadge(status),
     direction,
     amount,
     formatTime(event.timestamp_ms),
@@ -72,12 +72,19 @@ function listPaymentRows(genesis, address, event) {
     reference,
     createShortLink(event.id),
   ];
-  if (event.transfers.length === 0) {
-    const description = event.nonce === "0" ? "A payment was cancelled" : "No payment";
-    const fee = formatAmount(genesis, genesis.currencies[0].code, event.fee);
-    return [createRow("fee only", fee, "", createElement("i", "", description))];
+  const describe = (text) => createElement("i", "", text);
+  const listedIds = new Set(event.transfers.map((transfer) => transfer.payment_id));
+  const otherPayments = (event.payments ?? []).filter(({ payment_id }) => !listedIds.has(payment_id));
+  const otherRows = otherPayments.map(({ action, status }) =>
+    createRow("none", "", "", describe(ACTION_NAMES[action]), status),
+  );
+  const createFeeRow = (text) =>
+    createRow("fee only", formatAmount(genesis, genesis.currencies[0].code, event.fee), "", describe(text));
+  if (event.transfers.length === 0 && event.fee_payer === address) return [createFeeRow("The fee of another account")];
+  if (event.transfers.length === 0 && !event.payments) {
+    return [createFeeRow(event.nonce === "0" ? "A payment was cancelled" : "No payment")];
   }
-  return event.transfers.map(({ sender, recipient, asset, amount, reference }) =>
+  const transferRows = event.transfers.map(({ sender, recipient, asset, amount, reference }) =>
     createRow(
       sender !== address ? "in" : recipient === address ? "to itself" : "out",
       formatAmount(genesis, asset, amount),
@@ -85,6 +92,7 @@ function listPaymentRows(genesis, address, event) {
       createUserText(reference),
     ),
   );
+  return [...transferRows, ...(event.sender === address ? otherRows : [])];
 }
 
 function describePayments(genesis, address, filter, page) {
@@ -127,6 +135,7 @@ export async function describeAccount(genesis, address, filter, cache) {
   );
   const ranges = account.lanes.flatMap((lane) => lane.pending_sequences);
   const pendingCount = ranges.reduce((count, range) => count + range.last - range.first + 1, 0);
+  const pendingText = account.oldest_pending_checked_height === null ? formatCount(pendingCount) : "at least one batch";
   const text = `Final balances at height ${formatCount(account.height)}, from ${formatAge(account.age_seconds)} ago.`;
   const warning = `Finality is withheld (${account.withheld_reason}), so later payments may be missing.`;
   return [
@@ -136,7 +145,7 @@ export async function describeAccount(genesis, address, filter, cache) {
     createFields([
       ["Account", createCode(account.address)],
       ["Balances", balances],
-      ["Pending", `outgoing transactions: ${formatCount(pendingCount)}`],
+      ["Pending", `outgoing transactions: ${pendingText}`],
     ]),
     ...(await loadPayments(genesis, account, filter, cache)),
   ];

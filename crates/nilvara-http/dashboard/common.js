@@ -24,15 +24,22 @@ export class ApiError extends Error {
   }
 }
 
-export async function fetchJson(path) {
+/** Posts `requestBody` if it is given. */
+export async function fetchJson(path, requestBody) {
   // `fetch` refuses a URL with a user name and password, which a relative one would inherit from the page's.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const headers = { "Content-Type": "application/json" };
+  const post = requestBody && { method: "POST", headers, body: JSON.stringify(requestBody) };
+  const response = await fetch(url, { ...post, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (response.ok) return response.json();
   const body = await response.json().catch(() => null);
   if (body?.error?.code) throw new ApiError(body.error);
   throw new Error(response.status === 401 ? "Reload the page and sign in again." : `HTTP status ${response.status}`);
 }
+
+/** Returns null if the node refuses a request whose answer only adds detail. */
+export const fetchDetail = (path, requestBody) =>
+  fetchJson(path, requestBody).catch((error) => (error instanceof ApiError ? null : Promise.reject(error)));
 
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (value) => Math.round(value).toLocaleString("en-US", { signDisplay: "negative" });

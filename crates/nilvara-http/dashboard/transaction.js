@@ -1,7 +1,7 @@
 // Describes one transaction, and what to do about it.
 
+import { describeBatchPayments, summarizeBatch } from "./batch.js";
 import {
-  ApiError,
   REASONS,
   createBadge,
   createCode,
@@ -10,11 +10,13 @@ import {
   createQueryLink,
   createSummary,
   createUserText,
+  fetchDetail,
   fetchJson,
   formatAmount,
   formatCount,
   formatRisk,
   formatShare,
+  formatTime,
 } from "./common.js";
 
 const SEVERITIES = { final: "success", rejected: "error", pending: "warning", unknown: "" };
@@ -22,7 +24,7 @@ const TRANSACTION_REASONS = {
   ...REASONS,
   awaiting_block: "No block contains it yet.",
   not_seen: "This node does not hold it. Another node may.",
-  history_unavailable: "Its sequence number is used in a block that this node does not store.",
+  history_unavailable: "It may be in a block that this node does not store.",
   insufficient_funds: "The balance was too low. Only the fee was paid.",
   expired: "It expired before a block contained it. Only the fee was paid.",
   insufficient_reserve: "A payer's native balance would have fallen below its reserve. Only the fee was paid.",
@@ -35,8 +37,8 @@ const TRANSACTION_REASONS = {
   conflict: "Another transaction of the sender used its sequence number. This one moved no funds.",
 };
 const RESEND_ADVICE =
-  "The sender can safely resend the same signed transaction, or run “nilvara cancel” with this id, which reports " +
-  "whether it was cancelled or has settled.";
+  "The sender can safely resend the same signed transaction, or repeat the payment with the same idempotency key. " +
+  "“nilvara cancel” reports whether it was cancelled or has settled.";
 const NO_NEW_PAYMENT = "Do not make a new payment for it: both could settle.";
 const ADVICE = {
   halted: "Treat it as neither paid nor failed, and do not pay again. Tell the node's operator now.",
@@ -49,15 +51,12 @@ const ADVICE = {
   conflict: "Open the transaction that won before you pay again: it may be the same payment.",
 };
 
-/** Returns null if the node refuses a request whose answer only adds detail. */
-const fetchDetail = (path) =>
-  fetchJson(path).catch((error) => (error instanceof ApiError ? null : Promise.reject(error)));
-
 async function describePendingAction(reason, content) {
   if (!reason.startsWith("awaiting_")) {
     return "This node finalizes nothing at present. Look it up on another node, or tell this node's operator.";
   }
-  const account = reason === "awaiting_block" && content && (await fetchDetail(`v1/accounts/${content.sender}`));
+  const isPlain = content && !content.payments;
+  const account = reason === "awaiting_block" && isPlain && (await fetchDetail(`v1/accounts/${content.sender}`));
   if (account) {
     const lane = account.lanes.find(({ lane }) => lane === content.lane);
     const run = lane?.pending_sequences.find((range) => range.first === lane.next_sequence);
@@ -86,22 +85,24 @@ function listOutcomeFields({ position, conflicting_id, risk, vote_risk, signer_r
   ];
 }
 
-function listContentFields(genesis, { sender, lane, sequence, fee, expiry_height }) {
+function listContentFields(genesis, { sender, fee_payer, lane, sequence, fee, expiry_height, payments }) {
+  const openExpiry = payments ? `at ${formatTime(Math.max(...payments.map((payment) => payment.deadline_ms)))}` : "never";
   return [
     ["Sender", createQueryLink(sender)],
-    ["Sequence", `number ${sequence} in lane ${lane}`],
+    ...(fee_payer ? [["Fee payer", createQueryLink(fee_payer)]] : []),
+    ...(payments ? [] : [["Sequence", `number ${sequence} in lane ${lane}`]]),
     ["Fee", formatAmount(genesis, genesis.currencies[0].code, fee)],
-    ["Expires", expiry_height === null ? "never" : `after height ${formatCount(expiry_height)}`],
+    ["Expires", expiry_height === null ? openExpiry : `after height ${formatCount(expiry_height)}`],
   ];
 }
 
-function createTransferFields(genesis, transfer) {
-  return createFields([
+function listTransferFields(genesis, transfer) {
+  return [
     ["Amount", formatAmount(genesis, transfer.asset, transfer.amount)],
     ["From", createQueryLink(transfer.sender)],
     ["To", createQueryLink(transfer.recipient)],
     ["Reference", createUserText(transfer.reference)],
-  ]);
+  ];
 }
 
 function describeState(reason, content) {
@@ -135,15 +136,20 @@ export async function describeTransaction(genesis, id, reference) {
     (await describeCancellation(answer)) ??
     ADVICE[reason] ??
     (position ? null : `${await describePendingAction(reason, content)} ${NO_NEW_PAYMENT}`);
-  const transfers = content?.transfers ?? [];
+  const listFields = (transfer) => listTransferFields(genesis, transfer);
+  const payments = content?.payments
+    ? await describeBatchPayments(answer, content, listFields)
+    : (content?.transfers ?? []).map(listFields).map(createFields);
+  const [label, text] =
+    status === "final" && content.payments ? summarizeBatch(answer, content) : [status, describeState(reason, content)];
   return [
     ...listReferenceWarnings(reference, content),
-    createSummary(SEVERITIES[status], status, describeState(reason, content)),
+    createSummary(SEVERITIES[label] ?? "warning", label, text),
     createFields([["Transaction", createCode(answer.id)], ...(advice ? [["What to do", advice]] : [])]),
     ...(answer.conflicting_id && !position
       ? [createFields([["If correct, lost to", createQueryLink(answer.conflicting_id)]])]
       : []),
-    ...transfers.map((transfer) => createTransferFields(genesis, transfer)),
+    ...payments,
     ...(content ? [createFields(listContentFields(genesis, content))] : []),
     ...(position ? [createFields(listOutcomeFields(answer))] : []),
   ];
