@@ -145,7 +145,8 @@ pub struct ReferenceQuery {
     pub recipient: PublicKey,
     /// The currency code, or `CODE:ISSUER` for an issued currency.
     pub asset: String,
-    /// Compared without regard to letter case, spacing, typographic variants, quotation marks and leading zeros.
+    /// Compared without regard to letter case, spacing, typographic variants, quotation marks and leading zeros. A
+    /// transfer without a reference is found only if an earlier release has signed it with a guard.
     pub reference: String,
 }
 

@@ -13,6 +13,10 @@ use nilvara_storage::BlockSummary;
 use nilvara_types::*;
 use rustix::time::{ClockId, clock_gettime};
 
+/// As in the node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PAYMENTS_PER_BLOCK: u64 = 4_096;
 const LOOKUP_COUNT: u64 = 100_000;
 
@@ -25,6 +29,8 @@ struct Options {
     batch_length: u64,
     #[arg(long, default_value_t = 1)]
     sender_count: u64,
+    #[arg(long)]
+    without_references: bool,
 }
 
 fn derive_hash(number: u64) -> Hash {
@@ -47,23 +53,25 @@ impl Options {
         PublicKey(derive_hash(derive_hash(number / self.batch_length.max(1)).get_prefix() % self.sender_count).0)
     }
 
-    fn build_transfer(number: u64) -> Transfer {
+    fn build_transfer(&self, number: u64) -> Transfer {
         let recipient = PublicKey(derive_hash(number % 100_000).0);
-        Transfer { recipient, asset: Asset::NATIVE, amount: number + 1, reference: format!("INV-{number}") }
+        let reference = if self.without_references { String::new() } else { format!("INV-{number}") };
+        Transfer { recipient, asset: Asset::NATIVE, amount: number + 1, reference }
     }
 
     /// The index verifies no signature, so all transactions share `approvals`.
     fn build_transaction(&self, first_number: u64, approvals: &ApprovalList) -> Transaction {
         let sender = self.derive_sender(first_number);
         if self.batch_length == 0 {
-            let (operations, sequence) = (vec![Operation::Transfer(Self::build_transfer(first_number))], first_number);
-            let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee: 10, operations, nonce: None };
+            let (operations, sequence) = (vec![Operation::Transfer(self.build_transfer(first_number))], first_number);
+            let body =
+                TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee: 10, operations, nonce: None };
             return Transaction::new(body, Signature([0; 64])).unwrap();
         }
         let build_payment = |number| Payment {
             id: derive_hash(number).into(),
             deadline_ms: None,
-            action: Action::Transfer(Self::build_transfer(number)),
+            action: Action::Transfer(self.build_transfer(number)),
         };
         let batch = Batch {
             sender,
@@ -108,7 +116,8 @@ impl Options {
         let [index_time, background_time] = [index_time, background_time].map(|time| time / self.payment_count as u32);
         println!("CPU per payment: {index_time:?} in the index thread, {background_time:?} in flushes and compactions");
         commit_times.sort_unstable();
-        let [median, p99, maximum] = [50, 99, 100].map(|percent| commit_times[(commit_times.len() - 1) * percent / 100]);
+        let [median, p99, maximum] =
+            [50, 99, 100].map(|percent| commit_times[(commit_times.len() - 1) * percent / 100]);
         println!("time per block of {PAYMENTS_PER_BLOCK}: median {median:?}, p99 {p99:?}, maximum {maximum:?}");
         Ok(())
     }
@@ -117,7 +126,8 @@ impl Options {
     fn measure_lookups(&self, name: &str, is_found: impl Fn(u64) -> bool) {
         for (kind, first_number) in [("present", 0), ("absent", 2 * self.payment_count + PAYMENTS_PER_BLOCK)] {
             let start_time = read_cpu_time(ClockId::ThreadCPUTime);
-            let numbers = (0..LOOKUP_COUNT).map(|index| first_number + derive_hash(index).get_prefix() % self.payment_count);
+            let numbers =
+                (0..LOOKUP_COUNT).map(|index| first_number + derive_hash(index).get_prefix() % self.payment_count);
             let found_count = numbers.filter(|&number| is_found(number)).count() as u64;
             assert_eq!(found_count, if first_number == 0 { LOOKUP_COUNT } else { 0 });
             let time = (read_cpu_time(ClockId::ThreadCPUTime) - start_time) / LOOKUP_COUNT as u32;
@@ -138,8 +148,11 @@ fn main() -> nilvara_index::Result<()> {
             entry.is_some_and(|entry| view.read_transaction(entry.location).is_ok())
         });
     }
+    if options.without_references {
+        return Ok(());
+    }
     options.measure_lookups("reference", |number| {
-        let Transfer { recipient, asset, reference, .. } = Options::build_transfer(number);
+        let Transfer { recipient, asset, reference, .. } = options.build_transfer(number);
         let key = ReferenceKey::new(&options.derive_sender(number), &recipient, &asset, &reference);
         !view.list_transfers(key, 0, usize::MAX).unwrap().is_empty()
     });

@@ -4,11 +4,14 @@ use std::collections::hash_map::Entry;
 
 use borsh::BorshSerialize;
 use foldhash::HashMap;
-use nilvara_api::{ActionKind, TransactionResult, TransferKind};
+use nilvara_api::{ActionKind, TransactionResult};
 use nilvara_storage::BlockSummary;
 use nilvara_types::{Action, Operation, Outcome, PublicKey, RETIRED_LANES, TransactionBody, encode};
 
-use crate::{AccountCounts, IndexView, LaneEntry, Location, OutcomeEntry, ReferenceKey, Result, TransferEntry, keys};
+use crate::{
+    AccountCounts, IndexView, LaneEntry, Location, OutcomeEntry, ReferenceKey, Result, TransferEntry,
+    has_reference_key, keys,
+};
 
 pub struct BlockWriter {
     view: IndexView,
@@ -38,12 +41,13 @@ impl BlockWriter {
             Location { height: self.block.height, transaction_index: self.transaction_count, operation_index: 0 };
         self.transaction_count += 1;
         let (transaction, sender) = (result.transaction, result.transaction.sender());
-        self.add_entry(keys::build_transaction_key(location), transaction.id());
-        for leg in result.list_settled_legs().filter(|leg| leg.kind == TransferKind::Transfer) {
+        let mut is_referenced = transaction.as_batch().is_some();
+        for leg in result.list_settled_legs().filter(|leg| has_reference_key(transaction, leg)) {
             let prefix = ReferenceKey::new(sender, &leg.recipient, leg.asset, leg.reference).build_prefix();
             let key =
                 keys::append_location(prefix, Location { operation_index: leg.operation_index as u8, ..location });
             self.add_entry(key, &TransferEntry { amount: leg.amount, payment_id: leg.payment_id });
+            is_referenced = true;
         }
         let mut outcome_count = 0;
         for (operation_index, payment, outcome) in result.list_outcomes() {
@@ -56,10 +60,14 @@ impl BlockWriter {
         let counts = self.added_counts.entry(*sender).or_default();
         counts.outcome_count += outcome_count;
         counts.plain_transaction_count += u64::from(transaction.as_plain().is_some());
-        match transaction.as_plain().filter(|plain| RETIRED_LANES.contains(&plain.body.lane)) {
-            Some(plain) => self.add_legacy_payment(location, &plain.body, result.find_rejection().is_none()),
-            None => Ok(()),
+        if let Some(plain) = transaction.as_plain().filter(|plain| RETIRED_LANES.contains(&plain.body.lane)) {
+            self.add_legacy_payment(location, &plain.body, result.find_rejection().is_none())?;
+            is_referenced = true;
         }
+        if is_referenced {
+            self.add_entry(keys::build_transaction_key(location), transaction.id());
+        }
+        Ok(())
     }
 
     /// Only a settlement counts, because those releases allowed a new attempt after any other result, also a cancellation.

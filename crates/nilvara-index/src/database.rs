@@ -1,10 +1,11 @@
 //! The embedded store. All entries share one keyspace, because only then does a crash leave a prefix of the write batches.
 
-use std::{ops::Range, path::Path};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch,
-    config::{PartitioningPolicy, PinningPolicy},
+    compaction::Leveled,
+    config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
 };
 use nilvara_storage::BlockSummary;
 use nilvara_types::encode;
@@ -18,10 +19,13 @@ use crate::{
 };
 
 const CACHE_BYTES: u64 = 32 << 20;
-const MEMTABLE_BYTES: u64 = 16 << 20;
+const MEMTABLE_BYTES: u64 = 32 << 20;
+/// Small enough that level 1 is no larger than the level 0 that each compaction merges into it.
+const TABLE_BYTES: u64 = 16 << 20;
+const LEVEL_RATIO: f32 = 6.0;
 /// The smallest value that the library accepts.
 const JOURNAL_BYTES: u64 = 64 << 20;
-const MAX_OPEN_FILE_COUNT: usize = 32;
+const MAX_OPEN_FILE_COUNT: usize = 64;
 
 /// The only writer of an index.
 pub struct IndexDatabase {
@@ -31,7 +35,16 @@ pub struct IndexDatabase {
 }
 
 impl IndexDatabase {
+    /// `directory` must exist.
     pub fn open(directory: &Path) -> Result<Self> {
+        // A new journal is a sparse file of 64 MiB, which a copy of the directory would fill. Opening it again truncates it.
+        if std::fs::read_dir(directory)?.next().is_none() {
+            Self::open_once(directory)?;
+        }
+        Self::open_once(directory)
+    }
+
+    fn open_once(directory: &Path) -> Result<Self> {
         let database = Database::builder(directory)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -41,8 +54,12 @@ impl IndexDatabase {
             .open()?;
         // Partitions keep the memory bounded: a look-up that misses the cache reads 4 KiB of a filter instead of all of it.
         let build_options = || {
+            let strategy =
+                Leveled::default().with_table_target_size(TABLE_BYTES).with_level_ratio_policy(vec![LEVEL_RATIO]);
             KeyspaceCreateOptions::default()
                 .max_memtable_size(MEMTABLE_BYTES)
+                .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
+                .compaction_strategy(Arc::new(strategy))
                 .filter_block_pinning_policy(PinningPolicy::new([true, false]))
                 .index_block_pinning_policy(PinningPolicy::new([true, false]))
                 .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))

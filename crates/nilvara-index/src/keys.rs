@@ -1,7 +1,7 @@
 //! The keys of the database. Each starts with a [`Tag`], and its numbers are big-endian, so keys sort by them.
 
-use nilvara_api::unquote_reference;
-use nilvara_types::{Asset, PaymentId, PublicKey, RETIRED_LANES, encode};
+use nilvara_api::{Leg, TransferKind, unquote_reference};
+use nilvara_types::{Asset, PaymentId, PublicKey, RETIRED_LANES, Transaction, encode};
 use sha2::{Digest, Sha256};
 
 use crate::Location;
@@ -77,6 +77,13 @@ pub fn parse_location(key: &[u8]) -> Option<Location> {
     let (rest, &transaction_index) = rest.split_last_chunk()?;
     let (height, transaction_index) = (u64::from_be_bytes(*rest.last_chunk()?), u32::from_be_bytes(transaction_index));
     Some(Location { height, transaction_index, operation_index })
+}
+
+/// Returns whether a look-up by reference finds `leg` of `transaction`. An empty reference identifies no payment, and its
+/// entry would double the cost. The exception lets a client find the successor of a transaction that its guard has rejected.
+pub fn has_reference_key(transaction: &Transaction, leg: &Leg) -> bool {
+    let has_guard = || transaction.as_plain().is_some_and(|plain| plain.body.find_guard().is_some());
+    leg.kind == TransferKind::Transfer && (!leg.reference.is_empty() || has_guard())
 }
 
 /// The hash of a transfer's sender, recipient, asset and normalized reference.

@@ -14,7 +14,7 @@ pub use block_writer::BlockWriter;
 pub use database::IndexDatabase;
 pub use entries::{AccountCounts, LaneEntry, Location, OutcomeEntry, TransferEntry};
 pub use handle::{IndexOptions, IndexState, PaymentIndex};
-pub use keys::{ReferenceKey, select_retired_lane};
+pub use keys::{ReferenceKey, has_reference_key, select_retired_lane};
 pub use view::IndexView;
 
 pub type Result<T> = std::result::Result<T, IndexError>;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{
     ErrorCode, MAX_REFERENCE_MATCHES, Position, Reason, ReferenceList, ReferenceLookupRequest, ReferenceMatch,
-    TransferKind, list_legs,
+    list_legs,
 };
-use nilvara_index::{IndexView, LaneEntry, ReferenceKey};
+use nilvara_index::{IndexView, LaneEntry, ReferenceKey, has_reference_key};
 use nilvara_ledger::{OutcomeState, PendingTransaction};
 use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey};
 
@@ -91,7 +91,7 @@ fn collect_pending(transactions: &[PendingTransaction], recipients: &HashSet<Pub
     let mut matches = PendingMatches::default();
     for PendingTransaction { transaction, .. } in transactions {
         let checked_height = transaction.as_batch().map_or(0, |batch| batch.checked_height);
-        let transfers = list_legs(transaction).filter(|leg| leg.kind == TransferKind::Transfer);
+        let transfers = list_legs(transaction).filter(|leg| has_reference_key(transaction, leg));
         for leg in transfers.filter(|leg| recipients.contains(&leg.recipient)) {
             let key = ReferenceKey::new(&leg.sender, &leg.recipient, leg.asset, leg.reference);
             let (payment_id, transaction_id) = (leg.payment_id, *transaction.id());

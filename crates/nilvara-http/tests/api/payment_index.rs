@@ -58,6 +58,7 @@ async fn the_index_catches_up_after_losing_any_suffix_of_its_journal() {
     let (node, directory) = (TestNode::start(), TempDir::new().unwrap());
     finalize_outcomes(&node, 12);
     check_index(&node, &start_index(&node, directory.path())).await;
+    assert!(fs::metadata(find_journal(directory.path())).unwrap().len() < 20_000);
     for length in [5_000, 2_500, 1_001, 10] {
         fs::File::options().write(true).open(find_journal(directory.path())).unwrap().set_len(length).unwrap();
         finalize_outcomes(&node, 1);

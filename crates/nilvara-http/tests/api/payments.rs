@@ -277,6 +277,8 @@ async fn references_list_the_settled_and_pending_transfers() {
     let expected = [(1, None, Some(1)), (2, Some(derive_id(0)), Some(2)), (3, Some(derive_id(3)), None)];
     assert_eq!((Vec::from_iter(matches), list.results[1].len(), list.checked_height), (expected.into(), 0, 2));
     assert_eq!(find_references(&client, &["inv 1"], Some(2)).await.unwrap().results[0].len(), 2);
+    node.finalize_transactions(&[node.sign_transfer(0, 1, create_invoice_transfer("", 1))]);
+    assert!(find_references(&client, &[""], None).await.unwrap().results[0].is_empty());
 }
 
 #[tokio::test]

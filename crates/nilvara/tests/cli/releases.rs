@@ -2,11 +2,12 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use nilvara_api::Reason;
+use nilvara_api::{PaymentLookupRequest, PaymentState, Reason, ReferenceLookupRequest, ReferenceQuery, WaitQuery};
 use nilvara_client::NodeClient;
 use nilvara_config::{NodeConfig, read_key_file};
 use nilvara_storage::StoreOptions;
 use nilvara_testbed::Manifest;
+use nilvara_types::{Action, PaymentId, Transfer};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
@@ -289,4 +290,53 @@ async fn a_devnet_of_release_9b2e6f3_resumes_with_its_command() {
     let result = tokio::time::timeout(TEST_TIMEOUT, wait_for_nodes).await;
     Command::new("sh").args(["-c", &format!("kill {}", process.id().unwrap())]).status().await.unwrap();
     assert!(process.wait().await.unwrap().success() && result.is_ok());
+}
+
+async fn check_payment_index(directory: &Path) {
+    let genesis = read_genesis(&directory.join("devnet/genesis.json")).unwrap();
+    let [sender, recipient] = [0, 1]
+        .map(|index| read_key_file(&directory.join(format!("devnet/account-keys/{index}.key"))).unwrap().public_key());
+    let compute_hash = |amount, reference: &str| {
+        let transfer =
+            Transfer { recipient, asset: genesis.parse_asset("USD").unwrap(), amount, reference: reference.into() };
+        Some(Action::Transfer(transfer).compute_content_hash())
+    };
+    let payments = [
+        ("transfer-c5a38ba", PaymentState::Final, compute_hash(200, "Transfer-c5a38ba")),
+        ("transfer-9d47542", PaymentState::Final, compute_hash(200, "Transfer-9d47542")),
+        ("row-c5a38ba", PaymentState::Final, compute_hash(300, "=\"001\"")),
+        ("row-9d47542", PaymentState::Final, compute_hash(300, "=\"002\"")),
+        ("rejected-c5a38ba", PaymentState::NotFound, None),
+        ("rejected-9d47542", PaymentState::NotFound, None),
+    ];
+    let ids = payments.iter().map(|payment| PaymentId::from_idempotency_key(payment.0).unwrap()).collect();
+    let request = PaymentLookupRequest { ids, ..Default::default() };
+    let references = ["row-9b2e6f3", "row-c5a38ba", "row-9d47542", "1", "2", "transfer-9d47542", "unpaid"];
+    let queries =
+        references.map(|reference| ReferenceQuery { recipient, asset: "USD".into(), reference: reference.into() });
+    let reference_request = ReferenceLookupRequest { queries: queries.into(), from_height: None };
+
+    for (_, url, _) in &start_nodes(directory, directory, 4).await {
+        let node = NodeClient::new(url).unwrap();
+        let (payment_list, reference_list) = loop {
+            let list = node.look_up_payments(&sender, &request, WaitQuery::default()).await.unwrap();
+            match node.look_up_references(&sender, &reference_request).await {
+                Ok(references) if list.results.iter().all(|result| result.status != PaymentState::Unknown) => {
+                    break (list, references);
+                }
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        };
+        let results = payment_list.results.iter().map(|result| (result.status, result.content_hash));
+        assert_eq!(Vec::from_iter(results), payments.map(|(_, state, content_hash)| (state, content_hash)));
+        let amounts =
+            reference_list.results.iter().map(|matches| matches.iter().map(|found| found.amount).sum::<u64>());
+        assert_eq!(Vec::from_iter(amounts), [100, 100, 100, 300, 300, 200, 0]);
+    }
+}
+
+#[tokio::test]
+async fn the_first_start_indexes_the_payments_of_every_release() {
+    let directory = extract_backups("9d47542-payments").await;
+    tokio::time::timeout(TEST_TIMEOUT, check_payment_index(directory.path())).await.unwrap();
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: create_payments_fixture.sh BINARY_9b2e6f3 BINARY_c5a38ba BINARY_9d47542 OUTPUT.tar.xz
 # Archives a four-node devnet that has run each of these releases, and whose account 0 has paid with each.
-# See ../cli/release_payments.rs.
+# See ../cli/releases.rs.
 set -euo pipefail
 mapfile -t paths < <(realpath "$@")
 directory=$(mktemp -d) devnet_pid=
@@ -15,7 +15,7 @@ for index in 0 1 2; do
     binary=${paths[index]} release=${releases[index]}
     rm -f devnet/devnet.json
     "$binary" devnet --nodes 4 --account-count 4 --data-directory devnet \
-        --parameter epoch_length=16 --parameter snapshot_interval=12 &
+        --parameter epoch_length=1200 --parameter snapshot_interval=12 &
     devnet_pid=$!
     until run_client balance >/dev/null 2>&1; do kill -0 "$devnet_pid" && sleep 0.2 || exit 1; done
     recipient=$("$binary" key show devnet/account-keys/1.key)
