@@ -14,6 +14,7 @@ from dashboard_support import create_transaction, submit_query, submit_transacti
 from playwright.sync_api import Browser, Page, expect
 
 from devnet import LARGE_AMOUNT, Devnet, create_address, run_command
+from nilvara import Transfer, Wallet
 
 MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>"
 
@@ -68,6 +69,21 @@ def test_stuck_transfer_names_the_gap_and_the_noop_that_fills_it_moves_no_funds(
     noop_id = submit_transaction(devnet, create_transaction(devnet, 2, 0, None))
     expect(result).to_contain_text("The funds moved")
     expect(submit_query(page, noop_id)).to_contain_text("final It contains no payment")
+
+
+def test_batch_shows_each_outcome_the_attempt_that_settled_and_a_cancellation(page: Page, devnet: Devnet) -> None:
+    wallet, recipient = Wallet(devnet.client, devnet.keys[1]), create_address()
+    transfers = {"funded": Transfer(recipient, "USD", "1"), "unfunded": Transfer(recipient, "USD", 10**17)}
+    batch_id = wallet.send_transfers(transfers)["funded"].id
+    retry_id = wallet.send_transfer(Transfer(recipient, "USD", "2"), idempotency_key="unfunded").id
+    result = submit_query(page, batch_id)
+    expect(result.locator(".badge")).to_have_text(["partly final", "final", "rejected"])
+    expect(result).to_contain_text(re.compile(f"insufficient_funds.*The payment has settled in {retry_id}"))
+
+    wallet.cancel_payment("withdrawn")
+    result = submit_query(page, wallet.get_payment("withdrawn").id)
+    expect(result.locator(".badge")).to_have_text(["cancelled", "cancelled"])
+    expect(submit_query(page, wallet.address).locator("tr").nth(1)).to_contain_text(re.compile("cancelled.*Cancellation"))
 
 
 def test_account_lists_its_payments_by_page_and_by_reference(page: Page, devnet: Devnet) -> None:

@@ -97,13 +97,7 @@ pub struct EventsQuery {
     pub cursor: Option<Cursor>,
 }
 
-type CommaList<T> = StringWithSeparator<CommaSeparator, T>;
-type AddressList = CommaList<PublicKey>;
-
-/// Unlike [`CommaList`], refuses an empty value.
-fn deserialize_lock_filter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<u16>, D::Error> {
-    String::deserialize(deserializer)?.split(',').map(|lock| lock.parse().map_err(serde::de::Error::custom)).collect()
-}
+type AddressList = StringWithSeparator<CommaSeparator, PublicKey>;
 
 /// An empty value, as from an unset variable, must not select the payments of all accounts.
 fn deserialize_account_filter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<PublicKey>, D::Error> {
@@ -123,11 +117,6 @@ pub struct HistoryQuery {
     pub cursor: Option<Cursor>,
     /// The last height to include. Default: the final height.
     pub to_height: Option<u64>,
-    /// Selects the account's own transactions whose guard has any of these comma-separated locks.
-    #[serde(serialize_with = "serde_with::As::<CommaList<u16>>::serialize")]
-    #[serde(default, deserialize_with = "deserialize_lock_filter", skip_serializing_if = "Vec::is_empty")]
-    #[param(value_type = Option<String>)]
-    pub lock: Vec<u16>,
     /// The largest number of events to return. Default 1000, at most 4096.
     pub limit: Option<usize>,
 }
@@ -157,28 +146,4 @@ pub struct BlockPageQuery {
     pub from_index: u32,
     /// The largest number of transactions to return. Default 1000, at most 4096.
     pub limit: Option<usize>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct LaneQuery {
-    /// One above the first sequence number to return, and at most the lane's `next_sequence`.
-    pub before_sequence: u64,
-    /// The lowest sequence number to return. Default 0.
-    #[serde(default)]
-    pub from_sequence: u64,
-    /// The lowest height to return. The node must store every block from there on. Default: all heights.
-    #[serde(default)]
-    pub from_height: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct LanePage {
-    /// By consecutive, descending sequence number.
-    pub events: Vec<Event>,
-    /// Whether the page ended at its size limit.
-    pub has_more: bool,
-    #[serde(flatten)]
-    pub freshness: Freshness,
 }

@@ -11,6 +11,7 @@ mod error;
 mod event;
 mod finality_proof;
 mod freshness;
+mod height_rate;
 mod leg;
 mod node;
 mod payment;
@@ -18,7 +19,6 @@ mod proof;
 mod reference;
 mod result;
 mod risk;
-mod signing_input;
 mod transaction;
 
 use std::time::Duration;
@@ -32,6 +32,7 @@ pub use error::*;
 pub use event::*;
 pub use finality_proof::*;
 pub use freshness::*;
+pub use height_rate::*;
 pub use leg::*;
 pub use node::*;
 pub use payment::*;
@@ -39,7 +40,6 @@ pub use proof::*;
 pub use reference::*;
 pub use result::*;
 pub use risk::*;
-pub use signing_input::*;
 pub use transaction::*;
 
 /// The limit on a request body.

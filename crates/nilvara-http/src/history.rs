@@ -7,7 +7,7 @@ use nilvara_api::{
     Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, PaymentOutcome, Position, Reason, Risk, Status, TransactionResult,
     TransferView,
 };
-use nilvara_types::{Guard, PublicKey};
+use nilvara_types::PublicKey;
 
 use crate::{
     context::{Context, Pool},
@@ -27,17 +27,11 @@ const MAX_PROBES_PER_PAGE: u64 = 1 << 16;
 #[derive(Clone, Default)]
 pub struct AccountFilter {
     accounts: Arc<HashSet<PublicKey>>,
-    locks: Arc<HashSet<u16>>,
 }
 
 impl AccountFilter {
     pub fn new(accounts: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self { accounts: Arc::new(accounts.into_iter().collect()), locks: Arc::default() }
-    }
-
-    /// Unless `locks` is empty, selects only the accounts' own transactions whose guard has one of them.
-    pub fn with_locks(self, locks: impl IntoIterator<Item = u16>) -> Self {
-        Self { locks: Arc::new(locks.into_iter().collect()), ..self }
+        Self { accounts: Arc::new(accounts.into_iter().collect()) }
     }
 
     fn includes_account(&self, account: &PublicKey) -> bool {
@@ -59,10 +53,6 @@ impl AccountFilter {
     ) -> Option<Event> {
         let (transaction, sender) = (result.transaction, *result.transaction.sender());
         let (body, batch) = (transaction.as_plain().map(|plain| &plain.body), transaction.as_batch());
-        let has_lock = |guard: &Guard| guard.locks.iter().any(|lock| self.locks.contains(&lock.0));
-        if !(self.locks.is_empty() || (self.includes_account(&sender) && body?.find_guard().is_some_and(has_lock))) {
-            return None;
-        }
         let is_signer = self.includes_account(&sender) || self.includes_account(transaction.get_paying_account());
         let transfers = convert_legs(context, result.list_reported_legs().filter(|leg| self.includes_leg(leg)));
         if !is_signer && transfers.is_empty() {

@@ -18,9 +18,9 @@ async fn queries_of_the_largest_blocks_take_bounded_memory() {
     for transfers in create_unsigned_transfers(2 * BLOCK_LENGTH as u64).chunks(BLOCK_LENGTH) {
         let transactions = Vec::from_iter(transfers.iter().map(|transfer| {
             let (fee, operations) =
-                (transfer.body().fee * MAX_OPERATIONS as u64, vec![Operation::Noop; MAX_OPERATIONS]);
-            let expiry_height = if transfer.body().sequence.is_multiple_of(7) { 0 } else { u64::MAX };
-            let body = TransactionBody { fee, operations, expiry_height, ..transfer.body().clone() };
+                (transfer.as_plain().unwrap().body.fee * MAX_OPERATIONS as u64, vec![Operation::Noop; MAX_OPERATIONS]);
+            let expiry_height = if transfer.as_plain().unwrap().body.sequence.is_multiple_of(7) { 0 } else { u64::MAX };
+            let body = TransactionBody { fee, operations, expiry_height, ..transfer.as_plain().unwrap().body.clone() };
             Transaction::new(body, Signature::ZERO).unwrap()
         }));
         ids.extend(transactions.iter().map(|transaction| transaction.id().to_string()));

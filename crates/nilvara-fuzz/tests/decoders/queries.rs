@@ -7,19 +7,17 @@ use serde_json::Value;
 use tokio::runtime::Runtime;
 
 /// Each `#` is a number.
-const ROUTES: [&str; 24] = [
+const ROUTES: [&str; 22] = [
     "transactions/{id}?wait=0s#ns&max_risk=1e-#",
     "transactions/{id}/proof",
     "transactions/{id}/content",
     "accounts/{address}?allow_stale=true",
     "accounts/{address}/balances?height=#",
     "accounts/{address}/history?cursor=#-#-{tag}&to_height=#",
-    "accounts/{address}/history?limit=#&lock=#",
+    "accounts/{address}/history?limit=#",
     "accounts/{address}/recent?before=#-#-{tag}&limit=#",
     "accounts/{address}/recent?reference=%27#%E2%80%94&normalize=true",
-    "accounts/{address}/lanes/0?before_sequence=#&from_sequence=#&from_height=#",
-    "accounts/{address}/lanes/#?before_sequence=0",
-    "accounts/{address}/lanes/#/head",
+    "accounts/{address}/payments/00000000000000000000000000000000?after_height=#&from_height=#",
     "currencies/A:{address}?from_index=#",
     "heights?before_timestamp_ms=#",
     "height-rate",
@@ -138,7 +136,7 @@ fn signed_boundary_values_get_an_answer_before_and_after_their_block() {
             let request = fixture.client.post(format!("{}/v1/transactions", node.url()));
             fixture.send_request(request.header("content-type", "application/octet-stream").body(encode(&transaction)));
             assert!(fixture.send_query(&format!("transactions/{}", transaction.id())));
-            assert!(fixture.send_query(&format!("accounts/{}/lanes/{lane}/head", derive_address(0))));
+            assert!(fixture.send_query(&format!("accounts/{}", derive_address(0))));
         }
     }
     fixture.send_boundary_queries();

@@ -100,7 +100,7 @@ pub async fn get_history(
         context.check_current()?;
     }
     let cursor = validate_cursor(&context, Some(cursor)).await?;
-    let filter = AccountFilter::new([address]).with_locks(query.lock);
+    let filter = AccountFilter::new([address]);
     Ok(Json(read_page(&context, &filter, cursor, to_height, query.limit).await?))
 }
 

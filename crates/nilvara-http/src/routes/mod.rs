@@ -4,12 +4,11 @@ mod accounts;
 mod blocks;
 mod currencies;
 mod finality_proofs;
+mod height_rate;
 mod heights;
-mod lanes;
 mod node;
 mod payments;
 mod proofs;
-mod signing_input;
 mod streams;
 mod transactions;
 
@@ -59,14 +58,12 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(payments::get_payment))
         .routes(routes!(payments::get_references))
         .routes(routes!(heights::find_height))
-        .routes(routes!(lanes::get_lane_history))
         .routes(routes!(currencies::get_supply))
         .routes(routes!(currencies::get_prices))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))
         .routes(routes!(blocks::get_block_bytes))
-        .routes(routes!(signing_input::get_lane_head))
-        .routes(routes!(signing_input::get_height_rate))
+        .routes(routes!(height_rate::get_height_rate))
         .routes(routes!(streams::stream_events))
         .routes(routes!(streams::stream_final_blocks))
         .routes(routes!(proofs::get_transaction_proof))

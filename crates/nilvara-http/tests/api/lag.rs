@@ -16,7 +16,6 @@ async fn what_a_later_block_may_bring_is_a_retryable_error() {
     let (account, id) = (derive_address(0), *node.sign_transfer(0, 0, create_transfer(1, 5)).id());
     let paths = [
         format!("accounts/{account}/balances?height=2"),
-        format!("accounts/{account}/lanes/0?before_sequence=1"),
         format!("transactions/{id}/proof"),
         format!("transactions/{id}/content"),
         "blocks/2/transactions".into(),
@@ -41,7 +40,8 @@ async fn what_a_later_block_may_bring_is_a_retryable_error() {
 async fn a_cut_off_node_refuses_nothing_permanently_because_of_its_state() {
     let (node, client) = start_node();
     let (network_id, valid) = (node.genesis().compute_network_id(), node.sign_transfer(0, 0, create_transfer(1, 5)));
-    let underpaid = TransactionBody { fee: 1, ..valid.body().clone() }.sign(&network_id, &derive_account_key(0));
+    let underpaid =
+        TransactionBody { fee: 1, ..valid.as_plain().unwrap().body.clone() }.sign(&network_id, &derive_account_key(0));
     let transactions = [node.sign_transfer(9, 0, create_transfer(1, 5)), underpaid.unwrap()];
     for (reason, expected_code) in
         [(None, ErrorCode::UnfundedFee), (Some(PendingReason::InsufficientSigners), ErrorCode::Syncing)]

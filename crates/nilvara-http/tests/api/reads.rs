@@ -111,8 +111,7 @@ async fn history_pages_of_any_length_list_each_event_once() {
         expected_ids.extend(ids.filter(|id| height <= 38 && get_recipient(id.sequence) == 1));
     }
     for limit in [1, 2, 7, 4_096] {
-        let (mut query, mut ids) =
-            (HistoryQuery { cursor: None, to_height: Some(38), limit: Some(limit), lock: Vec::new() }, Vec::new());
+        let (mut query, mut ids) = (HistoryQuery { cursor: None, to_height: Some(38), limit: Some(limit) }, Vec::new());
         loop {
             let page = client.get_history(&derive_address(1), query.clone()).await.unwrap();
             assert!(page.events.len() <= limit);

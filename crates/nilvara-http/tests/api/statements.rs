@@ -141,7 +141,10 @@ async fn past_balances_count_only_the_rewards_that_the_supply_allowed() {
     for height in 1..=12 {
         expected_accounts.push(client.get_account(&miner).await.unwrap());
         // This fee makes room for two further rewards.
-        let body = TransactionBody { fee: 2 * vote_reward, ..create_unsigned_transfers(1)[0].body().clone() };
+        let body = TransactionBody {
+            fee: 2 * vote_reward,
+            ..create_unsigned_transfers(1)[0].as_plain().unwrap().body.clone()
+        };
         node.finalize_transactions(Transaction::new(body, Signature([0; 64])).ok().filter(|_| height == 6).as_slice());
     }
     assert_eq!(expected_accounts[11].balances["NIL"], 5 * vote_reward);

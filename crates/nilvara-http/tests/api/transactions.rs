@@ -17,7 +17,7 @@ async fn post_json(node: &TestNode, body: Value) -> (u16, Value) {
 }
 
 fn sign_for_other_network(transaction: &Transaction) -> Transaction {
-    transaction.body().clone().sign(&Hash::ZERO, &derive_account_key(0)).unwrap()
+    transaction.as_plain().unwrap().body.clone().sign(&Hash::ZERO, &derive_account_key(0)).unwrap()
 }
 
 #[tokio::test]
@@ -103,7 +103,8 @@ async fn rejections_have_reasons_and_a_conflict_needs_only_the_id() {
     let (node, client) = start_node();
     let overdraft = node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE + 1));
     let unseen_rival = node.sign_transfer(0, 0, create_transfer(2, 1));
-    let expired_body = TransactionBody { sequence: 1, expiry_height: 0, ..unseen_rival.body().clone() };
+    let expired_body =
+        TransactionBody { sequence: 1, expiry_height: 0, ..unseen_rival.as_plain().unwrap().body.clone() };
     let expired = Transaction::new(expired_body, unseen_rival.authorization().clone()).unwrap();
     let ids = [&overdraft, &unseen_rival, &expired].map(|transaction| *transaction.id());
     node.finalize_transactions(&[overdraft, expired]);

@@ -13,7 +13,7 @@ use crate::{get_json, start_node};
 /// a payment, an expiry and the loser of a conflict at height 2; and an unsent transaction without funds for its fee.
 fn finalize_outcomes(node: &TestNode, between_blocks: impl FnOnce()) -> Vec<Transaction> {
     let sign_transfer = |sender, sequence, amount| node.sign_transfer(sender, sequence, create_transfer(1, amount));
-    let expired_body = TransactionBody { expiry_height: 1, ..sign_transfer(0, 2, 5).body().clone() };
+    let expired_body = TransactionBody { expiry_height: 1, ..sign_transfer(0, 2, 5).as_plain().unwrap().body.clone() };
     let expired = expired_body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
     let transactions =
         vec![sign_transfer(0, 0, 5), sign_transfer(0, 1, 5), expired, sign_transfer(0, 1, 6), sign_transfer(9, 0, 5)];
@@ -47,7 +47,6 @@ async fn check_routes(node: &TestNode, transactions: &[Transaction], expected_co
             format!("{account}/balances?height={height}"),
             format!("{account}/history?to_height={height}"),
             format!("{account}/recent?before={}", node.create_cursor(height as u64, 1)),
-            format!("{account}/lanes/0?before_sequence={height}"),
             format!("blocks/{height}/transactions"),
             format!("transactions/{id}/proof"),
             format!("transactions/{id}/content"),
@@ -55,7 +54,7 @@ async fn check_routes(node: &TestNode, transactions: &[Transaction], expected_co
             format!("checkpoint?epoch={}", height - 1),
         ];
         if height == 2 {
-            paths.extend(["", "/history", "/recent", "/lanes/0/head"].map(|suffix| format!("{account}{suffix}")));
+            paths.extend(["", "/history", "/recent"].map(|suffix| format!("{account}{suffix}")));
             paths.push("epochs/0/proof".into());
             paths.extend(expected_code.map(|_| "blocks/2/raw".into()));
         }
@@ -144,7 +143,7 @@ async fn balances_and_history_give_their_height_their_age_and_the_withheld_reaso
     node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
     // A test block's timestamp is its height in seconds.
     let compute_age = || (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - EPOCH_LENGTH) as f64;
-    for suffix in ["", "/balances?height=1", "/history", "/recent", "/lanes/0?before_sequence=1"] {
+    for suffix in ["", "/balances?height=1", "/history", "/recent"] {
         let earliest_age = compute_age();
         let (_, body) = get_json(&node, &format!("/v1/accounts/{}{suffix}", derive_address(0))).await;
         assert_eq!(json!([body["final_height"], body["withheld_reason"]]), json!([4, "insufficient_signers"]));

@@ -12,7 +12,9 @@ use nilvara_config::NodeConfig;
 use nilvara_node::{ActionHook, EngineFactory};
 use nilvara_storage::{StorageError, read_available_bytes};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
 use tracing_appender::non_blocking::NonBlockingBuilder;
+use tracing_subscriber::{filter::Targets, prelude::*};
 
 /// Further lines are dropped while standard error is blocked, so that a full pipe cannot stop the node.
 const MAX_BUFFERED_LINES: usize = 16_384;
@@ -26,7 +28,7 @@ pub struct Arguments {
     pub config: PathBuf,
     /// One of error, warn, info, debug and trace.
     #[arg(long, env = "NILVARA_LOG_LEVEL", default_value = "info")]
-    log_level: tracing::Level,
+    log_level: Level,
 }
 
 pub fn run(
@@ -42,6 +44,13 @@ pub fn run(
         .with_max_level(arguments.log_level)
         .with_writer(writer.clone())
         .with_ansi(std::io::stderr().is_terminal())
+        .finish()
+        // The payment index's database logs each flush at the level `info`.
+        .with(
+            Targets::new()
+                .with_default(arguments.log_level)
+                .with_targets(["fjall", "lsm_tree"].map(|name| (name, Level::WARN))),
+        )
         .init();
     ignore_hangup()?;
     let config = edit_config(NodeConfig::read(&arguments.config)?);

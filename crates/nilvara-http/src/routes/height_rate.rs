@@ -1,45 +1,18 @@
-//! What a client reads before it signs: the head of a lane, and the rate of heights.
+//! The rate of heights, from which a client computes the expiry of a plain transaction.
 
 use axum::{Json, extract::State};
-use nilvara_api::{Encoded, ErrorResponse, HeightRate, LaneHead, MAX_HEAD_LENGTH};
-use nilvara_ledger::AccountState;
-use nilvara_types::{LaneKey, PublicKey};
+use nilvara_api::{ErrorResponse, HeightRate};
 
 use super::SharedContext;
 use crate::{
-    balances::read_reported_state,
     context::{Context, Pool},
     error::Result,
-    extract::Path,
 };
 
 const SPAN_COUNT: u64 = 9;
 const MAX_SPAN_LENGTH: u64 = 64;
 /// A height takes several message delays beyond its votes, so `block_interval_ms` alone can be far too short.
 const MIN_UNMEASURED_INTERVAL_MS: u64 = 1_000;
-
-/// The next sequence number of a lane, and the pending transactions from there on.
-#[utoipa::path(
-    get,
-    path = "/v1/accounts/{address}/lanes/{lane}/head",
-    params(("address" = String, Path), ("lane" = u16, Path)),
-    responses((status = OK, body = LaneHead), (status = "default", body = ErrorResponse))
-)]
-pub async fn get_lane_head(
-    State(context): SharedContext,
-    Path(address): Path<PublicKey>,
-    Path(lane): Path<u16, 1>,
-) -> Result<Json<LaneHead>> {
-    context.check_current()?;
-    let (ledger, lane_key) = (context.backend.ledger(), LaneKey::new(&address, lane));
-    let select_lane = |AccountState { final_height, next_sequences, .. }| {
-        Ok((final_height, next_sequences.iter().find(|entry| entry.0 == lane).map_or(0, |entry| entry.1)))
-    };
-    let (final_height, next_sequence) = read_reported_state(&context, &address, select_lane).await?;
-    let slots = (next_sequence..).map(|sequence| ledger.list_slot_candidates(lane_key, sequence));
-    let candidates = slots.take_while(|candidates| !candidates.is_empty()).flatten().take(MAX_HEAD_LENGTH);
-    Ok(Json(LaneHead { final_height, next_sequence, pending_transactions: candidates.map(Encoded).collect() }))
-}
 
 /// The tip height and the measured time per height, from which a client computes an expiry height.
 #[utoipa::path(get, path = "/v1/height-rate", responses(
