@@ -65,6 +65,8 @@ pub struct Coverage {
     pub height: u64,
     pub hash: Hash,
     pub timestamp_ms: u64,
+    /// The number of indexed blocks that have transactions.
+    pub commit_count: u64,
     /// The heights whose blocks are indexed, as maximal ascending ranges.
     pub ranges: Vec<Range<u64>>,
 }

@@ -16,6 +16,7 @@ enum Tag {
     LegacyPayment = 5,
     Payment = 6,
     Reference = 7,
+    Commit = 8,
 }
 
 pub const COVERAGE_KEY: [u8; 1] = [Tag::Coverage as u8];
@@ -25,6 +26,12 @@ fn build_key(tag: Tag, parts: &[&[u8]]) -> Vec<u8> {
     key.push(tag as u8);
     parts.iter().for_each(|part| key.extend_from_slice(part));
     key
+}
+
+pub const COMMIT_PREFIX: [u8; 1] = [Tag::Commit as u8];
+
+pub fn build_commit_key(slot: u64) -> Vec<u8> {
+    build_key(Tag::Commit, &[&slot.to_be_bytes()])
 }
 
 pub fn build_block_key(height: u64) -> Vec<u8> {

@@ -15,6 +15,7 @@ pub use database::IndexDatabase;
 pub use entries::{AccountCounts, LaneEntry, Location, OutcomeEntry, TransferEntry};
 pub use handle::{IndexOptions, IndexState, PaymentIndex};
 pub use keys::{ReferenceKey, has_reference_key, select_retired_lane};
+use rustix::io::Errno;
 pub use view::IndexView;
 
 pub type Result<T> = std::result::Result<T, IndexError>;
@@ -30,12 +31,13 @@ pub enum IndexError {
 }
 
 impl IndexError {
-    /// Returns whether only a rebuild resolves the error. Other errors, such as a full disk, leave the stored data valid.
+    /// Returns false if the cause is a lack of resources or permissions, which leaves the stored data valid.
     fn is_damage(&self) -> bool {
-        use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         match self {
             Self::Database(fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))) => {
-                matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+                let errors =
+                    [Errno::NOSPC, Errno::DQUOT, Errno::NOMEM, Errno::MFILE, Errno::NFILE, Errno::ACCESS, Errno::ROFS];
+                Errno::from_io_error(error).is_none_or(|number| !errors.contains(&number))
             }
             Self::Database(fjall::Error::Poisoned | fjall::Error::Locked) | Self::Directory(_) => false,
             Self::Database(_) | Self::Inconsistent(_) => true,

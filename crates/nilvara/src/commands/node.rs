@@ -45,11 +45,11 @@ pub fn run(
         .with_writer(writer.clone())
         .with_ansi(std::io::stderr().is_terminal())
         .finish()
-        // The payment index's database logs each flush at the level `info`.
+        // The payment index's database logs each flush, and warns about cache sizes that do not affect it.
         .with(
             Targets::new()
                 .with_default(arguments.log_level)
-                .with_targets(["fjall", "lsm_tree"].map(|name| (name, Level::WARN))),
+                .with_targets(["fjall", "lsm_tree"].map(|name| (name, Level::ERROR))),
         )
         .init();
     ignore_hangup()?;

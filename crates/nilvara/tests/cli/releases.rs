@@ -94,8 +94,8 @@ pub async fn extract_originals(name: &str) -> tempfile::TempDir {
     let directory = extract_backups(name).await;
     for index in 0..4 {
         let config_file = directory.path().join(format!("devnet/nodes/{index}/node.toml"));
-        let (mut store, _) = open_store(&config_file, StoreOptions::default());
-        store.append_signing_state(&[]).and_then(|()| store.commit()).unwrap();
+        let (mut store, recovered) = open_store(&config_file, StoreOptions::default());
+        store.append_signing_state(&recovered.signing_state.unwrap_or_default()).and_then(|()| store.commit()).unwrap();
     }
     directory
 }
@@ -337,6 +337,6 @@ async fn check_payment_index(directory: &Path) {
 
 #[tokio::test]
 async fn the_first_start_indexes_the_payments_of_every_release() {
-    let directory = extract_backups("9d47542-payments").await;
+    let directory = extract_originals("9d47542-payments").await;
     tokio::time::timeout(TEST_TIMEOUT, check_payment_index(directory.path())).await.unwrap();
 }
