@@ -82,7 +82,7 @@ def test_batch_shows_each_outcome_the_attempt_that_settled_and_a_cancellation(pa
 
     wallet.cancel_payment("withdrawn")
     result = submit_query(page, wallet.get_payment("withdrawn").id)
-    expect(result.locator(".badge")).to_have_text(["cancelled", "cancelled"])
+    expect(result.locator(".badge")).to_have_text("cancelled")
     expect(submit_query(page, wallet.address).locator("tr").nth(1)).to_contain_text(re.compile("cancelled.*Cancellation"))
 
 

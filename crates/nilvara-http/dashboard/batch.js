@@ -48,8 +48,10 @@ export async function describeBatchPayments(answer, content, listTransferFields)
     const status = outcome?.status ?? (answer.position ? "skipped" : "pending");
     const reason = outcome?.reason && outcome.reason !== status ? ` (${outcome.reason})` : "";
     const isTerminal = ["final", "cancelled"].includes(status);
+    // The summary already has the badge of a single payment.
+    const label = content.payments.length > 1 ? createStatusBadge(status) : status;
     return createFields([
-      [ACTION_NAMES[action], createElement("span", "", createStatusBadge(status), reason)],
+      [ACTION_NAMES[action], createElement("span", "", label, reason)],
       ["Payment id", createCode(payment_id)],
       ...(isTerminal ? [] : listOtherAttemptFields(answer.id, lookup?.results[index])),
       ...content.transfers.filter((transfer) => transfer.operation_index === index).flatMap(listTransferFields),

@@ -62,7 +62,7 @@ async fn a_time_maps_to_the_last_block_before_it() {
     for timestamp_ms in (0..14_000_u64).step_by(500) {
         let view = client.find_height(timestamp_ms).await.unwrap();
         let expected_height = 12.min(timestamp_ms.saturating_sub(1) / 1_000);
-        assert_eq!((view.height, view.is_closed), (expected_height, expected_height < 10), "{timestamp_ms}");
+        assert_eq!((view.height, view.is_closed), (expected_height, timestamp_ms <= 12_000), "{timestamp_ms}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::{fs, path::Path, time::Duration};
 
 use nilvara_api::{PaymentLookupRequest, PaymentState, Reason, ReferenceLookupRequest, ReferenceQuery, WaitQuery};
 use nilvara_client::NodeClient;
-use nilvara_config::{NodeConfig, read_key_file};
+use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_storage::StoreOptions;
 use nilvara_testbed::Manifest;
 use nilvara_types::{Action, PaymentId, Transfer};
