@@ -20,7 +20,12 @@ A spreadsheet rewrites a cell only if the whole cell parses as a value. A value 
 currency symbol, and the words of dates and times. So one other word proves that the cell stays text. Short integers are values, but
 are saved as they were read, up to 11 digits. The rule has a second line of defence: what a spreadsheet writes for a value
 (`1-Dec`, `1.23457E+19`, `USD 5.00`) is refused too, so a misjudged cell mostly causes a refusal of its copy and no second payment.
-Keys follow the same rule. It follows the spreadsheets' documented behaviour; no spreadsheet program was run.
+Keys follow the same rule.
+
+The rule was checked against LibreOffice 7.4: 78,131 accepted cells (every word of up to three letters, in several shapes) were loaded with
+special number detection in 24 locales, and saved again. That found five-digit years (`Jan 12345`), Swedish day periods (`5 em`) and three
+booleans, which are now refused. It also rewrites a number beside the locale's currency symbol (`kr 5`, `R-1`, `CHF 5`; seven symbols). Those stay
+accepted, because that shape is also the one of `INV 5` and `k-1`, and every form that LibreOffice saved for them is refused. Excel was not run.
 
 Month names come from all locales that ICU4X compiles in, by prefix from three letters. That is 455 of the 17,576 three-letter words,
 among them `OUT`, `SET` and `SUB`. Two wrong guesses: CLDR lacks `Mrz`, which German Windows writes, and it has `pay`, November in
@@ -62,4 +67,13 @@ only `YYYY-MM-DD`, because `05/01/2027` has two readings.
 
 ## Speed
 
-MEASUREMENTS
+`scripts/time_pay.py`: 200,000 new keyed rows to 100 recipients, real processes of a release build, 4 nodes and `pay` on one machine with 32 cores,
+which other builds kept at a load average of 40 to 60.
+
+| Version | First run | Repetition |
+|---|---|---|
+| As first written (3 recipients) | 16.1, 17.8, 14.3 s | 6.1, 5.0, 3.9 s |
+| The wait starts before parsing, and absent columns are looked up once | 13.2, 10.8, 14.0 s | 4.4, 4.1, 3.5 s |
+
+The two changes were not timed apart, and the load varied. The profile of `pay` is flat: about 7 s of CPU, of which parsing takes 1.7 s. The rows
+settle in five blocks. A repetition needs only the look-up by id.

@@ -1,8 +1,10 @@
-//! The names of months and weekdays in every locale of CLDR.
+//! The names of months, weekdays and day periods in every locale of CLDR.
 
 use std::{collections::BTreeSet, ops::Bound, sync::LazyLock};
 
-use icu_datetime::provider::names::{DatetimeNamesMonthGregorianV1, DatetimeNamesWeekdayV1, MonthNames};
+use icu_datetime::provider::names::{
+    DatetimeNamesDayperiodV1, DatetimeNamesMonthGregorianV1, DatetimeNamesWeekdayV1, MonthNames,
+};
 use icu_datetime_data::*;
 use icu_provider::{DataMarker, DataPayload, DataRequest, IterableDataProvider};
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
@@ -22,6 +24,7 @@ const _: () = {
         pub use icu_datetime as datetime;
     }
     make_provider!(CldrProvider);
+    impl_datetime_names_dayperiod_v1!(CldrProvider, ITER);
     impl_datetime_names_month_gregorian_v1!(CldrProvider, ITER);
     impl_datetime_names_weekday_v1!(CldrProvider, ITER);
 };
@@ -39,6 +42,17 @@ static WEEKDAY_WORDS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
     collect_words(load_all_locales::<DatetimeNamesWeekdayV1>().iter().flat_map(|payload| payload.get().names.iter()))
 });
 
+static DAY_PERIOD_WORDS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+    // The first two names are those of AM and PM.
+    let payloads = load_all_locales::<DatetimeNamesDayperiodV1>();
+    collect_words(payloads.iter().flat_map(|payload| payload.get().names.iter().take(2)))
+});
+
+/// `word` is in lower case, without accents.
+pub(crate) fn is_day_period_name(word: &str) -> bool {
+    DAY_PERIOD_WORDS.contains(word)
+}
+
 /// `word` is in lower case, without accents.
 pub(crate) fn is_month_name(word: &str) -> bool {
     let following_words = MONTH_WORDS.range::<str, _>((Bound::Included(word), Bound::Unbounded));
@@ -52,7 +66,7 @@ pub(crate) fn is_weekday_name(word: &str) -> bool {
     WEEKDAY_WORDS.contains(word)
 }
 
-/// Yields the runs of letters in `text`, in lower case and without accents.
+/// Returns the runs of letters in `text`, in lower case and without accents.
 pub(crate) fn list_words(text: &str) -> Vec<String> {
     let text = if text.is_ascii() {
         text.to_ascii_lowercase()

@@ -5,12 +5,14 @@
 
 use std::borrow::Cow;
 
-use crate::calendar_names::{is_month_name, is_weekday_name, list_words};
+use crate::calendar_names::{is_day_period_name, is_month_name, is_weekday_name, list_words};
 
 /// Excel's default format saves a longer integer in scientific notation.
 const MAX_INTEGER_LENGTH: usize = 11;
 /// The longest connecting word of a date or a time, such as `de`, `PM` and the `T` of ISO 8601.
 const MAX_CONNECTOR_LENGTH: usize = 2;
+/// LibreOffice reads years up to 32767.
+const MAX_YEAR_LENGTH: usize = 5;
 const MAX_CURRENCY_SYMBOL_LENGTH: usize = 3;
 /// No value has as many hyphens as a UUID.
 const UUID_HYPHEN_COUNT: usize = 4;
@@ -18,7 +20,7 @@ const UUID_HYPHEN_COUNT: usize = 4;
 const ROMAN_MONTHS: [&str; 12] = ["i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix", "x", "xi", "xii"];
 /// The ASCII literals of spreadsheets, which CLDR does not list.
 const BOOLEANS: &str = "true false wahr falsch vrai faux verdadero verdadeiro vero falso waar onwaar sant sann sand falsk \
-                        falskt usann tosi prawda pravda nepravda igaz hamis";
+                        falskt usann tosi prawda pravda nepravda igaz hamis cert fals benar salah";
 
 /// Returns the cause for which a spreadsheet may save `cell` differently.
 pub(crate) fn check_stability(cell: &str) -> Result<(), &'static str> {
@@ -79,13 +81,20 @@ fn may_be_date(text: &str, words: &[String], numbers: &[&str]) -> bool {
     let is_month = |word: &String| is_month_name(word) || ROMAN_MONTHS.contains(&word.as_str());
     let is_name = |word: &String| is_month(word) || (word.len() > MAX_CONNECTOR_LENGTH && is_weekday_name(word));
     let starts_with_number = text.starts_with(numbers[0]);
+    if starts_with_number
+        && numbers.len() == 1
+        && numbers[0].len() <= 2
+        && words.iter().all(|word| is_day_period_name(word))
+    {
+        return true;
+    }
     let has_only_date_words = (starts_with_number || is_name(&words[0]))
-        && words.iter().all(|word| word.len() <= MAX_CONNECTOR_LENGTH || is_name(word));
-    let has_date_numbers = numbers.len() <= 3 && numbers.iter().all(|number| number.len() <= 4);
-    let is_hour = starts_with_number && matches!(words, [word] if ["a", "p", "am", "pm"].contains(&word.as_str()));
+        && words.iter().all(|word| word.len() <= MAX_CONNECTOR_LENGTH || is_name(word) || is_day_period_name(word));
+    let has_date_numbers =
+        numbers.len() <= 3 && numbers.iter().all(|number| number.trim_start_matches('0').len() <= MAX_YEAR_LENGTH);
     let has_time = text.as_bytes().windows(2).any(|pair| pair[0].is_ascii_digit() && pair[1] == b':');
     // A weekday precedes a whole date.
-    let has_date_part = is_hour || words.iter().any(is_month) || (!starts_with_number && numbers.len() == 3);
+    let has_date_part = words.iter().any(is_month) || (!starts_with_number && numbers.len() == 3);
     has_only_date_words && (has_time || (has_date_numbers && has_date_part))
 }
 
@@ -130,7 +139,7 @@ mod tests {
             "Miete Okt 27",
             "Smith, J.",
             "INV-2027-01-05T10:30",
-            "OUT-01234",
+            "OUT-123456",
             "12345678-1234-4e34-8234-123456789012",
             "12345678-1234-4234-8234-123456789012",
             "12ab34cd",
@@ -156,13 +165,19 @@ mod tests {
             ("date", "May-27|1-Dec|Oktober 2027|Okt 27|Mrz 27|janv.-27|enero de 2027|01. Okt|Agustus 2027|Ags-27|X.27"),
             (
                 "date",
-                "OUT-1|Sept 5|fevr 27|rijen 2027|Jan 5 2027 10:30 AM|2027-01-05T10:30:00.123456Z|9pm|Mon 1/5/2027",
+                "OUT-1|Sept 5|fevr 27|rijen 2027|Jan 5 2027 10:30 AM|2027-01-05T10:30:00.123456Z|9pm|5 em|5 p.m.|May 01234|Mon 1/5/2027",
             ),
         ] {
             for cell in cells.split('|') {
                 assert!(check_stability(cell).is_err_and(|error| error.contains(cause)), "{cell}");
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn amount_with_a_local_currency_symbol_and_no_decimals_is_unstable() {
+        assert!(["Rp 5", "R-1", "CHF 5"].iter().all(|cell| check_stability(cell).is_err()), "known issue");
     }
 
     #[test]
