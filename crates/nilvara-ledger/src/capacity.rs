@@ -13,7 +13,7 @@ const STEP_COUNT: u64 = 48;
 const BASE_PRICE_STEP_COUNT: u64 = 32;
 const ACCOUNTS_PER_RETENTION: u64 = 4;
 /// The policies and the [`RETIRED_LANES`] and guards of this many accounts, in creation order, count toward no limit.
-pub const FOUNDING_ACCOUNT_COUNT: AccountIndex = 512;
+const FOUNDING_ACCOUNT_COUNT: AccountIndex = 512;
 /// Holds the account capacity of a network that reached block version 3 with too large a state for that of its genesis.
 pub const CAPACITY_KEY: CellKey = CellKey { account: 0, field: Field::CAPACITY };
 

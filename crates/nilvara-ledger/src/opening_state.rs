@@ -1,43 +1,31 @@
-//! The state at height 0, and the opening balances with which a successor network continues a final state.
+//! The state at height 0.
 //!
-//! Issued balances and signing policies do not fit an [`OpeningBalance`]. Their encoding follows the other balances, as
-//! the amounts of entries whose asset is [`ISSUED_ASSET_TAG`], so `opening_balances_hash` covers it.
+//! The genesis of a successor network, which earlier releases created, also has issued balances and signing policies. Their
+//! encoding follows the other balances, as the amounts of entries whose asset is [`ISSUED_ASSET_TAG`].
 
-use std::collections::BTreeSet;
-
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use nilvara_types::{
-    Amount, Genesis, ISSUED_ASSET_TAG, IssuedCurrency, NATIVE_ASSET, OpeningBalance, PublicKey, SigningPolicy,
-    compute_opening_balances_hash, encode,
+    Amount, Genesis, ISSUED_ASSET_TAG, IssuedCurrency, OpeningBalance, PublicKey, SigningPolicy,
+    compute_opening_balances_hash,
 };
 
 use crate::{
     GenesisError,
-    capacity::FOUNDING_ACCOUNT_COUNT,
     payment_state::PaymentState,
-    policy::{Policies, encode_policy},
+    policy::encode_policy,
     state::InitialState,
     tables::{AccountIndex, CellKey, Field, Tables},
 };
 
 const EXTENSION_VERSION: u8 = 1;
 
-#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshDeserialize)]
 struct Extension {
     issued_balances: Vec<(PublicKey, IssuedCurrency, Amount)>,
     policies: Vec<(PublicKey, SigningPolicy)>,
 }
 
 impl Extension {
-    fn to_entries(&self) -> Vec<OpeningBalance> {
-        let mut bytes = encode(&(EXTENSION_VERSION, self));
-        bytes.resize(bytes.len().next_multiple_of(size_of::<Amount>()), 0);
-        let amounts = bytes.as_chunks().0.iter().copied().map(Amount::from_le_bytes);
-        amounts
-            .map(|amount| OpeningBalance { account: PublicKey::default(), asset: ISSUED_ASSET_TAG, amount })
-            .collect()
-    }
-
     fn from_entries(entries: &[OpeningBalance]) -> Option<Self> {
         let bytes: Vec<_> = entries.iter().flat_map(|entry| entry.amount.to_le_bytes()).collect();
         match bytes.split_first() {
@@ -98,40 +86,4 @@ impl InitialState {
         tables.final_counts = tables.count_rows();
         Ok(Self { tables, payments: PaymentState::default(), native_supply: supplies.first().copied().unwrap_or(0) })
     }
-}
-
-/// Returns the positive final balances, and then any extension. The accounts keep their order, and a founding account
-/// without a balance has an entry of 0, so that the same accounts have guaranteed capacity.
-pub fn list_opening_balances(tables: &Tables) -> Vec<OpeningBalance> {
-    let (mut balances, mut extension) = (Vec::new(), Extension::default());
-    let mut empty_accounts = BTreeSet::from_iter((0..FOUNDING_ACCOUNT_COUNT).take(tables.final_counts.accounts));
-    for cell in tables.cells.iter_from(0).filter(|cell| cell.final_value > 0) {
-        let (account, amount) = (tables.accounts[cell.get_key().account].key, cell.final_value);
-        match cell.get_key().field {
-            Field::Balance(asset) => {
-                empty_accounts.remove(&cell.get_key().account);
-                balances.push((cell.get_key().account, asset, amount));
-            }
-            Field::IssuedBalance(index) => {
-                let currency = tables.currencies.get_currency(index);
-                extension
-                    .issued_balances
-                    .extend((account != *currency.issuer()).then_some((account, currency, amount)));
-            }
-            Field::POLICY => {
-                extension
-                    .policies
-                    .extend(Policies { tables, tip: None }.find_policy(&account).map(|policy| (account, policy)));
-            }
-            Field::Sequence(_) | Field::Attribute(_) => {}
-        }
-    }
-    balances.extend(empty_accounts.into_iter().map(|index| (index, NATIVE_ASSET, 0)));
-    balances.sort_unstable();
-    let to_balance = |(index, asset, amount)| OpeningBalance { account: tables.accounts[index].key, asset, amount };
-    let mut balances = Vec::from_iter(balances.into_iter().map(to_balance));
-    if extension != Extension::default() {
-        balances.extend(extension.to_entries());
-    }
-    balances
 }

@@ -7,9 +7,8 @@ use std::{
 
 use foldhash::HashSet;
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET,
-    OpeningBalance, Operation, OutcomeChain, POLICY_LANE, Payment, PaymentId, PublicKey, RETIRED_LANES, SigningPolicy,
-    Transaction, TransactionId,
+    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET, Operation,
+    OutcomeChain, POLICY_LANE, Payment, PaymentId, PublicKey, RETIRED_LANES, SigningPolicy, Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
@@ -20,7 +19,6 @@ use crate::{
     cell::TipDifferences,
     execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
-    opening_state::list_opening_balances,
     policy::Policies,
     prefetch::{BATCH_OPERATION_COUNT, prefetch_execution, split_batches},
     pricing::{PriceSchedule, StatePrices},
@@ -152,12 +150,6 @@ impl LedgerReader {
     /// Returns the final values of the cells with `indexes`.
     pub fn list_cell_values(&self, indexes: Range<usize>) -> Vec<u64> {
         self.tables.read().cells.iter_from(indexes.start).take(indexes.len()).map(|cell| cell.final_value).collect()
-    }
-
-    /// Returns the opening balances of a network that continues the final state, with its issued currencies and signing
-    /// policies. Blocks the ledger while it copies them.
-    pub fn list_balances(&self) -> Vec<OpeningBalance> {
-        list_opening_balances(&self.tables.read())
     }
 
     /// Returns the supply of `currency`, and the holders with `indexes` in the order of their first credit.

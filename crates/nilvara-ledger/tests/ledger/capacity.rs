@@ -252,11 +252,3 @@ fn no_lane_is_refused_permanently_before_the_first_block_of_version_3() {
     }
     assert_eq!(settle_operations(&mut chain, 0, 4_000, &[Operation::Noop]), None);
 }
-
-#[test]
-fn a_successor_keeps_the_order_that_selects_the_founding_accounts() {
-    let chain = Setup::new(&[(3, NATIVE_ASSET, 9), (0, USD, 0), (2, USD, 7), (1, NATIVE_ASSET, 5)]).create_chain();
-    let balances = chain.create_successor().ledger.reader().list_balances();
-    let entries = Vec::from_iter(balances.iter().map(|balance| (balance.account, balance.amount)));
-    assert_eq!(entries, [(3, 9), (0, 0), (2, 7), (1, 5)].map(|(account, amount)| (derive_key(account), amount)));
-}

@@ -276,9 +276,22 @@ impl Chain {
         self.ledger = Ledger::from_snapshot(setup.genesis.clone().into(), self.copy_snapshot(), setup.limits).unwrap();
     }
 
-    /// Returns a new network whose opening balances continue the final state.
+    /// Returns a network that continues the final state of accounts 0 to 15, with a genesis as release 9d47542 wrote it.
     pub fn create_successor(&self) -> Chain {
-        let mut setup = Setup { balances: self.ledger.reader().list_balances(), ..Setup::new(&[]) };
+        let (mut setup, mut issued_balances, mut policies) = (Setup::new(&[]), Vec::new(), Vec::new());
+        for (account, state) in (0..16).map(|index| (derive_key(index), self.get_account(index))) {
+            setup.balances.extend(state.balances.iter().map(|&(asset, amount)| OpeningBalance {
+                account,
+                asset,
+                amount,
+            }));
+            issued_balances.extend(state.issued_balances.iter().map(|&(currency, amount)| (account, currency, amount)));
+            policies.extend(state.policy.map(|policy| (account, policy)));
+        }
+        let mut bytes = encode(&(1_u8, issued_balances, policies));
+        bytes.resize(bytes.len().next_multiple_of(8), 0);
+        let (account, amounts) = (PublicKey::default(), bytes.as_chunks().0.iter().copied().map(Amount::from_le_bytes));
+        setup.balances.extend(amounts.map(|amount| OpeningBalance { account, asset: ISSUED_ASSET_TAG, amount }));
         setup.genesis.opening_balances_hash = compute_opening_balances_hash(&setup.balances);
         setup.create_chain()
     }
