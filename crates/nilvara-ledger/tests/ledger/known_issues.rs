@@ -37,3 +37,17 @@ fn one_balance_cannot_use_up_the_capacity_through_the_accounts_that_it_creates()
     let payment = create_transaction(0, 0, 0, &[create_transfer(1_000, NATIVE_ASSET, 1)]);
     assert_eq!(chain.settle_all(&[payment]), [], "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_account_cannot_use_up_the_retention_records() {
+    let mut setup = Setup::with_two_accounts();
+    setup.genesis.account_capacity = NonZeroU32::new(96);
+    let mut chain = setup.create_chain();
+    let create_retention = |account, id| {
+        let retention = Retention { account: derive_key(account), id: PaymentId([id; 16]), duration_seconds: 60 };
+        create_payment(id.into(), Action::Retain(retention))
+    };
+    chain.settle_all(&[create_batch(0, 0, &Vec::from_iter((0..96).map(|id| create_retention(0, id))))]);
+    assert_eq!(chain.settle_all(&[create_batch(1, 1, &[create_retention(1, 0)])]), [], "known issue");
+}
