@@ -8,7 +8,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amount, Approvals, Authorization, Batch, Domain, GUARD_BUCKET_COUNT, Hash, InvalidKey, MAX_LOCKS_PER_TRANSFER,
+    Amount, Authorization, Batch, Domain, GUARD_BUCKET_COUNT, Hash, InvalidKey, MAX_LOCKS_PER_TRANSFER,
     MAX_POLICY_KEYS, MAX_REFERENCE_BYTES, MAX_RETENTION_SECONDS, NetworkId, Operation, Payment, PaymentId,
     PlainTransaction, PublicKey, SignatureClaim, SignedBatch, TransactionBody, TransactionId, decoding::convert_error,
     plain_transaction::VERSION_WITH_APPROVALS, verify_batch,
@@ -137,21 +137,6 @@ impl Transaction {
 
     pub fn as_batch(&self) -> Option<&Batch> {
         if let Content::Batch(signed) = self.content() { Some(&signed.batch) } else { None }
-    }
-
-    /// Panics for a batch.
-    pub fn body(&self) -> &TransactionBody {
-        &self.as_plain().expect("the transaction is plain").body
-    }
-
-    /// Panics for a batch.
-    pub fn authorization(&self) -> &Authorization {
-        &self.as_plain().expect("the transaction is plain").authorization
-    }
-
-    /// Panics for a batch.
-    pub fn approvals(&self) -> Option<&Approvals> {
-        self.as_plain().expect("the transaction is plain").approvals()
     }
 
     pub fn sender(&self) -> &PublicKey {

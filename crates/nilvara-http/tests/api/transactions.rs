@@ -105,7 +105,7 @@ async fn rejections_have_reasons_and_a_conflict_needs_only_the_id() {
     let unseen_rival = node.sign_transfer(0, 0, create_transfer(2, 1));
     let expired_body =
         TransactionBody { sequence: 1, expiry_height: 0, ..unseen_rival.as_plain().unwrap().body.clone() };
-    let expired = Transaction::new(expired_body, unseen_rival.authorization().clone()).unwrap();
+    let expired = Transaction::new(expired_body, unseen_rival.as_plain().unwrap().authorization.clone()).unwrap();
     let ids = [&overdraft, &unseen_rival, &expired].map(|transaction| *transaction.id());
     node.finalize_transactions(&[overdraft, expired]);
     let results = client.get_transactions(&ids, LONG_WAIT).await.unwrap();

@@ -245,7 +245,8 @@ fn retained_no_ops_count_by_their_memory() {
     let transaction = create_transaction(0, 0, 1);
     let body =
         TransactionBody { operations: vec![Operation::Noop; 256], ..transaction.as_plain().unwrap().body.clone() };
-    let payload = Arc::new(vec![Transaction::new(body, transaction.authorization().clone()).unwrap()]);
+    let payload =
+        Arc::new(vec![Transaction::new(body, transaction.as_plain().unwrap().authorization.clone()).unwrap()]);
     assert_four_final_payloads_are_retained(payload, 256 * PAYLOAD_BYTES_PER_OPERATION);
 }
 

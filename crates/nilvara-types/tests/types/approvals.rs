@@ -61,14 +61,20 @@ fn version_3_round_trips_and_every_bit_is_signed() {
 fn relay_can_neither_replace_the_maker_approvals_nor_convert_a_plain_signature() {
     let [original, other] = [[2, 3], [4, 5]].map(create_exchange);
     assert_eq!(original.id(), other.id());
-    let approvals =
-        Approvals { sender: original.approvals().unwrap().sender.clone(), ..other.approvals().unwrap().clone() };
-    assert!(!is_valid(Transaction::new(original.body().clone(), approvals).unwrap()));
+    let approvals = Approvals {
+        sender: original.as_plain().unwrap().approvals().unwrap().sender.clone(),
+        ..other.as_plain().unwrap().approvals().unwrap().clone()
+    };
+    assert!(!is_valid(Transaction::new(original.as_plain().unwrap().body.clone(), approvals).unwrap()));
 
     let plain = create_body(Operation::Noop).sign(&NETWORK_ID, &create_key(0)).unwrap();
-    let &Authorization::AddressKey(signature) = plain.authorization() else { panic!("expected version 1") };
-    let sender = ApprovalList(vec![Approval { key: plain.body().sender, signature }]);
-    assert!(!is_valid(Transaction::new(plain.body().clone(), Approvals { sender, ..Approvals::default() }).unwrap()));
+    let Authorization::AddressKey(signature) = plain.as_plain().unwrap().authorization else {
+        panic!("expected version 1")
+    };
+    let sender = ApprovalList(vec![Approval { key: plain.as_plain().unwrap().body.sender, signature }]);
+    assert!(!is_valid(
+        Transaction::new(plain.as_plain().unwrap().body.clone(), Approvals { sender, ..Approvals::default() }).unwrap()
+    ));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod amounts;
 mod approvals;
+mod batches;
 mod blocks;
 mod finality_proofs;
 mod merkle;

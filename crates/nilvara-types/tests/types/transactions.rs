@@ -78,7 +78,7 @@ fn encodings_and_hashes_are_pinned() {
         let (bytes, id) = (encode(&transaction), format!("e6e7310f9e68385cbe65e8e1bf370e630400000000000000{digest}"));
         assert_eq!((bytes.len(), transaction.encoded_length()), (length, length));
         assert_eq!(Hash::compute_raw(Domain::TransactionBody, &bytes[..length - 64]).to_string(), digest);
-        assert_eq!(bytes[length - 64..], encode(transaction.authorization()));
+        assert_eq!(bytes[length - 64..], encode(&transaction.as_plain().unwrap().authorization));
         assert_eq!(id.parse(), Ok(*transaction.id()));
         assert_eq!(transaction.id().to_string(), id);
         assert_eq!(transaction.witness_hash().to_string(), witness_hash);
