@@ -83,7 +83,9 @@ def test_batch_shows_each_outcome_the_attempt_that_settled_and_a_cancellation(pa
     wallet.cancel_payment("withdrawn")
     result = submit_query(page, wallet.get_payment("withdrawn").id)
     expect(result.locator(".badge")).to_have_text("cancelled")
-    expect(submit_query(page, wallet.address).locator("tr").nth(1)).to_contain_text(re.compile("cancelled.*Cancellation"))
+    expect(submit_query(page, wallet.address).locator("tr").nth(1)).to_contain_text(
+        re.compile("cancelled.*Cancellation")
+    )
 
 
 def test_account_lists_its_payments_by_page_and_by_reference(page: Page, devnet: Devnet) -> None:

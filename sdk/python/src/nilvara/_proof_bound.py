@@ -8,6 +8,7 @@ from statistics import median_low
 from typing import NamedTuple
 
 from ._proofs import BlockHeader, Checkpoint, FinalityProof
+from ._recovery import VACANT_KEY
 from ._window_work import WindowWork
 from .genesis import Genesis
 
@@ -21,7 +22,6 @@ TIMESTAMP_RADIUS = 2
 MAX_WORK_ERROR = 1.1
 MAX_SECURITY_BITS = 100
 REFERENCE_DECAY_WINDOWS = 64
-VACANT_KEY = b"\2" + bytes(31)
 
 # For each epoch of at most one signer window, oldest first: its boundary's vote work, the window median that sets the
 # reference there, and that median's age in epochs.
@@ -60,10 +60,11 @@ def _append_work(genesis: Genesis, history: WorkHistory, vote_work: int) -> Work
 
 
 def compute_reported_risk(genesis: Genesis, checkpoint: Checkpoint) -> float:
-    """Returns the table's `signer_risk`, or 1 if a key has a third of the weight although no founder had."""
-    has_dominant_key = (
-        _compute_largest_share(checkpoint.table.signers) >= 1 / 3 > _compute_largest_share(genesis.founders)
-    )
+    """Returns the table's `signer_risk`, or 1 if a key has a third of the weight and is not exempt."""
+    key_share, bounds = _compute_largest_share(checkpoint.table.signers), checkpoint.table.bounds
+    # The margin covers the rounding of `attacker_share`.
+    is_exempt = bounds is not None and bounds.attacker_share / BOUNDS_SCALE + 1e-5 < key_share
+    has_dominant_key = key_share >= 1 / 3 > _compute_largest_share(genesis.founders) and not is_exempt
     return 1.0 if has_dominant_key else checkpoint.table.signer_risk
 
 
