@@ -16,36 +16,48 @@ clients and nodes that had to infer the link between two networks.
 | Epochs of variable length | Every reader of heights needs an index of epochs |
 | **A new table within the epoch, and a proof that carries the epoch's recovery certificates** | Chosen. Heights, epochs and stored bytes keep their meaning. Only the step from a checkpoint to a certificate changes |
 
-## The rule
-
-A *term* is an epoch together with the number of recoveries so far. Signing state and restart reports are ordered by
-(recoveries, epoch, height).
-
-1. `begin` durably stops the key. It gossips a *report* with a random nonce, and answers no restart request as trusted. `abort`
-   erases the nonce. A disk that fails its identity check draws a new nonce.
-2. A *proposal* names the recovery's number, a base, the reporters with their nonces, the attacker's share `f` from the chain, and whether it
-   lowers the assumptions. Reports carry no blocks: the ordinary repair and sync already spread certificates and blocks.
-3. A key approves only a proposal with its current nonce, whose base is a prepared block of its term at or above its highest commit, cut at the
-   epoch's boundary. The base extends its committed block and is fsynced with the approval.
-4. An approval is *binding* if the disk is trusted and the key has no other open approval. After it, `abort` is refused. It lapses once
-   the node has a final block above the base.
-5. A *recovery certificate* has approvals of over a third of the table, and of over two thirds of the reporters' weight.
-   A node follows it by itself if the binding approvals exceed `max((1 + f)/2, min(0.4 + f, 2/3))`, with `f` at least 25%, and the proposal lowers no
-   assumption. Otherwise it needs its operator's `--confirm-lost-signers` for that hash, and until then it signs and finalizes nothing.
-6. Following replaces the table by the reporters, and the statements' `boundary` by `H(boundary, proposal)`. The certificate stands in for the base's prepare certificate.
-   The base's child carries it, which replaces the signer window in the chain state. The new table's commits also commit the base and its ancestors.
-7. A base at a boundary needs the thresholds in both tables. The reporters first commit the boundary in its own epoch, by rule E2, and the same
-   certificate then applies to the next table. So epoch proofs need no new kind.
-8. A key whose current nonce is in the followed proposal cannot have signed in the new term, so its disk becomes trusted.
-9. A node that has not approved waits for the vote bound before its next final block, whatever its weight.
+Section G of `docs/protocol.md` has the rule.
 
 ## Decisions
 
+- **The engine runs it.** The first plan copied the upgrade's separate worker, with reports that carry blocks. But repair and sync already spread certificates and blocks without a quorum, so a
+  report needs only a nonce and a height. The approval is then checked and stored in one step with the signing state.
+- **The certificate prepares the base.** The new signers could instead prepare it again. But rule R2 forbids a restarted node to prepare its tip, so one restart of all survivors would have been a deadlock. The base's
+  child carries a certificate without signatures, which is valid only beside the recovery.
+- **A base at a boundary** uses one certificate in both epochs: the reporters commit the boundary by rule E2, and the certificate then filters the next table too. So epoch proofs need no new kind.
+  Before it follows, a node stores its committed blocks, because it then forgets the old certificates, which a peer in the earlier epoch needs.
 - **65% instead of 62.5%.** A model-run review forked the first draft: an approver that is restored from a backup resumes on the old branch with 60% of the
   reports, which need not contain an honest approver. Either rule R2 rises to `(1 + f)/2`, or the automatic threshold to `1 + f - max(0.6, 1/3 + f)`. The first would stop two restored nodes of five from
   resuming, which is far more common than a loss of 35 to 37.5%.
-- **No rounds.** If operators approve different hashes, they approve again. The second approval is not binding, so only the explicit tier counts it. A split is thus never
-  permanent, and no key helps two automatic recoveries.
-- **Old disks** count in the explicit tier only. A trusted node refuses a base below its own commits.
-- **Assumptions.** An automatic recovery keeps the reference hash rate, and `f` becomes `f/R`. An explicit one starts from the survivors as a genesis does:
-  the attacker has `attacker_share` of them, and the reference rate falls to their share. With `f/R`, 35% of survivors could never finalize.
+- **The tier is a field of the proposal.** At first it followed from the approvals. A faulty leader could then have put a 45% subset into the block, after which every joiner would need a confirmation.
+- **No rounds.** If operators approve different hashes, they begin again with pledges that are not binding, so only a confirmed recovery counts them. If the attacker later completes the first proposal, a node that has followed it
+  leaves it for the confirmed one, unless it has committed a block since.
+- **Old disks** count only in a confirmed recovery. A node offers and approves no proposal while a running reporter has a higher block. That height is not proven, so a faulty reporter can delay the recovery until
+  the operators exclude it. A certificate in each report would avoid that, but a node that is epochs behind cannot verify it, which is exactly the case of old disks.
+- **Assumptions.** Without a confirmation the reference hash rate stays, and `f` becomes `f/R`. With one, the survivors start as a genesis does. With `f/R`, 35% of survivors could never finalize.
+  The proposal states the new bounds, because a verifier has only the table, and the genesis table has none.
+- **Gossip** sends a node's whole state to one peer per `Δ/8`. That needs no new message kind in the relay, and repairs every loss.
+
+## What failed
+
+- Two of three survivors of an earlier recovery committed blocks, but finalized none. They still waited for the vote bound of their old weight of 20%, for which 31% of the rate was barely enough. An approver now takes its requirement from the approved table.
+- Three survivors of five each have a third. Rule W counted such a key as the attacker's, and receipts would have stated a risk of 1. The founders' exemption now follows the last recovery.
+- The model had 8 to 11 million states with two pledges per signer, and no conflict. The tests keep only the pledges that each weakening needs.
+
+## Measured
+
+Real processes on one machine with a load average of 40 to 64, development build, 200 transfers/s, one or two runs each. The history check passed in all.
+
+| Scenario | From the last approval to a new final block on every node |
+|---|---|
+| Two of five nodes killed | 4.5 and 5.0 s |
+| Three of four nodes from old disks | 4.6 and 5.0 s |
+| All survivors killed again, up to 1.5 s after the last approval | 6.6 s |
+| A second recovery, without a confirmation | 4.5 and 5.0 s |
+
+`2Δ` of that is the hold of rule F4. Three of five nodes of `9d47542` also recovered at their first start with this release, from a base of block version 3.
+
+## Not solved
+
+- A network of `9b2e6f3` that has lost a third cannot upgrade, and has no engine that could recover. It needs a successor under `9d47542`.
+- Nodes that have halted on conflicting certificates cannot take part.

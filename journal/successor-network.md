@@ -1,5 +1,7 @@
 # Recovering from the permanent loss of a third of the signers
 
+[Recovery in place](recovery.md) has replaced this design.
+
 ## Problem
 
 Without two thirds of the weight no epoch ends, so the signer table never drops the lost keys. A timeout cannot fix

@@ -20,7 +20,7 @@ pub type ConfirmedRecoveries = BTreeSet<Hash>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pledge {
     pub nonce: u64,
-    /// Whether the disk is trusted, and the key has no other open approval.
+    /// Whether the disk is trusted, and the key can have no other open approval.
     pub is_binding: bool,
 }
 

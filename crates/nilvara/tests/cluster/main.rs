@@ -7,6 +7,7 @@ mod membership;
 mod overload;
 #[path = "../support/process.rs"]
 mod process;
+mod recovery;
 mod repair;
 mod retirement;
 mod single_signer;

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use nilvara_types::{
-    ConsensusMessage, Hash, MAX_SIGNERS, PeerId, PublicKey, RecoveryCertificate, RecoveryMessage, RecoveryReport,
-    SignatureClaim,
+    ConsensusMessage, Hash, PeerId, PublicKey, RecoveryCertificate, RecoveryMessage, RecoveryReport, SignatureClaim,
+    SignerTable,
 };
 
 use super::Recovery;
@@ -23,10 +23,13 @@ impl Consensus {
         [&self.keyring].into_iter().chain(&self.other_keyring)
     }
 
-    /// Returns whether `key` has weight in this epoch, or in the next one if the tip has reached it.
+    /// Returns the next epoch's table if the tip has reached the boundary, and otherwise this one's.
+    fn get_next_table(&self) -> &SignerTable {
+        self.cut_at_boundary(self.tree.tip()).state.table()
+    }
+
     fn is_recovery_signer(&self, key: &PublicKey) -> bool {
-        self.table().find_index(key).is_some()
-            || self.cut_at_boundary(self.tree.tip()).state.table().find_index(key).is_some()
+        self.table().find_index(key).is_some() || self.get_next_table().find_index(key).is_some()
     }
 
     /// Signs the reports and approvals of `record` that the node's own state lacks.
@@ -65,7 +68,10 @@ impl Consensus {
         let bases = self.recovery.record.approvals.iter().map(|proposal| proposal.base_hash);
         let hashes = Vec::from_iter(bases.chain([self.tree.tip().hash()]));
         self.add_certificate_evidence(&hashes);
-        self.persist_state(hashes, vec![ConsensusMessage::Recovery(self.sign_own_state().into())]);
+        // With a message, the driver stores the state as that of a key which has signed.
+        let message =
+            (self.recovery.record.number > 0).then(|| ConsensusMessage::Recovery(self.sign_own_state().into()));
+        self.persist_state(hashes, Vec::from_iter(message));
     }
 
     pub(super) fn publish_own_state(&mut self) {
@@ -110,7 +116,7 @@ impl Consensus {
         }
         let is_useful = proposal.number == self.recovery.count + 1
             && proposal.network_id == self.pool.checkpoint().network_id
-            && proposal.reporters.len() <= 2 * MAX_SIGNERS;
+            && proposal.reporters.len() <= self.table().signers.len() + self.get_next_table().signers.len();
         let mut approvals = certificate.approvals.clone();
         approvals.retain(|key, _| {
             is_useful
@@ -124,6 +130,7 @@ impl Consensus {
     /// Adds verified approvals.
     pub(super) fn insert_candidate(&mut self, mut certificate: RecoveryCertificate) {
         let hash = certificate.proposal.compute_hash();
+        self.recovery.needs_check = true;
         if let Some(known) = self.recovery.candidates.get_mut(&hash) {
             return known.approvals.append(&mut certificate.approvals);
         }

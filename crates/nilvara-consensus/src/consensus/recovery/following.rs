@@ -51,7 +51,10 @@ impl Consensus {
     /// Returns the checkpoint that the last followed recovery has replaced, and that recovery.
     fn find_replaced_checkpoint(&self) -> Option<(&Checkpoint, &RecoveryProposal)> {
         let proposal = &self.recovery.list_followed().next_back()?.proposal;
-        Some((self.pool.list_replaced_checkpoints().next_back()?, proposal))
+        let replaced = self.pool.list_replaced_checkpoints().next_back()?;
+        self.pool
+            .has_boundary(replaced.epoch, proposal.derive_boundary(replaced.boundary))
+            .then_some((replaced, proposal))
     }
 
     /// Returns whether `certificate` has the weight to be an alternative to the last followed recovery. One that the operator
@@ -75,7 +78,8 @@ impl Consensus {
     /// Rule G5.
     pub(in crate::consensus) fn advance_recovery(&mut self) {
         self.recovery.target = None;
-        if self.recovery.candidates.is_empty() || self.finality.conflict.is_some() {
+        let needs_check = std::mem::take(&mut self.recovery.needs_check) || self.recovery.is_blocked();
+        if !needs_check || self.finality.conflict.is_some() {
             return;
         }
         let is_followed = |certificate: &RecoveryCertificate| {
@@ -126,6 +130,7 @@ impl Consensus {
             return false;
         }
         let base_height = followed.base_height;
+        self.store_committed_blocks();
         self.recovery.record.followed.remove(&self.recovery.count);
         self.recovery.count -= 1;
         self.pool.restore_checkpoint(base_height);

@@ -53,6 +53,8 @@ pub(super) struct Recovery {
     reports: BTreeMap<PublicKey, (RecoveryReport, Signature)>,
     /// The proposals above `count` with their verified approvals, by hash.
     candidates: BTreeMap<Hash, RecoveryCertificate>,
+    /// Whether a candidate may have become complete since the last check.
+    needs_check: bool,
     /// A certificate on which the node has halted.
     rival: Option<RecoveryCertificate>,
     /// The base of the certificate that the node is about to follow.
@@ -156,6 +158,7 @@ impl Consensus {
         let (epoch_length, stored_height) = (self.parameters().epoch_length, self.tree.stored().height());
         let min_height = stored_height.saturating_sub(2 * epoch_length);
         self.recovery.record.followed.retain(|_, certificate| certificate.proposal.base_height >= min_height);
+        self.recovery.needs_check = true;
         self.update_own_proposal();
         self.publish_own_state();
         self.send_recovery_state();

@@ -41,8 +41,9 @@ impl Consensus {
         let record = &mut self.recovery.record;
         record.excluded_keys = excluded_keys;
         if record.pledge.is_none() || is_restart {
+            // Only a restart replaces a pledge that has an open approval, because that forbids an abort.
             record.number = self.recovery.count.max(state.term.get_recovery_count()) + 1;
-            record.pledge = Some(Pledge { nonce, is_binding: state.is_trusted && record.approvals.is_empty() });
+            record.pledge = Some(Pledge { nonce, is_binding: state.is_trusted && !is_restart });
             record.nonces.push(nonce);
         }
     }
