@@ -57,6 +57,8 @@ Real processes on one machine with a load average of 40 to 64, development build
 
 `2Δ` of that is the hold of rule F4. Three of five nodes of `9d47542` also recovered at their first start with this release, from a base of block version 3.
 
+In memory, the engines passed 150 seeded runs with delayed lost nodes, and with restarts from snapshots between all steps. The test keeps 8.
+
 ## Not solved
 
 - A network of `9b2e6f3` that has lost a third cannot upgrade, and has no engine that could recover. It needs a successor under `9d47542`.

@@ -1,12 +1,14 @@
 //! Recovery in place (section G).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use nilvara_consensus::{Input, RecoveryCommand, RecoveryRefusal, RecoveryWait};
 use nilvara_types::{
-    Checkpoint, ConfirmedRecoveries, ConsensusMessage, Hash, PendingReason, Phase, Pledge, ProofError,
-    RecoveryCertificate, RecoveryError, RecoveryMessage, RecoveryProposal, verify_batch,
+    Checkpoint, ConfirmedRecoveries, ConsensusMessage, Hash, Parameters, PendingReason, Phase, Pledge, Profile,
+    ProofError, RecoveryCertificate, RecoveryError, RecoveryMessage, RecoveryProposal, SecretKey, verify_batch,
 };
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::Cluster;
 
@@ -316,4 +318,65 @@ fn a_confirmation_replaces_a_recovery_that_has_committed_nothing() {
     assert_eq!(cluster.wait_for_proposal(&[3]).compute_hash(), hash);
     cluster.approve_proposal(3, hash, true).unwrap();
     cluster.expect_finality(&[0, 1, 3], 4);
+}
+
+#[test]
+fn a_key_in_handover_recovers_with_its_weight() {
+    for loss_height in [14, 16, 17] {
+        let mut cluster = start_cluster(5, 16);
+        let old_key = std::mem::replace(&mut cluster.nodes[0].key, SecretKey::derive_insecure("handover", 0));
+        cluster.nodes[0].disk.previous_key = Some(old_key);
+        cluster.restart_node(0, None);
+        cluster.wait_until(60, |cluster| cluster.get_status(1).tip_height >= loss_height + 16);
+        cluster.lose_nodes([3, 4]);
+        cluster.recover_network(&[0, 1, 2], 18);
+        assert!(cluster.get_status(0).signing.own_weight_share > 0.3);
+    }
+}
+
+/// The lost nodes hear the survivors for a while, so they can have final blocks that the survivors have not even committed.
+fn run_random_recovery(seed: u64) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let (node_count, survivor_count) = [(5, 3), (3, 2), (4, 2), (7, 4)][random.random_range(0..4)];
+    let parameters =
+        Parameters { initial_vote_work: 1, epoch_length: 16, snapshot_interval: 4, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(node_count, parameters);
+    cluster.wait_until(30, |cluster| cluster.get_status(0).final_height > 0);
+    cluster.run_steps(random.random_range(0..80));
+    for node in &mut cluster.nodes[survivor_count..] {
+        node.send_delay = Duration::from_millis(random.random_range(0..1_000));
+    }
+    cluster.run_steps(random.random_range(0..24));
+    cluster.lose_nodes(survivor_count..node_count);
+    let survivors = Vec::from_iter(0..survivor_count);
+    let mut disturb_nodes = |cluster: &mut Cluster| {
+        cluster.run_steps(random.random_range(0..12));
+        for index in survivors.iter().copied().filter(|_| random.random_bool(0.25)) {
+            cluster.nodes[index].disk.snapshot = cluster.nodes[index].latest_snapshot.clone();
+            cluster.restart_node(index, None);
+        }
+    };
+    for &index in &survivors {
+        disturb_nodes(&mut cluster);
+        cluster.run_command(index, BEGIN).unwrap();
+    }
+    let proposal = cluster.wait_for_proposal(&survivors);
+    for &index in &survivors {
+        disturb_nodes(&mut cluster);
+        let status = |cluster: &Cluster| cluster.get_status(index).recovery;
+        cluster.wait_until(40, |cluster| status(cluster).proposal.is_some() || status(cluster).recovery_count == 1);
+        cluster.approve_proposal(index, proposal.compute_hash(), proposal.needs_confirmation).unwrap();
+    }
+    (0..3).for_each(|_| disturb_nodes(&mut cluster));
+    cluster.expect_finality(&survivors, 18);
+    disturb_nodes(&mut cluster);
+    cluster.expect_finality(&survivors, 2);
+    for &index in &survivors {
+        cluster.verify_epoch_proofs(index, &[proposal.compute_hash()].into()).unwrap();
+    }
+}
+
+#[test]
+fn random_losses_and_restarts_lose_no_final_block() {
+    (0..8).for_each(run_random_recovery);
 }
