@@ -113,8 +113,9 @@ def _pay_during_partition(brokers: Brokers) -> None:
     start_transfer("pay", "pending", 0, "--no-wait").wait(OPERATION_TIMEOUT)
     waiting_pay = start_pay("pending", 2)
     exit_code = start_pay("partitioned", 4, "--timeout", "15s").wait(OPERATION_TIMEOUT)
-    actual = [exit_code, [row["status"] for row in _read_results(network, "partitioned")]]
-    recorder.write_entry("unknown_outcome", name="pay in a partition", expected=[3, ["pending"]], actual=actual)
+    # No node can confirm the account's history, so the run sends nothing and reports no row.
+    actual = [exit_code, (network.directory / "partitioned.results.csv").exists()]
+    recorder.write_entry("unknown_outcome", name="pay in a partition", expected=[3, False], actual=actual)
     interrupted_transfer.terminate()
     exit_code = interrupted_transfer.wait(OPERATION_TIMEOUT)
     recorder.write_entry("unknown_outcome", name="transfer after SIGTERM", expected=3, actual=exit_code)

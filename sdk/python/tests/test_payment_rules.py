@@ -113,14 +113,14 @@ def test_concurrent_call_with_other_content_is_a_conflict(node: ScriptedNode) ->
 
 
 @pytest.mark.parametrize("action", [CANCEL, CLOSE, b"other"])
-def test_only_a_pending_payment_with_other_content_is_a_conflict(node: ScriptedNode, action: bytes) -> None:
+def test_call_waits_only_for_a_pending_payment_with_other_content(node: ScriptedNode, action: bytes) -> None:
     node.view = {"status": "pending", "transaction_id": OTHER_ID, "content_hash": compute_content_hash(action)}
     node.on_batch = lambda batch: node.record_outcome("final", batch)
     if action in (CANCEL, CLOSE):
         assert node.send_transfer().is_final
     else:
-        with pytest.raises(PaymentConflictError):
-            node.send_transfer()
+        with pytest.raises(UnresolvedError, match=OTHER_ID):
+            node.send_transfer(timeout=0.2)
         assert not node.batches
 
 

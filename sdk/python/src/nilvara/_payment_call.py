@@ -59,6 +59,7 @@ class PaymentCall:
         self.timeout_time = self.start_time + timeout
         # The nodes that cannot answer for this id.
         self.failed_nodes: set[Node] = set()
+        self._wait_cause = ""
         self._content_hash, self._own_ids = compute_content_hash(action), set[str]()
 
     def assign_id(self, id: bytes) -> None:
@@ -114,19 +115,20 @@ class PaymentCall:
             and not self._is_above_attempt(status)
             and head.checked_height < attempt.checked_height + WINDOW_HEIGHTS
         )
-        if not is_attempt_valid and status.status == "pending" and self._has_other_content(status):
-            self.finish(PaymentConflictError(status))
-            return None
         if self.deadline_ms is None and self.validity is not None:
             self.deadline_ms = now_ms + round(self.validity * 1000)
         is_overdue = self.deadline_ms is not None and now_ms > self.deadline_ms
         if is_attempt_valid and (self._is_closing or not is_overdue):
             return None
         self._is_closing |= is_overdue
+        # Other content is a conflict only once it is final, because an earlier call like this one may still win.
+        if not self._is_closing and status.status == "pending" and self._has_other_content(status):
+            self._wait_cause = f"; an attempt with other content is pending in transaction {status.id}"
+            return None
         return Payment(self.id, None, CLOSE) if self._is_closing else Payment(self.id, self.deadline_ms, self.action)
 
     def record_attempt(self, attempt: Attempt) -> None:
-        self.attempt = attempt
+        self.attempt, self._wait_cause = attempt, ""
         self._own_ids.add(attempt.transaction_id)
         self.status = self._create_unknown_status()
 
@@ -154,7 +156,7 @@ class PaymentCall:
 
     def fail(self, cause: str, source: BaseException | None = None) -> None:
         error = UnresolvedError(
-            f"payment {self.id.hex()} is {self.status}: {cause}. Repeat the call", [self.status], []
+            f"payment {self.id.hex()} is {self.status}: {cause}{self._wait_cause}. Repeat the call", [self.status], []
         )
         error.__cause__ = source
         self.finish(error)
