@@ -80,8 +80,8 @@ impl Indexer {
             if self.shared.is_damaged.load(Ordering::SeqCst) {
                 return Err(IndexError::Inconsistent("a look-up has found damage".into()));
             }
-            self.check_last_block(&database)?;
             let (height, final_height) = (database.coverage.height, self.shared.final_height.load(Ordering::SeqCst));
+            self.check_last_block(&database)?;
             let next_height = if final_height > height + MAX_LAG_HEIGHTS { final_height } else { height + 1 };
             let has_advanced = height < final_height && self.advance_index(&mut database, next_height, final_height)?;
             if Instant::now() >= scan_time || database.coverage.height > height + 1 {
@@ -101,7 +101,10 @@ impl Indexer {
             }
             let first_needed_height = gaps.first().map_or(database.coverage.height + 1, |gap| gap.start);
             self.store.set_pruning_limit(Some(first_needed_height));
-            self.publish_view(&database, !gaps.is_empty());
+            // An index that is ahead of a restored log cannot be compared with it yet.
+            if database.coverage.height <= final_height {
+                self.publish_view(&database, !gaps.is_empty());
+            }
             if !has_advanced && gap_height.is_none() {
                 thread::park_timeout(SCAN_INTERVAL);
             }

@@ -88,9 +88,17 @@ async fn a_damaged_deleted_or_foreign_index_is_rebuilt() {
 }
 
 #[tokio::test]
-async fn an_index_that_is_ahead_of_the_store_is_kept() {
+async fn an_index_that_is_ahead_of_the_store_answers_once_the_store_has_its_block() {
     let (node, restored_node, directory) = (TestNode::start(), TestNode::start(), TempDir::new().unwrap());
     finalize_outcomes(&node, 3);
     check_index(&node, &start_index(&node, directory.path())).await;
-    check_index(&node, &start_index(&restored_node, directory.path())).await;
+    finalize_outcomes(&restored_node, 2);
+    let (journal, index) = (find_journal(directory.path()), start_index(&restored_node, directory.path()));
+    let mut states = index.watch_state();
+    let first_view = states.wait_for(|state| state.get_latest_view().is_some());
+    assert!(tokio::time::timeout(Duration::from_secs(1), first_view).await.is_err());
+    finalize_outcomes(&restored_node, 1);
+    index.set_final_height(3);
+    check_index(&restored_node, &index).await;
+    assert!(journal.exists());
 }

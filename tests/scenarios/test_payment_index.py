@@ -1,0 +1,40 @@
+"""The payment index of real processes."""
+
+import shutil
+from contextlib import ExitStack
+from pathlib import Path
+
+from founded_network import fetch_json, found_network, is_ready
+
+from devnet import create_address, wait_until
+from nilvara import Client, SecretKey, Transfer, Wallet
+
+
+def test_outcome_survives_pruning_and_a_kill_and_is_unknown_without_the_index(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        nodes = found_network(
+            stack, tmp_path, [1] * 4, "--parameter=epoch_length=16", "--parameter=snapshot_interval=16"
+        )
+        for node in nodes:
+            node.settings |= {"storage.retained_heights": 8, "storage.segment_bytes": 32_768}
+            node.start()
+        wait_until(lambda: all(is_ready(node.url) for node in nodes))
+        node, wallet = nodes[0], Wallet(Client([nodes[1].url]), SecretKey.from_file(tmp_path / "payer.key"))
+        outcome = wallet.send_transfer(Transfer(create_address(), "NIL", "1"), idempotency_key="a")
+
+        def read_states(address: str = wallet.address) -> list[object]:
+            paths = [f"accounts/{address}/payments/{payment_id}" for payment_id in (outcome.payment_id, "0" * 32)]
+            results = [fetch_json(node.url, path).get("results", [{}])[0] for path in paths]
+            return [result.get("reason") or result.get("status") for result in results]
+
+        # Every node must prune the block, or the first would fetch it again.
+        height = outcome.position.height
+        wait_until(lambda: all(fetch_json(peer.url, "status").get("first_stored_height", 0) > height for peer in nodes))
+        node.process.kill()
+        node.process.wait()
+        node.start()
+        wait_until(lambda: read_states() == ["final", "not_found"])
+
+        shutil.rmtree(node.directory / "data/payment-index")
+        wait_until(lambda: read_states() == ["history_unavailable"] * 2)
+        wait_until(lambda: read_states(create_address()) == ["not_found"] * 2)
