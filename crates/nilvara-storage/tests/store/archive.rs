@@ -192,6 +192,21 @@ fn archived_blocks_above_a_replaced_log_are_indexed() {
 }
 
 #[test]
+fn retention_keeps_the_blocks_from_the_pruning_limit_on() {
+    let fixture = Fixture::new(80, 6, StoreOptions { retained_heights: Some(1), ..SMALL_FILES });
+    let (mut store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    fixture.commit_heights(&mut store, 1..=80).unwrap();
+    store.write_snapshot(fixture.create_metadata(70), create_chunks(70).into_iter()).unwrap();
+    wait_until(|| reader.get_snapshot(70).is_some());
+    for (limit, expected_heights) in [(Some(30), 20..=30), (None, 60..=70)] {
+        reader.set_pruning_limit(limit);
+        (0..30).try_for_each(|_| store.prune_history()).unwrap();
+        assert!(expected_heights.contains(&reader.get_first_contiguous_height()), "limit {limit:?}");
+    }
+}
+
+#[test]
 fn a_full_disk_is_an_error_and_keeps_the_history_by_default() {
     let fixture = Fixture::new(41, 6, StoreOptions { reserved_bytes: u64::MAX / 2, ..SMALL_FILES });
     let (mut store, _) = fixture.open_store().unwrap();
