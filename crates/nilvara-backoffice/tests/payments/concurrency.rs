@@ -165,6 +165,16 @@ async fn concurrent_runs_with_one_identity_pay_it_once() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn concurrent_runs_with_different_keys_pay_a_row_once() {
+    let node = start_node();
+    let mut run = prepare_run(&node, "@,USD,1,INV-1,a\n").await.unwrap();
+    assert_eq!(pay_rows(&node, "@,USD,1,INV-1,b\n").await, [1, 0, 0]);
+    node.finalize_until(run.settle_rows(|_| {})).await.ok();
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 100, "known issue");
+}
+
+#[tokio::test]
 async fn run_that_was_suspended_beyond_the_window_checks_its_references_again() {
     let node = start_node();
     let mut run = prepare_run(&node, &format_rows(0..2)).await.unwrap();
