@@ -68,12 +68,14 @@ only `YYYY-MM-DD`, because `05/01/2027` has two readings.
 ## Speed
 
 `scripts/time_pay.py`: 200,000 new keyed rows to 100 recipients, real processes of a release build, 4 nodes and `pay` on one machine with 32 cores,
-which other builds kept at a load average of 40 to 60.
+which other builds kept at a load average of 40 or more.
 
 | Version | First run | Repetition |
 |---|---|---|
 | As first written (3 recipients) | 16.1, 17.8, 14.3 s | 6.1, 5.0, 3.9 s |
 | The wait starts before parsing, and absent columns are looked up once | 13.2, 10.8, 14.0 s | 4.4, 4.1, 3.5 s |
+| With a faster index and client; load average 46, 42 and 64 | 10.8, 8.9, 17.2 s | 3.1, 3.7, 4.6 s |
+| The same with 1.5 million rows; load average 78 | 86 s | 40 s |
 
 The two changes were not timed apart, and the load varied. The profile of `pay` is flat: about 7 s of CPU, of which parsing takes 1.7 s. The rows
 settle in five blocks. A repetition needs only the look-up by id.
