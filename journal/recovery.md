@@ -55,9 +55,9 @@ Real processes on one machine with a load average of 40 to 64, development build
 | All survivors killed again, up to 1.5 s after the last approval | 6.6 s |
 | A second recovery, without a confirmation | 4.5 and 5.0 s |
 
-`2Δ` of that is the hold of rule F4. Three of five nodes of `9d47542` also recovered at their first start with this release, from a base of block version 3.
+With 10 nodes and a load average of 67 to 77, the four figures were 5.6, 5.2, 6.9 and 5.1 s. `2Δ` of that is the hold of rule F4. Three of five nodes of `9d47542` also recovered at their first start with this release, from a base of block version 3.
 
-In memory, the engines passed 150 seeded runs with delayed lost nodes, and with restarts from snapshots between all steps. The test keeps 8.
+In memory, the engines passed 100 seeded runs with delayed lost nodes, stalls of 45 s, and restarts from snapshots between all steps. The test keeps 8.
 
 ## Not solved
 

@@ -129,9 +129,9 @@ pub(crate) fn build_engine_setup(
     }
 }
 
-/// Returns whether the key has retired, and `recovered` is known to have every block that its node has reported final.
+/// Returns whether the key has retired, and `recovered` has a final block, and every one that its node has reported.
 pub(crate) fn has_retired_log(store: &Store, recovered: &Recovered) -> bool {
-    store.get_retirement_height().is_some_and(|height| height <= recovered.final_block.0)
+    store.get_retirement_height().is_some_and(|height| height.max(1) <= recovered.final_block.0)
 }
 
 /// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that

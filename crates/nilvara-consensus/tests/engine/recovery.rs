@@ -348,6 +348,8 @@ fn run_random_recovery(seed: u64) {
     }
     cluster.run_steps(random.random_range(0..24));
     cluster.lose_nodes(survivor_count..node_count);
+    // A long stall expires votes, and starts the backoff.
+    cluster.run_seconds([0.0, 45.0][random.random_range(0..2)]);
     let survivors = Vec::from_iter(0..survivor_count);
     let mut disturb_nodes = |cluster: &mut Cluster| {
         cluster.run_steps(random.random_range(0..12));
