@@ -16,7 +16,10 @@ async fn a_retired_node_answers_only_from_a_directory_with_its_last_final_block(
     let mut devnet = start_devnet(&DevnetOptions::new(directory.path(), 2)).await;
     let (client, nodes) = (devnet.create_client(0).unwrap(), devnet.manifest().nodes.clone());
     let address = AccountSet::read(directory.path()).unwrap().accounts[0].address;
-    wait_until("a final block", TIMEOUT, async || client.get_account(&address).await.is_ok()).await;
+    wait_until("a final block", TIMEOUT, async || {
+        client.get_account(&address).await.is_ok_and(|account| account.height > 0)
+    })
+    .await;
     let account = client.get_account(&address).await.unwrap();
     for node in &nodes {
         devnet.kill_node(node.index).unwrap();
