@@ -33,7 +33,9 @@ and nothing else over 15%.
 
 - `outcome.id` is a `str` that also carries the payment's index. Programs of the releases call `get_receipt(outcome.id)`,
   which would otherwise fail whenever a concurrent payment happened to share the batch.
-- A retry of a release's guarded transaction that never settled raises `PermanentRefusalError` instead of paying. So no
-  retry ever creates a payment, also across the upgrade.
+- A release's guarded transaction that never settled continues under an id made of its nonce. My first version said "not
+  paid, send it again", which a restored copy of the entry repeated after the payment had been made.
+- Other content under one key is an error only once it is final. Failing on a pending attempt told two partitioned callers
+  "not paid", and one of them then settled.
 - `cancel_transaction` refuses an id that no node knows. A mistyped sequence number would cancel another transaction.
 - `find_transfers` lets the node compare references, which removed the Unicode tables.

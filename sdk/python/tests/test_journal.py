@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -18,7 +19,6 @@ from nilvara import (
     AmbiguousRetryError,
     Client,
     InvalidInputError,
-    PermanentRefusalError,
     RejectedError,
     RequestError,
     Transfer,
@@ -195,7 +195,7 @@ def test_open_entry_of_a_release_pays_once(
     wait_for_all_nodes(devnet, outcome)
 
 
-def test_guarded_entry_of_a_release_is_unpaid_only_if_a_node_has_its_history(devnet: Devnet, release_sdk: Path) -> None:
+def test_guarded_entry_of_a_release_pays_once_from_any_copy(devnet: Devnet, release_sdk: Path, tmp_path: Path) -> None:
     sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1, "INV-7")
     leave_old_entry(devnet, release_sdk, transfer, 471)
     with pytest.raises(AbandonedPaymentError):
@@ -208,10 +208,12 @@ def test_guarded_entry_of_a_release_is_unpaid_only_if_a_node_has_its_history(dev
 
     with run_proxy(devnet.urls[0], prune_history) as url, pytest.raises(UnresolvedError, match="payments-v1"):
         Wallet(Client(url), devnet.keys[1]).send_transfer(transfer, is_retry=True)
-    with pytest.raises(PermanentRefusalError):
-        sender.send_transfer(transfer, is_retry=True)
+    shutil.copytree(tmp_path / "payments-v1", tmp_path / "backup/payments-v1")
+    wallets = [sender, Wallet(devnet.client, devnet.keys[1], state_directory=tmp_path / "backup")]
+    [outcome_id] = {copy.send_transfer(transfer, is_retry=True).id for copy in wallets}
+    Client(devnet.urls[0]).wait_for_outcomes([outcome_id])
     leave_old_entry(devnet, release_sdk, transfer, 471)
     row = sender.send_transfer(transfer, idempotency_key=transfer.recipient)
     with pytest.raises(UnresolvedError, match=f"{row.id} has its reference"):
         sender.send_transfer(transfer, is_retry=True)
-    assert devnet.client.get_balances(transfer.recipient)["USD"] == 1
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 2

@@ -16,6 +16,7 @@ from nilvara import (
     Genesis,
     InvalidInputError,
     PaymentConflictError,
+    PermanentRefusalError,
     RejectedError,
     Transfer,
     UnresolvedError,
@@ -244,6 +245,6 @@ def test_taker_reports_final_only_for_the_transaction_of_the_offer(node: Scripte
 def test_offer_expires_by_ledger_time(node: ScriptedNode) -> None:
     node.head["ledger_time_ms"] = DEADLINE_MS
     node.on_batch = lambda _: node.head.update(ledger_time_ms=DEADLINE_MS + 1)
-    with pytest.raises(RejectedError, match="expired"):
+    with pytest.raises(PermanentRefusalError, match="expired"):
         accept_offer(node)
     assert len(node.batches) == 1

@@ -33,6 +33,14 @@ class OldEntry(NamedTuple):
         """No block of version 4 contains a guard or a retired lane."""
         return self.body.operations[-1].read_height is None and self.body.lane not in RETIRED_LANES
 
+    @property
+    def payment_id(self) -> bytes:
+        """The id under which the payment continues if its transaction cannot settle, from any copy of the entry.
+
+        After a conflict, a release signed again in the retired lane that the nonce selects. This id names that too.
+        """
+        return self.body.encoding[-8:][::-1] * 2
+
     def create_error(self, cause: object) -> UnresolvedError:
         message = (
             f"the outcome of transaction {self.transaction_id}, which an earlier release has signed for this payment, "
@@ -84,10 +92,8 @@ def look_up_old_entry(pool: NodePool, entry: OldEntry) -> PaymentStatus:
     min_height = 0
     try:
         if not entry.can_settle:
-            # After a conflict, the client signed again in the retired lane that the nonce selects. This id names both.
-            payment_id = entry.body.encoding[-8:][::-1] * 2
             # Only a node that has finalized the upgrade answers, so the transaction has no later outcome.
-            head, [repetition] = look_up_payments(pool, format_address(entry.body.sender), [payment_id], 1)
+            head, [repetition] = look_up_payments(pool, format_address(entry.body.sender), [entry.payment_id], 1)
             if repetition.is_final:
                 return repetition
             min_height = head.checked_height
@@ -108,7 +114,7 @@ def _check_rows(pool: NodePool, entry: OldEntry) -> None:
     path, body = f"accounts/{leg['sender']}/references/lookup", {"queries": [query], "from_height": from_height}
     for answer in pool.call_all_nodes(lambda node, timeout: node.fetch_json(path, None, body, timeout)):
         for match in answer["results"][0]:
-            if match["transaction_id"] != entry.transaction_id:
+            if match["transaction_id"] != entry.transaction_id and match["payment_id"] != entry.payment_id.hex():
                 raise entry.create_error(
                     f"it moves no funds, but transaction {match['transaction_id']} has its reference"
                 )

@@ -19,7 +19,14 @@ from ._payment_engine import PaymentEngine
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
 from .client import Client
 from .draft import Draft, DraftKind
-from .errors import AlreadyPaidError, InvalidInputError, RejectedError, UnresolvedError, verify_condition
+from .errors import (
+    AlreadyPaidError,
+    InvalidInputError,
+    PermanentRefusalError,
+    RejectedError,
+    UnresolvedError,
+    verify_condition,
+)
 from .exchange import Offer, encode_trade
 from .genesis import Amount
 from .keys import SecretKey
@@ -144,7 +151,7 @@ class Account:
         else:
             [outcome] = self._settle_transactions([transaction], timeout, max_risk)
         if outcome.status != ("cancelled" if draft.is_cancellation else "final"):
-            raise RejectedError(outcome)
+            raise (RejectedError if outcome.position else PermanentRefusalError)(outcome)
         return outcome
 
     def cancel_transaction(

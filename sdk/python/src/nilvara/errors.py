@@ -51,14 +51,8 @@ class RejectedError(NilvaraError):
         self.status = status
 
 
-class PermanentRefusalError(NilvaraError):
-    """An earlier release has signed the abandoned payment in a form that no block can contain any more."""
-
-    def __init__(self, transaction_id: str) -> None:
-        super().__init__(
-            f"the payment was not made, and can be sent again, because transaction {transaction_id} of an earlier "
-            "release can never move funds"
-        )
+class PermanentRefusalError(RejectedError):
+    """The offer or the draft has expired outside a block, so its `status` has no `position`."""
 
 
 class AbandonedPaymentError(NilvaraError):

@@ -98,7 +98,7 @@ class Wallet:
             with limit_call(timeout):
                 entry = self._claim_entry(call, is_retry, locks)
             if isinstance(entry, OldEntry):
-                outcome = self._resume_old_entry(entry, timeout, max_risk)
+                outcome = self._resume_old_entry(call, entry, timeout, on_status)
             else:
                 outcome = self._run_entry(call, entry, is_retry, on_status)
             _remove_entry(entry.path)
@@ -288,17 +288,19 @@ class Wallet:
             _remove_entry(entry.path)
             raise RequestError(f"nothing was sent: {error.__cause__ or error}") from error
 
-    def _resume_old_entry(self, entry: OldEntry, timeout: float, max_risk: float) -> PaymentStatus:
+    def _resume_old_entry(
+        self, call: PaymentCall, entry: OldEntry, timeout: float, on_status: PaymentStatusCallback | None
+    ) -> PaymentStatus:
+        max_risk = call.max_risk
         with limit_call(timeout) as get_remaining_time:
             status = look_up_old_entry(self._pool, entry)
             if status.is_final:
                 [outcome] = self._client.wait_for_outcomes([status.id], timeout=get_remaining_time(), max_risk=max_risk)
                 return status._replace(risk=outcome.risk)
-            if status.is_outcome:
+            if status.is_outcome and status.reason != "guard_conflict":
                 return status
             if not entry.can_settle:
-                _remove_entry(entry.path)
-                raise PermanentRefusalError(entry.transaction_id)
+                return self._run_entry(call, JournalEntry(entry.path, entry.payment_id, 1), True, on_status)
             # The id does not depend on the signature, and the key that has signed may have been replaced.
             transaction = approve_body(self._genesis, self._key, entry.body.encoding)
             is_own_lane = transaction.lane == self.lane
@@ -316,5 +318,5 @@ def _remove_entry(path: Path) -> None:
 
 def _require_final(outcome: PaymentStatus) -> PaymentStatus:
     if not outcome.is_final:
-        raise RejectedError(outcome)
+        raise (RejectedError if outcome.position else PermanentRefusalError)(outcome)
     return outcome
