@@ -38,7 +38,14 @@ class Network:
     """Starts a devnet in `directory`. `exit_stack` ends every process that this object starts."""
 
     def __init__(
-        self, exit_stack: ExitStack, binary: Path, directory: Path, attack: str | None, seed: int, *devnet_options: str
+        self,
+        exit_stack: ExitStack,
+        binary: Path,
+        directory: Path,
+        attack: str | None,
+        seed: int,
+        *devnet_options: str,
+        honest_node_count: int = HONEST_NODE_COUNT,
     ) -> None:
         self._exit_stack, self._binary = exit_stack, binary
         self.directory, self.devnet_directory = directory, directory / "devnet"
@@ -47,7 +54,7 @@ class Network:
         options += ["--parameter", "epoch_length=20", "--parameter", "snapshot_interval=10"]
         if attack:
             options += ["--attacker-share", 0.25, "--attack", attack]
-        self._devnet_command = ["devnet", "--nodes", HONEST_NODE_COUNT + bool(attack), *options]
+        self._devnet_command = ["devnet", "--nodes", honest_node_count + bool(attack), *options]
         self._start_devnet()
 
     def _start_devnet(self) -> None:
@@ -99,7 +106,7 @@ class Network:
         return response.json() if response.status == 200 else None
 
     def get_heights(self, field: str) -> list[int]:
-        return [(self.fetch_json(index, "status") or {field: 0})[field] for index in HONEST_NODES]
+        return [(self.fetch_json(index, "status") or {field: 0})[field] for index in range(len(self.urls))]
 
     def wait_for_new_final_block(self) -> bool:
         """Returns whether every honest node finalizes above the current highest tip within `RECOVERY_TIMEOUT`."""
