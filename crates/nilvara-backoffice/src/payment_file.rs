@@ -59,6 +59,8 @@ pub struct PaymentRow {
     pub id: PaymentId,
     pub transfer: Transfer,
     pub result: RowResult,
+    /// `id`, or that of another transfer that has paid the row. A plain transaction has none.
+    pub reported_id: Option<PaymentId>,
     pub(crate) has_key: bool,
     /// The start of the row's latest value date.
     pub(crate) value_time: Option<Timestamp>,
@@ -188,7 +190,16 @@ impl RowParser<'_> {
         let (number, value_time, result) = (row.number, value_time.unwrap_or_default(), RowResult::default());
         self.reference_indexes.entry(keyless_id).or_insert(index);
         self.file.indexes.insert(id, index);
-        self.file.rows.push(PaymentRow { number, id, transfer, result, has_key, value_time, defect });
+        self.file.rows.push(PaymentRow {
+            number,
+            id,
+            transfer,
+            result,
+            reported_id: Some(id),
+            has_key,
+            value_time,
+            defect,
+        });
         Ok(())
     }
 

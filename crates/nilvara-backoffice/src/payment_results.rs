@@ -60,7 +60,7 @@ struct ResultRecord<'a> {
     height: Option<u64>,
     risk: Option<f64>,
     transaction_id: Option<TransactionId>,
-    payment_id: PaymentId,
+    payment_id: Option<PaymentId>,
 }
 
 impl PaymentFile {
@@ -69,7 +69,7 @@ impl PaymentFile {
 
     pub fn write_results(&self, output: impl Write, genesis: &Genesis, format: ReferenceFormat) -> Result<()> {
         let mut writer = create_csv_writer(output, format)?;
-        for PaymentRow { number, id, transfer, result, .. } in &self.rows {
+        for PaymentRow { number, reported_id, transfer, result, .. } in &self.rows {
             let currency = genesis.get_currency(&transfer.asset);
             writer.serialize(ResultRecord {
                 row: *number,
@@ -82,7 +82,7 @@ impl PaymentFile {
                 height: result.height,
                 risk: result.risk,
                 transaction_id: result.transaction_id,
-                payment_id: *id,
+                payment_id: *reported_id,
             })?;
         }
         Ok(writer.flush()?)

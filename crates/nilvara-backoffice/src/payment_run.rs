@@ -184,7 +184,7 @@ impl PaymentRun {
                     (row.result, outcome_count) = (convert_outcome(&outcome), outcome_count + 1);
                     report_progress(outcome_count);
                 }
-                // The next look-up explains other content. A pending attempt with it must get its outcome first.
+                // The next look-up explains other content.
                 Err(error) if matches!(error.cause, PaymentFailure::OutdatedCheck(_) | PaymentFailure::KeyReuse(_)) => {
                     if self.start_time.elapsed() >= self.options.wait.timeout {
                         first_error.get_or_insert(error);

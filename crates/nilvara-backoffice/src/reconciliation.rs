@@ -73,6 +73,10 @@ impl PaymentFile {
         rows.retain(|(index, status)| {
             let row = &mut self.rows[*index];
             let is_identified_by_key = options.allows_repeated_references && row.has_key;
+            // Another id may have paid a keyless row before its own was cancelled.
+            if status.status == PaymentState::Cancelled && !row.has_key {
+                return true;
+            }
             !row.record_status(status) && (!is_identified_by_key || status.status == PaymentState::Final)
         });
         let paid_rows = self.list_rows(RowStatus::AlreadyPaid).map(|row| (row, row.result.transaction_id));
@@ -121,8 +125,11 @@ impl PaymentFile {
                 matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
                 self.rows[index].record_other_transfers(&matches)
             };
-            let row = &self.rows[index];
-            if let Err(cause) = result {
+            let row = &mut self.rows[index];
+            let may_be_paid = result.is_ok() && !matches.is_empty();
+            if status.status == PaymentState::Cancelled && !may_be_paid {
+                row.record_status(&status);
+            } else if let Err(cause) = result {
                 reconciliation.errors.0.insert(row.number, cause);
             } else if let Some(ReferenceMatch { transaction_id, .. }) = matches.first()
                 && row.result.status == RowStatus::Unpaid
@@ -195,6 +202,7 @@ impl PaymentRow {
         }
         let transfer = settled.find(|transfer| transfer.amount == self.transfer.amount);
         let transfer = transfer.ok_or_else(|| self.describe_reuse(Some(first.transaction_id)))?;
+        self.reported_id = transfer.payment_id;
         self.result = RowResult::new(RowStatus::AlreadyPaid, Some(transfer.transaction_id), transfer.position, None);
         Ok(())
     }

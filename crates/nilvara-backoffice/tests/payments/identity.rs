@@ -177,6 +177,17 @@ async fn row_that_an_earlier_release_may_have_cancelled_is_refused() {
 }
 
 #[tokio::test]
+async fn row_that_another_transfer_has_paid_stays_paid_after_its_own_id_is_cancelled() {
+    let node = start_node_with_transfer("INV-0");
+    node.finalize_transactions(&[sign_action(&node, compute_row_id(&create_row_transfer(0)), Action::Cancel).await]);
+    for (amount, expected) in [(1, (RowStatus::AlreadyPaid, false)), (2, (RowStatus::Cancelled, true))] {
+        let run = prepare_run(&node, &format!("@,USD,{amount},INV-0\n")).await.unwrap();
+        let row = &run.file().rows()[0];
+        assert_eq!((row.result.status, row.reported_id.is_some()), expected);
+    }
+}
+
+#[tokio::test]
 async fn zero_is_not_the_empty_reference() {
     let node = start_node_with_transfer("");
     assert_eq!(pay_rows(&node, "@,USD,1.00,0\n").await, [1, 0, 0]);
