@@ -82,7 +82,7 @@ where
     println!("rust {name} at {rate}/s: {final_count} of {} final, p50 {p50:.3} s, p99 {p99:.3} s", latencies.len());
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn Error>> {
     let [_, url, key_file, taker_key_file, load_arguments @ ..] = &Vec::from_iter(std::env::args())[..] else {
         return Err("expected the arguments NODE_URL KEY_FILE OTHER_KEY_FILE [RATE SECONDS]".into());
