@@ -23,7 +23,10 @@ use nilvara_types::{Genesis, NetworkId, ParseError, PublicKey, TransactionId, Tr
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::{Error, LastFinalBlock, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
+use crate::{
+    Error, LastFinalBlock, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT,
+    rollback_check::RollbackCheck,
+};
 
 const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
@@ -49,7 +52,7 @@ pub struct Client {
     shared: Arc<Shared>,
     pub(crate) failover_timeout: Duration,
     pub(crate) from_height: Option<u64>,
-    pub(crate) last_block: Arc<LastFinalBlock>,
+    pub(crate) rollback_check: Arc<RollbackCheck>,
 }
 
 #[derive(Debug)]
@@ -103,7 +106,7 @@ impl Client {
             shared: Arc::new(shared),
             failover_timeout: DEFAULT_FAILOVER_TIMEOUT,
             from_height: None,
-            last_block: Arc::default(),
+            rollback_check: Arc::default(),
         }
     }
 
@@ -125,7 +128,7 @@ impl Client {
             state_directory.join("final-blocks-v1").join(format!("{}.json", self.network_id())),
         )) {
             Err(Error::Io(error)) if error.kind() != io::ErrorKind::Other => Ok(self),
-            result => Ok(Self { last_block: result?.into(), ..self }),
+            result => Ok(Self { rollback_check: RollbackCheck::new(result?).into(), ..self }),
         }
     }
 

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use nilvara_api::ErrorCode;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
+use crate::{Client, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
 
 /// How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
 pub(crate) const POLL_WAIT: Duration = Duration::from_millis(750);
@@ -22,8 +21,6 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub(crate) struct Failover {
     client: Client,
     node_index: Option<usize>,
-    /// Whether that node has had the last final block, and has not failed since.
-    is_node_checked: bool,
     response_timeout: Duration,
     transport_failure_count: usize,
     backoff: Duration,
@@ -35,7 +32,6 @@ impl Failover {
         Self {
             client,
             node_index: None,
-            is_node_checked: false,
             response_timeout: MIN_RESPONSE_TIMEOUT,
             transport_failure_count: 0,
             backoff: MIN_BACKOFF,
@@ -48,23 +44,14 @@ impl Failover {
         let index = self.client.get_current_index();
         let previous_index = self.node_index.replace(index);
         let node = self.client.get_node_within(index, self.response_timeout).await?;
-        let has_changed = previous_index.is_some_and(|previous_index| previous_index != index);
-        if has_changed || !self.is_node_checked {
-            self.client.last_block.check_node(&self.limit_request(&node, 0)).await?;
-            self.is_node_checked = true;
-        }
-        Ok((node, has_changed))
+        self.client.rollback_check.check_node(&self.limit_request(&node, 0)).await?;
+        Ok((node, previous_index.is_some_and(|previous_index| previous_index != index)))
     }
 
-    /// Call this before reporting outcomes up to `height` from `node`. Fails only if the node lacks an earlier final block.
+    /// `height` is that of the last outcome from `node`, if there is one.
     pub async fn remember_block(&self, node: &NodeClient, height: Option<u64>) -> Result<(), RequestError> {
         let Some(height) = height else { return Ok(()) };
-        match self.client.last_block.advance(&self.limit_request(node, 0), height).await {
-            Err(Error::Request(error)) if matches!(error.get_code(), Some(ErrorCode::Halted | ErrorCode::Syncing)) => {
-                Err(error)
-            }
-            _ => Ok(()),
-        }
+        self.client.rollback_check.remember_block(self.limit_request(node, 0), height).await
     }
 
     pub fn limit_request(&self, node: &NodeClient, byte_count: usize) -> NodeClient {
@@ -77,7 +64,6 @@ impl Failover {
 
     /// Moves to the next node, with a backoff, after an `error` or the failover timeout without progress.
     pub async fn finish_round(&mut self, error: Option<&RequestError>) {
-        self.is_node_checked &= error.is_none();
         if let Some(RequestError::Transport { .. }) = error {
             self.transport_failure_count += 1;
             if self.transport_failure_count.is_multiple_of(self.client.count_nodes()) {

@@ -34,6 +34,7 @@ mod payment_queue;
 mod pending;
 mod plain_offer;
 mod receipt;
+mod rollback_check;
 mod settlement;
 mod signer;
 mod state_file;

@@ -79,7 +79,7 @@ impl Client {
         loop {
             remaining_count -= 1;
             let call_checked_node = async |node: NodeClient| {
-                self.last_block.check_node(&node).await?;
+                self.rollback_check.check_node(&node).await?;
                 call(node).await
             };
             match self.call_with_retries(call_checked_node).await? {
