@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, Draft, Error, Offer, PaymentOptions, PaymentOutcome, WaitOptions, Wallet,
-    stored_transaction::list_stored_transactions,
+    stored_transaction::{derive_continuation, find_retired_body, list_stored_transactions},
 };
 
 /// The permanent result of a cancellation or a withdrawal.
@@ -42,7 +42,7 @@ pub enum CancellationError {
     #[error("{0} earlier sequence numbers of the lane are missing, the limit is {MAX_BATCH_LENGTH}")]
     GapTooLong(u64),
     #[error(
-        "transaction {0} never moves funds, but the earlier release that signed it may have sent its payment again; cancel \
+        "transaction {0} never moves funds, but an earlier release has signed it, and its payment may have another id; cancel \
          the payment by its idempotency key, or look its reference up with `nilvara find`"
     )]
     PaymentMayContinue(TransactionId),
@@ -83,9 +83,13 @@ impl Wallet {
                     .await;
             }
             let stored = list_stored_transactions(&self.state_directory, &self.address()).unwrap_or_default();
-            if !stored.iter().any(|(_, stored)| stored.id() == id && self.client.is_signed_for_network(stored)) {
-                self.client.check_known_transaction(id).await?;
+            let mut stored = stored.iter().map(|(_, stored)| stored);
+            if let Some(transaction) =
+                stored.find(|stored| stored.id() == id && self.client.is_signed_for_network(stored))
+            {
+                return self.cancel_signed_transaction(transaction, options).await;
             }
+            self.client.check_known_transaction(id).await?;
             self.cancel_slot(id, options.subtract_elapsed(start_time)).await
         };
         timeout(options.timeout, cancel_transaction).await.map_err(|_| Error::Timeout)?
@@ -104,6 +108,16 @@ impl Wallet {
         match transaction.as_batch().map(|batch| batch.payments.as_slice()) {
             Some([payment]) => self.cancel_payment(payment.id, options).await,
             Some(_) => Err(CancellationError::SeveralPayments(*id).into()),
+            None if find_retired_body(transaction).is_some() => {
+                let start_time = Instant::now();
+                match self.client.settle_transaction(transaction, options).await {
+                    Err(Error::RetiredTransaction(_)) => {
+                        let (id, from_height) = derive_continuation(transaction);
+                        self.cancel_from_height(id, Some(from_height), options.subtract_elapsed(start_time)).await
+                    }
+                    result => result.map(Cancellation::from_outcome),
+                }
+            }
             None => timeout(options.timeout, self.cancel_slot(id, options)).await.map_err(|_| Error::Timeout)?,
         }
     }
@@ -133,6 +147,14 @@ impl Wallet {
         let status = client.wait_for_ids(&[*id], true, options).await?.remove(0);
         if status.status == Status::Rejected && (is_retired_lane || status.reason == Some(Reason::GuardConflict)) {
             return Err(CancellationError::PaymentMayContinue(*id).into());
+        }
+        if status.conflicting_id.is_some() {
+            // A node reports an outcome that it has, whatever `from_height` is.
+            let from_height = status.position.map(|position| position.height + 1);
+            let list = client.look_up_payments(&body.sender, &[id.digest.into()], from_height).await?;
+            if matches!(list.results[0].status, PaymentState::Final | PaymentState::Pending) {
+                return Err(CancellationError::PaymentMayContinue(*id).into());
+            }
         }
         Ok(Cancellation::from_outcome(status.into()))
     }

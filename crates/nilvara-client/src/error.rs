@@ -111,10 +111,7 @@ pub enum RequestError {
     ProxyBusy { url: String, status: reqwest::StatusCode },
     #[error("{url} refused the request: {error}")]
     Refused { url: String, error: ApiError },
-    #[error(
-        "{url} cannot tell whether the payment was made ({reason}); use a node with the account's whole history, or set \
-         from_height to a height before the payment's first attempt"
-    )]
+    #[error("{url} cannot tell whether the payment was made ({reason}); {}", advise_on_index(*.reason))]
     IncompleteIndex { url: String, reason: Reason },
     #[error("the final height of {url} is below {height}")]
     Behind { url: String, height: u64 },
@@ -150,6 +147,15 @@ impl RequestError {
             Self::Refused { error, .. } => Some(error.code),
             _ => None,
         }
+    }
+}
+
+fn advise_on_index(reason: Reason) -> &'static str {
+    match reason {
+        Reason::HistoryUnavailable => {
+            "use a node with the account's whole history, or set from_height to a height before the payment's first attempt"
+        }
+        _ => "retry later, and check that any from_height is at most the final height plus 1",
     }
 }
 

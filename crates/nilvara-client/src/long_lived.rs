@@ -9,8 +9,9 @@ use nilvara_types::{
 };
 
 use crate::{
-    Client, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentOptions, PaymentResult, RequestError,
-    WaitOptions, Wallet, add_duration, lookup::check_completeness, payment_group::Group, payment_queue::create_entries,
+    Client, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError, PaymentFailure, PaymentOptions,
+    PaymentOutcome, PaymentResult, RequestError, WaitOptions, Wallet, add_duration, lookup::check_completeness,
+    payment_group::Group, payment_queue::create_entries,
 };
 
 impl Client {
@@ -69,13 +70,22 @@ impl Client {
         let (entries, mut results) = create_entries(batch.payments[..1].to_vec(), options.timeout);
         let options = PaymentOptions { from_height: Some(batch.checked_height.saturating_add(1)), ..options.into() };
         tokio::spawn(Group::from_transaction(self.clone(), transaction.clone(), options.into(), entries).run());
-        let mut outcome = results.next().await.expect("each payment has a result").1?;
+        let result = results.next().await.expect("each payment has a result").1;
+        let settled_id = match &result {
+            Ok(outcome) if outcome.status == PaymentState::Final => outcome.id,
+            Err(PaymentError { cause: PaymentFailure::KeyReuse(id), .. }) => *id,
+            _ => return result,
+        };
         // The taker has signed only this offer, and another with the same id may have had another taker.
-        if batch.find_trade().is_some() && outcome.status == PaymentState::Final && outcome.id != *transaction.id() {
-            (outcome.id, outcome.status, outcome.reason) =
-                (*transaction.id(), PaymentState::Rejected, Some(Reason::Duplicate));
+        if batch.find_trade().is_some() && settled_id != *transaction.id() {
+            return Ok(PaymentOutcome::without_block(
+                batch.payments[0].id,
+                *transaction.id(),
+                PaymentState::Rejected,
+                Some(Reason::Duplicate),
+            ));
         }
-        Ok(outcome)
+        result
     }
 
     /// Returns a height above every final one that a reachable node knows.

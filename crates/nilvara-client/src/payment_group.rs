@@ -250,9 +250,8 @@ impl Group {
         match (status.status, status.transaction_id) {
             (PaymentState::Unknown, _) => return Step::Wait,
             (PaymentState::Final, Some(id)) if has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
-            (PaymentState::Pending, Some(id)) if entry.attempt_indexes.is_empty() && has_other_content() => {
-                return Step::Fail(PaymentFailure::KeyReuse(id));
-            }
+            // An earlier call with this content may be pending on another node, and win.
+            (PaymentState::Pending, _) if entry.attempt_indexes.is_empty() && has_other_content() => return Step::Wait,
             (PaymentState::Pending, Some(id))
                 if self.options.skips_outcome && status.content_hash == Some(entry.content_hash) =>
             {

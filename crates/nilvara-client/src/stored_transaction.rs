@@ -10,8 +10,8 @@ use nilvara_api::{
     Encoded, PaymentLookupRequest, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference,
 };
 use nilvara_types::{
-    LaneKey, Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody, TransactionId, Transfer,
-    verify_transactions,
+    LEDGER_TIME_BLOCK_VERSION, LaneKey, Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody,
+    TransactionId, Transfer, verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -81,9 +81,16 @@ pub(crate) fn list_stored_transactions(
 }
 
 /// Returns the body of `transaction` if no block of version 4 can contain it.
-fn find_retired_body(transaction: &Transaction) -> Option<&TransactionBody> {
+pub(crate) fn find_retired_body(transaction: &Transaction) -> Option<&TransactionBody> {
     let body = &transaction.as_plain()?.body;
     (body.find_guard().is_some() || RETIRED_LANES.contains(&body.lane)).then_some(body)
+}
+
+/// Returns the id and the `from_height` under which the journal entry of a retired `transaction` continues. Every copy of the
+/// entry has the same.
+pub(crate) fn derive_continuation(transaction: &Transaction) -> (PaymentId, u64) {
+    let guard = transaction.as_plain().and_then(|plain| plain.body.find_guard());
+    (transaction.id().digest.into(), guard.map_or(0, |guard| guard.read_height) + 1)
 }
 
 impl Wallet {
@@ -159,14 +166,18 @@ impl Client {
                 Some(reason @ (Reason::HistoryUnavailable | Reason::Halted)) => {
                     Err(RequestError::IncompleteIndex { url: node.url().to_owned(), reason })
                 }
-                _ => Ok(status),
+                // The upgrade has retired the transaction, so a later use of its sequence number decides nothing.
+                Some(Reason::Conflict) if let Some(position) = status.position => Ok((
+                    node.get_executed_block(position.height).await?.block.header().version < LEDGER_TIME_BLOCK_VERSION,
+                    status,
+                )),
+                _ => Ok((status.status.is_outcome(), status)),
             }
         };
-        let status = self.call_with_retries(read_status).await?;
-        let may_continue = !status.status.is_outcome() || status.reason == Some(Reason::GuardConflict);
+        let (is_decided, status) = self.call_with_retries(read_status).await?;
+        let may_continue = !is_decided || status.reason == Some(Reason::GuardConflict);
         let other_id = if may_continue { self.find_other_attempt(transaction, body).await? } else { None };
-        let id =
-            other_id.or(status.status.is_outcome().then_some(status.id)).ok_or(Error::RetiredTransaction(status.id))?;
+        let id = other_id.or(is_decided.then_some(status.id)).ok_or(Error::RetiredTransaction(status.id))?;
         Ok(self.wait_for_ids(&[id], true, options).await?.remove(0))
     }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     Error, PaymentOptions, PaymentOutcome, TransactionFile, VersionedFile, WaitOptions, Wallet, is_same_payment,
     state_file::{LockedFile, list_paths},
-    stored_transaction::{TRANSACTIONS_DIRECTORY, get_sole_transfer, list_stored_transactions},
+    stored_transaction::{TRANSACTIONS_DIRECTORY, derive_continuation, get_sole_transfer, list_stored_transactions},
 };
 
 const PAYMENTS_DIRECTORY: &str = "payments-v2";
@@ -88,8 +88,8 @@ impl Wallet {
         self.finish_transfer(self.resume_transfer(transfer)?, options).await
     }
 
-    async fn finish_transfer(&self, mut stored: StoredTransfer, options: WaitOptions) -> Result<PaymentOutcome, Error> {
-        let result = self.settle_transfer(&mut stored, self.compute_deadline_ms(), options.into(), || {}).await;
+    async fn finish_transfer(&self, stored: StoredTransfer, options: WaitOptions) -> Result<PaymentOutcome, Error> {
+        let result = self.settle_transfer(&stored, self.compute_deadline_ms(), options.into(), || {}).await;
         if !result.as_ref().is_err_and(|error| stored.is_unresolved(error)) {
             // A remaining file refuses identical calls, which is safe, while an error would hide the outcome.
             let _ = stored.remove_file();
@@ -100,10 +100,6 @@ impl Wallet {
     /// The first step of [`Self::send_transfer`]. Sends nothing.
     pub async fn store_transfer(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
         self.check_new_transfer(&transfer)?;
-        self.create_payment_file(transfer).await
-    }
-
-    async fn create_payment_file(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
         let (id, from_height) = (PaymentId(rand::random()), self.get_next_height().await?);
         let (directory, prefix) = self.locate_files(&transfer);
         let content = PaymentFile { version: PaymentFile::VERSION, from_height }.to_json();
@@ -128,22 +124,20 @@ impl Wallet {
     /// Returns the outcome of `stored`, and keeps its file. `report_acceptance` is called once a node holds a plain transaction.
     pub async fn settle_transfer(
         &self,
-        stored: &mut StoredTransfer,
+        stored: &StoredTransfer,
         deadline_ms: Option<u64>,
         options: PaymentOptions,
         report_acceptance: impl FnMut(),
     ) -> Result<PaymentOutcome, Error> {
-        if let Identity::Transaction(transaction) = &stored.identity {
-            match self.settle_stored_transaction(transaction, options, report_acceptance).await {
-                // The old file goes first, so that a crash never leaves two files for one payment.
-                Err(Error::RetiredTransaction(_)) => {
-                    fs::remove_file(&stored.file.path).map_err(|cause| self.convert_error(cause))?;
-                    *stored = self.create_payment_file(stored.transfer.clone()).await?;
+        let (id, from_height) = match &stored.identity {
+            Identity::Payment { id, from_height } => (*id, *from_height),
+            Identity::Transaction(transaction) => {
+                match self.settle_stored_transaction(transaction, options, report_acceptance).await {
+                    Err(Error::RetiredTransaction(_)) => derive_continuation(transaction),
+                    result => return result,
                 }
-                result => return result,
             }
-        }
-        let Identity::Payment { id, from_height } = stored.identity else { unreachable!("the case is handled above") };
+        };
         let payment = Payment { id, deadline_ms, action: Action::Transfer(stored.transfer.clone()) };
         Ok(self.send_payment(payment, PaymentOptions { from_height: Some(from_height), ..options }).await?)
     }

@@ -67,7 +67,9 @@ async fn offers_with_one_key_settle_once_in_total() {
     let node = start_node();
     let sign_deal = async || sign_offer(&node, Some("deal-7"), create_request(92, SHORT_VALIDITY)).await;
     let (first, second) = (sign_deal().await.unwrap(), sign_deal().await.unwrap());
+    let other = sign_offer(&node, Some("deal-7"), create_request(93, SHORT_VALIDITY)).await.unwrap();
     assert_eq!(accept_offer(&node, &second).await, "final");
+    assert_eq!(accept_offer(&node, &other).await, "rejected (duplicate)");
     assert_eq!(accept_offer(&node, &first).await, "rejected (duplicate)");
     assert!(matches!(sign_deal().await, Err(Error::ClosedPayment(_, PaymentState::Final))));
     let client = create_client(&[&node]);

@@ -85,7 +85,7 @@ async fn bulk_call_yields_each_index_once_also_at_its_timeout() {
 }
 
 #[tokio::test]
-async fn other_content_under_one_key_is_an_error_while_pending_concurrent_and_final() {
+async fn other_content_under_one_key_is_an_error_once_it_is_final() {
     let node = start_node();
     let wallet = create_wallet(&[&node]);
     let id = wallet
@@ -93,13 +93,12 @@ async fn other_content_under_one_key_is_an_error_while_pending_concurrent_and_fi
         .await
         .unwrap()
         .id;
-    for _ in ["pending", "final"] {
-        assert_eq!(
-            get_failure(wallet.send_payment(create_payment("a", 7), WAIT.into()).await),
-            PaymentFailure::KeyReuse(id)
-        );
-        node.finalize_mempool();
-    }
+    assert!(wallet.send_payment(create_payment("a", 7), SHORT_WAIT.into()).await.unwrap_err().is_unresolved());
+    assert_eq!(node.finalize_mempool().payload.len(), 1);
+    assert_eq!(
+        get_failure(wallet.send_payment(create_payment("a", 7), WAIT.into()).await),
+        PaymentFailure::KeyReuse(id)
+    );
 
     // Both calls sign before either attempt reaches the mempool.
     let mut submissions = record_submissions(&node, false);

@@ -2,7 +2,7 @@ use std::{fmt::Debug, fs, path::Path, str::FromStr};
 
 use nilvara_api::Cursor;
 use nilvara_backoffice::PaymentFile;
-use nilvara_client::{Offer, Receipt, TrustAnchor, VersionedFile};
+use nilvara_client::{Offer, PlainOffer, Receipt, TrustAnchor, VersionedFile};
 use nilvara_config::*;
 use nilvara_fuzz::{Format, fuzz_decoder};
 use nilvara_types::{Hash, PublicKey, SecretKey, TransactionId};
@@ -85,7 +85,7 @@ fn mutated_node_files_cause_no_panic() {
 
 #[test]
 fn only_unchanged_receipts_and_offers_verify() {
-    let (genesis, receipt, offer): (_, Receipt, Offer) =
+    let (genesis, receipt, offer): (_, Receipt, PlainOffer) =
         (read_genesis_vector(), read_vector("/receipts/0"), read_vector("/offer"));
     let anchor = TrustAnchor::from_genesis(genesis.clone());
     fuzz_decoder("receipt", Format::Json, &[receipt.to_json()], |bytes| {
@@ -93,6 +93,11 @@ fn only_unchanged_receipts_and_offers_verify() {
     });
     fuzz_decoder("offer", Format::Json, &[offer.to_json()], |bytes| {
         let check_terms = |body| assert_eq!(body, offer.verify(&genesis).unwrap());
+        PlainOffer::from_json(bytes).map(|parsed| parsed.verify(&genesis).map(check_terms).ok()).is_ok()
+    });
+    let offer: Offer = read_vector("/offer_v2");
+    fuzz_decoder("offer of version 2", Format::Json, &[offer.to_json()], |bytes| {
+        let check_terms = |batch| assert_eq!(batch, offer.verify(&genesis).unwrap());
         Offer::from_json(bytes).map(|parsed| parsed.verify(&genesis).map(check_terms).ok()).is_ok()
     });
     fuzz_decoder("checkpoint", Format::Json, &[anchor.to_json()], |bytes| {

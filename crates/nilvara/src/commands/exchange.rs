@@ -219,9 +219,12 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     let mut transaction = json!(status);
     transaction["id"] = json!(id);
     let expiry = format!("{}{}", format_time(offer.deadline_ms), if is_expired { " (expired)" } else { "" });
-    let fields =
+    let mut fields =
         [vec![("Reference", format!("{:?}", offer.reference)), ("Expiry", expiry)], list_payment_fields(&status)]
             .concat();
+    for (_, text) in fields.iter_mut().filter(|(name, _)| *name == "Status" && status.status == PaymentState::Unknown) {
+        *text = "open".into();
+    }
     let result = json!({ "offer": offer, "is_expired": is_expired, "transaction": transaction });
     print_terms(output, client, [&offer.maker, &offer.taker], &offer.list_signers(), fields, result).await
 }

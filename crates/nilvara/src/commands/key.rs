@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nilvara_api::{PaymentState, Reason};
-use nilvara_client::Wallet;
+use nilvara_client::{Error, Wallet};
 use nilvara_config::{read_key_file, write_key_file};
 use nilvara_storage::initialize_signing_state;
 use nilvara_types::{Action, Payment, PaymentId, SecretKey, SigningPolicy};
@@ -123,6 +123,9 @@ async fn rotate_key(
             }
             None => client.replace_policy(&old_key, &account, policy, options).await,
         };
+        if let Err(Error::Payment(error)) = &result {
+            ensure!(error.is_unresolved(), "{error}");
+        }
         let status = result.context("the rotation may still settle; keep both key files and repeat the command")?;
         if status.reason != Some(Reason::Conflict) {
             ensure!(

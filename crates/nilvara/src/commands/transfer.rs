@@ -92,7 +92,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Err(error) => Err(arguments.classify_early_error(error)),
     };
     if result.as_ref().is_err_and(anyhow::Error::is::<UnresolvedOutcome>) {
-        eprintln!("To resume, repeat this command with --retry.");
+        let is_stored = arguments.idempotency_key.is_none() && arguments.transaction_file.is_none();
+        eprintln!("To resume, repeat this command{}.", if is_stored { " with --retry" } else { "" });
     }
     result
 }
@@ -243,8 +244,7 @@ impl Run {
             }
             Identity::Stored(stored) => {
                 eprintln!("Sending {}", stored.describe_identity());
-                let transaction = stored.get_transaction().cloned();
-                wallet.settle_transfer(stored, deadline_ms, options, || release_lane(transaction.as_ref())).await
+                wallet.settle_transfer(stored, deadline_ms, options, || release_lane(stored.get_transaction())).await
             }
         }
     }

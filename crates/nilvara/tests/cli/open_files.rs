@@ -111,6 +111,37 @@ async fn unsent_entry_whose_guard_yields_to_a_row_reports_that_row() {
 }
 
 #[tokio::test]
+async fn copies_of_a_guarded_entry_pay_once_in_total() {
+    let node = start_old_node();
+    upgrade_node(&node);
+    let transaction = sign_transfer(&node, 0, Some(Lock::new(1, false)));
+    for _ in 0..2 {
+        check_journal_entry_pays_once(&write_journal_entry(&transaction), &node).await;
+        node.finalize_transactions(&[node.sign_transfer(0, 0, nilvara_http::test_node::create_transfer(1, 5))]);
+    }
+    let arguments = format!("cancel {} --key 0.key", transaction.id());
+    assert_eq!(run_with_blocks(&write_journal_entry(&transaction), &node, &arguments).await.exit_code, 1);
+}
+
+#[tokio::test]
+async fn guarded_entry_that_is_cancelled_before_or_after_the_upgrade_stays_unpaid() {
+    for is_cancelled_before in [false, true] {
+        let node = start_old_node();
+        let transaction = sign_transfer(&node, 0, Some(Lock::new(1, false)));
+        if is_cancelled_before {
+            let body = TransactionBody::create_cancellation(derive_address(0), 0, 0, node.genesis().operation_fee);
+            node.finalize_transactions(&[body
+                .sign(&node.genesis().compute_network_id(), &derive_account_key(0))
+                .unwrap()]);
+        }
+        upgrade_node(&node);
+        let directory = write_journal_entry(&transaction);
+        run_with_blocks(&directory, &node, &format!("cancel {} --key 0.key", transaction.id())).await.parse_json(0);
+        run_with_blocks(&directory, &node, &format!("{} --retry", format_transfer_arguments())).await.parse_json(1);
+    }
+}
+
+#[tokio::test]
 async fn guarded_entry_stays_open_on_a_node_that_has_not_reached_the_upgrade() {
     let node = start_old_node();
     let directory = write_journal_entry(&sign_transfer(&node, 0, Some(Lock::new(1, false))));

@@ -137,10 +137,10 @@ async fn idempotency_key_resumes_a_transfer_of_another_machine() {
     let (node, arguments) = (start_node(), format!("{} --idempotency-key order-7", format_transfer_arguments()));
     let run = async |arguments: &str| run_on_node(&create_key_directory(), &node, arguments).await;
     let id = run(&format!("{arguments} --no-wait")).await.parse_json(0)["id"].take();
-    for _ in ["pending", "final"] {
+    for (options, exit_code, cause) in [(" --timeout 1s", 3, "unknown"), ("", 1, "different payment")] {
         assert_eq!(run(&format!("{arguments} --no-wait --expires-in 5m")).await.parse_json(0)["id"], id);
-        let output = run(&arguments.replace("--amount 1", "--amount 2")).await;
-        assert!(output.exit_code == 1 && output.stderr.contains("different payment"), "{}", output.stderr);
+        let output = run(&arguments.replace("--amount 1", &format!("--amount 2{options}"))).await;
+        assert!(output.exit_code == exit_code && output.stderr.contains(cause), "{}", output.stderr);
         node.finalize_mempool();
     }
     node.halt_finality(1);
