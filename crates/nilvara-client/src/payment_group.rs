@@ -107,6 +107,8 @@ struct Attempt {
     /// Whether a node has accepted it, or a submission got no answer.
     may_be_delivered: bool,
     refusal_count: usize,
+    /// Set if a node has refused it as outdated after its window. It has settled by this height, or never does.
+    last_height: Option<u64>,
 }
 
 impl Attempt {
@@ -160,7 +162,7 @@ impl Group {
     ) -> Self {
         entries.iter_mut().for_each(|entry| entry.attempt_indexes.push(0));
         let (sender, failover) = (*transaction.sender(), Failover::new(client.clone()));
-        let attempts = vec![Attempt { transaction, may_be_delivered: false, refusal_count: 0 }];
+        let attempts = vec![Attempt { transaction, may_be_delivered: false, refusal_count: 0, last_height: None }];
         Self { client, sender, signer: None, options, entries, attempts, failover, incomplete_urls: BTreeSet::new() }
     }
 
@@ -214,7 +216,16 @@ impl Group {
         let first_new_index = self.attempts.len();
         self.sign_entries(unsigned);
         resent_indexes.extend(first_new_index..self.attempts.len());
-        completeness.and(self.submit_attempts(&node, resent_indexes).await)?;
+        let submission = self.submit_attempts(&node, resent_indexes).await;
+        if self.signer.is_none()
+            && submission.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::OutdatedBatch))
+            && list.checked_height >= self.attempts[0].get_batch().get_last_window_height()
+        {
+            // No retention record covers it, unless the cause is an outcome that the look-up has not shown yet.
+            let tip_height = node.get_status().await?.tip_height;
+            self.attempts[0].last_height.get_or_insert(tip_height.max(list.checked_height) + 1);
+        }
+        completeness.and(submission)?;
         list.withheld_reason.map_or(Ok(()), |reason| Err(RequestError::WithheldFinality(reason)))
     }
 
@@ -299,6 +310,7 @@ impl Group {
         if status.position.is_some_and(|position| position.height > batch.checked_height) {
             finish(PaymentState::Rejected, Reason::Duplicate)
         } else if entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms)
+            || self.attempts[0].last_height.is_some_and(|height| list.checked_height >= height)
             || (!batch.is_long_lived && list.checked_height >= batch.get_last_window_height())
         {
             finish(PaymentState::Expired, Reason::Expired)
@@ -342,7 +354,12 @@ impl Group {
                 }
                 let payments = chunk.iter().map(|(payment, _)| payment.clone()).collect();
                 let transaction = signer.sign_batch(&self.client, checked_height, payments);
-                self.attempts.push(Attempt { transaction, may_be_delivered: false, refusal_count: 0 });
+                self.attempts.push(Attempt {
+                    transaction,
+                    may_be_delivered: false,
+                    refusal_count: 0,
+                    last_height: None,
+                });
             }
         }
     }

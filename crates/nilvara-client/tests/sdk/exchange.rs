@@ -145,6 +145,19 @@ async fn acceptance_is_unresolved_until_its_deadline_is_final() {
 }
 
 #[tokio::test]
+async fn draft_without_a_retention_record_expires_after_the_window() {
+    let (node, payment) = (start_node(), create_payment("a", 5));
+    let client = create_client(&[&node]);
+    let mut draft =
+        client.prepare_payment(derive_address(0), Some(payment.id), payment.action, Some(LONG_VALIDITY)).await.unwrap();
+    draft.add_signature(&derive_account_key(0)).unwrap();
+    (0..PAYMENT_WINDOW_HEIGHTS).for_each(|_| drop(node.finalize_mempool()));
+    let outcome = node.finalize_until(client.settle_transaction(&draft.to_transaction().unwrap(), WAIT)).await.unwrap();
+    assert_eq!(outcome.status, PaymentState::Expired);
+    assert!(nilvara_client::NodeClient::new(&node.url()).unwrap().get_status().await.unwrap().final_height < 1_000);
+}
+
+#[tokio::test]
 async fn drafts_and_calls_with_one_key_pay_once_and_any_account_can_retain_a_draft() {
     let (node, payment) = (start_node(), create_payment("a", 5));
     let client = create_client(&[&node]);
