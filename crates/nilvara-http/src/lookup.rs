@@ -149,6 +149,9 @@ impl Record {
 /// Returns the record of each id, which must be that of a transaction of this network. Reads the store only for consumed
 /// sequence numbers, and for batches that are not pending.
 pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Result<Vec<Record>> {
+    if context.backend.is_history_unconfirmed() {
+        return Ok(vec![Record::Unknown(Reason::Syncing); ids.len()]);
+    }
     let (ledger, consensus) = (context.backend.ledger(), context.backend.get_consensus_status());
     let node_reason = context.get_withheld_reason().filter(|reason| matches!(reason, Reason::Syncing | Reason::Halted));
     let (mut records, mut consumed_ids) = (Vec::with_capacity(ids.len()), Vec::new());

@@ -71,6 +71,7 @@ struct TestBackend {
     submit_hook: Mutex<SubmitHook>,
     status_hook: Mutex<Box<dyn FnMut() + Send>>,
     is_congested: Mutex<bool>,
+    is_history_unconfirmed: Mutex<bool>,
     backfill_state: Mutex<BackfillState>,
     _directory: TempDir,
 }
@@ -158,6 +159,7 @@ impl TestNode {
             submit_hook: Mutex::new(Box::new(|_| None)),
             status_hook: Mutex::new(Box::new(|| {})),
             is_congested: Mutex::default(),
+            is_history_unconfirmed: Mutex::default(),
             backfill_state: Mutex::new(BackfillState::Complete),
             _directory: directory,
         });
@@ -230,6 +232,10 @@ impl TestNode {
 
     pub fn set_congested(&self) {
         *self.backend.is_congested.lock() = true;
+    }
+
+    pub fn set_history_unconfirmed(&self) {
+        *self.backend.is_history_unconfirmed.lock() = true;
     }
 
     pub fn set_backfill_state(&self, state: BackfillState) {
@@ -526,7 +532,7 @@ impl Backend for TestBackend {
     }
 
     fn is_history_unconfirmed(&self) -> bool {
-        false
+        *self.is_history_unconfirmed.lock()
     }
 
     fn submit_finality_proof(&self, _proof: FinalityProof) {}

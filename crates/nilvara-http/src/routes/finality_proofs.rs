@@ -17,9 +17,17 @@ use crate::{
     extract::{Path, RequestBody},
 };
 
-/// The routes that state no outcome.
-const NODE_STATE_PATHS: [&str; 6] =
-    ["/v1/status", "/v1/ready", "/v1/network", "/v1/consensus", "/v1/finality-proofs", "/metrics"];
+/// The routes that state no outcome, or that answer `unknown` instead.
+const EXEMPT_PATHS: [&str; 8] = [
+    "/v1/status",
+    "/v1/ready",
+    "/v1/network",
+    "/v1/consensus",
+    "/v1/finality-proofs",
+    "/metrics",
+    "/v1/transactions/{id}",
+    "/v1/transactions/lookup",
+];
 
 /// Refuses every other route while the node's stored outcomes may have been withdrawn.
 pub async fn check_confirmed_history(
@@ -27,7 +35,7 @@ pub async fn check_confirmed_history(
     path: MatchedPath,
     request: Request,
 ) -> Result<Request> {
-    if !NODE_STATE_PATHS.contains(&path.as_str()) && context.backend.is_history_unconfirmed() {
+    if !EXEMPT_PATHS.contains(&path.as_str()) && context.backend.is_history_unconfirmed() {
         return Err(context.create_unavailable_error());
     }
     Ok(request)

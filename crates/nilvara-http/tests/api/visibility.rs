@@ -186,3 +186,16 @@ async fn a_recent_page_has_no_event_above_its_final_height() {
     let page = client.get_recent_events(&derive_address(1), &Default::default()).await.unwrap();
     assert!(page.events[0].position.height <= page.freshness.final_height);
 }
+
+#[tokio::test]
+async fn an_unconfirmed_history_answers_unknown_for_a_status_and_refuses_the_other_routes() {
+    let (node, client) = start_node();
+    let id = *finalize_outcomes(&node, || ())[0].id();
+    node.set_history_unconfirmed();
+    let statuses = client.get_transactions(&[id], WaitQuery::default()).await.unwrap();
+    assert_eq!(statuses[0].describe_state(), "unknown (syncing)");
+    assert_eq!(get_json(&node, &format!("/v1/transactions/{id}")).await, (200, json!(statuses[0])));
+    for path in [format!("transactions/{id}/content"), format!("accounts/{}/payments/{:032}", derive_address(0), 0)] {
+        assert_eq!(get_json(&node, &format!("/v1/{path}")).await.1["error"]["code"], "syncing", "{path}");
+    }
+}
