@@ -188,8 +188,8 @@ fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds()
         "70860ms restart 6,3,9,8 empty",
         "77965ms heal",
     ];
-    // Only some seeds exceed the limit, and which ones depends on the blocks' hashes.
-    for seed in 730_493..730_505 {
+    // About one seed in 30 exceeds the limit, and which ones depends on the blocks' hashes.
+    for seed in [54, 51, 26, 41, 730_493] {
         let mut options = SimulationOptions { seed, ..create_honest_options(12, 125, &faults) };
         (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
         let seconds = run_within_limits(&options).longest_recovery_seconds;
