@@ -11,3 +11,11 @@ A model-run review judged that these commits had made tests weaker or narrower.
 | b225e71 | Stalls since the first epoch | e2b4136 fixed the verifiers. The two old cases are back in both SDKs, and the 24 slow windows in the Rust one. All pass |
 | e38b737 | A restored retired node before `successor create` | Restored, except that peers can commit one more block while they stop. The node then reaches its reported height but stays `syncing`. `test_early_retirement.py` forces that case as an expected failure |
 | 6dd6b5f | Its first assertion also held before the fix, and no test gave the marker a stored block's time | Now checked on real directories. The old demand to count as an original was wrong: a backup after a completed upgrade under a slow clock has the same files. The cost is the expected failure `copies_with_a_quorum_count_while_one_signer_is_absent` |
+
+## Simulator tests after block version 4
+
+New block hashes draw other leaders for the same seed.
+
+- `every_attack_acts_and_keeps_the_p99_under_15_seconds` ended at 180 s, and counted a pending transfer as never final if it was older than the slowest final one. With `combined`, the attacker now leads the last heights, so the p99 was
+  infinite, although it is 13.7 s once those transfers are final. The load still ends at 180 s, with the same seed and limit. The run continues to 200 s, and no transfer may remain pending. Seeds 2 to 24 gave 7.3 to 13.3 s, and 7.4 to 13.4 s with `9d47542`.
+- The expected failure of `nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds` occurs on about one seed in 30. It now lists several.

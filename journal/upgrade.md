@@ -108,4 +108,4 @@ This upgrade needs no agreement. Statements and signing limits are the same in b
 a partition. The engine validates both versions, and the first block of version 4 derives its new state from that of version 3 alone.
 
 `tests/scenarios/test_upgrade_under_load.py` upgrades four nodes one by one at 200 transfers/s, and kills one just after its first start. From `9d47542` and `c5a38ba`, stopped by SIGTERM and by SIGKILL,
-finality resumed 5.5 to 7.4 s after the third node (real processes, load average 65). Every history passed the checker.
+finality resumed 5.5 to 7.9 s after the third node in eight runs (real processes, load average 50 to 70). Every history passed the checker.

@@ -38,9 +38,11 @@ fn every_attack_acts_and_keeps_the_p99_under_15_seconds() {
             AttackKind::ColdBlock => &["cold_blocks", "withheld_chunks", "late_chunks", "withheld_payloads"],
             AttackKind::Combined => &["early_blocks", "late_chunks", "withheld_payloads"],
         };
-        let mut options = create_options(attack, 0.25, 180);
-        options.parameters.epoch_length = 50;
+        // The run outlasts the load, so that every transfer counts with its own latency.
+        let mut options = create_options(attack, 0.25, 200);
+        (options.parameters.epoch_length, options.faults) = (50, vec!["180s load 0".parse().unwrap()]);
         let report = run_safely(&options);
+        assert_eq!(report.pending_transfer_count, 0, "{attack}: {report:?}");
         assert!(counter_names.iter().all(|name| report.attacker_counters.contains_key(name)), "{attack}: {report:?}");
         assert!(report.latencies.compute_quantile(0.99) <= 15.0, "{attack}: {report:?}");
     }
