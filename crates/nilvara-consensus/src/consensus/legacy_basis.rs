@@ -17,7 +17,7 @@ pub(super) struct LegacyBasis {
     unconfigured_hash_rate: f64,
     _configured_rate: Option<[f64; 2]>,
     requirement: VoteRequirement,
-    _inclusion_history: (Vec<[u8; 12]>, u64, Option<(u64, u128)>),
+    _inclusion_history: (Vec<[f32; 3]>, u64, Option<(u64, u128)>),
     lowered_risks: Vec<(u64, f64)>,
     _first_unbounded_height: Option<u64>,
 }

@@ -142,7 +142,13 @@ fn signing_records_have_one_encoding() {
         Some(5_u64),
     ));
     assert_eq!(nilvara_consensus::decode_lowered_risks(&basis), [(20, 1e-30)]);
-    fuzz_decoder("signing state", Format::Binary, &[[basis, sample.clone()].concat(), sample], |bytes| {
+    // Format 7: the requirement and the accepted rate with their heights, an approval, and one lowered risk.
+    type CurrentBasis = (u8, (u64, u8), (u128, u64), Option<(ParameterProposal, u64)>, Vec<(u64, f64)>);
+    let proposal = ParameterProposal { sequence: 0, change: ParameterChange::BlockVersion(5) };
+    let current_basis = encode::<CurrentBasis>(&(7, (20, 2), (512, 20), Some((proposal, 24)), vec![(20, 1e-30)]));
+    assert_eq!(nilvara_consensus::decode_lowered_risks(&current_basis), [(20, 1e-30)]);
+    let samples = [basis, current_basis, Vec::new()].map(|basis| [basis, sample.clone()].concat());
+    fuzz_decoder("signing state", Format::Binary, &samples, |bytes| {
         let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
         type Basis = (
             u8,
@@ -153,8 +159,11 @@ fn signing_records_have_one_encoding() {
             Vec<(u64, f64)>,
             Option<u64>,
         );
-        let read_basis = || encode(&<Basis as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).unwrap());
-        let basis = if bytes[0] == SIGNING_STATE_VERSION { Vec::new() } else { read_basis() };
+        let basis = match bytes[0] {
+            6 => encode(&<Basis as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).unwrap()),
+            7 => encode(&<CurrentBasis as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).unwrap()),
+            _ => Vec::new(),
+        };
         assert_eq!([basis, encode(&(SIGNING_STATE_VERSION, state, evidence))].concat(), bytes);
         true
     });
