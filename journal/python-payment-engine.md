@@ -24,16 +24,17 @@ A blocking caller waits on a `SimpleQueue`, not on a `Future`. A future's condit
 `docs/python-sdk.md` has the table. A profile at 1,200 per second is flat: HTTP takes 31% of the time under the GIL,
 and nothing else over 15%.
 
-- **Wrong guess:** I expected thread-per-call to match futures. In the first of three runs its p99 was 7.8 s, while the pool
-  created 3,000 threads, and 2.9 s once they existed. The SDK cannot fix that, so the manual recommends futures.
+- **Wrong guess:** I expected thread-per-call to match futures. In the first run of two series its p99 was 7.8 and 4.1 s, while the pool
+  created 3,000 threads, and 2.9 to 3.6 s once they existed. The SDK cannot fix that, so the manual recommends futures.
 - **Keyless payments** first had a p99 of 3.7 to 5.1 s at only 50 per second. The calls were identical, and each probed the lock
-  of all 125 running ones, for 14 ms of CPU. A wallet now skips the entries that it holds itself.
+  of all 125 running ones, for 14 ms of CPU. A wallet now skips the entries that it holds itself. The benchmark now also gives
+  each call its own reference, so the table does not measure that change alone.
 
 ## Smaller decisions
 
 - `outcome.id` is a `str` that also carries the payment's index. Programs of the releases call `get_receipt(outcome.id)`,
   which would otherwise fail whenever a concurrent payment happened to share the batch.
-- A release's guarded transaction that never settled continues under an id made of its nonce. My first version said "not
+- A release's guarded transaction that never settled continues under an id taken from its digest. My first version said "not
   paid, send it again", which a restored copy of the entry repeated after the payment had been made.
 - Other content under one key is an error only once it is final. Failing on a pending attempt told two partitioned callers
   "not paid", and one of them then settled.

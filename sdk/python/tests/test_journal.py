@@ -208,9 +208,17 @@ def test_guarded_entry_of_a_release_pays_once_from_any_copy(devnet: Devnet, rele
 
     with run_proxy(devnet.urls[0], prune_history) as url, pytest.raises(UnresolvedError, match="payments-v1"):
         Wallet(Client(url), devnet.keys[1]).send_transfer(transfer, is_retry=True)
+    # Another transaction takes the entry's sequence number.
+    lane_wallet = Wallet(devnet.client, devnet.keys[1], 471)
+    [outcome] = lane_wallet.settle_transactions(lane_wallet.sign_transfers([Transfer(create_address(), "USD", 1)]))
+    wait_for_all_nodes(devnet, outcome)
     shutil.copytree(tmp_path / "payments-v1", tmp_path / "backup/payments-v1")
+    shutil.copytree(tmp_path / "payments-v1", tmp_path / "command/payments-v1")
     wallets = [sender, Wallet(devnet.client, devnet.keys[1], state_directory=tmp_path / "backup")]
     [outcome_id] = {copy.send_transfer(transfer, is_retry=True).id for copy in wallets}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("NILVARA_STATE_DIRECTORY", str(tmp_path / "command"))
+        assert run_transfer(devnet, transfer, "--retry")["id"] == outcome_id
     Client(devnet.urls[0]).wait_for_outcomes([outcome_id])
     leave_old_entry(devnet, release_sdk, transfer, 471)
     row = sender.send_transfer(transfer, idempotency_key=transfer.recipient)

@@ -10,17 +10,21 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ._address import format_address
-from ._encoding import Json, Reader, convert_errors, parse_versioned_json
+from ._batch import PAYMENT_ID_LENGTH
+from ._encoding import Json, Reader, convert_errors, decode_hex, parse_versioned_json
 from ._http import Node
 from ._lanes import RETIRED_LANES
 from ._nodes import NodePool
 from ._operations import read_operation
 from ._payment_engine import look_up_payments
+from ._proofs import FinalityProof
 from ._state import lock_file
 from .errors import InvalidInputError, RequestError, UnresolvedError
 from .genesis import Genesis
 from .status import PaymentStatus, TransactionStatus
 from .transaction import VERSION_3_PREFIX, Body, Transaction, hash_body
+
+PAYMENT_ID_BLOCK_VERSION = 4
 
 
 class OldEntry(NamedTuple):
@@ -35,11 +39,13 @@ class OldEntry(NamedTuple):
 
     @property
     def payment_id(self) -> bytes:
-        """The id under which the payment continues if its transaction cannot settle, from any copy of the entry.
+        """The id under which the payment continues if its transaction cannot settle, from any copy of the entry."""
+        return bytes.fromhex(self.transaction_id[-64:])[:PAYMENT_ID_LENGTH]
 
-        After a conflict, a release signed again in the retired lane that the nonce selects. This id names that too.
-        """
-        return self.body.encoding[-8:][::-1] * 2
+    @property
+    def from_height(self) -> int:
+        """No attempt of the payment has an outcome below this height."""
+        return (self.body.operations[-1].read_height or 0) + 1
 
     def create_error(self, cause: object) -> UnresolvedError:
         message = (
@@ -92,24 +98,34 @@ def look_up_old_entry(pool: NodePool, entry: OldEntry) -> PaymentStatus:
     min_height = 0
     try:
         if not entry.can_settle:
+            # After a conflict, a release signed again in the retired lane that the nonce selects. This id names both.
+            ids = [entry.body.encoding[-8:][::-1] * 2, entry.payment_id]
             # Only a node that has finalized the upgrade answers, so the transaction has no later outcome.
-            head, [repetition] = look_up_payments(pool, format_address(entry.body.sender), [entry.payment_id], 1)
-            if repetition.is_final:
-                return repetition
+            head, attempts = look_up_payments(pool, format_address(entry.body.sender), ids, entry.from_height)
+            if attempt := next((attempt for attempt in attempts if attempt.is_permanent), None):
+                return attempt
             min_height = head.checked_height
         body = {"ids": [entry.transaction_id], "are_computed": True}
         statuses = pool.call_all_nodes(partial(_fetch_status, body, min_height))
         status = max(statuses, key=lambda status: status.is_outcome)
         if not entry.can_settle and not status.is_final:
             _check_rows(pool, entry)
+            # The upgrade has retired the transaction, so a later use of its sequence number decides nothing.
+            if status.position and status.conflicting_id and _is_after_upgrade(pool, status.position.height):
+                status = TransactionStatus(status.id, "unknown", "not_seen")
     except RequestError as error:
         raise entry.create_error(error) from error
     return convert_status(status) if status.is_outcome else PaymentStatus("", "not_found", None, status.id)
 
 
+def _is_after_upgrade(pool: NodePool, height: int) -> bool:
+    proof = decode_hex(pool.fetch_from_any(f"blocks/{height}/proof")["proof"], FinalityProof.from_reader)
+    return proof.headers[0].version >= PAYMENT_ID_BLOCK_VERSION
+
+
 def _check_rows(pool: NodePool, entry: OldEntry) -> None:
     """Fails if a transfer that the guard would have excluded, such as a row of `nilvara pay`, has made the payment."""
-    [leg], from_height = entry.body.list_legs(), (entry.body.operations[-1].read_height or 0) + 1
+    [leg], from_height = entry.body.list_legs(), entry.from_height
     query = {name: leg[name] for name in ("recipient", "asset", "reference")}
     path, body = f"accounts/{leg['sender']}/references/lookup", {"queries": [query], "from_height": from_height}
     for answer in pool.call_all_nodes(lambda node, timeout: node.fetch_json(path, None, body, timeout)):

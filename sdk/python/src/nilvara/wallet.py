@@ -300,7 +300,9 @@ class Wallet:
             if status.is_outcome and status.reason != "guard_conflict":
                 return status
             if not entry.can_settle:
-                return self._run_entry(call, JournalEntry(entry.path, entry.payment_id, 1), True, on_status)
+                return self._run_entry(
+                    call, JournalEntry(entry.path, entry.payment_id, entry.from_height), True, on_status
+                )
             # The id does not depend on the signature, and the key that has signed may have been replaced.
             transaction = approve_body(self._genesis, self._key, entry.body.encoding)
             is_own_lane = transaction.lane == self.lane
