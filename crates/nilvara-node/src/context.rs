@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::{
     consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, run_token::RunToken,
-    status_age::StatusAge, storage_worker::StorageTask, upgrade::ServedItems, verifier::VerifierQueue,
+    status_age::StatusAge, storage_worker::StorageTask, verifier::VerifierQueue,
 };
 
 /// Old certificates are dropped beyond this many queued sync inputs.
@@ -56,7 +56,6 @@ pub struct Context {
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
     pub histograms: Histograms,
     pub recovery: crate::recovery::RecoveryState,
-    pub upgrade_items: RwLock<ServedItems>,
 
     pub verifier: VerifierQueue,
     pub consensus_tasks: Sender<ConsensusTask>,
@@ -100,7 +99,6 @@ impl Context {
             tentative_blocks: RwLock::default(),
             histograms: Histograms::default(),
             recovery: Default::default(),
-            upgrade_items: RwLock::default(),
             verifier: VerifierQueue::new(config.ledger.verification_delay),
             consensus_tasks,
             ledger_tasks,

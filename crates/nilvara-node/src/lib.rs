@@ -1,7 +1,6 @@
 //! The node: wires consensus, ledger, storage, network and HTTP together. `docs/architecture.md` shows the threads.
 
 mod backend;
-mod boundary_table;
 mod client_proof;
 mod consensus_worker;
 mod context;
@@ -27,7 +26,7 @@ mod stored_history;
 mod sync_server;
 mod sync_worker;
 mod task_timer;
-mod upgrade;
+mod upgrade_host;
 mod verifier;
 #[cfg(test)]
 mod worker_tests;

@@ -8,8 +8,9 @@ use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_index::{IndexOptions, PaymentIndex};
+use nilvara_migration::{ServedItems, UpgradeWorker, apply_retirement, has_retired_log, open_store};
 use nilvara_network::{ActionHook, Event, NetworkSetup};
-use nilvara_storage::{Recovered, Store, StoreOptions, get_address_path};
+use nilvara_storage::{Recovered, StoreOptions, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use tokio::{
     net::TcpListener,
@@ -27,6 +28,7 @@ use crate::{
     disk_monitor::monitor_disk_space,
     dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
+    key_state::list_key_state_directories,
     ledger_worker::LedgerWorker,
     run_token::{RunToken, TOKEN_DIRECTORY},
     state_loading::{UnreadableBlock, recover_state},
@@ -34,7 +36,6 @@ use crate::{
     stored_history::StoredHistory,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
-    upgrade::{UpgradeWorker, open_store},
     verifier::{Submission, Submitter, run_verifier},
 };
 
@@ -97,21 +98,18 @@ pub(crate) fn build_engine_setup(
     previous_key: Option<SecretKey>,
     recovered: &Recovered,
 ) -> EngineSetup {
-    let configured_keys = previous_key.iter().chain([&key]).map(SecretKey::public_key);
     let setup = EngineSetup {
+        previous_keyring: previous_key.map(|key| Arc::new(key) as _),
         final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
         options: EngineOptions {
             trusted_boundary: config.consensus.checkpoint,
-            retired_keys: configured_keys.filter(|_| recovered.is_retired).collect(),
             unconfigured_keys: recovered.unconfigured_keys.clone(),
             ..EngineOptions::default()
         },
         ..EngineSetup::new(genesis, Arc::new(key), rand::random())
     };
     if recovered.is_retired {
-        tracing::warn!("the key has retired from this network; the node serves its history and signs no block");
-        // A key without weight sends no heartbeat, so peers count the retired key as absent.
-        return EngineSetup { keyring: Arc::new(SecretKey::generate()), ..setup };
+        return apply_retirement(setup);
     }
     let is_upgrading = recovered.legacy_signing_state.is_some() && recovered.signing_state.is_none();
     if !recovered.is_disk_trusted && !is_upgrading {
@@ -121,17 +119,11 @@ pub(crate) fn build_engine_setup(
         );
     }
     EngineSetup {
-        previous_keyring: previous_key.map(|key| Arc::new(key) as _),
         signing_state: recovered.signing_state.clone(),
         // The upgrade passes the trust on only if the node sees the agreement.
         is_disk_trusted: recovered.is_disk_trusted && !is_upgrading,
         ..setup
     }
-}
-
-/// Returns whether the key has retired, and `recovered` has a final block, and every one that its node has reported.
-pub(crate) fn has_retired_log(store: &Store, recovered: &Recovered) -> bool {
-    store.get_retirement_height().is_some_and(|height| height.max(1) <= recovered.final_block.0)
 }
 
 /// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that
@@ -147,7 +139,8 @@ pub fn run_node(
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
     let store_options = build_store_options(&config, previous_key.as_ref());
     let min_free_bytes = store_options.min_free_bytes;
-    let (store, recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
+    let key_state_directories = list_key_state_directories(&config)?;
+    let (store, recovered) = open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options)?;
     let has_retired_log = has_retired_log(&store, &recovered);
     let state = match recover_state(&config, &genesis, &store.create_reader(), &recovered) {
         Err(error) if let Some(&UnreadableBlock(height)) = error.downcast_ref() => {
@@ -187,8 +180,12 @@ pub fn run_node(
         confirmed_recoveries: setup.options.confirmed_recoveries.clone(),
         ..SyncSetup::new(genesis.clone(), setup.keyring.clone())
     };
+    let upgrade_items = ServedItems::default();
     let upgrade = (!has_current_rules(&genesis, state.chain_snapshot.as_ref()))
-        .then(|| UpgradeWorker::new(context.clone(), sync_setup.clone(), &recovered))
+        .then(|| {
+            let (items, setup) = (upgrade_items.clone(), sync_setup.clone());
+            UpgradeWorker::new(context.clone(), items, config, &key_state_directories, setup, &recovered)
+        })
         .transpose()?;
     let block_tasks =
         recovered.tentative_blocks.into_iter().map(|executed| ConsensusTask::Input(Input::StoredBlock(executed.block)));
@@ -257,7 +254,8 @@ pub fn run_node(
         let (network, runtime) = (network.clone(), runtime.handle().clone());
         spawn_worker("upgrade", &failures, move || upgrade.run_upgrade(&network, &runtime))?;
     }
-    runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
+    let answer_upgrade_request = move |body: &[u8]| upgrade_items.answer_request(body);
+    runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver, answer_upgrade_request));
     runtime.spawn(runtime.block_on(start_control_server(context.clone()))?);
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
     let dropped_id_file =

@@ -1,6 +1,9 @@
 //! Answers sync requests from the store.
 
-use std::sync::{Arc, Weak};
+use std::{
+    io,
+    sync::{Arc, Weak},
+};
 
 use futures::StreamExt;
 use nilvara_core::sync::answer_request;
@@ -8,7 +11,7 @@ use nilvara_network::{MAX_OPEN_REQUESTS, Network, RequestId};
 use nilvara_types::PeerId;
 use tokio::sync::mpsc;
 
-use crate::{context::Context, stored_history::StoredHistory, upgrade};
+use crate::{context::Context, stored_history::StoredHistory};
 
 const MAX_CONCURRENT_READS: usize = 2;
 const MAX_QUEUED_REQUESTS: usize = 256;
@@ -46,14 +49,18 @@ impl RequestQueue {
     }
 }
 
-pub async fn serve_requests(context: Arc<Context>, network: Network, mut requests: mpsc::Receiver<IncomingRequest>) {
+/// `answer_other_request` returns `None` for a request of the sync protocol.
+pub async fn serve_requests(
+    context: Arc<Context>,
+    network: Network,
+    mut requests: mpsc::Receiver<IncomingRequest>,
+    answer_other_request: impl Fn(&[u8]) -> Option<io::Result<Vec<u8>>> + Clone + Send + 'static,
+) {
     let serve_request = |IncomingRequest { peer, request_id, body }| {
-        let (context, network) = (context.clone(), network.clone());
+        let (context, network, answer_other_request) = (context.clone(), network.clone(), answer_other_request.clone());
         let task = tokio::task::spawn_blocking(move || {
-            let response = match body.strip_prefix(&[upgrade::REQUEST_TAG]) {
-                Some(body) => context.upgrade_items.read().answer_request(body),
-                None => answer_request(&context.genesis, &StoredHistory(&context.store), &body),
-            };
+            let response = answer_other_request(&body)
+                .unwrap_or_else(|| answer_request(&context.genesis, &StoredHistory(&context.store), &body));
             match response {
                 Ok(response) => network.send_response(*peer, request_id, response),
                 Err(error) => network.penalize_peer(*peer, format!("malformed sync request: {error}")),

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: create_weights_fixture.sh RELEASED_BINARY OUTPUT.tar.xz
 # Archives one node of a devnet with short epochs and segments, whose signer window has filled and has seen a stall. See
-# nilvara-node/src/boundary_table.rs.
+# nilvara-migration/src/boundary_table.rs.
 set -euo pipefail
 binary=$(realpath "$1") output_file=$(realpath "$2") directory=$(mktemp -d)
 cd "$directory"

@@ -1,13 +1,17 @@
-use std::{collections::BTreeSet, process::Command};
+use std::{collections::BTreeSet, path::PathBuf, process::Command, time::Duration};
 
+use nilvara_config::NodeConfig;
 use nilvara_consensus::{InsecureKeyring, Keyring};
 use nilvara_fuzz::{Format, fuzz_decoder};
-use nilvara_types::{BlockHeader, Genesis, Profile, Signer};
+use nilvara_types::{Block, BlockHeader, Certificate, Checkpoint, Genesis, Hash, Profile, Signer, encode};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::{
-    agreement::{Ballot, Ballots, Step},
-    *,
+use crate::{
+    agreement::{Agreement, Ballot, Ballots, Base, Step},
+    has_retired_log,
+    legacy::LegacyRecord,
+    open_store,
+    worker::select_candidate,
 };
 
 const ATTACKER: u16 = 3;
@@ -19,6 +23,11 @@ pub fn extract_archive(name: &str) -> tempfile::TempDir {
     let archive = format!("{}/../nilvara/tests/releases/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xJf", &archive]).current_dir(&directory).status().unwrap().success());
     directory
+}
+
+/// Returns the key state directories of a `config` that sets none.
+pub fn list_default_directories(config: &NodeConfig) -> [PathBuf; 1] {
+    [config.key_file.with_file_name("key-state")]
 }
 
 fn create_checkpoint() -> Checkpoint {
@@ -234,16 +243,17 @@ fn reports_that_are_replayed_to_a_backup_soon_after_the_decision_do_not_count() 
 #[test]
 fn a_copy_with_a_retirement_of_9b2e6f3_may_lack_reported_blocks() {
     let directory = extract_archive("9b2e6f3-boundary");
-    let config = nilvara_config::NodeConfig::read(&directory.path().join("devnet/nodes/0/node.toml")).unwrap();
+    let config = NodeConfig::read(&directory.path().join("devnet/nodes/0/node.toml")).unwrap();
     let genesis = nilvara_config::read_genesis(&config.genesis_file).unwrap();
     let key = nilvara_config::read_key_file(&config.key_file).unwrap().public_key();
-    let (mut store, mut recovered) = open_store(&config, &genesis, &key, Default::default()).unwrap();
+    let (mut store, mut recovered) =
+        open_store(&config, &list_default_directories(&config), &genesis, &key, Default::default()).unwrap();
     recovered.legacy_signing_state =
         Some(encode(&(1_u8, 0_u64, u64::MAX, (0_u64, Hash::ZERO), 0_u64, 0_u64, None::<Certificate>)));
     store.retire_key().unwrap();
-    assert!(!crate::runtime::has_retired_log(&store, &recovered));
+    assert!(!has_retired_log(&store, &recovered));
     store.record_last_block().unwrap();
-    assert!(crate::runtime::has_retired_log(&store, &recovered));
+    assert!(has_retired_log(&store, &recovered));
 }
 
 #[test]

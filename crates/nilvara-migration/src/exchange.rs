@@ -1,6 +1,6 @@
 //! The requests with which nodes pull each other's ballots and uncommitted blocks.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,12 +8,13 @@ use foldhash::HashMap;
 use nilvara_core::sync::{Item, Piece};
 use nilvara_network::Network;
 use nilvara_types::{Certificate, Hash, PeerId, encode};
+use parking_lot::RwLock;
 use tokio::runtime::Handle;
 
-use super::agreement::Ballots;
+use crate::agreement::Ballots;
 
 /// The first byte of a request. No sync request starts with it.
-pub const REQUEST_TAG: u8 = u8::MAX;
+const REQUEST_TAG: u8 = u8::MAX;
 const PIECE_BYTES: u64 = 256 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -32,16 +33,25 @@ pub struct UpgradeRecord {
     pub ballots: Ballots,
 }
 
-/// What the node serves, encoded. It is empty unless an upgrade is in progress.
 #[derive(Default)]
-pub struct ServedItems {
-    pub(super) record: Vec<u8>,
-    pub(super) blocks: HashMap<Hash, Vec<u8>>,
+pub struct EncodedItems {
+    pub record: Vec<u8>,
+    pub blocks: HashMap<Hash, Vec<u8>>,
 }
 
+/// What the node serves, shared between clones. It is empty unless an upgrade is in progress.
+#[derive(Clone, Default)]
+pub struct ServedItems(pub(crate) Arc<RwLock<EncodedItems>>);
+
 impl ServedItems {
-    /// The response is empty if the node lacks the item.
-    pub fn answer_request(&self, body: &[u8]) -> io::Result<Vec<u8>> {
+    /// Returns `None` if `body` is not a request of the upgrade. The response is empty if the node lacks the item.
+    pub fn answer_request(&self, body: &[u8]) -> Option<io::Result<Vec<u8>>> {
+        body.strip_prefix(&[REQUEST_TAG]).map(|body| self.0.read().answer_request(body))
+    }
+}
+
+impl EncodedItems {
+    fn answer_request(&self, body: &[u8]) -> io::Result<Vec<u8>> {
         Ok(match borsh::from_slice(body)? {
             Request::Record => self.record.clone(),
             Request::Block { hash, offset } => {

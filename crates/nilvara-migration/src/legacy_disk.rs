@@ -13,25 +13,25 @@ use nilvara_config::NodeConfig;
 use nilvara_storage::{Recovered, Store, StoreOptions, StoreReader};
 use nilvara_types::{Genesis, PublicKey};
 
-use super::LegacyRecord;
-use crate::key_state::list_key_state_directories;
+use crate::legacy::LegacyRecord;
 
 /// Opens the store. An original of format 1 gets a disk identity, unless its key has upgraded with another directory.
+/// `key_state_directories` are that of `config.key_file`, and then that of `config.previous_key_file`.
 pub fn open_store(
     config: &NodeConfig,
+    key_state_directories: &[PathBuf],
     genesis: &Genesis,
     key: &PublicKey,
     options: StoreOptions,
 ) -> Result<(Store, Recovered)> {
-    let directories = list_key_state_directories(config)?;
-    for directory in &directories {
+    for directory in key_state_directories {
         fs::create_dir_all(directory).with_context(|| {
             format!("cannot create {}; set key_state_directory to a writable, persistent path", directory.display())
         })?;
     }
     let (mut store, mut recovered) =
-        Store::open_with_key_state(&directories, &config.data_directory, genesis, key, options)?;
-    let marker = UpgradeMarker::new(config, genesis)?;
+        Store::open_with_key_state(key_state_directories, &config.data_directory, genesis, key, options)?;
+    let marker = UpgradeMarker::new(config, key_state_directories, genesis)?;
     if store.is_legacy_original()
         && recovered.legacy_signing_state.is_some()
         && !marker.covers_height(recovered.stored_height)?
@@ -83,10 +83,10 @@ fn write_height(path: &Path, height: u64) -> io::Result<()> {
 }
 
 impl UpgradeMarker {
-    pub fn new(config: &NodeConfig, genesis: &Genesis) -> Result<Self> {
+    pub fn new(config: &NodeConfig, key_state_directories: &[PathBuf], genesis: &Genesis) -> Result<Self> {
         let path =
             config.key_file.with_added_extension(format!("upgraded-{:.16}", genesis.compute_network_id().to_string()));
-        let state_path = list_key_state_directories(config)?[0].join(path.file_name().context("key_file is empty")?);
+        let state_path = key_state_directories[0].join(path.file_name().context("key_file is empty")?);
         Ok(Self { paths: [path, state_path] })
     }
 
@@ -133,7 +133,7 @@ mod tests {
     use nilvara_types::{Block, BlockHeader, FinalityProof};
 
     use super::*;
-    use crate::upgrade::tests::extract_archive;
+    use crate::tests::{extract_archive, list_default_directories};
 
     /// Selects a marker of release c5a38ba that is older than every block.
     const EMPTY_MARKER_DEPTH: u64 = u64::MAX;
@@ -162,7 +162,7 @@ mod tests {
         store.commit().unwrap();
         drop(store);
 
-        let marker = UpgradeMarker::new(&config, &genesis).unwrap();
+        let marker = UpgradeMarker::new(&config, &list_default_directories(&config), &genesis).unwrap();
         if let Some(depth) = marker_depth {
             fs::create_dir(config.key_file.with_file_name("key-state")).unwrap();
             match depth {
@@ -176,14 +176,30 @@ mod tests {
             let [unmarked_key, marked_key] = [1, 2].map(|seed| PublicKey([seed; 32]));
             nilvara_storage::initialize_signing_state(&config.data_directory, &marked_key).unwrap();
             for wrong_key in [unmarked_key, marked_key] {
-                let error = open_store(&config, &genesis, &wrong_key, StoreOptions::default()).err().unwrap();
+                let error = open_store(
+                    &config,
+                    &list_default_directories(&config),
+                    &genesis,
+                    &wrong_key,
+                    StoreOptions::default(),
+                )
+                .err()
+                .unwrap();
                 assert!(error.to_string().contains("is the original of the key"), "{error}");
                 assert_eq!(read_legacy_creation_time_ms(&config.data_directory).unwrap(), Some(creation_time_ms));
             }
         }
-        let is_trusted = || open_store(&config, &genesis, &key, StoreOptions::default()).unwrap().1.is_disk_trusted;
+        let is_trusted = || {
+            open_store(&config, &list_default_directories(&config), &genesis, &key, StoreOptions::default())
+                .unwrap()
+                .1
+                .is_disk_trusted
+        };
         let results = [is_trusted(), is_trusted(), marker.covers_height(height + 1).unwrap()];
-        let reader = open_store(&config, &genesis, &key, StoreOptions::default()).unwrap().0.create_reader();
+        let reader = open_store(&config, &list_default_directories(&config), &genesis, &key, StoreOptions::default())
+            .unwrap()
+            .0
+            .create_reader();
         let is_excluded = results[2] && marker_depth != Some(EMPTY_MARKER_DEPTH);
         assert_eq!(marker.covers_stored_block(&reader, height + 1).unwrap(), is_excluded, "excluded even as a copy");
         results
@@ -234,7 +250,15 @@ mod tests {
         let (genesis, new_key) =
             (read_genesis(&config.genesis_file).unwrap(), NEW_KEY_FILE[13..45].try_into().unwrap());
         for (key, expected) in [([1; 32], None), (new_key, Some(Vec::new()))] {
-            let recovered = open_store(&config, &genesis, &PublicKey(key), StoreOptions::default()).unwrap().1;
+            let recovered = open_store(
+                &config,
+                &list_default_directories(&config),
+                &genesis,
+                &PublicKey(key),
+                StoreOptions::default(),
+            )
+            .unwrap()
+            .1;
             assert_eq!((recovered.legacy_signing_state, recovered.is_disk_trusted), (expected, false));
         }
     }

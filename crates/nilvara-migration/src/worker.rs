@@ -2,28 +2,15 @@
 //! engine starts from it. A node that comes later finds the base below the first version 3 block that sync delivers.
 //! See `journal/upgrade.md`.
 
-mod agreement;
-mod exchange;
-mod legacy;
-mod legacy_disk;
-mod legacy_weights;
-#[cfg(test)]
-pub mod tests;
-
 use std::{
+    path::PathBuf,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
-use agreement::{Agreement, Base};
 use anyhow::{Result, ensure};
-use exchange::{PeerClient, UpgradeRecord};
-pub use exchange::{REQUEST_TAG, ServedItems};
 use foldhash::HashMap;
-pub use legacy::{LegacyRecord, verify_legacy_certificate};
-use legacy_disk::UpgradeMarker;
-pub use legacy_disk::open_store;
-pub use legacy_weights::LegacyWeights;
+use nilvara_config::NodeConfig;
 use nilvara_consensus::ChainSnapshot;
 use nilvara_core::sync::{SyncSetup, verify_block};
 use nilvara_network::Network;
@@ -36,11 +23,12 @@ use rand::seq::IndexedRandom;
 use tokio::runtime::Handle;
 
 use crate::{
+    UpgradeHost,
+    agreement::{Agreement, Base},
     boundary_table::compute_next_table,
-    consensus_worker::ConsensusTask,
-    context::Context,
-    storage_worker::{BatchOrigin, StorageTask},
-    stored_history::{StoredHistory, read_stored_block, read_stored_checkpoint},
+    exchange::{PeerClient, ServedItems, UpgradeRecord},
+    legacy::{LegacyRecord, verify_legacy_certificate},
+    legacy_disk::UpgradeMarker,
 };
 
 /// Enough for a ballot to reach every node of a large network.
@@ -58,7 +46,8 @@ fn read_wall_time() -> Duration {
 }
 
 pub struct UpgradeWorker {
-    context: Arc<Context>,
+    host: Arc<dyn UpgradeHost>,
+    served_items: ServedItems,
     setup: SyncSetup,
     marker: UpgradeMarker,
     /// `None` if the disk is empty, or the key has upgraded with another one. It then signs no ballot.
@@ -67,6 +56,7 @@ pub struct UpgradeWorker {
     is_disk_trusted: bool,
     /// Since the Unix epoch.
     start_time: Duration,
+    started_at: Instant,
     /// The stored and the fetched blocks of version 2 that were not committed.
     old_blocks: HashMap<Hash, ExecutedBlock>,
     /// The stored tentative blocks of version 3. `None` once the engine has them.
@@ -104,10 +94,18 @@ impl EpochState {
 }
 
 impl UpgradeWorker {
-    pub fn new(context: Arc<Context>, setup: SyncSetup, recovered: &Recovered) -> Result<Self> {
-        let (marker, is_disk_trusted) =
-            (UpgradeMarker::new(&context.config, &context.genesis)?, recovered.is_disk_trusted);
-        let is_covered = marker.covers_stored_block(&context.store, recovered.stored_height)?;
+    /// `key_state_directories` are those that [`open_store`](crate::open_store) has received.
+    pub fn new(
+        host: Arc<dyn UpgradeHost>,
+        served_items: ServedItems,
+        config: &NodeConfig,
+        key_state_directories: &[PathBuf],
+        setup: SyncSetup,
+        recovered: &Recovered,
+    ) -> Result<Self> {
+        let marker = UpgradeMarker::new(config, key_state_directories, &setup.genesis)?;
+        let is_disk_trusted = recovered.is_disk_trusted;
+        let is_covered = marker.covers_stored_block(host.get_store(), recovered.stored_height)?;
         let is_superseded = !is_disk_trusted && (is_covered || recovered.signing_state.is_some());
         let legacy_record = LegacyRecord::from_recovered(recovered)?.filter(|_| !is_superseded);
         let legacy_record = legacy_record.or(is_disk_trusted.then(Default::default));
@@ -120,12 +118,14 @@ impl UpgradeWorker {
             .partition(|executed| executed.block.header().version < MIN_ENGINE_BLOCK_VERSION);
         let new_blocks = Some(new_blocks.into_iter().map(|executed| executed.block.clone()).collect());
         let mut worker = Self {
-            context,
+            host,
+            served_items,
             setup,
             marker,
             legacy_record,
             is_disk_trusted,
             start_time: read_wall_time(),
+            started_at: Instant::now(),
             old_blocks: HashMap::default(),
             new_blocks,
         };
@@ -134,23 +134,18 @@ impl UpgradeWorker {
     }
 
     fn add_block(&mut self, executed: ExecutedBlock) {
-        self.context.upgrade_items.write().blocks.insert(executed.block.hash(), encode(&executed));
+        self.served_items.0.write().blocks.insert(executed.block.hash(), encode(&executed));
         self.old_blocks.insert(executed.block.hash(), executed);
-    }
-
-    fn read_block(&self, height: u64) -> Result<Arc<Block>> {
-        read_stored_block(&self.context.genesis, &self.context.store, height)
     }
 
     /// Returns the checkpoint of the children of the stored block at `height`.
     fn read_child_checkpoint(&self, height: u64) -> Result<Checkpoint> {
-        let epoch = height / self.context.genesis.parameters.epoch_length;
-        read_stored_checkpoint(&self.context.genesis, &self.context.store, epoch)
+        self.host.read_checkpoint(height / self.setup.genesis.parameters.epoch_length)
     }
 
     fn load_epoch(&self, stored_height: u64) -> Result<EpochState> {
         let checkpoint = self.read_child_checkpoint(stored_height)?;
-        let record = self.context.store.read_upgrade_record::<UpgradeRecord>()?;
+        let record = self.host.get_store().read_upgrade_record::<UpgradeRecord>()?;
         let record = record.filter(|record| record.epoch == checkpoint.epoch).unwrap_or_default();
         let round_timeout = get_pull_interval(&checkpoint) * PULLS_PER_ROUND;
         let agreement = Agreement::new(checkpoint, record.ballots, round_timeout);
@@ -159,16 +154,16 @@ impl UpgradeWorker {
 
     /// Returns once the store has a block of version 3.
     pub fn run_upgrade(mut self, network: &Network, runtime: &Handle) -> Result<()> {
-        let (context, mut log_time) = (self.context.clone(), LOG_INTERVAL);
-        while self.setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
+        let (host, mut log_time) = (self.host.clone(), LOG_INTERVAL);
+        while !host.has_required_boundary(&self.setup) {
             std::thread::sleep(Duration::from_secs(1));
         }
-        let mut state = self.load_epoch(context.store.get_stored_height())?;
+        let mut state = self.load_epoch(host.get_store().get_stored_height())?;
         loop {
-            let stored = self.read_block(context.store.get_stored_height())?;
+            let stored = self.host.read_block(host.get_store().get_stored_height())?;
             if stored.header().version >= MIN_ENGINE_BLOCK_VERSION {
                 self.marker.raise_height(u64::MAX)?;
-                *context.upgrade_items.write() = ServedItems::default();
+                *self.served_items.0.write() = Default::default();
                 return self.start_below_stored_blocks();
             }
             if stored.height() >= state.agreement.checkpoint.get_end_height() {
@@ -183,8 +178,8 @@ impl UpgradeWorker {
             self.sign_ballots(&mut state, &stored)?;
             if let Some(base) = state.agreement.find_decision() {
                 self.apply_decision(&mut state, &stored, base)?;
-            } else if context.started_at.elapsed() >= log_time {
-                log_time = context.started_at.elapsed() + LOG_INTERVAL;
+            } else if self.started_at.elapsed() >= log_time {
+                log_time = self.started_at.elapsed() + LOG_INTERVAL;
                 self.log_wait(&state.agreement);
             }
             std::thread::sleep(get_pull_interval(&state.agreement.checkpoint));
@@ -223,7 +218,7 @@ impl UpgradeWorker {
             state.agreement.merge_ballots(&*self.setup.keyring, record.ballots)?;
         }
         while let Err(hash) = self.list_branch(stored, state.get_target())
-            && let Some(bytes) = client.fetch_block(hash, self.context.genesis.parameters.max_payload_bytes)?
+            && let Some(bytes) = client.fetch_block(hash, self.setup.genesis.parameters.max_payload_bytes)?
         {
             let header = borsh::BorshDeserialize::deserialize(&mut &bytes[..])?;
             let executed = verify_block(&*self.setup.keyring, &header, &bytes)?;
@@ -234,14 +229,14 @@ impl UpgradeWorker {
     }
 
     fn sign_ballots(&mut self, state: &mut EpochState, stored: &Block) -> Result<()> {
-        let (context, epoch) = (&self.context, state.agreement.checkpoint.epoch);
-        let stored_proof = context.store.read_finality_proof(stored.height())?.into_option();
+        let (host, epoch) = (&self.host, state.agreement.checkpoint.epoch);
+        let stored_proof = host.get_store().read_finality_proof(stored.height())?.into_option();
         let relied_certificate = self.legacy_record.as_ref().and_then(|record| record.certificate.clone());
         for certificate in stored_proof.map(|proof| proof.certificate).into_iter().chain(relied_certificate) {
             state.add_certificate(certificate)?;
         }
         if let Some(commit_height) = self.legacy_record.as_ref().and_then(|record| record.find_commit_height(epoch))
-            && context.consensus_status.read().conflict_height.is_none()
+            && host.get_consensus_status().conflict_height.is_none()
         {
             let candidate = self.list_branch(stored, state.get_target()).ok().and_then(|branch| {
                 let blocks = branch.into_iter().map(|executed| &*executed.block);
@@ -253,24 +248,22 @@ impl UpgradeWorker {
                     && state.agreement.list_unreported_signers(base.height, self.start_time).next().is_none()
                 {
                     self.marker.raise_height(base.height)?;
-                    context.send_to_consensus(ConsensusTask::AssignDiskIdentity);
+                    host.assign_disk_identity();
                     self.is_disk_trusted = true;
                 }
             }
             if self.is_disk_trusted {
-                state.agreement.sign_ballots(context.started_at.elapsed(), &*self.setup.keyring, candidate);
+                state.agreement.sign_ballots(self.started_at.elapsed(), &*self.setup.keyring, candidate);
                 self.marker.raise_height(state.agreement.get_signed_height(&self.setup.keyring.public_key()))?;
             }
         }
         let record =
             UpgradeRecord { epoch, certificate: state.certificate.clone(), ballots: state.agreement.ballots.clone() };
         let bytes = encode(&record);
-        if bytes != context.upgrade_items.read().record {
-            context.store.write_upgrade_record(&record)?;
-            let (sender, receiver) = crossbeam_channel::bounded(1);
-            context.send_to_storage(StorageTask::RenewMarkers(sender));
-            receiver.recv()?;
-            context.upgrade_items.write().record = bytes;
+        if bytes != self.served_items.0.read().record {
+            host.get_store().write_upgrade_record(&record)?;
+            host.renew_markers()?;
+            self.served_items.0.write().record = bytes;
         }
         Ok(())
     }
@@ -282,21 +275,19 @@ impl UpgradeWorker {
                 stored.hash() == base.hash,
                 "the upgrade's base at height {height} omits a committed block of this node"
             );
-            if self.context.consensus_status.read().committed_height >= height {
+            if self.host.get_consensus_status().committed_height >= height {
                 self.start_engine(stored.clone(), self.is_disk_trusted)?;
             }
         } else if let Some(certificate) = state.agreement.find_commit_certificate()
             && let Ok(branch) = self.list_branch(stored, base)
             && !std::mem::replace(&mut state.has_requested_storage, true)
         {
-            let signer_risk = state.agreement.checkpoint.table.compute_reported_risk(&self.context.genesis);
+            let signer_risk = state.agreement.checkpoint.table.compute_reported_risk(&self.setup.genesis);
             let risk = BlockRisk { vote_risk: None, signer_risk };
             let proof = FinalityProof::new(vec![self.old_blocks[&base.hash].block.header().clone()], certificate);
-            let next_table = compute_next_table(&self.context.genesis, &self.context.store, &branch)?;
+            let next_table = compute_next_table(&self.setup.genesis, self.host.get_store(), &branch)?;
             let blocks = branch.into_iter().map(|executed| (executed.clone(), risk)).collect();
-            let (batch, origin) =
-                (CommittedBatch { blocks, proof, next_table }, BatchOrigin::Engine { is_final: false });
-            self.context.send_to_storage(StorageTask::StoreBatch { batch, origin });
+            self.host.store_batch(CommittedBatch { blocks, proof, next_table });
         }
         Ok(())
     }
@@ -304,13 +295,14 @@ impl UpgradeWorker {
     /// Starts at the last stored block of version 2, unless a later snapshot has started the engine. A disk that has missed
     /// the agreement may be a restored backup, so it gains no trust.
     fn start_below_stored_blocks(&mut self) -> Result<()> {
-        let mut base =
-            self.read_block(self.context.store.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()))?;
+        let mut base = self
+            .host
+            .read_block(self.host.get_store().get_latest_snapshot().map_or(0, |snapshot| snapshot.height()))?;
         while base.header().version < MIN_ENGINE_BLOCK_VERSION && self.new_blocks.is_some() {
-            let child = self.read_block(base.height() + 1)?;
+            let child = self.host.read_block(base.height() + 1)?;
             if child.header().version < MIN_ENGINE_BLOCK_VERSION {
                 base = child;
-            } else if self.context.consensus_status.read().committed_height >= base.height() {
+            } else if self.host.get_consensus_status().committed_height >= base.height() {
                 self.start_engine(base.clone(), false)?;
             } else {
                 std::thread::sleep(Duration::from_millis(100));
@@ -325,14 +317,14 @@ impl UpgradeWorker {
         tracing::info!(height = base.height(), hash = %base.hash(), "the current block version starts above this block");
         let checkpoint = self.read_child_checkpoint(base.height())?;
         let snapshot = ChainSnapshot::from_upgrade_base(base, &checkpoint);
-        self.context.send_to_consensus(ConsensusTask::StartUpgradedEngine { snapshot, stored_blocks, is_disk_trusted });
+        self.host.start_engine(snapshot, stored_blocks, is_disk_trusted);
         Ok(())
     }
 }
 
 /// Returns the highest block up to the epoch's `end_height`, of `stored` and of a certified `branch` that extends it. The
 /// branch must reach the signer's highest commit, which may be final elsewhere.
-fn select_candidate<'a>(
+pub fn select_candidate<'a>(
     stored: &'a Block,
     branch: impl Iterator<Item = &'a Block>,
     commit_height: u64,

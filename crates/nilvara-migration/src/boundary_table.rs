@@ -1,20 +1,11 @@
-//! Recomputes the signer table of an epoch boundary that is not stored. Its header holds only the table's hash.
+//! Recomputes the signer table of a version 2 boundary that is not stored. Its header holds only the table's hash.
 
-use std::sync::Arc;
-
-use anyhow::{Result, ensure};
-use nilvara_consensus::{
-    ChainSnapshot,
-    chain::{ChainState, check_transition},
-};
+use anyhow::{Context as _, Result, ensure};
+use nilvara_consensus::ChainSnapshot;
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, ExecutedBlock, Genesis, MIN_ENGINE_BLOCK_VERSION, SignerTable};
+use nilvara_types::{ExecutedBlock, Genesis, SignerTable};
 
-use crate::{
-    engine_launcher::has_current_rules,
-    stored_history::{read_stored_block, read_stored_checkpoint},
-    upgrade::LegacyWeights,
-};
+use crate::legacy_weights::LegacyWeights;
 
 /// `branch` extends the stored block. Returns `None` unless its last block is a boundary.
 pub fn compute_next_table(
@@ -29,15 +20,13 @@ pub fn compute_next_table(
     let metadata = snapshot.map(|snapshot| snapshot.read_metadata()).transpose()?;
     let snapshot = metadata.map(|metadata| ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state });
     let stored_heights = snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) + 1..first_height;
-    let stored_blocks = stored_heights.map(|height| read_stored_block(genesis, store, height));
-    let mut blocks = stored_blocks.chain(branch.iter().map(|executed| Ok(executed.block.clone())));
-    let table = if boundary.version < MIN_ENGINE_BLOCK_VERSION {
-        let mut weights = LegacyWeights::new(genesis, snapshot.as_ref())?;
-        blocks.try_for_each(|block| weights.add_block(&*block?))?;
-        weights.into_table()
-    } else {
-        replay_blocks(genesis, store, snapshot, blocks)?.build_checkpoint(genesis).table
-    };
+    let mut weights = LegacyWeights::new(genesis, snapshot.as_ref())?;
+    for height in stored_heights {
+        let block = store.read_block(height)?.into_option();
+        weights.add_block(&*block.with_context(|| format!("the store lacks the block at height {height}"))?)?;
+    }
+    branch.iter().try_for_each(|executed| weights.add_block(&executed.block))?;
+    let table = weights.into_table();
     ensure!(
         boundary.next_table_hash == Some(table.compute_hash()),
         "the recomputed signer table does not match the boundary at height {}",
@@ -46,38 +35,13 @@ pub fn compute_next_table(
     Ok(Some(table))
 }
 
-/// Returns the state after `blocks`, which follow `snapshot` or the genesis block, and may cross the upgrade.
-fn replay_blocks(
-    genesis: &Genesis,
-    store: &StoreReader,
-    mut snapshot: Option<ChainSnapshot>,
-    blocks: impl Iterator<Item = Result<Arc<Block>>>,
-) -> Result<ChainState> {
-    let mut blocks = blocks.peekable();
-    if !has_current_rules(genesis, snapshot.as_ref()) {
-        let mut base = snapshot.map_or_else(|| genesis.build_block().into(), |snapshot| snapshot.block);
-        while let Some(block) =
-            blocks.next_if(|next| next.as_ref().is_ok_and(|next| next.header().version < MIN_ENGINE_BLOCK_VERSION))
-        {
-            base = block?;
-        }
-        let checkpoint = read_stored_checkpoint(genesis, store, base.height() / genesis.parameters.epoch_length)?;
-        snapshot = Some(ChainSnapshot::from_upgrade_base(base, &checkpoint));
-    }
-    let state = match &snapshot {
-        Some(snapshot) => ChainState::from_snapshot(genesis, snapshot)?,
-        None => ChainState::from_genesis(genesis),
-    };
-    blocks.try_fold(state, |state, block| Ok(check_transition(genesis, &state, &*block?)?))
-}
-
 #[cfg(test)]
 mod tests {
     use nilvara_config::read_genesis;
     use nilvara_storage::{Store, StoreOptions};
 
     use super::*;
-    use crate::upgrade::tests::extract_archive;
+    use crate::tests::extract_archive;
 
     #[test]
     fn every_signer_table_that_release_9b2e6f3_stored_is_recomputed() {
