@@ -27,7 +27,9 @@ pub enum RecoveryRefusal {
     AlreadyApproved(Hash),
     #[error("the key has approved recovery {0}; if that cannot complete, run `recovery begin --restart` on every node")]
     OtherApproval(Hash),
-    #[error("the node knows no proposal {0}; compare the proposal_hash of `recovery status` on all nodes")]
+    #[error(
+        "the node knows no proposal {0} now; compare the proposal_hash of `recovery status` on all nodes, and repeat the command if the node has just started"
+    )]
     UnknownProposal(Hash),
     #[error(
         "the proposal is unique only if the other signers are lost for good; read the assumptions in `recovery status`, \

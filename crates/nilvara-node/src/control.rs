@@ -45,7 +45,7 @@ fn answer_request(context: &Context, request: ControlRequest) -> Result<String> 
             serde_json::to_string(&crate::parameter_approval::approve_parameter_change(context, change)?)?
         }
         ControlRequest::Recovery(command) => serde_json::to_string(&recovery::execute_command(context, command)?)?,
-        ControlRequest::RecoveryStatus => serde_json::to_string(&recovery::build_summary(context))?,
+        ControlRequest::RecoveryStatus => serde_json::to_string(&recovery::build_summary(context)?)?,
     })
 }
 

@@ -31,7 +31,8 @@ pub struct RecoveryState {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RecoverySummary {
     pub recovery_count: u32,
-    pub last_recovery_hash: Option<Hash>,
+    /// The proposals that this node's operator has approved with `--confirm-lost-signers`.
+    pub confirmed_recovery_hashes: ConfirmedRecoveries,
     pub is_reporting: bool,
     pub reported_weight_share: f64,
     pub trusted_weight_share: f64,
@@ -145,14 +146,14 @@ pub fn execute_command(context: &Context, command: RecoveryCommand) -> Result<()
     Ok(())
 }
 
-pub fn build_summary(context: &Context) -> RecoverySummary {
+pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
     let status = context.consensus_status.read().recovery.clone();
     let unconfirmed = context.recovery.unconfirmed_proposal.lock().clone();
     let own = status.proposal.as_ref();
     let proposal = own.map(|own| &own.proposal).or(unconfirmed.as_ref());
-    RecoverySummary {
+    Ok(RecoverySummary {
         recovery_count: status.recovery_count,
-        last_recovery_hash: status.followed_proposals.last().map(RecoveryProposal::compute_hash),
+        confirmed_recovery_hashes: read_confirmed_recoveries(&context.config)?,
         is_reporting: status.is_reporting,
         reported_weight_share: status.reported_weight_share,
         trusted_weight_share: status.trusted_weight_share,
@@ -166,5 +167,5 @@ pub fn build_summary(context: &Context) -> RecoverySummary {
         attacker_share: context.genesis.parameters.attacker_share,
         unreported_signers: status.unreported_signers,
         ahead_reporters: status.ahead_reporters,
-    }
+    })
 }

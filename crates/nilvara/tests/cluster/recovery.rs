@@ -57,6 +57,8 @@ async fn a_pending_payment_settles_and_its_receipt_needs_the_confirmation() {
 
     let end_height = (client.get_status().await.unwrap().final_height + 1).next_multiple_of(20);
     wait_until("the next epoch", TIMEOUT, async || client.get_status().await.unwrap().final_height > end_height).await;
+    let status = run(format!("recovery status {}", configs[0])).await.unwrap();
+    assert_eq!(status["confirmed_recovery_hashes"], serde_json::json!([hash]));
     let later = run(format!("{transfer} --idempotency-key third")).await.unwrap();
     assert!(
         later["assumptions"]["is_after_confirmed_recovery"] == true && later["risk"].as_f64().unwrap() <= 1e-9,
