@@ -125,9 +125,11 @@ impl History {
                 version,
                 timestamp_ms,
                 rewards,
+                has_recovery,
                 transactions,
             } => {
                 ensure!(height > 0, "a `block` record has height 0");
+                self.recovery_time_us = self.recovery_time_us.or(has_recovery.then_some(time_us));
                 self.add_claim(node, time_us, height, hash);
                 let entries = transactions
                     .iter()

@@ -56,6 +56,8 @@ pub enum Record<'a> {
         #[serde(default)]
         timestamp_ms: u64,
         #[serde(default)]
+        has_recovery: bool,
+        #[serde(default)]
         rewards: Vec<(&'a str, u32)>,
         transactions: Vec<StatusAnswer<'a>>,
     },

@@ -36,7 +36,7 @@ pub fn check_withholding(history: &History, chain: &Chain) -> Check {
     let has_attacker = history.header.nodes.iter().any(|node| !node.honest);
     for (fault_index, fault) in history.faults.iter().enumerate() {
         let blocked_nodes = find_blocked_nodes(&history.header, fault);
-        if blocked_nodes.is_empty() {
+        if blocked_nodes.is_empty() || history.recovery_time_us.is_some_and(|time_us| time_us < fault.time_us) {
             continue;
         }
         let interval = fault.time_us..history.faults.get(fault_index + 1).map_or(u64::MAX, |next| next.time_us);

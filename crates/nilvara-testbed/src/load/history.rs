@@ -248,6 +248,7 @@ impl History {
                 "parent_hash": executed.block.header().parent,
                 "version": executed.block.header().version,
                 "timestamp_ms": executed.block.header().timestamp_ms,
+                "has_recovery": executed.block.body().list_recoveries().next().is_some(),
                 "rewards": Vec::from_iter(rewards),
                 "transactions": transactions.collect::<Vec<_>>(),
             })
