@@ -39,7 +39,7 @@ class ScriptedNode:
         self.head: dict[str, Any] = {"checked_height": 100, "ledger_time_ms": 0, "withheld_reason": None}
         self.view: dict[str, Any] = {"status": "not_found"}
         self.refusal: dict[str, Any] = {}
-        self.relation = "contains"
+        self.relation, self.first_stored_height = "contains", 1
         self.on_batch: Callable[[Batch], object] = lambda _: None
 
     def record_outcome(self, status: str, batch: Batch | None, content_hash: str | None = None) -> None:
@@ -71,7 +71,8 @@ class ScriptedNode:
                     self.on_batch(batch)
             request.send_json({"results": results})
         elif request.path.startswith("/v1/status"):
-            request.send_json({"network_id": self.genesis.network_id.hex()})
+            heights = {"final_height": self.head["checked_height"], "first_stored_height": self.first_stored_height}
+            request.send_json({"network_id": self.genesis.network_id.hex(), **heights})
         elif request.path.startswith("/v1/blocks/"):
             request.send_json({"height": int(request.path.split("/")[3]), "hash": "0" * 64, "proof": "00"})
         elif request.path.startswith("/v1/finality-proofs"):
@@ -186,7 +187,10 @@ def test_halt_withdraws_an_outcome_that_waits_for_its_risk(node: ScriptedNode, o
     assert failure.value.statuses[0].status == "pending"
 
 
-@pytest.mark.parametrize(("relation", "cause"), [("behind", "has not reached"), ("conflict", "contradicts")])
+@pytest.mark.parametrize(
+    ("relation", "cause"),
+    [("behind", "has not reached"), ("conflict", "contradicts"), ("unverifiable", "cannot confirm")],
+)
 def test_node_that_lacks_the_last_final_block_gets_no_signature(node: ScriptedNode, relation: str, cause: str) -> None:
     node.on_batch = lambda batch: node.record_outcome("final", batch)
     node.send_transfer()
@@ -195,6 +199,14 @@ def test_node_that_lacks_the_last_final_block_gets_no_signature(node: ScriptedNo
     with pytest.raises(UnresolvedError, match=f"{cause} block 0+ at height 101"):
         wallet.send_transfer(TRANSFER, idempotency_key="order-7")
     assert len(node.batches) == 1
+
+
+def test_node_that_has_pruned_the_last_final_block_is_used(node: ScriptedNode) -> None:
+    node.on_batch = lambda batch: node.record_outcome("final", batch)
+    node.send_transfer()
+    node.view, node.relation, node.first_stored_height = {"status": "not_found"}, "unverifiable", 102
+    node.head["checked_height"] = 200
+    assert node.send_transfer().id == node.batches[1].compute_id()
 
 
 def test_interrupted_call_sends_nothing_more_and_leaves_the_others_running(node: ScriptedNode) -> None:

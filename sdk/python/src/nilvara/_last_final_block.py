@@ -21,6 +21,12 @@ CONFIRMATION_DURATION = 1.0
 PROBLEMS = {"conflict": "contradicts", "behind": "has not reached"}
 
 
+def _has_pruned(node: Node, height: int, timeout: float) -> bool:
+    """Such a node can never compare that block. It has still compared the boundary of the block's epoch."""
+    status = node.fetch_json("status", timeout=timeout)
+    return bool(height < status["first_stored_height"] <= status["final_height"])
+
+
 class LastFinalBlock:
     """Processes share the file at `path`, also with the Rust SDK. If it is read-only, memory holds the block."""
 
@@ -62,7 +68,7 @@ class LastFinalBlock:
             if error.code in ("not_found", "halted"):
                 return
             raise
-        if relation != "contains":
+        if relation != "contains" and not (relation == "unverifiable" and _has_pruned(node, block["height"], timeout)):
             message = (
                 f"{node.url} {PROBLEMS.get(str(relation), 'cannot confirm')} block {block['hash']} at height "
                 f"{block['height']}, which this client has seen final and stored in {self._path}"
