@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
+from conflict import ConflictingFinalityError
 from processes import start_process, stop_process
 
 from devnet import Devnet, create_address, run_command, run_devnet, wait_until
@@ -51,11 +52,18 @@ def pay_and_stop_quorum(devnet: Devnet) -> None:
     run_command("fault", "--devnet", devnet.directory, "partition", "0-2", "3")
 
 
+def check_double_spend(devnet: Devnet) -> None:
+    if spend_first_sequence(devnet, 40):
+        raise ConflictingFinalityError("a payment and its double spend are both final")
+
+
 def forget_final_block(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("NILVARA_STATE_DIRECTORY", str(devnet.directory / "other-client"))
 
 
-OLD_MACHINE_MARK = pytest.mark.xfail(reason="an old machine keeps its own marker, so its disk is trusted")
+OLD_MACHINE_MARK = pytest.mark.xfail(
+    raises=ConflictingFinalityError, reason="an old machine keeps its own marker, so its disk is trusted"
+)
 
 
 @pytest.mark.parametrize("is_same_client", [True, pytest.param(False, marks=OLD_MACHINE_MARK)])
@@ -76,11 +84,13 @@ def test_quorum_on_its_old_machines_finalizes_no_double_spend(
             directory.rename(tmp_path / f"new-{index}")
             (tmp_path / f"old-{index}").rename(directory)
             start_node(stack, devnet, index)
-        assert not spend_first_sequence(devnet, 40), "a payment and its double spend are both final"
+        check_double_spend(devnet)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts disk images")
-@pytest.mark.xfail(reason="a volume snapshot includes the marker, so the disk is trusted")
+@pytest.mark.xfail(
+    raises=ConflictingFinalityError, reason="a volume snapshot includes the marker, so the disk is trusted"
+)
 def test_quorum_on_volume_snapshots_finalizes_no_double_spend(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     volumes = [(tmp_path / f"{index}.image", tmp_path / f"devnet/nodes/{index}") for index in QUORUM]
     with ExitStack() as mounts:
@@ -102,4 +112,4 @@ def test_quorum_on_volume_snapshots_finalizes_no_double_spend(tmp_path: Path, mo
                 run_program("umount", "--lazy", directory)
                 run_program("mount", "-o", "loop", image_file.with_suffix(".snapshot"), directory)
                 start_node(stack, devnet, index)
-            assert not spend_first_sequence(devnet, 40), "a payment and its double spend are both final"
+            check_double_spend(devnet)

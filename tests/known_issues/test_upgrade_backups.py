@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 import urllib3
+from conflict import ConflictingFinalityError
 
 from devnet import BINARY, ROOT_DIRECTORY, wait_until
 
@@ -50,7 +51,8 @@ def wait_for_final_hash(url: str, height: int, timeout: float) -> str:
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, reason="restored backups of every signer look like a moved network that has not upgraded yet"
+    raises=ConflictingFinalityError,
+    reason="restored backups of every signer look like a moved network that has not upgraded yet",
 )
 def test_backups_from_before_the_upgrade_finalize_no_second_history(tmp_path: Path) -> None:
     with ExitStack() as stack:
@@ -61,4 +63,5 @@ def test_backups_from_before_the_upgrade_finalize_no_second_history(tmp_path: Pa
         url, second_hash = start_backups(stack, tmp_path / "second"), None
         with suppress(AssertionError):
             second_hash = wait_for_final_hash(url, height, 60)
-        assert second_hash in (None, first_hash), f"two blocks are final at height {height}"
+        if second_hash not in (None, first_hash):
+            raise ConflictingFinalityError(f"two blocks are final at height {height}")
