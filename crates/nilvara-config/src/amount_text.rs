@@ -27,13 +27,6 @@ pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result
     Ok((asset, amount))
 }
 
-/// Returns the value of `text` as digits with an optional decimal point, without a genesis. It equals that of
-/// [`parse_written_amount`] whenever that succeeds.
-pub fn normalize_written_amount(code: &str, text: &str) -> Option<String> {
-    let text = strip_currency(&code.split(':').next()?.to_ascii_uppercase(), text).ok()?;
-    normalize_decimal(text, '.').or_else(|| normalize_decimal(text, ','))
-}
-
 pub(crate) fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
     let text = strip_currency(currency.code.split_once(':').map_or(&currency.code, |(code, _issuer)| code), text)?;
     let plain = match (normalize_decimal(text, '.'), normalize_decimal(text, ',')) {

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use nilvara_config::NodeConfig;
-use nilvara_storage::{Recovered, Store, StoreOptions, StoreReader};
+use nilvara_storage::{Recovered, Store, StoreOptions, StoreReader, read_optional_value_file};
 use nilvara_types::{Genesis, PublicKey};
 
 use crate::legacy::LegacyRecord;
@@ -31,6 +31,9 @@ pub fn open_store(
     }
     let (mut store, mut recovered) =
         Store::open_with_key_state(key_state_directories, &config.data_directory, genesis, key, options)?;
+    if recovered.legacy_signing_state.is_none() && has_new_key_mark(&config.data_directory, genesis, key) {
+        recovered.legacy_signing_state = Some(Vec::new());
+    }
     let marker = UpgradeMarker::new(config, key_state_directories, genesis)?;
     if store.is_legacy_original()
         && recovered.legacy_signing_state.is_some()
@@ -49,6 +52,13 @@ pub fn open_store(
         marker.raise_height(if recovered.signing_state.is_some() { u64::MAX } else { recovered.stored_height })?;
     }
     Ok((store, recovered))
+}
+
+/// Returns whether release 9b2e6f3 has marked `key` as new, and has never opened the directory. A copy of that mark is
+/// undetectable, so it gives no trust.
+fn has_new_key_mark(data_directory: &Path, genesis: &Genesis, key: &PublicKey) -> bool {
+    genesis.version1_parameters.is_some()
+        && read_optional_value_file(&data_directory.join("new-key")).ok().flatten() == Some(*key)
 }
 
 /// A file in the key state directory, and beside the key file unless that is read-only. It holds the highest block of version 2

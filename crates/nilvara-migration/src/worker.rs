@@ -14,7 +14,7 @@ use nilvara_config::NodeConfig;
 use nilvara_consensus::ChainSnapshot;
 use nilvara_core::sync::{SyncSetup, verify_block};
 use nilvara_network::Network;
-use nilvara_storage::Recovered;
+use nilvara_storage::{Recovered, read_optional_value_file, write_value_file};
 use nilvara_types::{
     Block, BlockRisk, Certificate, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash,
     MIN_ENGINE_BLOCK_VERSION, encode,
@@ -143,9 +143,14 @@ impl UpgradeWorker {
         self.host.read_checkpoint(height / self.setup.genesis.parameters.epoch_length)
     }
 
+    /// Returns the path of the stored [`UpgradeRecord`]. The name carries its version.
+    fn get_record_path(&self) -> PathBuf {
+        self.host.get_store().get_epoch_directory().join("upgrade-3.record")
+    }
+
     fn load_epoch(&self, stored_height: u64) -> Result<EpochState> {
         let checkpoint = self.read_child_checkpoint(stored_height)?;
-        let record = self.host.get_store().read_upgrade_record::<UpgradeRecord>()?;
+        let record = read_optional_value_file::<UpgradeRecord>(&self.get_record_path())?;
         let record = record.filter(|record| record.epoch == checkpoint.epoch).unwrap_or_default();
         let round_timeout = get_pull_interval(&checkpoint) * PULLS_PER_ROUND;
         let agreement = Agreement::new(checkpoint, record.ballots, round_timeout);
@@ -261,7 +266,7 @@ impl UpgradeWorker {
             UpgradeRecord { epoch, certificate: state.certificate.clone(), ballots: state.agreement.ballots.clone() };
         let bytes = encode(&record);
         if bytes != self.served_items.0.read().record {
-            host.get_store().write_upgrade_record(&record)?;
+            write_value_file(&self.get_record_path(), &record)?;
             host.renew_markers()?;
             self.served_items.0.write().record = bytes;
         }

@@ -20,7 +20,6 @@ use crate::{
     error::PathContext,
     identity::{FileIdentity, erase_marker},
     log::inspect_log,
-    record::read_value_file,
 };
 
 /// Marks `key` as just generated. The first [`Store::open`](crate::Store::open) erases the mark, and a copy of the mark
@@ -54,12 +53,6 @@ pub fn preserve_original(data_directory: &Path, key: &PublicKey, record: &Signer
         fs::rename(&path, directory.join(format!("0.{key}"))).with_path(&path)?;
     }
     write_mark(&directory, key)
-}
-
-/// Returns whether release 9b2e6f3 has marked `key` as new, and has never opened the directory. A copy of that mark is
-/// undetectable, so it gives no trust.
-pub fn is_legacy_new_key(data_directory: &Path, genesis: &Genesis, key: &PublicKey) -> bool {
-    genesis.version1_parameters.is_some() && read_value_file(&data_directory.join("new-key")).ok() == Some(*key)
 }
 
 fn get_legacy_mark_path(data_directory: &Path, key: &PublicKey) -> PathBuf {
@@ -261,7 +254,7 @@ mod tests {
     }
 
     fn create_successor(predecessor: Genesis) -> Genesis {
-        Genesis { name: predecessor.format_successor_name(&predecessor.build_block().hash()), ..predecessor }
+        Genesis { name: format!("{} after {}", predecessor.name, predecessor.build_block().hash()), ..predecessor }
     }
 
     /// A third of the block's votes have `minority_timestamp_ms`.

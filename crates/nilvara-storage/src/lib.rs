@@ -35,7 +35,6 @@ mod signers;
 mod snapshot;
 mod span_cache;
 mod store;
-mod upgrade_record;
 mod worker;
 
 pub use archive::ArchiveWriter;
@@ -46,5 +45,6 @@ pub use model::*;
 pub use nilvara_types::SnapshotMetadata;
 pub use node_records::NodeRecord;
 pub use reader::StoreReader;
+pub use record::{read_optional_value_file, write_value_file};
 pub use snapshot::Snapshot;
 pub use store::Store;

@@ -1,6 +1,6 @@
 //! Small values that a node keeps beside its log, each in a file of its own.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -17,6 +17,10 @@ pub trait NodeRecord: BorshSerialize + BorshDeserialize {
 impl StoreReader {
     pub fn get_log_directory(&self) -> PathBuf {
         self.history.log_files.directory.clone()
+    }
+
+    pub fn get_epoch_directory(&self) -> &Path {
+        &self.epoch_directory
     }
 
     /// Returns `None` if the record is missing or damaged.

@@ -323,6 +323,7 @@ pub fn write_and_open_file(path: &Path, write: impl FnOnce(&mut RecordWriter) ->
     file.commit().map(|()| reader)
 }
 
+/// Replaces the file at `path` atomically and durably with the checksummed encoding of `value`.
 pub fn write_value_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {
     write_atomically(path, |writer| writer.append_record(RecordKind::Value, &encode(value)).map(drop))
 }
@@ -332,6 +333,7 @@ pub fn read_value_file<T: BorshDeserialize>(path: &Path) -> Result<T> {
     file.decode_extent(file.read_header(0)?.1)
 }
 
+/// Reads what [`write_value_file`] has written. Returns `None` if `path` does not exist.
 pub fn read_optional_value_file<T: BorshDeserialize>(path: &Path) -> Result<Option<T>> {
     path.try_exists().with_path(path)?.then(|| read_value_file(path)).transpose()
 }

@@ -18,7 +18,7 @@ use crate::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, HEADER_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY,
         SNAPSHOT_DIRECTORY, read_available_bytes, read_legacy_creation_time_ms, require_available_bytes,
     },
-    first_start::{erase_legacy_mark, erase_marks, is_legacy_new_key, preserve_original, write_legacy_mark},
+    first_start::{erase_legacy_mark, erase_marks, preserve_original, write_legacy_mark},
     identity::LastBlock,
     index::Index,
     index_maintenance::IndexWriter,
@@ -167,11 +167,7 @@ impl Store {
         let unsigned_state = state.unsigned_state.as_ref().filter(|(owner, _)| owner == key && !signers.is_trusted);
         let recovered = Recovered {
             signing_state: unsigned_state.map(|(_, bytes)| bytes).or(signers.find_signing_state()).cloned(),
-            legacy_signing_state: state
-                .legacy_signing_states
-                .get(key)
-                .cloned()
-                .or_else(|| is_legacy_new_key(&store.directory.path, genesis, key).then(Vec::new)),
+            legacy_signing_state: state.legacy_signing_states.get(key).cloned(),
             is_disk_trusted: signers.is_trusted,
             is_retired: signers.is_retired,
             unconfigured_keys: signers.list_unconfigured_keys().copied().collect(),

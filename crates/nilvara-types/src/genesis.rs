@@ -17,8 +17,6 @@ pub const GENESIS_VERSION: u32 = 2;
 /// Block validity depends on this value, so it must never change.
 pub const DEFAULT_ACCOUNT_CAPACITY: u32 = 1_500_000;
 const SUCCESSOR_SEPARATOR: &str = " after ";
-/// Leaves space for the separator and a hash in a name of 128 bytes.
-const MAX_BASE_NAME_BYTES: usize = 57;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OpeningBalance {
@@ -88,12 +86,6 @@ impl Genesis {
     /// Returns the `risk_bound` in the genesis file, which was in force for blocks of version 2.
     pub fn get_declared_risk_bound(&self) -> f64 {
         self.version1_parameters.as_ref().map_or(self.parameters.risk_bound, |stored| stored.risk_bound)
-    }
-
-    /// Returns the name of a network that continues from this one's block `last_hash`.
-    pub fn format_successor_name(&self, last_hash: &Hash) -> String {
-        let base_name = self.name.rsplit_once(SUCCESSOR_SEPARATOR).map_or(&*self.name, |parts| parts.0);
-        format!("{}{SUCCESSOR_SEPARATOR}{last_hash}", &base_name[..base_name.floor_char_boundary(MAX_BASE_NAME_BYTES)])
     }
 
     /// Returns the hash of the last block of the network that this one has replaced, if any.

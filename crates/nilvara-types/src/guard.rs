@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{MAX_OPERATIONS, Operation, TransactionFormatError, TransactionId, decoding::decode_list};
+use crate::{MAX_OPERATIONS, Operation, TransactionFormatError, decoding::decode_list};
 
 pub const GUARD_BUCKET_COUNT: u16 = 2_048;
 pub const MAX_LOCKS_PER_TRANSFER: usize = 2;
@@ -47,12 +47,6 @@ pub enum Link {
     First,
     /// The transaction is rejected unless the last linked one that settled in its lane has this digest prefix.
     After(u64),
-}
-
-impl Link {
-    pub fn from_predecessor(id: &TransactionId) -> Self {
-        Self::After(id.digest.get_prefix())
-    }
 }
 
 impl Guard {

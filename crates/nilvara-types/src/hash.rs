@@ -8,7 +8,8 @@ use sha2::{Digest, Sha256};
 
 use crate::ParseError;
 
-/// The first byte of every hashed or signed message. A change of format takes a new value.
+/// The first byte of every hashed or signed message. A change of format takes a new value. Earlier releases have used
+/// 41 and 43.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Domain {
@@ -52,12 +53,10 @@ pub enum Domain {
     Nonce = 36,
     UpgradeBallot = 39,
     BulkPaymentLane = 40,
-    FileChecksum = 41,
     TransactionApproval = 50,
     ExchangeApproval = 51,
     OfferWithdrawal = 52,
     IdempotencyKey = 42,
-    PaymentJournal = 43,
     Batch = 60,
     BatchSender = 61,
     BatchFeePayer = 62,

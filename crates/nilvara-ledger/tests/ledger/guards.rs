@@ -69,7 +69,7 @@ fn link_settles_only_after_its_settled_predecessor() {
         let mut chain = Chain { version: 3, ..setup.create_chain() };
         chain.settle_all(std::slice::from_ref(winner));
         chain.restart_from_snapshot(&setup);
-        let guard = Guard { link: Link::from_predecessor(predecessor.id()), ..Guard::default() };
+        let guard = Guard { link: Link::After(predecessor.id().digest.get_prefix()), ..Guard::default() };
         assert_eq!(chain.settle_all(&[create_guarded(0, 1, 1, guard)]).first().map(|entry| entry.1), expected);
     }
 }

@@ -205,8 +205,10 @@ async fn transfers_are_selected_by_date_and_by_reference() {
     }
     run("statement --to-date 1969-12-31").await.assert_failure("before this network's start");
     run("statement --from-date 9000-01-01").await.assert_failure("in the future");
-    let successor =
-        TestNode::start_with(&node.genesis().format_successor_name(&Default::default()), Default::default());
+    let successor = TestNode::start_with(
+        &format!("{} after {}", node.genesis().name, nilvara_types::Hash::ZERO),
+        Default::default(),
+    );
     let command = format!("statement --from-date 1969-12-31 --key 1.key --node {}", successor.url());
     run_command(directory.path(), &command).await.assert_failure("replaced another");
     run("statement --from-date 01/02/1970").await.assert_failure("expected a date");

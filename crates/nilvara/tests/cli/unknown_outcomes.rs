@@ -113,7 +113,7 @@ async fn successor_denies_no_payment_of_its_predecessor() {
     let (directory, node) = (create_key_directory(), start_node());
     let block = node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
     let successor =
-        TestNode::start_with(&node.genesis().format_successor_name(&block.block.hash()), Default::default());
+        TestNode::start_with(&format!("{} after {}", node.genesis().name, block.block.hash()), Default::default());
     let find = "find --key 0.key --reference INV-1";
     for (arguments, exit_code) in [
         (format!("cancel {} --key 0.key", block.payload[0].id()), 3),
