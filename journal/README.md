@@ -1,0 +1,137 @@
+# Design decisions
+
+Each entry records a problem, the options with their figures, and the choice, as of its own time. [`bugs/`](bugs) has one entry per bug.
+
+## Consensus
+
+- [When ranks are spaced for the delay bound](backoff.md)
+- [`k` and `T` of `fast`](block-size-and-interval.md)
+- [Censorship by an attacker that sets delays](censorship.md)
+- [Certificate rules and their model check](certificate-rules.md)
+- [The block tree and the state per block](chain-state.md)
+- [A commit that leaves with a later prepare](deferred-commit.md)
+- [Measuring delay with signed heartbeats](delay-monitor.md)
+- [Mining before the certificate](early-mining.md)
+- [Preparing before confirmation](early-prepare.md)
+- [Votes hoarded during a pause](hoarded-votes.md)
+- [Hold-out and leader ranks](holdout.md)
+- [Handing a key's weight to a new one](key-handover.md)
+- [Leaders on slow links](lagging-leaders.md)
+- [Tickets against table ranks](leader-tickets.md)
+- [Ledger time](ledger-time.md)
+- [The vote margin: count votes, not seconds](margin-rule.md)
+- [Finality after one block](one-block-finality.md)
+- [Recovery from a partition](partition-recovery.md)
+- [Nodes that pause at different times](pause-agreement.md)
+- [Mining through a pause](pause-mining.md)
+- [Signer weight from work that honest miners did not match](pause-weight.md)
+- [Choosing k, T and the thetas](profiles.md)
+- [When to propose](proposing-policy.md)
+- [Prepares far above the tip](provisional-root.md)
+- [Why the published k=51 bound does not apply at 15 s](published-bound.md)
+- [Recovery in place](recovery.md)
+- [The reference hash rate and the thresholds in the chain](reference-rate.md)
+- [When a restarted signer may sign](restart-rule.md)
+- [Retargeting against false timestamps](retargeting.md)
+- [Rollbacks, unstored conflicts and old keys](rollbacks.md)
+- [Signing without the vote margin](sign-without-margin.md)
+- [The signer bound in integers](signer-bound.md)
+- [Memory and recovery in a long stall](stall-memory.md)
+- [The tie-break](tie-break.md)
+- [The order of tie-break turns](turn-order.md)
+- [Upgrading a running network to block version 3](upgrade.md)
+- [Votes mined during a stall](vote-expiry.md)
+- [Work below the weight floor](weight-floor.md)
+
+## Payments and clients
+
+- [Cancellation](cancellation.md)
+- [Known limits of the clients, judged by three rules](client-outcomes.md)
+- [Client retries, gaps and failover](client-retries.md)
+- [Timing the SDKs and the CLI](client-timing.md)
+- [Payments that spend funds still in flight](dependent-payments.md)
+- [Issued currencies](issued-currencies.md)
+- [Payment ids in the ledger](payment-ids.md)
+- [The payment index](payment-index.md)
+- [The Python SDK's payment engine](python-payment-engine.md)
+- [A pure Python SDK](python-sdk.md)
+- [Receipts and offers](receipts-and-offers.md)
+- [The identity of a row of `pay`](row-identity.md)
+- [Signing policies](signing-policies.md)
+- [A client on payment ids](thin-client.md)
+- [Transaction ids that locate themselves](transaction-ids.md)
+
+## Ledger and API
+
+- [Answers that a client cannot misread](api-answers.md)
+- [Limits per HTTP client](api-limits.md)
+- [Unpayable fees and mempool policy](fees-and-mempool.md)
+- [Hash-chaining a lane](hash-chained-lanes.md)
+- [HTTP API: streams without queues, and the cost of a status query](http-api.md)
+- [Final and tentative state](ledger-state.md)
+- [Balances at a past height](past-balances.md)
+- [The price of state](state-reserve.md)
+
+## Storage and sync
+
+- [The disk use of an idle network](compaction.md)
+- [Disk identity](disk-identity.md)
+- [Old blocks, damage and full disks](history-archive.md)
+- [Repairing the log, and keeping history through replacements](log-repair.md)
+- [Snapshots at the same height on every node](snapshot-pacing.md)
+- [Storage: a log with a watermark, and an index of merged runs](storage.md)
+- [Sync](sync.md)
+- [Sync against a faulty peer](sync-against-faulty-peers.md)
+- [Sync as a state machine](sync-state-machine.md)
+
+## Network
+
+- [Spreading and verifying attestations](attestation-gossip.md)
+- [Backpressure: a delay-based window for everything but consensus](backpressure.md)
+- [References to batches against short ids](batch-references.md)
+- [Cold blocks on real nodes](cold-blocks.md)
+- [Erasure coding against chunk requests, for cold blocks](erasure-coding.md)
+- [Naming a block's transactions, and spreading cold blocks](payload-announcements.md)
+- [Limits on one peer](peer-limits.md)
+- [Fewer bytes: flooding against reconciliation for signatures](signature-gossip.md)
+- [Spreading transactions: trees, announce-and-pull or flooding](transaction-gossip.md)
+- [The transport: TCP or QUIC, and which congestion control](transport.md)
+- [Spreading votes: flooding, trees or announce-and-pull](vote-gossip.md)
+
+## Speed
+
+- [Reaching the target on 800 nodes](800-nodes.md)
+- [Baseline](baseline.md)
+- [The network thread's CPU time](network-cpu.md)
+- [A node's CPU time at 4,000 transfers/s](node-cpu.md)
+- [Overload and the block size](overload.md)
+- [Signature verification](signature-verification.md)
+- [The node's share of the latency](signing-path.md)
+- [Finality after one block against `9b2e6f3`, simulated](simulated-comparison.md)
+- [A node's throughput](throughput.md)
+
+## Testing
+
+- [Attack campaign: more keys, strategies and nodes](attack-campaign.md)
+- [Review of the vote bound: the proof held, the code around it did not](bound-review.md)
+- [Tests that were changed beside a fix](changed-tests.md)
+- [History checker and fault suite](fault-suite.md)
+- [Fuzzing the decoders](fuzzing.md)
+- [Replaying block version 3 in the history check](history-replay.md)
+- [Intermittent test failures](intermittent-failures.md)
+- [Liveness check](liveness-check.md)
+- [Checking the real signing code exhaustively](model-check.md)
+- [Rehearsing the operator's procedures](operations.md)
+- [Independent check of the promises](promise-check.md)
+- [The reproductions of the bugs of `c5a38ba`, run again](reproduction-results.md)
+- [Regression tests, run without their fixes](reverted-fixes.md)
+- [A review of the rules of block version 4, before they were built](rule-review.md)
+- [The simulator: real engines on computed delays](simulator.md)
+- [The testbed: devnet, faults and load](testbed.md)
+
+## Replaced designs
+
+- [Paying each row at most once](bulk-payments.md)
+- [Repeating a payment without paying twice](idempotency-keys.md)
+- [Excluding a payment across lanes](payment-guards.md)
+- [Recovering from the permanent loss of a third of the signers](successor-network.md)
