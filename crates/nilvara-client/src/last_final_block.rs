@@ -75,7 +75,14 @@ impl LastFinalBlock {
             HistoryRelation::Contains => return Ok(()),
             HistoryRelation::Conflict => (ErrorCode::Halted, "contradicts"),
             HistoryRelation::Behind => (ErrorCode::Syncing, "has not reached"),
-            HistoryRelation::Unverifiable => (ErrorCode::Syncing, "cannot confirm"),
+            HistoryRelation::Unverifiable => {
+                // A node that has joined above the block may never store its header.
+                let status = node.get_status().await?;
+                if height < status.first_stored_height && status.first_stored_height <= status.final_height + 1 {
+                    return Ok(());
+                }
+                (ErrorCode::Syncing, "cannot confirm")
+            }
         };
         let source = self.path.as_ref().map(|path| format!(" and stored in {}", path.display())).unwrap_or_default();
         let message =

@@ -311,3 +311,20 @@ async fn calls_end_at_their_timeout_if_the_only_node_is_silent() {
     };
     tokio::time::timeout(Duration::from_secs(6), run_calls).await.unwrap();
 }
+
+#[tokio::test]
+async fn node_that_has_joined_above_the_last_final_block_is_used() {
+    let (node, directory) = (start_node(), tempfile::tempdir().unwrap());
+    let create_wallet = |node| {
+        Wallet::new(create_client(&[node]).with_last_block_directory(directory.path()).unwrap(), derive_account_key(0))
+    };
+    let transaction = node.sign_batch(0, 1, vec![create_payment("a", 5)]);
+    node.finalize_transactions(&[transaction]);
+    create_wallet(&node).send_payment(create_payment("a", 5), WAIT.into()).await.unwrap();
+    while node.finalize_mempool().block.height() < 2 * EPOCH_LENGTH {}
+    let joined = TestNode::start();
+    joined.install_snapshot(&node);
+    let wallet = create_wallet(&joined).with_from_height(2 * EPOCH_LENGTH + 1);
+    let options = WaitOptions { timeout: Duration::from_secs(20), ..WAIT };
+    joined.finalize_until(wallet.send_payment(create_payment("b", 5), options.into())).await.unwrap();
+}
