@@ -8,6 +8,8 @@ pub enum RecoveryCommand {
     Begin {
         is_restart: bool,
         excluded_keys: Vec<PublicKey>,
+        /// The complete recoveries beside which the operator accepts a second history.
+        abandoned_hashes: Vec<Hash>,
     },
     Abort,
     Approve {
@@ -27,6 +29,11 @@ pub enum RecoveryRefusal {
     AlreadyApproved(Hash),
     #[error("the key has approved recovery {0}; if that cannot complete, run `recovery begin --restart` on every node")]
     OtherApproval(Hash),
+    #[error(
+        "other signers have completed recovery {0}, so another one would create a second history; approve that one, or if all \
+         operators discard its history, run `recovery begin --abandon {0}`"
+    )]
+    OtherCertificate(Hash),
     #[error(
         "the node knows no proposal {0} now; compare the proposal_hash of `recovery status` on all nodes, and repeat the command if the node has just started"
     )]
@@ -65,6 +72,8 @@ pub struct RecoveryStatus {
     pub first_confirmed_height: Option<u64>,
     /// Whether the operator has stopped the key.
     pub is_reporting: bool,
+    /// See [`RecoveryCommand::Begin`].
+    pub abandoned_hashes: Vec<Hash>,
     pub reported_weight_share: f64,
     /// Of the reporters whose pledge is binding.
     pub trusted_weight_share: f64,

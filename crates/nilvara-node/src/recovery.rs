@@ -2,7 +2,7 @@
 
 use std::{fs::File, path::PathBuf, time::Duration};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use crossbeam_channel::{Sender, bounded};
 use foldhash::HashMap;
 use nilvara_config::{NodeConfig, read_key_file};
@@ -80,6 +80,14 @@ fn confirm_recovery(context: &Context, hash: Hash) -> Result<()> {
 }
 
 impl RecoveryState {
+    /// Returns the recovery at which sync has stopped, unless the operator has abandoned it.
+    fn find_unconfirmed_proposal(&self, status: &RecoveryStatus) -> Option<RecoveryProposal> {
+        self.unconfirmed_proposal
+            .lock()
+            .clone()
+            .filter(|found| !status.abandoned_hashes.contains(&found.compute_hash()))
+    }
+
     pub fn send_reply(&self, request_id: u64, result: Result<(), RecoveryRefusal>) {
         self.reply_senders.lock().remove(&request_id).map(|sender| sender.send(result));
     }
@@ -117,6 +125,14 @@ pub fn log_recovery_changes(previous: &RecoveryStatus, status: &RecoveryStatus) 
 
 /// Returns once the command's effect is durable.
 pub fn execute_command(context: &Context, command: RecoveryCommand) -> Result<()> {
+    if let RecoveryCommand::Approve { hash, .. } = command {
+        let status = context.consensus_status.read().recovery.clone();
+        let found_hash = context.recovery.find_unconfirmed_proposal(&status).map(|found| found.compute_hash());
+        let is_complete = status.proposal.is_some_and(|own| own.is_complete && own.proposal.compute_hash() == hash);
+        if let Some(found_hash) = found_hash.filter(|found_hash| *found_hash != hash && !is_complete) {
+            bail!(RecoveryRefusal::OtherCertificate(found_hash));
+        }
+    }
     if let RecoveryCommand::Approve { hash, confirms_lost_signers } = command
         && context
             .consensus_status
@@ -148,8 +164,9 @@ pub fn execute_command(context: &Context, command: RecoveryCommand) -> Result<()
 
 pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
     let status = context.consensus_status.read().recovery.clone();
-    let unconfirmed = context.recovery.unconfirmed_proposal.lock().clone();
-    let own = status.proposal.as_ref();
+    let unconfirmed = context.recovery.find_unconfirmed_proposal(&status);
+    // A proposal of this node must not hide a recovery that others have completed.
+    let own = status.proposal.as_ref().filter(|own| own.is_complete || unconfirmed.is_none());
     let proposal = own.map(|own| &own.proposal).or(unconfirmed.as_ref());
     Ok(RecoverySummary {
         recovery_count: status.recovery_count,

@@ -12,7 +12,11 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::Cluster;
 
-const BEGIN: RecoveryCommand = RecoveryCommand::Begin { is_restart: false, excluded_keys: Vec::new() };
+const BEGIN: RecoveryCommand = build_begin_command(false, Vec::new());
+
+const fn build_begin_command(is_restart: bool, abandoned_hashes: Vec<Hash>) -> RecoveryCommand {
+    RecoveryCommand::Begin { is_restart, excluded_keys: Vec::new(), abandoned_hashes }
+}
 
 impl Cluster {
     fn run_command(&mut self, index: usize, command: RecoveryCommand) -> Result<(), RecoveryRefusal> {
@@ -200,6 +204,31 @@ fn a_node_that_has_not_confirmed_stops_until_it_does() {
 }
 
 #[test]
+fn a_node_that_knows_a_certificate_approves_no_rival_until_its_operator_abandons_it() {
+    let mut cluster = start_cluster(5, 1_024);
+    (cluster.nodes[3].side, cluster.nodes[4].side) = (1, 1);
+    let rival_hash = cluster.begin_recovery(&[3, 4]).compute_hash();
+    let hash = cluster.recover_network(&[0, 1, 2], 4).compute_hash();
+    (cluster.nodes[3].side, cluster.nodes[4].side) = (0, 0);
+    cluster.connect_nodes();
+    cluster.run_seconds(30.0);
+    assert_eq!(cluster.wait_for_proposal(&[3, 4]).compute_hash(), hash);
+    assert_eq!(cluster.approve_proposal(3, rival_hash, true), Err(RecoveryRefusal::OtherCertificate(hash)));
+
+    cluster.lose_nodes(0..3);
+    for index in [3, 4] {
+        cluster.run_command(index, build_begin_command(false, vec![hash])).unwrap();
+        cluster.restart_node(index, None);
+    }
+    cluster.wait_until(40, |cluster| {
+        [3, 4].iter().all(|&index| cluster.find_proposal(index).is_some_and(|found| found.compute_hash() != hash))
+    });
+    let rival = cluster.wait_for_proposal(&[3, 4]);
+    [3, 4].into_iter().for_each(|index| cluster.approve_proposal(index, rival.compute_hash(), true).unwrap());
+    cluster.wait_until(60, |cluster| cluster.get_status(3).final_height > rival.base_height);
+}
+
+#[test]
 fn a_recovery_survives_a_restart_of_all_nodes_after_each_step() {
     let survivors = [0, 1, 2];
     for step_count in [1, 6, 12, 24] {
@@ -265,7 +294,7 @@ fn a_copy_of_the_disk_cannot_use_its_pledge() {
     cluster.run_seconds(3.0);
     assert_eq!(cluster.approve_proposal(0, proposal.compute_hash(), false), Err(RecoveryRefusal::MissingPledge));
 
-    cluster.run_command(1, RecoveryCommand::Begin { is_restart: true, excluded_keys: Vec::new() }).unwrap();
+    cluster.run_command(1, build_begin_command(true, Vec::new())).unwrap();
     assert!(cluster.recover_network(&[0, 1], 4).needs_confirmation);
 }
 

@@ -37,6 +37,9 @@ enum Command {
         /// Omits a running signer from the proposal, because it does not cooperate. Every operator must name the same keys.
         #[arg(long = "exclude", value_name = "KEY")]
         excluded_keys: Vec<PublicKey>,
+        /// Allows another recovery although others have completed this one. Their final blocks are then a second history.
+        #[arg(long = "abandon", value_name = "HASH")]
+        abandoned_hashes: Vec<Hash>,
     },
     /// Prints the proposal, whose hash the operators compare, and what it assumes.
     Status(Node),
@@ -63,9 +66,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             value["assumptions"] = assumptions.into();
             return arguments.output.print_result(&value, &text);
         }
-        Command::Begin { node, restart, excluded_keys } => (
+        Command::Begin { node, restart, excluded_keys, abandoned_hashes } => (
             node,
-            RecoveryCommand::Begin { is_restart: restart, excluded_keys },
+            RecoveryCommand::Begin { is_restart: restart, excluded_keys, abandoned_hashes },
             "The node has stopped signing. Once the other survivors have too, compare `nilvara recovery status`.",
         ),
         Command::Approve { hash, node, confirm_lost_signers } => (

@@ -36,6 +36,8 @@ pub(super) struct RecoveryRecord {
     approvals: Vec<RecoveryProposal>,
     /// The keys that the operator has excluded from this node's proposal.
     excluded_keys: Vec<PublicKey>,
+    /// The complete recoveries that do not prevent the approval of another one.
+    abandoned_hashes: Vec<Hash>,
     /// The followed recoveries of the recent epochs, by number.
     followed: BTreeMap<u32, RecoveryCertificate>,
     /// A complete certificate that the node has not followed.

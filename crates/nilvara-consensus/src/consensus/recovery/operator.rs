@@ -19,7 +19,8 @@ impl Consensus {
         let result = match command {
             _ if self.finality.conflict.is_some() => Err(RecoveryRefusal::Halted),
             _ if self.is_key_in_use => Err(RecoveryRefusal::KeyInUse),
-            RecoveryCommand::Begin { is_restart, excluded_keys } => {
+            RecoveryCommand::Begin { is_restart, excluded_keys, abandoned_hashes } => {
+                self.recovery.record.abandoned_hashes = abandoned_hashes;
                 self.begin_recovery(is_restart, excluded_keys);
                 Ok(())
             }
@@ -64,6 +65,9 @@ impl Consensus {
         }
         let certificate = self.recovery.candidates.get(&hash).ok_or(RecoveryRefusal::UnknownProposal(hash))?;
         let (proposal, is_complete) = (certificate.proposal.clone(), self.is_complete(certificate));
+        if !is_complete && let Some(other) = self.find_unfollowed_proposal() {
+            return Err(RecoveryRefusal::OtherCertificate(other.compute_hash()));
+        }
         if proposal.needs_confirmation && !confirms_lost_signers {
             return Err(RecoveryRefusal::Unconfirmed);
         }
@@ -84,6 +88,15 @@ impl Consensus {
         }
         self.options.confirmed_recoveries.extend(confirms_lost_signers.then_some(hash));
         Ok(())
+    }
+
+    /// Returns the proposal of a certificate for the next recovery that the operator has not abandoned (rule G5).
+    fn find_unfollowed_proposal(&self) -> Option<&RecoveryProposal> {
+        let (recovery, record) = (&self.recovery, &self.recovery.record);
+        let complete = recovery.candidates.values().filter(|certificate| self.is_complete(certificate));
+        let mut proposals = complete.chain(&record.blocking).map(|certificate| &certificate.proposal);
+        proposals
+            .find(|found| found.number > recovery.count && !record.abandoned_hashes.contains(&found.compute_hash()))
     }
 
     fn check_approval(&self, proposal: &RecoveryProposal) -> Result<(), RecoveryRefusal> {
@@ -232,6 +245,7 @@ impl Consensus {
             followed_proposals: recovery.list_followed().map(|known| known.proposal.clone()).collect(),
             first_confirmed_height: self.tree.committed().state.recoveries().first_confirmed_height,
             is_reporting: recovery.record.pledge.is_some(),
+            abandoned_hashes: recovery.record.abandoned_hashes.clone(),
             ..RecoveryStatus::default()
         };
         if recovery.reports.is_empty() && recovery.candidates.is_empty() {
@@ -241,9 +255,10 @@ impl Consensus {
         let settled = self.find_settled_proposal();
         let approved = recovery.record.approvals.iter().find(|open| self.has_own_pledge(open));
         let complete = recovery.candidates.values().find(|certificate| self.is_complete(certificate));
-        // A node that is blocked by one certificate can still take part in another recovery.
+        // A blocked node takes part in another recovery only once its operator has abandoned the certificate.
         let own = approved.or(settled.ok()).filter(|own| complete.is_none() || self.has_own_pledge(own));
-        let shown = own.or(complete.or(recovery.record.blocking.as_ref()).map(|certificate| &certificate.proposal));
+        let other = complete.or(recovery.record.blocking.as_ref()).map(|certificate| &certificate.proposal);
+        let shown = self.find_unfollowed_proposal().or(own).or(other);
         let candidate = shown.and_then(|proposal| recovery.candidates.get(&proposal.compute_hash()));
         let pledges = match candidate {
             Some(certificate) => certificate.proposal.reporters.clone(),
