@@ -257,6 +257,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_small_signer_with_an_exhausted_budget_gets_reports_after_it_has_gained_weight() {
+        let mut reporter = Reporter::new(Timing::new(&Profile::Fast.to_parameters()));
+        let mut record_request = |seconds, weight_share| {
+            let now = Now { monotonic: Duration::from_secs(seconds), wall_ms: 1_000 * seconds };
+            let (key, signature) = (PublicKey([1; 32]), Signature([0; 64]));
+            let request = ReportRequest { key, timestamp_ms: now.wall_ms, nonce: seconds, signature };
+            reporter.record_request(now, PeerId(0), &request, weight_share)
+        };
+        assert!((1..4).all(|seconds| record_request(seconds, 1.0 / 10_000.0)));
+        let admission_time = (4..200).find(|seconds| record_request(*seconds, 0.01)).unwrap();
+        assert_eq!(admission_time, 4, "known issue: the link no longer pays for the signer's requests");
+    }
+
+    #[test]
     fn a_link_pays_for_a_small_signer_with_a_clock_offset_but_not_for_replays() {
         for first_timestamp_ms in [700_000, 1_100_000] {
             let mut reporter = Reporter::new(Timing::new(&Profile::Fast.to_parameters()));
