@@ -446,13 +446,10 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         cluster.run_seconds(60.0);
         let status = cluster.get_status(index);
         assert_eq!(status.final_height > 0, trusted_boundary.is_some());
-        // The joiner takes the rate of its checkpoint, and a lower one only if the votes suffice for that.
+        // The joiner takes the rate of its checkpoint, and the votes do not suffice for the lower one of the chain.
         let accepted_rate = status.reference_vote_rate * status.vote_work as f64;
         let chain_rate = status.reference_hash_rate.to_attempts_per_second();
-        assert!(
-            (chain_rate..=trusted_rate).contains(&accepted_rate)
-                && (trusted_boundary.is_some() || accepted_rate == 2_048.0)
-        );
+        assert!(chain_rate < 0.99 * trusted_rate && (accepted_rate - trusted_rate).abs() < 1e-3, "{status:?}");
     }
 }
 

@@ -347,7 +347,8 @@ pub fn add_joiner(cluster: &mut Cluster) -> usize {
 fn running_nodes_relay_the_commits_that_a_joiner_needs() {
     let parameters = Parameters { window_epochs: 8, ..create_parameters() };
     let mut cluster = Cluster::with_weights(&[&[1], &[0; 15][..]].concat(), parameters);
-    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
+    // With three quarters of the reference hash rate, a final block needs more commits than a certificate has.
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 3);
     run_epochs(&mut cluster, 9);
     let index = add_joiner(&mut cluster);
     cluster.nodes[index].relay_peer = Some(PeerId(1));
