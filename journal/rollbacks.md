@@ -53,6 +53,8 @@ A client keeps the finality proof of the highest block that it has seen final, a
 So that client never sees two histories, and its first request ends the second one at that node. A valid commit certificate is required, so a stranger cannot stop a node.
 A faulty signer can post a certificate that only it has assembled. The engine gets that certificate too, and its honest signers hold the block, so the node goes on.
 
+A followed recovery whose base is at or above the block ends that wait, because only the new signers can commit it.
+
 What remains: the proof must be of an epoch that the node has reached, the client stores a proof without verifying it, and a client without a stored block sees nothing.
 Sending a chain of epoch proofs would remove the first limit, but a client would have to keep every epoch's table.
 

@@ -50,7 +50,10 @@ impl SyncWorker {
                 tracing::warn!(%error, "cannot store the node's checkpoint");
             }
             self.synchronizer.own_checkpoint_height = tracker.checkpoint.height;
-            let committed_height = context.consensus_status.read().committed_height;
+            let status = context.consensus_status.read();
+            let (committed_height, followed) = (status.committed_height, status.recovery.followed_proposals.last());
+            self.synchronizer.recovery_base_height = followed.map_or(0, |proposal| proposal.base_height);
+            drop(status);
             deadline =
                 self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
             effects.drain(..).for_each(|effect| self.start_effect(effect));

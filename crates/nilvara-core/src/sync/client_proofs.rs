@@ -1,7 +1,7 @@
 //! Holds the node to the final blocks that clients have proven, which a rolled-back disk may lack.
 
-use nilvara_consensus::Conflict;
-use nilvara_types::FinalityProof;
+use nilvara_consensus::{Conflict, Input, LOCAL_PEER};
+use nilvara_types::{ConsensusMessage, FinalityProof};
 
 use super::{
     SyncEffect, SyncSetup,
@@ -16,9 +16,18 @@ pub struct ClientProofs {
 }
 
 impl ClientProofs {
-    /// Returns the height below which the node must not sign.
-    pub fn get_required_height(&self) -> u64 {
-        self.required_proof.as_ref().map_or(0, |proof| proof.certificate.statement.height)
+    /// Returns the height below which the node must not sign. A certificate commits only up to its epoch's boundary.
+    pub fn get_required_height(&self, setup: &SyncSetup) -> u64 {
+        let Some(FinalityProof { certificate, .. }) = &self.required_proof else { return 0 };
+        certificate.statement.height.min((certificate.statement.epoch + 1) * setup.genesis.parameters.epoch_length)
+    }
+
+    /// Passes the required certificate to the engine, which has lost it in a restart. No peer may have stored its block.
+    pub fn resend_certificate(&self, effects: &mut Vec<SyncEffect>) {
+        effects.extend(self.required_proof.iter().map(|proof| {
+            let message = ConsensusMessage::Certificate(proof.certificate.clone());
+            SyncEffect::Engine(Input::Message { source: LOCAL_PEER, message })
+        }));
     }
 
     /// Compares `history` with the new proofs, and with the required one once it has reached that.
@@ -32,7 +41,7 @@ impl ClientProofs {
         let reached_proof = self.required_proof.take_if(|proof| proof.certificate.statement.height <= stored_height);
         for proof in std::mem::take(&mut self.new_proofs).into_iter().chain(reached_proof) {
             conflicts.extend(find_conflict(&setup.genesis, history, &proof.headers, &proof.certificate));
-            if proof.certificate.statement.height > stored_height.max(self.get_required_height()) {
+            if proof.certificate.statement.height > stored_height.max(self.get_required_height(setup)) {
                 effects.push(SyncEffect::StoreRequiredProof(proof.clone()));
                 self.required_proof = Some(proof);
             }

@@ -133,7 +133,7 @@ pub enum SyncEffect {
     UnconfirmedRecovery(Box<nilvara_types::RecoveryCertificate>),
     /// Stores this `SyncInput::ClientProof`, and passes it again after a restart.
     StoreRequiredProof(FinalityProof),
-    /// An `Input::Syncing` or an `Input::Conflict`.
+    /// An `Input::Syncing`, an `Input::Conflict`, or an `Input::Message` with the certificate of a client's proof.
     Engine(Input),
 }
 

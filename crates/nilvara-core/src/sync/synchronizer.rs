@@ -64,6 +64,8 @@ pub struct Synchronizer {
     client_proofs: ClientProofs,
     /// A boundary that the node has followed for a whole signer window. It acts like `required_boundary` once that is reached.
     pub own_checkpoint_height: u64,
+    /// Of the last recovery that the engine has followed. Only new signatures can commit the blocks up to there.
+    pub recovery_base_height: u64,
     gap_checks: Vec<GapCheck>,
     /// The result of [`SyncSetup::find_checkpoint_height`].
     checkpoint_height: Option<u64>,
@@ -111,6 +113,7 @@ impl Synchronizer {
             old_certificates: Vec::new(),
             client_proofs: ClientProofs::default(),
             own_checkpoint_height: 0,
+            recovery_base_height: 0,
             gap_checks: Vec::new(),
             checkpoint_height: None,
             boundary_height: None,
@@ -173,9 +176,11 @@ impl Synchronizer {
         }
         if now >= self.tick_time {
             self.survey.start_query(now, stored_height);
+            self.client_proofs.resend_certificate(effects);
             self.tick_time = now + if matches!(self.job, Job::Idle) { IDLE_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
         }
         let mut conflicts = self.survey.poll_queries(&self.setup, history, &mut self.downloader);
+        let has_new_proof = !self.client_proofs.new_proofs.is_empty();
         conflicts.extend(self.client_proofs.poll_conflicts(&self.setup, history, effects));
         conflicts.extend(self.check_old_certificates(history));
         conflicts.into_iter().for_each(|conflict| self.report_conflict(conflict));
@@ -201,9 +206,10 @@ impl Synchronizer {
         }
 
         let is_syncing = self.checkpoint_height.is_none()
-            || own_height < self.client_proofs.get_required_height()
+            || own_height.max(self.recovery_base_height) < self.client_proofs.get_required_height(&self.setup)
             || own_height < self.proven_height && !self.is_lag_left_to_engine();
-        if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) {
+        // A driver stops the engine by itself before it passes a stored proof.
+        if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) || has_new_proof {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
         }
         if is_syncing {

@@ -33,6 +33,8 @@ pub struct Driver<'a> {
     pub is_disk_blocked: bool,
     pub penalized_peers: Vec<PeerId>,
     pub syncing_changes: Vec<bool>,
+    /// The number of consensus messages for the engine.
+    pub message_count: usize,
     /// The stored height at each `StartEngine`.
     pub engine_heights: Vec<u64>,
     /// Includes the resolved ones.
@@ -63,6 +65,7 @@ impl<'a> Driver<'a> {
             is_disk_blocked: false,
             penalized_peers: Vec::new(),
             syncing_changes: Vec::new(),
+            message_count: 0,
             engine_heights: Vec::new(),
             conflicts: Vec::new(),
             unresolved_conflict_heights: Vec::new(),
@@ -160,6 +163,7 @@ impl<'a> Driver<'a> {
             SyncEffect::StoreRequiredProof(_) => {}
             SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
             SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),
+            SyncEffect::Engine(Input::Message { .. }) => self.message_count += 1,
             SyncEffect::Engine(Input::Conflict(conflict)) => {
                 self.unresolved_conflict_heights.push(conflict.height);
                 self.conflicts.push(conflict);

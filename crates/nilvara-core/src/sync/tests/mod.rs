@@ -591,8 +591,32 @@ fn a_node_without_peers_is_syncing_below_the_proof_of_a_client_and_halts_on_a_ri
     driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(build_history(6).proofs[&6].clone()));
     driver.run_until(600, |_| false);
     assert_eq!((&driver.syncing_changes[..], driver.conflicts.len()), (&[true][..], 0));
+    assert!(driver.message_count > 1, "a restarted engine must get the certificate again");
     driver.history = build_history(0).with_blocks(6, Some(5));
     assert!(driver.run_until(601, |driver| !driver.conflicts.is_empty()));
+}
+
+#[test]
+fn the_proof_of_a_client_stops_no_node_that_has_followed_a_recovery_at_or_above_it() {
+    for (base_height, is_syncing) in [(4, true), (5, false)] {
+        let mut driver = Driver::new(build_history(4), Vec::new(), |_| ());
+        driver.synchronizer.recovery_base_height = base_height;
+        driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(build_history(5).proofs[&5].clone()));
+        driver.run_until(10, |_| false);
+        assert_eq!(driver.syncing_changes, [is_syncing]);
+        driver.history = build_history(0).with_blocks(6, Some(5));
+        assert!(driver.run_until(11, |driver| !driver.conflicts.is_empty()));
+    }
+}
+
+#[test]
+fn the_proof_of_a_client_requires_no_height_above_its_boundary() {
+    let (mut driver, mut proof) =
+        (Driver::new(build_history(5), Vec::new(), |_| ()), build_history(6).proofs[&6].clone());
+    (proof.certificate.statement.height, driver.committed_height) = (8, 6);
+    driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(proof));
+    driver.run_until(10, |_| false);
+    assert_eq!(driver.syncing_changes, [false]);
 }
 
 #[test]
