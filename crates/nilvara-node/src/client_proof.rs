@@ -27,7 +27,8 @@ pub fn submit_proof(context: &Context, proof: FinalityProof) {
 /// Resubmits the stored proof. Must precede the start of the engine.
 pub fn restore_proof(context: &Context) -> anyhow::Result<()> {
     if let Some(RequiredProof(proof)) = context.store.read_node_record()? {
-        if proof.certificate.statement.height > context.store.get_stored_height() {
+        let height = proof.certificate.statement.get_decided_height(context.genesis.parameters.epoch_length);
+        if height > context.store.get_stored_height() {
             context.send_input(Input::Syncing(true));
         }
         context.send_to_sync(SyncInput::ClientProof(proof));

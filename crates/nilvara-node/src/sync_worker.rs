@@ -121,7 +121,7 @@ impl SyncWorker {
                 reply_receiver.recv().ok();
             }
             SyncEffect::StoreRequiredProof(proof) => {
-                let height = proof.certificate.statement.height;
+                let height = proof.certificate.statement.get_decided_height(context.genesis.parameters.epoch_length);
                 tracing::info!(
                     height,
                     "a client has proven a final block; the node signs nothing until it has that block"

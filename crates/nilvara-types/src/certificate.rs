@@ -125,6 +125,11 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// Returns the last height that a commit of this statement decides. Blocks above the epoch's boundary become uncles.
+    pub fn get_decided_height(&self, epoch_length: u64) -> u64 {
+        self.height.min(self.epoch.saturating_add(1).saturating_mul(epoch_length))
+    }
+
     pub fn compute_signing_hash(&self) -> Hash {
         Hash::compute(if self.phase == Phase::Prepare { Domain::Prepare } else { Domain::Statement }, self)
     }

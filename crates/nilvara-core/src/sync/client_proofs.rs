@@ -18,8 +18,7 @@ pub struct ClientProofs {
 impl ClientProofs {
     /// Returns the height below which the node must not sign. A certificate commits only up to its epoch's boundary.
     pub fn get_required_height(&self, setup: &SyncSetup) -> u64 {
-        let Some(FinalityProof { certificate, .. }) = &self.required_proof else { return 0 };
-        certificate.statement.height.min((certificate.statement.epoch + 1) * setup.genesis.parameters.epoch_length)
+        self.required_proof.as_ref().map_or(0, |proof| get_decided_height(setup, proof))
     }
 
     /// Passes the required certificate to the engine, which has lost it in a restart. No peer may have stored its block.
@@ -38,14 +37,18 @@ impl ClientProofs {
         effects: &mut Vec<SyncEffect>,
     ) -> Vec<Conflict> {
         let (stored_height, mut conflicts) = (history.get_stored_height(), Vec::new());
-        let reached_proof = self.required_proof.take_if(|proof| proof.certificate.statement.height <= stored_height);
+        let reached_proof = self.required_proof.take_if(|proof| get_decided_height(setup, proof) <= stored_height);
         for proof in std::mem::take(&mut self.new_proofs).into_iter().chain(reached_proof) {
             conflicts.extend(find_conflict(&setup.genesis, history, &proof.headers, &proof.certificate));
-            if proof.certificate.statement.height > stored_height.max(self.get_required_height(setup)) {
+            if get_decided_height(setup, &proof) > stored_height.max(self.get_required_height(setup)) {
                 effects.push(SyncEffect::StoreRequiredProof(proof.clone()));
                 self.required_proof = Some(proof);
             }
         }
         conflicts
     }
+}
+
+fn get_decided_height(setup: &SyncSetup, proof: &FinalityProof) -> u64 {
+    proof.certificate.statement.get_decided_height(setup.genesis.parameters.epoch_length)
 }

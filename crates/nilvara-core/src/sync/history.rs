@@ -106,7 +106,7 @@ pub(super) fn read_hash(genesis: &Genesis, history: &dyn History, height: u64) -
     Some(header.or_else(|| read_boundary_proof(genesis, history, height)?.headers.into_iter().next())?.compute_hash())
 }
 
-/// Compares `history` with consecutive `headers` of one epoch, which the verified `certificate` commits.
+/// Compares `history` with consecutive `headers` of one epoch, as far as the verified `certificate` commits them.
 pub fn find_conflict<'a>(
     genesis: &Genesis,
     history: &dyn History,
@@ -116,8 +116,9 @@ pub fn find_conflict<'a>(
     let mut headers = headers.into_iter().peekable();
     let parent = headers.peek().map(|header| (header.height - 1, header.parent));
     let blocks = parent.into_iter().chain(headers.map(|header| (header.height, header.compute_hash())));
-    let (stored_height, mut common_height) = (history.get_stored_height(), None);
-    for (height, hash) in blocks.take_while(|(height, _)| *height <= stored_height) {
+    let decided_height = certificate.statement.get_decided_height(genesis.parameters.epoch_length);
+    let (last_height, mut common_height) = (history.get_stored_height().min(decided_height), None);
+    for (height, hash) in blocks.take_while(|(height, _)| *height <= last_height) {
         match read_hash(genesis, history, height) {
             Some(own_hash) if own_hash == hash => common_height = Some(height),
             Some(_) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driver::*;
 use nilvara_fuzz::{Format, fuzz_decoder};
-use nilvara_types::{Hash, PeerId, encode};
+use nilvara_types::{Certificate, FinalityProof, Hash, PeerId, Statement, encode};
 
 use super::{
     fork::check_old_certificate,
@@ -594,6 +594,35 @@ fn a_node_without_peers_is_syncing_below_the_proof_of_a_client_and_halts_on_a_ri
     assert!(driver.message_count > 1, "a restarted engine must get the certificate again");
     driver.history = build_history(0).with_blocks(6, Some(5));
     assert!(driver.run_until(601, |driver| !driver.conflicts.is_empty()));
+}
+
+/// Returns a proof of the boundary at height 6, whose certificate names an extension by the old signers at height 7.
+fn build_extended_boundary_proof() -> FinalityProof {
+    let mut proofs = build_history(0).with_blocks(7, Some(7)).proofs;
+    let (mut proof, extension) = (proofs.remove(&6).unwrap(), proofs[&7].headers[0].clone());
+    let statement = Statement { height: 7, block: extension.compute_hash(), ..proof.certificate.statement };
+    let signatures = vec![(0, create_key().sign(&statement.compute_signing_hash()))].into();
+    proof.headers.push(extension);
+    FinalityProof::new(proof.headers, Certificate { statement, signatures })
+}
+
+#[test]
+fn the_proof_of_a_client_neither_requires_nor_contradicts_blocks_above_its_boundary() {
+    for stored_height in [6, 8] {
+        let mut driver = Driver::new(build_history(5), Vec::new(), |_| ());
+        driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(build_extended_boundary_proof()));
+        driver.run_until(600, |_| false);
+        (driver.history, driver.committed_height) = (build_history(stored_height), stored_height);
+        driver.run_until(1_200, |_| false);
+        assert_eq!((&driver.syncing_changes[..], driver.conflicts.len()), (&[true, false][..], 0), "{stored_height}");
+    }
+}
+
+#[test]
+fn the_extended_proof_of_a_client_halts_a_node_with_a_rival_boundary() {
+    let mut driver = Driver::new(build_history(0).with_blocks(8, Some(6)), Vec::new(), |_| ());
+    driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(build_extended_boundary_proof()));
+    assert!(driver.run_until(1, |driver| !driver.conflicts.is_empty()));
 }
 
 #[test]
