@@ -1,0 +1,64 @@
+# An independent check of recovery, the upgrade and ledger time
+
+A model-run check by a tester who had written none of that code. It drove devnets of real processes with the operator's commands, on one shared
+32-core VM with a load average of 25 to 800, in the development build. Most runs had `load --history` at 50 to 200 transfers/s, with double spends and retries. A script also recorded every node's
+final hash four times a second, and compared about 60 of them per run with each node's blocks at the end. Each row is one or two runs. The script is not kept.
+
+No run gave two histories or lost a final block unless an operator had made a false statement. One such statement was too easy to make, and a client could stop a recovery for good.
+
+## Defects
+
+| Defect | State |
+|---|---|
+| After `begin`, `status` hid a complete recovery that the node knew, and `approve` accepted a rival. Two returning signers of five finalized a second history on a connected network, and no node halted | Fixed. The node shows the certificate, and needs `begin --abandon HASH` to approve another. A plain refusal would let a minority's false confirmation block the majority for good |
+| A client posted its last final block in the second between a node's following of a recovery and its first commit. The node could no longer use that certificate, and signed nothing below its height. The stall outlasted a restart | Fixed. A followed base at or above the block ends the wait |
+| A restart kept a client's proof but lost its certificate, so the survivors stayed `syncing` and offered no proposal | Fixed. Sync passes the certificate to the engine again |
+| The proof of a boundary required the height of its certificate, above the boundary. Found by reading | Fixed |
+| Two epochs after a recovery, no node printed its hash, with which verifiers must compare | Fixed: `confirmed_recovery_hashes` |
+| `check-history` judged a partition after a recovery by the founding weights | Fixed. It still reports a side that recovers during the partition |
+| A returned signer stayed `syncing` for 124 s after a restart, in 1 of 2 runs with epochs of 4 s | Open. The probable cause is a request budget that it had spent with under 1/1,000 of the weight. A unit test shows that rule; 24 further restarts of such signers did not reach it |
+| `approve` of a recovery that the node followed over two epochs ago fails with "knows no proposal" | Open, and changes nothing |
+
+## Recovery
+
+Times run from the last approval to three new final blocks on every survivor.
+
+| Promise or attempt | Result |
+|---|---|
+| 4 of 10 nodes killed, 2 of them erased | 5.2 and 5.3 s. A pending payment settled. Receipts from after it need the confirmation. All four returned with one `approve` |
+| 8 of 20 killed; 1 of 2; 2 of 5 after a stall of 130 s | 6.3, 4.2 and 4.8 s |
+| 6 of 8 from disks of three epochs before; 3 of 4 from empty disks | 5.1 s in the second run; 4.5 s. No final block lost |
+| `one-block` and `k51`, to the first final block | 34 and 43 s |
+| Python SDK, 3 of 4 from old disks | A follower got all 8 payments once and in order, a retry had its first id, and all receipts verified |
+| Partitions of 50/50 and 64/36, `begin` and `approve` on both sides | Both refused. After the heal, `abort` or a recovery of all resumed finality |
+| Partitions of 70/30 and 67/33, then two approvers restored beside the minority | Only the majority recovered. The restored side finalized nothing |
+| A 25% `equivocate` attacker, with a partition of 50/25 | Neither side recovered. After the heal, 75% did in 5.4 s |
+| Survivors killed after each step; three recoveries in a row with epochs of 8, one at a boundary | 4.2 to 5.5 s. Lost nodes followed all of them |
+| The last approval is cut off, and the others recover again with `--restart` | One final history. If the first proposal was a confirmed one, the node that had followed it halts when it approves the second, and needs an empty directory |
+| 3 of 4 survivors restored from before the recovery; a survivor without its newest log segments | Both pass the recovery without a command. The former then needed a second one |
+| Returning nodes and a joiner, up to 10 epochs later, also with pruning peers | One `approve` each. A checkpoint above the recovery does not replace it |
+
+## Upgrade, time and parameters
+
+| Promise | Result |
+|---|---|
+| Pause after the third of four nodes, with three kills in between | 7.7 s from `9d47542`, 7.2 s from `c5a38ba`, 13.9 and 14.5 s from `9b2e6f3` |
+| Data of the old release | Old receipts verify, and statement rows are equal but for the new column `payment_id`. For the two later releases, a closed period kept its height, and a repeated key did not pay again |
+| A successor of `9d47542` | Resumed in 5.2 s. Its retired directories serve balances, statements and receipts, and give no report after `begin` |
+| Clocks a day fast or slow on 40%, slow on 60%, corrected, and a joiner | All 35 closed periods kept their heights on every node, and match the blocks' timestamps. With 60% slow, the ledger time stands still |
+| Two changes of the reference hash rate at 200 transfers/s | The longest gap between final blocks was 0.8 s. A node with an empty disk had the same rate |
+
+This release's `load` cannot read the answers of `9b2e6f3`, so that history covers only the upgraded nodes.
+
+## Replaced tests
+
+| Tests | Verdict |
+|---|---|
+| Damaged logs: refusal became repair | As strict. The mutation test accepts an untrusted prefix, but 146 of its 151 opened stores were trusted and complete |
+| `running_nodes_relay_the_commits_that_a_joiner_needs` | Passed with that relay removed. It now runs at three quarters of the reference rate, and fails without the relay |
+| `a_joiner_of_an_old_network_…` | Accepted any rate down to the chain's, which is the fault that it covers. It now requires the checkpoint's |
+| The observer's reference rate | Waits 520 s instead of 150 s, because the rule has changed |
+| A restored node after a departure | Narrower: the remedy now precedes the restore. Afterwards it takes a recovery |
+| `every_attack_acts_and_keeps_the_p99_under_15_seconds` | As strict: same seed, load and limit, and no transfer may stay pending |
+| Guards and shared lanes | The same assertions, on blocks of version 3 |
+| Retired nodes | Narrower: one test on processes replaces four, and none has a restored retired node catch up |
