@@ -27,7 +27,7 @@ Times run from the last approval to three new final blocks on every survivor.
 |---|---|
 | 4 of 10 nodes killed, 2 of them erased | 5.2 and 5.3 s. A pending payment settled. Receipts from after it need the confirmation. All four returned with one `approve` |
 | 8 of 20 killed; 1 of 2; 2 of 5 after a stall of 130 s | 6.3, 4.2 and 4.8 s |
-| 6 of 8 from disks of three epochs before; 3 of 4 from empty disks | 5.1 s in the second run; 4.5 s. No final block lost |
+| 6 of 8 from disks of three epochs before; 3 of 4 from empty disks | 5.1 and 5.2 s; 4.5 s. No final block lost |
 | `one-block` and `k51`, to the first final block | 34 and 43 s |
 | Python SDK, 3 of 4 from old disks | A follower got all 8 payments once and in order, a retry had its first id, and all receipts verified |
 | Partitions of 50/50 and 64/36, `begin` and `approve` on both sides | Both refused. After the heal, `abort` or a recovery of all resumed finality |
@@ -48,7 +48,8 @@ Times run from the last approval to three new final blocks on every survivor.
 | Clocks a day fast or slow on 40%, slow on 60%, corrected, and a joiner | All 35 closed periods kept their heights on every node, and match the blocks' timestamps. With 60% slow, the ledger time stands still |
 | Two changes of the reference hash rate at 200 transfers/s | The longest gap between final blocks was 0.8 s. A node with an empty disk had the same rate |
 
-This release's `load` cannot read the answers of `9b2e6f3`, so that history covers only the upgraded nodes.
+This release's `load` cannot read the answers of `9b2e6f3`, so that history covers only the upgraded nodes. All its 7,000 transfers settled, and the checker reported only the
+risks that the old answers lack. In the other run, the `load` of `9b2e6f3` left 4,589 of 7,149 pending after the upgrade. The cause was not examined; the changelog requires upgraded clients.
 
 ## Replaced tests
 
