@@ -109,8 +109,10 @@ def check_pay_once(record: Record) -> Cases:
 
 
 def check_reported_payments(record: Record) -> Cases:
-    """Only the reported transaction has paid each reference."""
+    """Only the reported transaction has paid each reference, and two transactions have raced for one key."""
     payment_ids = _index_payments(record)
+    attempts = {(attempt["key"], attempt["id"]) for attempt in record["attempt"]}
+    yield len(attempts) > len({key for key, _ in attempts}), "no key has two transactions"
     yield bool(record["reported_payment"]), "no call has reported a payment"
     for payment in record["reported_payment"]:
         yield payment_ids[payment["reference"]] == [payment["id"]], (payment, payment_ids[payment["reference"]])

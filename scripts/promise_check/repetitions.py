@@ -7,7 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from nilvara import Transfer
+from nilvara import PaymentStatus, Transfer
 
 from .brokers import Brokers, retry_request
 
@@ -43,7 +43,8 @@ class Repetitions:
             futures = []
             for pair in zip(keys, reversed(keys), strict=True):
                 for wallet, key in zip(wallets, pair, strict=True):
-                    send_transfer = partial(wallet.send_transfer, self._create_transfer(key), idempotency_key=key)
+                    transfer, on_status = self._create_transfer(key), partial(self._record_attempt, key)
+                    send_transfer = partial(wallet.send_transfer, transfer, idempotency_key=key, on_status=on_status)
                     futures.append((key, executor.submit(retry_request, send_transfer)))
                 time.sleep(0.1)
             for key, future in futures:
@@ -63,6 +64,10 @@ class Repetitions:
     def _build_command(self, account: str, reference: str) -> list[object]:
         command = ["transfer", "--key", self._brokers.key_files[account], "--to", self._brokers.recipient, "--json"]
         return [*command, "--amount", "0.75", "--asset", "USD", "--reference", reference]
+
+    def _record_attempt(self, key: str, status: PaymentStatus) -> None:
+        if status.id:
+            self._brokers.recorder.write_entry("attempt", key=key, id=status.id)
 
     def _record_payment(self, reference: str, transaction_id: str) -> None:
         self._brokers.recorder.write_entry("reported_payment", reference=reference, id=transaction_id)

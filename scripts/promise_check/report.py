@@ -80,6 +80,7 @@ MAINTENANCE_CHECKS: list[Check] = [
 DEGRADATION_CHECKS: list[Check] = [
     *FAULT_CHECKS,
     (checks.check_reported_payments, "ledger", repeat_payment("key-")),
+    (checks.check_reported_payments, "attempt", lambda entries: entries[:1]),
     (checks.check_reported_payments, "reported_payment", set_fields(reference="lost")),
     (checks.check_old_history, "old_history", set_fields(lambda probe: "statement" in probe["name"], actual="other")),
     (checks.check_capacity, "capacity", set_fields(lambda probe: probe["name"] == "new accounts", actual=[0, 0])),

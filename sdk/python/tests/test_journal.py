@@ -1,11 +1,15 @@
 """Payments without a key: each reported outcome has one payment, and no retry makes another."""
 
+import json
 import multiprocessing
 import os
+import random
 import shutil
 import signal
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -18,14 +22,17 @@ from nilvara import (
     AlreadyPaidError,
     AmbiguousRetryError,
     Client,
+    Genesis,
     InvalidInputError,
     RejectedError,
     RequestError,
+    SecretKey,
     Transfer,
     UnresolvedError,
     Wallet,
     wallet,
 )
+from nilvara.transaction import sign_transaction
 from servers import create_refusal, run_proxy
 
 # Runs with a release's SDK. It ends once the entry is saved, or with the last argument once that is final.
@@ -109,6 +116,79 @@ def test_three_identical_calls_report_three_payments(devnet: Devnet) -> None:
     with pytest.raises(AmbiguousRetryError):
         sender.send_transfer(transfer, is_retry=True)
     assert devnet.client.get_balances(transfer.recipient)["USD"] == 3
+
+
+def test_random_interruptions_and_retries_match_payments_one_to_one(devnet: Devnet) -> None:
+    transfers = [Transfer(create_address(), "USD", 1) for _ in range(10)]
+
+    def run_caller(seed: int) -> str | None:
+        """Returns the reported payment id, or `None` if an abandoned payment has refused the first call."""
+        generator, sender, is_retry = random.Random(seed), Wallet(devnet.client, devnet.keys[1]), False
+        while True:
+            time.sleep(generator.uniform(0, 0.2))
+            on_status = interrupt_call if generator.random() < 0.6 else None
+            try:
+                return sender.send_transfer(transfers[seed // 4], is_retry=is_retry, on_status=on_status).payment_id
+            except (KeyboardInterrupt, AmbiguousRetryError):
+                is_retry = True
+            except AbandonedPaymentError:
+                return None
+
+    with ThreadPoolExecutor(4 * len(transfers)) as executor:
+        payment_ids = list(executor.map(run_caller, range(4 * len(transfers))))
+    for index, transfer in enumerate(transfers):
+        reported_ids = list(filter(None, payment_ids[4 * index : 4 * index + 4]))
+        wait_until(lambda: devnet.client.get_balances(transfer.recipient)["USD"] >= len(reported_ids))  # noqa: B023
+        assert devnet.client.get_balances(transfer.recipient)["USD"] == len(set(reported_ids)) == len(reported_ids) > 0
+
+
+def test_unfunded_payment_stays_abandoned_and_settles_once_after_the_funding(devnet: Devnet) -> None:
+    key, transfer = SecretKey(os.urandom(32)), Transfer(create_address(), "USD", 1)
+    sender, funder = Wallet(devnet.client, key), Wallet(devnet.client, devnet.keys[1])
+    with pytest.raises(UnresolvedError, match="native balance is 0"):
+        sender.send_transfer(transfer)
+    for asset in ("USD", "NIL"):
+        wait_for_all_nodes(devnet, funder.send_transfer(Transfer(key.address, asset, 2)))
+    with pytest.raises(AbandonedPaymentError) as refusal:
+        sender.send_transfer(transfer)
+    assert sender.send_transfer(transfer, is_retry=True).payment_id == refusal.value.status.payment_id
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_entry_stays_until_a_node_has_its_outcome(devnet: Devnet, tmp_path: Path) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
+    with pytest.raises(KeyboardInterrupt):
+        sender.send_transfer(transfer, on_status=interrupt_call)
+    wait_until(lambda: devnet.client.get_balances(transfer.recipient)["USD"])
+    [path] = list_entries(tmp_path)
+
+    def hide_outcomes(route: str, document: Any) -> Any:
+        view = {"status": "unknown", "reason": "history_unavailable", "position": None, "transaction_id": None}
+        for result in document["results"] if "payments/lookup" in route else []:
+            result |= view
+        return document
+
+    with run_proxy(devnet.urls[0], hide_outcomes) as url:
+        pruned_sender = Wallet(Client(url, failover_timeout=0), devnet.keys[1])
+        with pytest.raises(UnresolvedError, match="from_height"):
+            pruned_sender.send_transfer(transfer, is_retry=True, timeout=30)
+        with pytest.raises(AbandonedPaymentError, match=path.name):
+            pruned_sender.send_transfer(transfer)
+        outcome = Wallet(Client([url, devnet.urls[0]]), devnet.keys[1]).send_transfer(transfer, is_retry=True)
+    assert path.stem.endswith(outcome.payment_id) and devnet.client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_entry_of_another_network_blocks_only_identical_payments(devnet: Devnet, tmp_path: Path) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
+    predecessor = Genesis(devnet.client.genesis.document | {"name": "predecessor"})
+    transaction = sign_transaction(predecessor, devnet.keys[1], 0, 0, 100, [transfer.to_operation(predecessor)], 7)
+    (path := tmp_path / "payments-v1/prefix-0123456789abcdef.json").parent.mkdir()
+    path.write_text(json.dumps({"version": 1, "transaction": transaction.to_hex()}))
+    for is_retry in (False, True):
+        with pytest.raises(UnresolvedError, match=path.name):
+            sender.send_transfer(transfer, is_retry=is_retry)
+    sender.send_transfer(transfer._replace(amount=2))
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 2
 
 
 def test_call_that_ends_after_removing_its_entry_pays_once(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -196,3 +196,25 @@ async fn stored_transactions_of_the_sdk_keep_their_outcomes() {
     let error = client.settle_transactions(&transactions, Default::default(), |_| {}).await.unwrap_err();
     assert_eq!((error.index, error.statuses[0].status), (1, nilvara_api::Status::Final), "{error}");
 }
+
+#[tokio::test]
+async fn entry_of_the_predecessor_blocks_only_identical_transfers_until_it_is_deleted() {
+    for lock in [None, Some(Lock::new(1, false))] {
+        let predecessor = start_old_node();
+        let transaction = sign_transfer(&predecessor, 0, lock);
+        let block = predecessor.finalize_transactions(from_ref(&transaction)).block;
+        let successor =
+            TestNode::start_with(&format!("{} after {}", predecessor.genesis().name, block.hash()), Default::default());
+        successor.finalize_mempool();
+        let (directory, arguments) = (write_journal_entry(&transaction), format_transfer_arguments());
+        for (options, exit_code) in [("", 4), ("--retry", 3), ("--retry --from-height 1", 3), ("--from-height 1", 4)] {
+            let output = run_with_blocks(&directory, &successor, &format!("{arguments} {options} --timeout 5s")).await;
+            assert_eq!(output.exit_code, exit_code, "{lock:?} {options}: {}", output.stderr);
+        }
+        let other_arguments = arguments.replace("--amount 1", "--amount 2");
+        assert_eq!(run_with_blocks(&directory, &successor, &other_arguments).await.exit_code, 0);
+        fs::remove_dir_all(directory.path().join("payments-v1")).unwrap();
+        assert_eq!(run_with_blocks(&directory, &successor, &arguments).await.exit_code, 0);
+        assert_eq!(get_recipient_balance(&directory, &successor).await, "300");
+    }
+}
