@@ -49,6 +49,12 @@ pub enum Error {
     )]
     AbandonedPayment { identity: String, path: PathBuf },
     #[error(
+        "no new payment was made, because an identical call has ended without an outcome on another network, which this one may \
+         have replaced. Look it up in that network's statements and then delete {}",
+        path.display()
+    )]
+    AbandonedOnOtherNetwork { path: PathBuf },
+    #[error(
         "no new payment was made, and no identical call awaits a retry on this machine: the earlier call is still running, \
          has reported its outcome, or has sent nothing. Once it has ended, look the payment up with `nilvara find`, and send \
          a missing one without --retry"

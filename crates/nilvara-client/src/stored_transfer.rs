@@ -163,6 +163,8 @@ impl Wallet {
     ) -> Result<Option<StoredTransfer>, Error> {
         let create_stored =
             |file, identity| StoredTransfer { file, transfer: transfer.clone(), identity, is_resumed: true };
+        // A successor's opening balances contain the payments of the network that it has replaced.
+        let is_successor = self.client.genesis().find_predecessor_hash().is_some();
         let find_transfer = || -> io::Result<_> {
             let (directory, prefix) = self.locate_files(transfer);
             for path in list_paths(&directory, &prefix, ".json")? {
@@ -175,7 +177,7 @@ impl Wallet {
             }
             for (path, transaction) in list_stored_transactions(&self.state_directory, &self.address())? {
                 if get_sole_transfer(&transaction).is_some_and(|other| is_same_payment(other, transfer))
-                    && self.client.is_signed_for_network(&transaction)
+                    && (is_successor || self.client.is_signed_for_network(&transaction))
                     && let Some(file) = LockedFile::open_abandoned(path, is_exclusive)?
                 {
                     return Ok(Some(create_stored(file, Identity::Transaction(transaction))));
@@ -183,7 +185,14 @@ impl Wallet {
             }
             Ok(None)
         };
-        find_transfer().map_err(|cause| self.convert_error(cause))
+        match find_transfer().map_err(|cause| self.convert_error(cause))? {
+            Some(stored)
+                if stored.get_transaction().is_some_and(|signed| !self.client.is_signed_for_network(signed)) =>
+            {
+                Err(Error::AbandonedOnOtherNetwork { path: stored.file.path.clone() })
+            }
+            stored => Ok(stored),
+        }
     }
 
     async fn get_next_height(&self) -> Result<u64, Error> {

@@ -102,7 +102,10 @@ impl Arguments {
     /// Selects the exit code for a run that has sent nothing. An earlier run may have.
     fn classify_early_error(&self, error: anyhow::Error) -> anyhow::Error {
         let may_be_repetition = match (error.downcast_ref(), &self.transaction_file) {
-            (Some(Error::AbandonedPayment { .. } | Error::NothingToRetry), _) => {
+            (
+                Some(Error::AbandonedPayment { .. } | Error::AbandonedOnOtherNetwork { .. } | Error::NothingToRetry),
+                _,
+            ) => {
                 return AmbiguousPayment(error.to_string()).into();
             }
             (_, Some(path)) => path.try_exists().unwrap_or(true),

@@ -207,14 +207,18 @@ async fn entry_of_the_predecessor_blocks_only_identical_transfers_until_it_is_de
             TestNode::start_with(&format!("{} after {}", predecessor.genesis().name, block.hash()), Default::default());
         successor.finalize_mempool();
         let (directory, arguments) = (write_journal_entry(&transaction), format_transfer_arguments());
-        for (options, exit_code) in [("", 4), ("--retry", 3), ("--retry --from-height 1", 3), ("--from-height 1", 4)] {
-            let output = run_with_blocks(&directory, &successor, &format!("{arguments} {options} --timeout 5s")).await;
-            assert_eq!(output.exit_code, exit_code, "{lock:?} {options}: {}", output.stderr);
+        for options in ["", " --retry", " --retry --from-height 1", " --from-height 1"] {
+            let output = run_with_blocks(&directory, &successor, &format!("{arguments}{options}")).await;
+            assert!(output.exit_code == 4 && output.stderr.contains(CALL_ID), "{lock:?}{options}: {}", output.stderr);
         }
         let other_arguments = arguments.replace("--amount 1", "--amount 2");
         assert_eq!(run_with_blocks(&directory, &successor, &other_arguments).await.exit_code, 0);
         fs::remove_dir_all(directory.path().join("payments-v1")).unwrap();
         assert_eq!(run_with_blocks(&directory, &successor, &arguments).await.exit_code, 0);
         assert_eq!(get_recipient_balance(&directory, &successor).await, "300");
+        // A network that has replaced none ignores the entry.
+        let unrelated = TestNode::start_with("unrelated", Default::default());
+        unrelated.finalize_mempool();
+        assert_eq!(run_with_blocks(&write_journal_entry(&transaction), &unrelated, &arguments).await.exit_code, 0);
     }
 }
