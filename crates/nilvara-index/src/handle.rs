@@ -62,10 +62,11 @@ pub(crate) struct SharedState {
     pub is_stopping: AtomicBool,
 }
 
-/// Owns the thread that maintains the index. No method but the destructor blocks.
+/// Owns the thread that maintains the index. Only [`Self::stop_thread`] and the destructor block.
 pub struct PaymentIndex {
     shared: Arc<SharedState>,
-    thread: Option<JoinHandle<()>>,
+    thread: thread::Thread,
+    join_handle: std::sync::Mutex<Option<JoinHandle<()>>>,
 }
 
 impl PaymentIndex {
@@ -74,13 +75,13 @@ impl PaymentIndex {
         let shared = Arc::new(SharedState::default());
         let indexer = Indexer { shared: shared.clone(), store, options };
         let thread = thread::Builder::new().name("payment-index".into()).spawn(move || indexer.run_until_stopped())?;
-        Ok(Self { shared, thread: Some(thread) })
+        Ok(Self { shared, thread: thread.thread().clone(), join_handle: Some(thread).into() })
     }
 
     /// Lets the index advance to `height`, which the node has reported final.
     pub fn set_final_height(&self, height: u64) {
         self.shared.final_height.store(height, Ordering::SeqCst);
-        self.wake_thread();
+        self.thread.unpark();
     }
 
     pub fn watch_state(&self) -> watch::Receiver<IndexState> {
@@ -91,19 +92,20 @@ impl PaymentIndex {
     pub fn report_error(&self, error: &IndexError) {
         if error.is_damage() {
             self.shared.is_damaged.store(true, Ordering::SeqCst);
-            self.wake_thread();
+            self.thread.unpark();
         }
     }
 
-    fn wake_thread(&self) {
-        self.thread.iter().for_each(|thread| thread.thread().unpark());
+    /// Returns once the thread has completed its current step and closed the database.
+    pub fn stop_thread(&self) {
+        self.shared.is_stopping.store(true, Ordering::SeqCst);
+        self.thread.unpark();
+        self.join_handle.lock().expect("no holder of the lock panics").take().map(JoinHandle::join);
     }
 }
 
 impl Drop for PaymentIndex {
     fn drop(&mut self) {
-        self.shared.is_stopping.store(true, Ordering::SeqCst);
-        self.wake_thread();
-        self.thread.take().map(JoinHandle::join);
+        self.stop_thread();
     }
 }

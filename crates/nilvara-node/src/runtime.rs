@@ -267,13 +267,15 @@ pub fn run_node(
         dropped_id_file,
         is_retired: has_retired_log,
     };
-    let result = runtime.block_on(serve_until_stopped(backend.into(), failure_receiver));
+    let backend = Arc::new(backend);
+    let result = runtime.block_on(serve_until_stopped(backend.clone(), failure_receiver));
     network.stop();
     runtime.shutdown_background();
     context.send_to_storage(StorageTask::Stop);
     storage_thread.join().ok();
     if result.is_ok() {
         run_token.close();
+        backend.payment_index.stop_thread();
     }
     tracing::info!(final_height = context.finality.borrow().height, "node stopped");
     result
