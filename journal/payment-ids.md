@@ -76,6 +76,33 @@ The first version visited every key of a block at finalization to find repeated 
 Recording the repetitions at insertion and hashing a list first took finalization from 967, 883 and 949 ns per batched payment to 587, 605 and 482 ns
 (alternating runs, load average 29 to 33). The two changes were not measured separately.
 
+## Whole nodes
+
+Release builds on a quiet 32-core VM (AMD EPYC without AVX-512 IFMA), with real nodes on loopback. [Performance](../docs/performance.md#payments-with-ids) has the commands
+and the main figures. These are the other figures of the same `kill` runs, in their order. Each had an intended rejection rate of 1%, no other rejection, no refusal and a longest stall of 3.8 s.
+
+| Build | Transfers | Decided double spends | p50 / maximum (s) | Recovery (s) | Largest `risk` | Cores per node | Mbit/s sent |
+|---|---|---|---|---|---|---|---|
+| `9d47542` | 289,961 | 1,461 | 2.66 / 3.97 | 5.1 | 1.3e-12 | 0.22 | 14.7 |
+| `c32df1d` | 297,501 | 1,501 | 2.65 / 3.98 | 6.0 | 5.0e-10 | 0.41 | 17.0 |
+| `9d47542` | 286,037 | 1,437 | 2.81 / 6.93 | 5.2 | 2.0e-13 | 0.23 | 14.7 |
+| `c32df1d` | 309,354 | 1,554 | 2.62 / 3.96 | 6.6 | 3.3e-11 | 0.41 | 17.1 |
+| `9d47542` | 292,977 | 1,477 | 2.66 / 3.96 | 5.1 | 9.0e-13 | 0.22 | 14.7 |
+| `c32df1d` | 317,697 | 1,597 | 2.68 / 4.86 | 5.5 | 4.6e-12 | 0.40 | 17.0 |
+
+A run of 30 s does not fill the window of 256 blocks, so its memory is not the steady state. The builds differ in more than ids, and the extra 20 µs were not profiled.
+
+An earlier series on another such VM lost its verdicts and totals, because our parser expected only JSON on standard output. Its timelines remain, and all six ended without a backlog.
+
+| Build | p99 of the worst 10 s (s) | Recovery (s) | CPU time of the whole VM (s) |
+|---|---|---|---|
+| `9d47542` | 3.75, 3.73, 4.80 | 5.9, 5.8, 5.7 | 380, 369, 349 |
+| `2b42563` | 3.75, 5.51, 3.75 | 6.1, 6.8, 6.4 | 612, 652, 502 |
+
+The Rust client ran seven times on one devnet, each time as a new process of the same account: three runs of 20 s, one of 40 s that completed the million (p99 2.70 s, plain 2.51 s), and three more of 20 s.
+Its plain transactions run beside the payments, at 10 per second. Python's run before them, at 50 per second, on a devnet with epochs of 16 heights. Python used 6.5 to 7.7 s of CPU time per 18,000
+payments with futures, and 12.7 to 14.4 s with threads.
+
 ## The model test
 
 `tests/ledger/model` compares three ledgers on random block trees with a model that never forgets an outcome. It crosses the version switch on rival
