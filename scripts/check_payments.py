@@ -45,11 +45,11 @@ def record_run(options: argparse.Namespace, recorder: Recorder) -> None:
         run_task(recorder, faults.inject_faults, options.duration)
         broker_stop_event.set()
         wait(futures)
-        chain_reader.read_new_blocks()
+        run_task(recorder, chain_reader.read_new_blocks)
         chain_reader.replay_transactions()
         for _ in range(2):
             network.wait_for_new_final_block()
-        chain_reader.read_new_blocks()
+        run_task(recorder, chain_reader.read_new_blocks)
         follower_stop_event.set()
         run_task(recorder, chain_reader.record_final_state)
         wait([follower])

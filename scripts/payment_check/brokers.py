@@ -118,8 +118,7 @@ class Brokers:
             command = ["exchange", "offer", "--key", self.key_files[0], "--taker", self.recipient, "--output", path]
             command += ["--pay", amount, "USD", "--receive", 1, "EUR", "--reference", name, "--idempotency-key", name]
             command += ["--expires-in", self._random.choice(["25s", "10m"])]
-            while not path.exists():
-                self._run_call(name, command, None)
+            self._repeat_call(name, command, None, (0,))
             acceptance = ["exchange", "accept", path, "--key", self.key_files[1]]
             tasks.append(partial(self._repeat_call, name, acceptance, amount=amount))
         if self._random.random() < 0.5:

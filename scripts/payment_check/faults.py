@@ -37,7 +37,10 @@ class Faults:
                 node_index = self._random.randrange(NODE_COUNT)
                 self._recorder.write_entry("fault", name=fault.__name__, node=node_index)
                 fault(node_index)
-                self._network.wait_for_new_final_block()
+                if not self._network.wait_for_new_final_block():
+                    statuses = [self._network.fetch_json(index, "status") for index in range(NODE_COUNT)]
+                    reasons = [status["withheld_reason"] if status else "no answer" for status in statuses]
+                    raise TimeoutError(f"finality has not resumed after {fault.__name__}: {reasons}")
 
     def kill_node(self, node_index: int) -> None:
         self._network.stop_node(node_index, signal.SIGKILL)

@@ -49,7 +49,8 @@ class ChainReader:
                 for result in view["results"]:
                     fields = {name: result[name] for name in ("payment_id", "status", "transaction_id")}
                     self._recorder.write_entry("lookup", node=node_index, **fields)
-            balance = Client(url, network.genesis).get_balances(brokers.recipient)["USD"]
+            client = Client(url, network.genesis, state_directory=network.directory / "state-reader")
+            balance = client.get_balances(brokers.recipient)["USD"]
             self._recorder.write_entry("balance", amount=int(balance * 100))
         process = network.run_command("statement", brokers.recipient, "--raw-references", "--node", network.urls[0])
         process.check_returncode()
@@ -62,7 +63,8 @@ def follow_payments(brokers: Brokers, stop_event: threading.Event) -> None:
     """Follows the recipient until `stop_event` is set and no event has arrived for 5 s."""
     network = brokers.network
     wait_until(lambda: all(network.get_heights("final_height")), 60)
-    client = Client(random.sample(network.urls, len(network.urls)), network.genesis)
+    urls = random.sample(network.urls, len(network.urls))
+    client = Client(urls, network.genesis, state_directory=network.directory / "state-follower")
     with closing(client.follow_payments(brokers.recipient, "1-0")) as follower:
         while True:
             is_stopping = stop_event.is_set()
