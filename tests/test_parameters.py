@@ -25,6 +25,12 @@ def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None
             ("block_version=5", "upgrade it first"),
             ("block_version=3", "is in force"),
             ("attacker_share=0.1", "cannot be changed"),
+            ("votes_per_block=32", "cannot be changed"),
+            ("block_interval_ms=500", "cannot be changed"),
+            ("operation_fee=0", "disable the reserves"),
+            ("operation_fee=101", "within a factor of 10 of 10"),
+            (f"operation_fee={2**63}", "could overflow"),
+            (f"operation_fee={2**64}", "below 2^64"),
         ]:
             result = approve_parameter(nodes[0], change)
             assert result.returncode != 0 and cause in result.stderr, result.stderr

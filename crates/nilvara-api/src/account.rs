@@ -36,6 +36,11 @@ pub struct Account {
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub reserve: Amount,
+    /// The fee in force, in minor units. Nodes of earlier releases omit it.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub operation_fee: Option<Amount>,
     #[schema(value_type = SigningPolicySchema)]
     pub signing_policy: SigningPolicy,
     /// The lanes in use. Every other lane starts at sequence number 0.

@@ -25,6 +25,8 @@ pub enum ErrorCode {
     /// No later block can contain the batch: its `checked_height` is too old, or its ids have outcomes above that height.
     /// Look the ids up again.
     OutdatedBatch,
+    /// The signers have changed `operation_fee`, and the transaction's fee does not match it. Sign again.
+    OutdatedFee,
     ForbiddenHost,
     NotFound,
     MethodNotAllowed,
@@ -51,6 +53,7 @@ impl ErrorCode {
             | Self::InvalidSignature
             | Self::InvalidTransaction
             | Self::OutdatedBatch
+            | Self::OutdatedFee
             | Self::UnauthorizedSigner => 400,
             Self::UnfundedFee | Self::StateFull => 402,
             Self::ForbiddenHost => 403,

@@ -46,8 +46,20 @@ pub struct ParametersView {
     /// In attempts per second. Present once the signers have approved a value, because earlier clients refuse the field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference_hash_rate: Option<f64>,
+    /// The fee in force, in minor units. Present under the same condition; until then, that of the genesis applies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation_fee: Option<u64>,
+    /// Present while a recorded fee is not in force yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_operation_fee: Option<ScheduledFee>,
     #[serde(flatten)]
     pub consensus: Parameters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScheduledFee {
+    pub operation_fee: u64,
+    pub first_height: u64,
 }
 
 /// The vote bound that a node waits for before it reports a block final.

@@ -126,12 +126,17 @@ pub struct PaymentQuery {
     pub from_height: Option<u64>,
 }
 
+#[serde_with::serde_as]
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PaymentList {
     /// The final height at which all `results` hold. A new attempt signs it.
     pub checked_height: u64,
     /// The ledger time of that block, in milliseconds since the Unix epoch.
     pub ledger_time_ms: u64,
+    /// The fee in the next block, in minor units. A new attempt pays it.
+    #[serde_as(as = "serde_with::DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub operation_fee: u64,
     /// Null while finality advances. Otherwise other nodes may have later outcomes.
     pub withheld_reason: Option<Reason>,
     /// One result per id, in the order of the request.

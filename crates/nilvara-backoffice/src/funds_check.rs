@@ -20,7 +20,7 @@ pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&Pay
     let (genesis, mut totals) = (client.genesis(), sum_amounts(rows.iter().copied()));
     let get_balance =
         |asset: &Asset| account.balances.get(&genesis.get_currency(asset).code).copied().unwrap_or_default();
-    let fee = i128::from(genesis.operation_fee) * rows.len() as i128;
+    let fee = i128::from(account.operation_fee.unwrap_or(genesis.operation_fee)) * rows.len() as i128;
     let committed = totals.get(&Asset::NATIVE).copied().unwrap_or_default() + fee + i128::from(account.reserve);
     // The reserve can pay fees, but no transfer.
     totals.entry(Asset::NATIVE).and_modify(|total| *total = committed).or_insert(fee);

@@ -5,7 +5,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -19,7 +19,7 @@ use nilvara_api::{
     Account, ErrorCode, EventPage, HeightRate, HeightView, HistoryQuery, NodeStatus, Reason, Status, TransactionStatus,
     WaitQuery,
 };
-use nilvara_types::{Genesis, NetworkId, ParseError, PublicKey, TransactionId, Transfer};
+use nilvara_types::{Amount, Genesis, NetworkId, ParseError, PublicKey, TransactionId, Transfer};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -61,6 +61,7 @@ struct Shared {
     network_id: NetworkId,
     nodes: Vec<NodeState>,
     current_index: AtomicUsize,
+    operation_fee: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -101,7 +102,8 @@ impl Client {
             timed_out_at: None.into(),
         };
         let nodes = nodes.into_iter().map(create_state).collect();
-        let shared = Shared { network_id, genesis, nodes, current_index: current_index.into() };
+        let operation_fee = genesis.operation_fee.into();
+        let shared = Shared { network_id, genesis, nodes, operation_fee, current_index: current_index.into() };
         Self {
             shared: Arc::new(shared),
             failover_timeout: DEFAULT_FAILOVER_TIMEOUT,
@@ -163,7 +165,22 @@ impl Client {
 
     /// Returns the answer of each reachable node, and at least one.
     pub async fn list_account_views(&self, address: &PublicKey) -> Result<Vec<Account>> {
-        self.call_all_nodes(|node| async move { node.get_account(address).await }).await
+        let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
+        self.record_operation_fee(
+            accounts.iter().max_by_key(|account| account.height).and_then(|account| account.operation_fee),
+        );
+        Ok(accounts)
+    }
+
+    /// Returns the fee in force at the last read of an account or of the height rate, and before that the fee of the genesis.
+    pub fn get_operation_fee(&self) -> Amount {
+        self.shared.operation_fee.load(Ordering::Relaxed)
+    }
+
+    fn record_operation_fee(&self, operation_fee: Option<Amount>) {
+        if let Some(operation_fee) = operation_fee {
+            self.shared.operation_fee.store(operation_fee, Ordering::Relaxed);
+        }
     }
 
     /// Returns the answer with the highest final height.
@@ -200,12 +217,14 @@ impl Client {
     /// Returns the answer with the highest tip.
     pub async fn get_height_rate(&self) -> Result<HeightRate> {
         let rates = self.call_all_nodes(|node| async move { node.get_height_rate().await }).await?;
-        Ok(rates.into_iter().max_by_key(|rate| rate.tip_height).expect("at least one node has answered"))
+        let rate = rates.into_iter().max_by_key(|rate| rate.tip_height).expect("at least one node has answered");
+        self.record_operation_fee(rate.operation_fee);
+        Ok(rate)
     }
 
     /// Returns the height that the chain reaches after `validity`, at the measured rate.
     pub async fn compute_expiry_height(&self, validity: Duration) -> Result<u64> {
-        let HeightRate { tip_height, height_interval_ms } = self.get_height_rate().await?;
+        let HeightRate { tip_height, height_interval_ms, .. } = self.get_height_rate().await?;
         let height_count = validity.as_millis().div_ceil(height_interval_ms.max(1).into());
         Ok(tip_height.saturating_add(height_count.try_into().unwrap_or(u64::MAX)))
     }

@@ -11,7 +11,7 @@ use nilvara_types::{
 use crate::{
     Client, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError, PaymentFailure, PaymentOptions,
     PaymentOutcome, PaymentResult, RequestError, WaitOptions, Wallet, add_duration, lookup::check_completeness,
-    payment_group::Group, payment_queue::create_entries,
+    payment_group::Group, payment_queue::create_entries, signer::create_batch,
 };
 
 impl Client {
@@ -33,7 +33,7 @@ impl Client {
         check_open(&list.results[0])?;
         let taker = if let Action::Exchange(trade) = &action { Some(trade.taker) } else { None };
         let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms, validity));
-        let batch = self.create_batch(sender, taker, list.checked_height, vec![Payment { id, deadline_ms, action }], 1);
+        let batch = create_batch(sender, taker, list.checked_height, vec![Payment { id, deadline_ms, action }]);
         list_legs(&batch).try_for_each(|leg| leg.recipient.check_validity())?;
         let kind = if taker.is_some() { DraftKind::Offer } else { DraftKind::Transaction };
         self.create_batch_draft(kind, Batch { is_long_lived: validity.is_some(), ..batch }, ApprovalList::default())

@@ -10,7 +10,7 @@ use nilvara_api::{
     ApiError, ErrorCode, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, Status, WaitQuery,
 };
 use nilvara_types::{
-    Action, Batch, ContentHash, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PublicKey, Transaction,
+    Action, Amount, Batch, ContentHash, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PublicKey, Transaction,
 };
 use tokio::{
     sync::mpsc::UnboundedSender,
@@ -104,6 +104,8 @@ impl Entry {
 
 struct Attempt {
     transaction: Transaction,
+    /// The fee in force at the signature, or `None` if the group has not signed it.
+    operation_fee: Option<Amount>,
     /// Whether a node has accepted it, or a submission got no answer.
     may_be_delivered: bool,
     refusal_count: usize,
@@ -162,7 +164,13 @@ impl Group {
     ) -> Self {
         entries.iter_mut().for_each(|entry| entry.attempt_indexes.push(0));
         let (sender, failover) = (*transaction.sender(), Failover::new(client.clone()));
-        let attempts = vec![Attempt { transaction, may_be_delivered: false, refusal_count: 0, last_height: None }];
+        let attempts = vec![Attempt {
+            transaction,
+            operation_fee: None,
+            may_be_delivered: false,
+            refusal_count: 0,
+            last_height: None,
+        }];
         Self { client, sender, signer: None, options, entries, attempts, failover, incomplete_urls: BTreeSet::new() }
     }
 
@@ -214,7 +222,7 @@ impl Group {
             }
         }
         let first_new_index = self.attempts.len();
-        self.sign_entries(unsigned);
+        self.sign_entries(unsigned, list.operation_fee);
         resent_indexes.extend(first_new_index..self.attempts.len());
         let submission = self.submit_attempts(&node, resent_indexes).await;
         if self.signer.is_none()
@@ -290,6 +298,7 @@ impl Group {
             || entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms.max(get_clock_ms()));
         if let Some(&index) = entry.attempt_indexes.last()
             && is_valid_from(self.attempts[index].get_batch().checked_height)
+            && self.attempts[index].operation_fee >= Some(list.operation_fee)
             && is_close == entry.is_closing
         {
             let is_held = status.transaction_id == Some(*self.attempts[index].transaction.id());
@@ -322,7 +331,7 @@ impl Group {
     }
 
     /// `unsigned` has an entry's index, the height to sign, and whether to sign a close.
-    fn sign_entries(&mut self, unsigned: Vec<(usize, u64, bool)>) {
+    fn sign_entries(&mut self, unsigned: Vec<(usize, u64, bool)>, operation_fee: Amount) {
         let Some(signer) = &self.signer else { return };
         // Equal payments share an attempt. One that only has another's id sees that as pending in the next round.
         let (mut payments, mut positions) = (Vec::<(u64, Payment, Vec<usize>)>::new(), HashMap::new());
@@ -353,8 +362,9 @@ impl Group {
                     self.entries[index].attempt_indexes.push(self.attempts.len());
                 }
                 let payments = chunk.iter().map(|(payment, _)| payment.clone()).collect();
-                let transaction = signer.sign_batch(&self.client, checked_height, payments);
+                let transaction = signer.sign_batch(&self.client, checked_height, operation_fee, payments);
                 self.attempts.push(Attempt {
+                    operation_fee: Some(operation_fee),
                     transaction,
                     may_be_delivered: false,
                     refusal_count: 0,
@@ -379,7 +389,7 @@ impl Group {
         for (index, status) in indexes.into_iter().zip(statuses) {
             let attempt = &mut self.attempts[index];
             attempt.may_be_delivered |= status.status != Status::Unknown;
-            let refusal = status.error.as_ref().filter(|error| needs_sender(error));
+            let refusal = status.error.as_ref().filter(|error| needs_sender(error, self.signer.is_some()));
             attempt.refusal_count += usize::from(refusal.is_some());
             // A lagging node may not see the fee's funds, so every node gets a turn.
             let refusal = refusal.filter(|_| attempt.refusal_count >= self.client.count_nodes());
@@ -438,9 +448,10 @@ impl Group {
     }
 }
 
-/// Returns whether neither time nor a newer checked height cures `error`.
-fn needs_sender(error: &ApiError) -> bool {
-    error.code.depends_on_state() || !(error.retryable || error.code == ErrorCode::OutdatedBatch)
+/// Returns whether neither time nor a new attempt cures `error`.
+fn needs_sender(error: &ApiError, can_sign: bool) -> bool {
+    let is_outdated = error.code == ErrorCode::OutdatedBatch || (can_sign && error.code == ErrorCode::OutdatedFee);
+    error.code.depends_on_state() || !(error.retryable || is_outdated)
 }
 
 /// Returns the local time in milliseconds since the Unix epoch.

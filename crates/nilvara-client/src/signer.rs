@@ -1,6 +1,6 @@
 //! The keys that sign a wallet's batches.
 
-use nilvara_types::{Batch, Payment, PublicKey, Role, SecretKey, SignedBatch, Transaction};
+use nilvara_types::{Amount, Batch, Payment, PublicKey, Role, SecretKey, SignedBatch, Transaction};
 
 use crate::Client;
 
@@ -12,13 +12,20 @@ pub(crate) struct Signer {
 
 impl Signer {
     /// `payments` must be well-formed together.
-    pub fn sign_batch(&self, client: &Client, checked_height: u64, payments: Vec<Payment>) -> Transaction {
+    pub fn sign_batch(
+        &self,
+        client: &Client,
+        checked_height: u64,
+        operation_fee: Amount,
+        payments: Vec<Payment>,
+    ) -> Transaction {
         let sender = self.key.address();
         let fee_payer_key = self.fee_payer_key.as_ref().filter(|key| key.address() != sender);
         let fee_payer = fee_payer_key.map(SecretKey::address);
         let signature_count = 1 + usize::from(fee_payer.is_some());
-        let mut signed =
-            SignedBatch::from(client.create_batch(sender, fee_payer, checked_height, payments, signature_count));
+        let mut batch = create_batch(sender, fee_payer, checked_height, payments);
+        batch.fee = operation_fee.saturating_mul(batch.count_fee_units(signature_count));
+        let mut signed = SignedBatch::from(batch);
         signed.add_signature(client.network_id(), Role::Sender, &self.key);
         if let Some(key) = fee_payer_key {
             signed.add_signature(client.network_id(), Role::FeePayer, key);
@@ -27,18 +34,13 @@ impl Signer {
     }
 }
 
-impl Client {
-    /// Returns a batch with a random nonce, and the minimum fee for `signature_count` keys.
-    pub(crate) fn create_batch(
-        &self,
-        sender: PublicKey,
-        fee_payer: Option<PublicKey>,
-        checked_height: u64,
-        payments: Vec<Payment>,
-        signature_count: usize,
-    ) -> Batch {
-        let (nonce, is_atomic, is_long_lived) = (rand::random(), false, false);
-        let batch = Batch { sender, fee_payer, checked_height, fee: 0, nonce, is_atomic, is_long_lived, payments };
-        Batch { fee: self.genesis().operation_fee.saturating_mul(batch.count_fee_units(signature_count)), ..batch }
-    }
+/// Returns a batch with a random nonce, and a fee of 0.
+pub(crate) fn create_batch(
+    sender: PublicKey,
+    fee_payer: Option<PublicKey>,
+    checked_height: u64,
+    payments: Vec<Payment>,
+) -> Batch {
+    let (nonce, is_atomic, is_long_lived) = (rand::random(), false, false);
+    Batch { sender, fee_payer, checked_height, fee: 0, nonce, is_atomic, is_long_lived, payments }
 }

@@ -252,6 +252,8 @@ pub struct PayloadRequest {
     pub height: u64,
     /// The ledger time that the block will have.
     pub timestamp_ms: u64,
+    /// The `operation_fee` that the block will record.
+    pub proposed_fee: Option<nilvara_types::Amount>,
     pub rewarded_miners: Vec<PublicKey>,
     pub content: PayloadContent,
 }

@@ -277,6 +277,7 @@ pub struct Block {
     pub parent_hash: Symbol,
     pub version: u8,
     pub timestamp_ms: u64,
+    pub fee_change: Option<crate::record::FeeChange>,
     /// Pairs of miner and vote count.
     pub rewards: Vec<(Symbol, u32)>,
     pub entries: Vec<(TransactionIndex, ExecutionResult)>,

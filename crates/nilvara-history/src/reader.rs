@@ -126,6 +126,7 @@ impl History {
                 timestamp_ms,
                 rewards,
                 has_recovery,
+                fee_change,
                 transactions,
             } => {
                 ensure!(height > 0, "a `block` record has height 0");
@@ -146,6 +147,7 @@ impl History {
                     parent_hash,
                     version,
                     timestamp_ms,
+                    fee_change,
                     rewards,
                     entries,
                     payment_results,

@@ -58,6 +58,8 @@ pub enum Record<'a> {
         #[serde(default)]
         has_recovery: bool,
         #[serde(default)]
+        fee_change: Option<FeeChange>,
+        #[serde(default)]
         rewards: Vec<(&'a str, u32)>,
         transactions: Vec<StatusAnswer<'a>>,
     },
@@ -297,4 +299,11 @@ pub struct LoadCounts {
     pub final_count: u64,
     #[serde(default)]
     pub skipped_count: u64,
+}
+
+/// A block's proposal of `operation_fee`. It replaces one that is not in force yet.
+#[derive(Clone, Copy, Deserialize)]
+pub struct FeeChange {
+    pub operation_fee: u64,
+    pub first_height: u64,
 }

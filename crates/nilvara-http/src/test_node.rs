@@ -343,7 +343,7 @@ impl TestNode {
         let (version, timestamp_ms) = (*self.block_version.lock(), height * 1_000 + *self.time_offset_ms.lock());
         let built = ledger
             .build_payload(
-                BlockContext { parent, height, version, timestamp_ms },
+                BlockContext { version, ..BlockContext::new(parent, height, timestamp_ms) },
                 &body.list_rewarded_miners(),
                 selection,
             )

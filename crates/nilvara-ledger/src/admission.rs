@@ -80,6 +80,12 @@ pub enum AdmissionError {
     FeeTooLow { fee: Amount, minimum: u128 },
     #[error("an exchange must have a fee of exactly operation_fee, and the expiry_height of its terms")]
     NoncanonicalExchange,
+    /// Replaces the two errors above once the signers have changed the fee, since it then depends on the height.
+    #[error(
+        "fee is {fee}, which does not match the operation_fee of {operation_fee} that is in force; unless the \
+         payment has an outcome, sign it again, or prepare a new offer or draft with the same id"
+    )]
+    OutdatedFee { fee: Amount, operation_fee: Amount },
     #[error("asset {0} is not defined in this network")]
     UnknownAsset(AssetId),
     #[error(transparent)]
@@ -145,6 +151,7 @@ impl AdmissionError {
         matches!(
             self,
             Self::SequenceConsumed { .. }
+                | Self::OutdatedFee { .. }
                 | Self::CannotPayFee { .. }
                 | Self::UnknownSender
                 | Self::CannotCoverReserve { .. }
@@ -197,7 +204,7 @@ impl SenderState {
             native_balance: tables.find_cell(balance_key).map_or(0, read_balance),
             ..Self::default()
         };
-        let byte_reserve = compute_byte_reserve(genesis.operation_fee, transaction);
+        let byte_reserve = compute_byte_reserve(tables.get_operation_fee(genesis), transaction);
         match transaction.content() {
             Content::Plain(plain) => {
                 let lane = CellKey { account, field: Field::Sequence(plain.body.lane) };
@@ -262,6 +269,11 @@ fn check_height_range(tables: &Tables, batch: &Batch) -> Result<(), AdmissionErr
     Ok(())
 }
 
+pub fn has_valid_fee(operation_fee: Amount, transaction: &Transaction) -> bool {
+    u128::from(transaction.fee()) >= compute_minimum_fee(operation_fee, transaction)
+        && !is_noncanonical_exchange(operation_fee, transaction)
+}
+
 /// Checks the rules for which the final state suffices, apart from the signers and the funds.
 #[inline]
 pub fn check_includable(
@@ -275,22 +287,31 @@ pub fn check_includable(
     }
     check_signer_order(transaction)?;
     list_credits(transaction).try_for_each(|(recipient, ..)| recipient.check_order())?;
-    if is_noncanonical_exchange(genesis, transaction) {
-        return Err(AdmissionError::NoncanonicalExchange);
-    }
     if let Some(asset) = find_unknown_asset(genesis, transaction) {
         return Err(AdmissionError::UnknownAsset(asset));
-    }
-    let minimum = compute_minimum_fee(genesis, transaction);
-    if u128::from(transaction.fee()) < minimum {
-        return Err(AdmissionError::FeeTooLow { fee: transaction.fee(), minimum });
     }
     let state = SenderState::read(genesis, tables, tip, transaction);
     let (sequence, next_sequence) = (transaction.id().sequence, state.next_sequence);
     match transaction.as_batch() {
-        Some(batch) => check_height_range(tables, batch).map(|()| state),
-        None if sequence < next_sequence => Err(AdmissionError::SequenceConsumed { sequence, next_sequence }),
-        None => Ok(state),
+        Some(batch) => check_height_range(tables, batch)?,
+        None if sequence < next_sequence => return Err(AdmissionError::SequenceConsumed { sequence, next_sequence }),
+        None => {}
+    }
+    // This comes last, because a final transaction may have paid an earlier fee.
+    check_fee(genesis, tables, transaction).map(|()| state)
+}
+
+#[inline]
+fn check_fee(genesis: &Genesis, tables: &Tables, transaction: &Transaction) -> Result<(), AdmissionError> {
+    let (fee, operation_fee) = (transaction.fee(), tables.get_operation_fee(genesis));
+    if has_valid_fee(operation_fee, transaction) {
+        Ok(())
+    } else if tables.get_final_fee_schedule(genesis).has_proposal() {
+        Err(AdmissionError::OutdatedFee { fee, operation_fee })
+    } else if is_noncanonical_exchange(operation_fee, transaction) {
+        Err(AdmissionError::NoncanonicalExchange)
+    } else {
+        Err(AdmissionError::FeeTooLow { fee, minimum: compute_minimum_fee(operation_fee, transaction) })
     }
 }
 

@@ -1,8 +1,8 @@
-//! The fields of a header on which the execution of its payload depends.
+//! The fields of a block on which the execution of its payload depends.
 
 use std::ops::RangeInclusive;
 
-use nilvara_types::{BLOCK_VERSION, BlockHeader, Hash};
+use nilvara_types::{Amount, BLOCK_VERSION, Block, Hash};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockContext {
@@ -11,20 +11,24 @@ pub struct BlockContext {
     pub version: u8,
     /// From version 4, the ledger time.
     pub timestamp_ms: u64,
+    /// The `operation_fee` that the block records for a later epoch.
+    pub proposed_fee: Option<Amount>,
 }
 
 impl BlockContext {
     /// Returns the context of a block of [`BLOCK_VERSION`].
     pub fn new(parent: Hash, height: u64, timestamp_ms: u64) -> Self {
-        Self { parent, height, version: BLOCK_VERSION, timestamp_ms }
+        Self { parent, height, version: BLOCK_VERSION, timestamp_ms, proposed_fee: None }
     }
 
-    pub fn from_header(header: &BlockHeader) -> Self {
+    pub fn from_block(block: &Block) -> Self {
+        let header = block.header();
         Self {
             parent: header.parent,
             height: header.height,
             version: header.version,
             timestamp_ms: header.timestamp_ms,
+            proposed_fee: block.body().find_proposed_fee(),
         }
     }
 }

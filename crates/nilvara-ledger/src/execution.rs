@@ -44,12 +44,12 @@ pub fn check_signer_order(transaction: &Transaction) -> Result<(), InvalidKey> {
 
 /// Returns whether `transaction` is an exchange that its terms do not fully determine. A plain variant has another id, so the
 /// maker would see a conflict for an exchange that has settled. In a batch, the maker sets the fee that the taker pays.
-pub fn is_noncanonical_exchange(genesis: &Genesis, transaction: &Transaction) -> bool {
+pub fn is_noncanonical_exchange(operation_fee: Amount, transaction: &Transaction) -> bool {
     match transaction.content() {
-        Content::Plain(PlainTransaction { body, .. }) => body.find_exchange().is_some_and(|exchange| {
-            (body.fee, body.expiry_height) != (genesis.operation_fee, exchange.terms.expiry_height)
-        }),
-        Content::Batch(signed) => signed.batch.find_trade().is_some() && signed.batch.fee != genesis.operation_fee,
+        Content::Plain(PlainTransaction { body, .. }) => body
+            .find_exchange()
+            .is_some_and(|exchange| (body.fee, body.expiry_height) != (operation_fee, exchange.terms.expiry_height)),
+        Content::Batch(signed) => signed.batch.find_trade().is_some() && signed.batch.fee != operation_fee,
     }
 }
 
@@ -165,7 +165,7 @@ impl<'a> Executor<'a> {
         context: BlockContext,
         rewarded_miners: &[PublicKey],
     ) -> Self {
-        let BlockContext { height, version, timestamp_ms, .. } = context;
+        let BlockContext { height, version, timestamp_ms, proposed_fee, .. } = context;
         let (mut writer, has_current_rules) = (state.begin_delta(), version >= RULES_VERSION);
         let mut clock = LedgerClock::new(timestamp_ms);
         if version >= BATCH_RULES_VERSION {
@@ -178,7 +178,8 @@ impl<'a> Executor<'a> {
             capacity = Capacity::from_counts(counts.pools);
             writer.set_value(CAPACITY_KEY, capacity.0);
         }
-        let prices = PriceSchedule { operation_fee: genesis.operation_fee, capacity, counts };
+        let operation_fee = writer.get_fee_schedule(genesis).get_fee(height);
+        let prices = PriceSchedule { operation_fee, capacity, counts };
         for miner in rewarded_miners {
             // Nobody holds a reserve for the account that a reward creates.
             let can_create_account =
@@ -186,6 +187,9 @@ impl<'a> Executor<'a> {
             if can_create_account || writer.find_account(miner).is_some() {
                 writer.mint_reward(miner, genesis.vote_reward);
             }
+        }
+        if let Some(fee) = proposed_fee {
+            writer.record_proposed_fee(genesis, height, fee);
         }
         let (max_growth_units, free_operation_count) = if has_current_rules {
             (
@@ -272,11 +276,11 @@ impl<'a> Executor<'a> {
         if self.version >= RULES_VERSION {
             check_signer_order(transaction)?;
         }
-        let (fee, minimum) = (transaction.fee(), compute_minimum_fee(self.genesis, transaction));
+        let (fee, minimum) = (transaction.fee(), compute_minimum_fee(self.prices.operation_fee, transaction));
         if u128::from(fee) < minimum {
             return Err(InclusionError::FeeTooLow { fee, minimum });
         }
-        if is_noncanonical_exchange(self.genesis, transaction) {
+        if is_noncanonical_exchange(self.prices.operation_fee, transaction) {
             return Err(InclusionError::NoncanonicalExchange);
         }
         if transaction.count_operations() as u64 > self.free_operation_count {
@@ -295,7 +299,7 @@ impl<'a> Executor<'a> {
     ) -> Result<Execution<'t>, InclusionError> {
         let sender = self.consume_slot(transaction, &plain.body)?;
         // A rejected transaction has its lane and its bytes too, so it cannot be included without their reserve.
-        let byte_reserve = compute_byte_reserve(self.genesis.operation_fee, transaction);
+        let byte_reserve = compute_byte_reserve(self.prices.operation_fee, transaction);
         self.raise_reserve(sender, before_fee, byte_reserve).map_err(|reason| match reason {
             RejectionReason::StateFull => InclusionError::LaneCapacity,
             _ => InclusionError::CannotCoverReserve,

@@ -1,13 +1,14 @@
 //! The writer's interface: admission, and the life cycle of a block's payload.
 
 mod batches;
+mod fees;
 mod rewards;
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use nilvara_types::{
-    Block, FIRST_BLOCK_VERSION, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey, Transaction,
-    compute_transactions_root,
+    Amount, Block, FIRST_BLOCK_VERSION, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey,
+    Transaction, compute_transactions_root,
 };
 use parking_lot::RwLock;
 
@@ -37,12 +38,14 @@ pub struct BuiltPayload {
     rewarded_miners: Vec<PublicKey>,
     /// The ledger times with which the block has the same results.
     equivalent_times: RangeInclusive<u64>,
+    proposed_fee: Option<Amount>,
     block: TentativeBlock,
 }
 
 impl BuiltPayload {
     fn fits_context(&self, context: BlockContext) -> bool {
         (context.parent, context.height, context.version) == (self.block.parent, self.block.height, self.block.version)
+            && context.proposed_fee == self.proposed_fee
             && self.equivalent_times.contains(&context.timestamp_ms)
     }
 
@@ -100,7 +103,9 @@ impl Ledger {
         let (state, mut manifest_builder) = (State::new(initial), ManifestBuilder::default());
         // Hashes the keys now, which keeps that work out of the validation of the first snapshot block.
         let final_summary = Some(manifest_builder.build_summary(&state, tree.final_height));
-        let mempool = Arc::new(RwLock::new(Mempool::new(limits, &genesis)));
+        let mut mempool = Mempool::new(limits, &genesis);
+        mempool.set_operation_fee(state.tables.read().get_operation_fee(&genesis));
+        let mempool = Arc::new(RwLock::new(mempool));
         Self {
             genesis,
             state,
@@ -127,6 +132,7 @@ impl Ledger {
         self.final_summary = Some(self.manifest_builder.build_summary(&self.state, tree.final_height));
         let old_tree = std::mem::replace(&mut self.tree, tree);
         self.release_blocks(old_tree.into_blocks());
+        self.update_operation_fee();
         let consumed: Vec<Transaction> = {
             let (tables, mempool) = (self.state.tables.read(), self.mempool.read());
             let transactions = mempool.list_transactions();
@@ -268,7 +274,7 @@ impl Ledger {
         rewarded_miners: &[PublicKey],
         selection: Selection,
     ) -> Result<BuiltPayload, PayloadError> {
-        let BlockContext { parent, height, version, .. } = context;
+        let BlockContext { parent, height, version, proposed_fee, .. } = context;
         let parent_version = self.tree.check_context(context)?;
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
@@ -294,7 +300,13 @@ impl Ledger {
         };
         let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
         let block = TentativeBlock { hash: Hash::ZERO, parent, height, version, payload, delta, summary };
-        Ok(BuiltPayload { commitment, rewarded_miners: rewarded_miners.to_vec(), equivalent_times, block })
+        Ok(BuiltPayload {
+            commitment,
+            rewarded_miners: rewarded_miners.to_vec(),
+            equivalent_times,
+            proposed_fee,
+            block,
+        })
     }
 
     /// Records `built` as the payload of `block`, whose votes must be those that it rewarded, in the same order.
@@ -304,7 +316,7 @@ impl Ledger {
         block: &Block,
         now: Duration,
     ) -> Result<ExecutedPayload, PayloadError> {
-        let context = BlockContext::from_header(block.header());
+        let context = BlockContext::from_block(block);
         if !built.fits_context(context)
             || block.header().payload != built.commitment
             || block.body().list_rewarded_miners() != built.rewarded_miners
@@ -367,6 +379,7 @@ impl Ledger {
         self.final_summary = block.summary;
         self.remove_slots(&block.payload.transactions);
         self.release_blocks(conflicting_blocks);
+        self.update_operation_fee();
         self.remove_invalid_batches(&block.payload.transactions);
         self.remove_policy_changes(&block.hash);
         BTreeSet::from_iter(&block.delta.policy_changes).into_iter().for_each(|sender| self.evict_unauthorized(sender));
@@ -406,7 +419,7 @@ impl Ledger {
     /// Checks every rule of a payload. On success its delta remains applied.
     fn execute_block(&mut self, block: &Block, transactions: Payload) -> Result<TentativeBlock, PayloadError> {
         let (parent, height, stated) = (block.parent(), block.height(), block.header().payload);
-        let context = BlockContext::from_header(block.header());
+        let context = BlockContext::from_block(block);
         let parent_version = self.tree.check_context(context)?;
         if transactions.len() != stated.transaction_count as usize {
             return Err(PayloadError::TransactionCount {

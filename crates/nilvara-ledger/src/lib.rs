@@ -17,6 +17,7 @@ mod currency_table;
 mod dropped_ids;
 mod error;
 mod execution;
+mod fee_schedule;
 mod guard;
 mod hashed_slab;
 mod lane_index;

@@ -12,7 +12,7 @@ mod limits;
 use std::{collections::BTreeSet, hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::quality::RandomState;
-use nilvara_types::{Content, Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
+use nilvara_types::{Amount, Content, Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
 use smallvec::SmallVec;
 
 use self::accounting::{Indexes, Sender};
@@ -24,6 +24,7 @@ use crate::{
     block_tree::BlockTree,
     dropped_ids::DroppedIds,
     hashed_slab::HashedSlab,
+    pricing::compute_byte_reserve,
     selection::Candidates,
 };
 
@@ -103,6 +104,20 @@ pub struct Mempool {
 impl Mempool {
     pub fn new(limits: MempoolLimits, genesis: &Genesis) -> Self {
         Self { limits, indexes: Indexes::new(limits, genesis), ..Self::default() }
+    }
+
+    /// Prices the bytes of the pending transactions with `operation_fee`. Returns whether it differs from the previous one.
+    pub fn set_operation_fee(&mut self, operation_fee: Amount) -> bool {
+        let previous_fee = std::mem::replace(&mut self.indexes.operation_fee, operation_fee);
+        if previous_fee == operation_fee {
+            return false;
+        }
+        for entry in self.entries.list_values() {
+            let sender = &mut self.indexes.senders[entry.sender];
+            sender.pending_byte_reserve -= compute_byte_reserve(previous_fee, &entry.transaction);
+            sender.pending_byte_reserve += compute_byte_reserve(operation_fee, &entry.transaction);
+        }
+        true
     }
 
     /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].

@@ -36,12 +36,12 @@ pub fn compute_byte_reserve(operation_fee: Amount, transaction: &Transaction) ->
     operation_fee.saturating_mul(fee_count as u64).saturating_sub(transaction.fee())
 }
 
-pub fn compute_minimum_fee(genesis: &Genesis, transaction: &Transaction) -> u128 {
+pub fn compute_minimum_fee(operation_fee: Amount, transaction: &Transaction) -> u128 {
     let unit_count = match transaction.content() {
         Content::Plain(plain) => plain.body.count_fee_units(plain.approvals().map_or(1, |list| list.sender.0.len())),
         Content::Batch(signed) => signed.batch.count_fee_units(signed.count_signatures()),
     };
-    u128::from(genesis.operation_fee) * u128::from(unit_count)
+    u128::from(operation_fee) * u128::from(unit_count)
 }
 
 pub fn compute_max_payment_count(genesis: &Genesis) -> u64 {
@@ -105,7 +105,7 @@ impl PriceSchedule {
         if tables.final_version < RULES_VERSION {
             capacity = capacity.max(Capacity::from_counts(tables.final_counts.pools));
         }
-        Self { operation_fee: genesis.operation_fee, capacity, counts: tables.final_counts }
+        Self { operation_fee: tables.get_operation_fee(genesis), capacity, counts: tables.final_counts }
     }
 
     /// Returns `None` if `pool` is full.

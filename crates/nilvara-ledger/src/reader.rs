@@ -168,6 +168,15 @@ impl LedgerReader {
         }
     }
 
+    /// Returns the fee in the child of the final block.
+    pub fn get_operation_fee(&self) -> Amount {
+        self.tables.read().get_operation_fee(&self.genesis)
+    }
+
+    pub fn get_fee_schedule(&self) -> nilvara_types::FeeSchedule {
+        self.tables.read().get_final_fee_schedule(&self.genesis)
+    }
+
     /// Returns the prices in the child of the final block.
     pub fn get_state_prices(&self) -> StatePrices {
         PriceSchedule::from_final_state(&self.genesis, &self.tables.read()).to_prices()

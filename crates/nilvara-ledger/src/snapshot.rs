@@ -393,6 +393,9 @@ fn append_keys(
     if !tables.has_complete_outcome_chains() {
         return Err(SnapshotError::Malformed("an outcome chain lacks cells"));
     }
+    if !tables.has_complete_fee_schedule() {
+        return Err(SnapshotError::Malformed("the fee schedule lacks cells"));
+    }
     Ok(())
 }
 

@@ -14,6 +14,7 @@ use crate::{
     cell::{Cell, TipDifferences},
     compact_map::CompactMap,
     currency_table::{CurrencyIndex, CurrencyTable},
+    fee_schedule::FEE_ATTRIBUTES,
     lane_index::LaneHashTable,
     outcome_chain::CHAIN_ATTRIBUTES,
     pricing::PREPAID_CELL_COUNT,
@@ -58,8 +59,12 @@ impl Field {
     /// The first cell of an [outcome chain](crate::outcome_chain).
     const OUTCOME_COUNT: Self = Self::Attribute(CHAIN_ATTRIBUTES.start);
 
-    fn is_in_outcome_chain(self) -> bool {
-        matches!(self, Self::Attribute(number) if CHAIN_ATTRIBUTES.contains(&number))
+    /// The first cell of the [fee schedule](crate::fee_schedule).
+    const FEE_SCHEDULE: Self = Self::Attribute(FEE_ATTRIBUTES.start);
+
+    /// Returns whether the cell belongs to a group that is found by its first cell, and not through its account.
+    fn is_in_cell_group(self) -> bool {
+        matches!(self, Self::Attribute(number) if CHAIN_ATTRIBUTES.contains(&number) || FEE_ATTRIBUTES.contains(&number))
     }
 
     /// Returns the field for the key at `position` in the account's signing policy.
@@ -175,6 +180,8 @@ pub struct Tables {
     pub policy_accounts: HashMap<PublicKey, AccountIndex>,
     /// The [`Field::CAPACITY`] cell, if there is one.
     pub capacity_cell: Option<CellIndex>,
+    /// The first cell of the fee schedule, if there is one.
+    pub fee_cell: Option<CellIndex>,
     /// The first cell of each outcome chain. [`Self::find_cell`] and [`Self::list_cells`] omit those chains.
     pub chain_cells: HashMap<AccountIndex, CellIndex>,
     pool_counts: PoolCounts,
@@ -289,7 +296,7 @@ impl Tables {
     pub fn push_cell(&mut self, key: CellKey) -> CellIndex {
         let index = self.cells.push(Cell::new(key));
         let insert_inline = |reference| self.accounts[key.account].replace_inline_cell(CellReference::NONE, reference);
-        if !key.field.is_in_outcome_chain() && !CellReference::new(index, key.field).is_some_and(insert_inline) {
+        if !key.field.is_in_cell_group() && !CellReference::new(index, key.field).is_some_and(insert_inline) {
             self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert_entry(key.to_overflow_key(), index);
             self.pool_counts[Pool::from_cell(key)] += 1;
         }
@@ -297,6 +304,7 @@ impl Tables {
             Field::IssuedBalance(currency) => self.currencies.rows[usize::from(currency)].cells.push(index),
             Field::POLICY => self.policy_accounts.extend([(self.accounts[key.account].key, key.account)]),
             Field::OUTCOME_COUNT => self.chain_cells.extend([(key.account, index)]),
+            Field::FEE_SCHEDULE => self.fee_cell = Some(index),
             Field::CAPACITY => self.capacity_cell = Some(index),
             _ => {}
         }
@@ -327,7 +335,7 @@ impl Tables {
             let (index, key) = (self.cells.len() as CellIndex, cell.get_key());
             let remove_inline =
                 |reference| self.accounts[key.account].replace_inline_cell(reference, CellReference::NONE);
-            if !key.field.is_in_outcome_chain() && !CellReference::new(index, key.field).is_some_and(remove_inline) {
+            if !key.field.is_in_cell_group() && !CellReference::new(index, key.field).is_some_and(remove_inline) {
                 self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].remove_entry(key.to_overflow_key());
             }
             if let Field::IssuedBalance(currency) = key.field {
@@ -340,6 +348,7 @@ impl Tables {
         }
         self.currencies.truncate_rows(counts.currencies);
         self.capacity_cell.take_if(|cell| *cell as usize >= counts.cells);
+        self.fee_cell.take_if(|cell| *cell as usize >= counts.cells);
         self.pool_counts = counts.pools;
         while self.accounts.len() > counts.accounts
             && let Some(account) = self.accounts.pop()

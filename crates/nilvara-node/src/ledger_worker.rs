@@ -186,8 +186,9 @@ impl LedgerWorker {
     }
 
     fn answer_payload_request(&mut self, request: PayloadRequest) {
-        let PayloadRequest { request_id, parent, height, timestamp_ms, rewarded_miners, content } = request;
-        let block_context = BlockContext::new(parent, height, timestamp_ms);
+        let PayloadRequest { request_id, parent, height, timestamp_ms, proposed_fee, rewarded_miners, content } =
+            request;
+        let block_context = BlockContext { proposed_fee, ..BlockContext::new(parent, height, timestamp_ms) };
         let built = (self.early_payload.take())
             .filter(|early| early.content == content && self.get_time() < early.expiry_time)
             .and_then(|early| self.ledger.add_rewards(early.built, block_context, &rewarded_miners))

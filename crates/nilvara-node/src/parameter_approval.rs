@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use nilvara_consensus::{ConsensusStatus, Input};
 use nilvara_risk::check_reference_hash_rate;
-use nilvara_types::{BLOCK_VERSION, ParameterChange};
+use nilvara_types::{BLOCK_VERSION, ParameterChange, check_fee_change};
 use serde::{Deserialize, Serialize};
 
 use crate::{consensus_worker::ConsensusTask, context::Context, storage_worker::StorageTask};
@@ -35,6 +35,7 @@ fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
             let measured_rate = status.measured_vote_rate * status.vote_work as f64;
             check_reference_hash_rate(&context.genesis.parameters, rate.to_attempts_per_second(), measured_rate)?;
         }
+        ParameterChange::OperationFee(fee) => check_fee_change(context.ledger.get_operation_fee(), fee)?,
         ParameterChange::BlockVersion(version) => {
             ensure!(
                 version <= BLOCK_VERSION,
@@ -84,6 +85,7 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
                 is_recorded: match change {
                     ParameterChange::ReferenceHashRate(rate) => status.reference_hash_rate == rate,
                     ParameterChange::BlockVersion(version) => status.version_schedule.version == version,
+                    ParameterChange::OperationFee(fee) => context.ledger.get_fee_schedule().fee == fee,
                 },
                 approved_weight_share: approval.approved_weight_share,
                 required_weight_share: approval.required_weight_share,

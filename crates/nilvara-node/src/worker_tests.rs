@@ -533,6 +533,7 @@ async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an
             parent,
             height,
             timestamp_ms: 0,
+            proposed_fee: None,
             rewarded_miners: vec![key.public_key()],
             content: content.clone(),
         };

@@ -4,13 +4,15 @@ use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, HashRate, NetworkId, ParseError, Signature, SignerIndex, hash::Hash};
+use crate::{Amount, Domain, HashRate, NetworkId, ParseError, Signature, SignerIndex, hash::Hash};
 
 /// Its text form is `NAME=VALUE`. Stored blocks contain the variant's index, so new variants are appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum ParameterChange {
     ReferenceHashRate(HashRate),
     BlockVersion(u8),
+    /// The ledger applies it. See [`crate::FeeSchedule`].
+    OperationFee(Amount),
 }
 
 impl fmt::Display for ParameterChange {
@@ -18,6 +20,7 @@ impl fmt::Display for ParameterChange {
         match self {
             Self::ReferenceHashRate(rate) => write!(formatter, "reference_hash_rate={rate}"),
             Self::BlockVersion(version) => write!(formatter, "block_version={version}"),
+            Self::OperationFee(fee) => write!(formatter, "operation_fee={fee}"),
         }
     }
 }
@@ -32,7 +35,13 @@ impl FromStr for ParameterChange {
                 Ok(version) => return Ok(Self::BlockVersion(version)),
                 Err(_) => format!("block_version is {value:?}, expected an integer up to 255"),
             },
-            Some((name, _)) => format!("{name:?} cannot be changed, expected reference_hash_rate or block_version"),
+            Some(("operation_fee", value)) => match value.parse() {
+                Ok(fee) => return Ok(Self::OperationFee(fee)),
+                Err(_) => format!("operation_fee is {value:?}, expected an integer number of minor units below 2^64"),
+            },
+            Some((name, _)) => {
+                format!("{name:?} cannot be changed, expected operation_fee, reference_hash_rate or block_version")
+            }
             None => format!("{text:?}, expected NAME=VALUE"),
         };
         Err(ParseError::new("parameter change", cause))

@@ -73,3 +73,8 @@ fn three_quarters_of_old_disks_recover_without_losing_a_block() {
 fn no_side_of_a_partition_recovers_without_the_confirmation() {
     assert_scenario_passes("recovery-refused");
 }
+
+#[test]
+fn signers_change_the_fee_under_load() {
+    assert_scenario_passes("parameter-change");
+}

@@ -355,6 +355,8 @@ impl ChainState {
                     extension.proposal_count += 1;
                     match certificate.proposal.change {
                         ParameterChange::ReferenceHashRate(rate) => extension.lost_work.set_reference_hash_rate(rate),
+                        // The ledger's state holds the fee.
+                        ParameterChange::OperationFee(_) => {}
                         ParameterChange::BlockVersion(version) => {
                             let epoch = self.get_child_epoch(&genesis.parameters, body);
                             extension.version_schedule = extension.version_schedule.apply_proposal(epoch, version)?;

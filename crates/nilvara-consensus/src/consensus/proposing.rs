@@ -262,6 +262,7 @@ impl Consensus {
             parent: self.tree.tip().hash(),
             height,
             timestamp_ms: draft.timestamp_ms(),
+            proposed_fee: draft.body().find_proposed_fee(),
             rewarded_miners: draft.body().list_rewarded_miners(),
             content: self.select_content(rank),
         }));

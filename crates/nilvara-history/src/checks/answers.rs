@@ -19,7 +19,8 @@ const PENDING_REASONS: &[&str] = &[
     "halted",
 ];
 /// Refusals that ask for the same bytes again, later or at another node, and so do not report a failure.
-const RETRYABLE_REFUSALS: &[&str] = &["overloaded", "syncing", "halted", "sequence_in_use", "history_unavailable"];
+const RETRYABLE_REFUSALS: &[&str] =
+    &["overloaded", "syncing", "halted", "sequence_in_use", "history_unavailable", "outdated_fee"];
 
 /// Every reported outcome has the result, height and index that the final blocks give it.
 pub fn check_positions(history: &History, chain: &Chain) -> Check {

@@ -32,6 +32,8 @@ pub struct Replay<'a> {
     pub(super) height: u64,
     pub version: u8,
     pub time_ms: u64,
+    operation_fee: u64,
+    pending_fee_change: Option<crate::record::FeeChange>,
     /// The counts that determine the prices in this block. `None` before block version 3, which has no reserves.
     parent_counts: Option<Counts>,
 }
@@ -55,6 +57,8 @@ impl<'a> Replay<'a> {
             height: 0,
             version: 0,
             time_ms: 0,
+            operation_fee: history.header.operation_fee,
+            pending_fee_change: None,
             parent_counts: None,
         }
     }
@@ -66,6 +70,10 @@ impl<'a> Replay<'a> {
         }
         (self.height, self.parent_counts) = (block.height, parent_counts);
         (self.version, self.time_ms) = (block.version, block.timestamp_ms);
+        if let Some(change) = self.pending_fee_change.take_if(|change| change.first_height <= block.height) {
+            self.operation_fee = change.operation_fee;
+        }
+        self.pending_fee_change = block.fee_change.or(self.pending_fee_change);
         if block.version < 4 {
             self.payments.upgrade_height = block.height;
         }
@@ -142,7 +150,7 @@ impl<'a> Replay<'a> {
         payer: Symbol,
         fee_unit_count: u64,
     ) -> Result<(), InclusionError> {
-        let (fee, operation_fee) = (transaction.fee, self.history.header.operation_fee);
+        let (fee, operation_fee) = (transaction.fee, self.operation_fee);
         if fee < operation_fee.saturating_mul(fee_unit_count) {
             return Err(InclusionError::FeeBelowMinimum);
         }
@@ -245,7 +253,7 @@ impl<'a> Replay<'a> {
                 (Pool::Currencies, None) => (256, parent_counts[index] / 2_048),
                 (_, None) => (1, 0),
             };
-            let price = self.history.header.operation_fee.saturating_mul((100 * unit_count) << doubling_count);
+            let price = self.operation_fee.saturating_mul((100 * unit_count) << doubling_count);
             reserve = reserve.saturating_add(price.saturating_mul(counts[index] - old_counts[index]));
         }
         self.state.set_value(sender, Cell::Reserve, reserve);

@@ -61,6 +61,7 @@ pub async fn get_account(
         balances,
         supplies: state.supplies.into_iter().collect(),
         reserve: state.reserve,
+        operation_fee: Some(context.backend.ledger().get_operation_fee()),
         signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
         lanes: lanes.into_values().collect(),
         oldest_pending_checked_height,

@@ -36,7 +36,7 @@ pub async fn get_supply(
 pub async fn get_prices(State(context): SharedContext) -> Result<Json<Prices>> {
     context.check_current()?;
     let StatePrices { accounts, balances, sender_cells, currency } = context.backend.ledger().get_state_prices();
-    let operation_fee = context.backend.genesis().operation_fee;
+    let operation_fee = context.backend.ledger().get_operation_fee();
     let [accounts, balances, sender_cells] = [accounts, balances, sender_cells].map(|pool| PoolUsage {
         count: pool.row_count,
         capacity: pool.capacity,

@@ -3,7 +3,7 @@
 use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use nilvara_api::{
     AwaitedVoteBound, ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, ParametersView,
-    SigningView, TentativeBlockView,
+    ScheduledFee, SigningView, TentativeBlockView,
 };
 use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus, VoteRequirement};
 use nilvara_types::{BackfillState, PendingReason};
@@ -59,12 +59,18 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
 pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
     let status = context.backend.get_consensus_status();
     let reference_hash_rate = (status.proposal_count > 0).then(|| status.reference_hash_rate.to_attempts_per_second());
+    let (schedule, operation_fee) =
+        (context.backend.ledger().get_fee_schedule(), context.backend.ledger().get_operation_fee());
+    let next_operation_fee = (schedule.fee != operation_fee)
+        .then_some(ScheduledFee { operation_fee: schedule.fee, first_height: schedule.first_height });
     Json(NetworkInfo {
         network_id: context.network_id,
         software_version: env!("CARGO_PKG_VERSION").into(),
         genesis: context.backend.genesis().clone(),
         parameters: Some(ParametersView {
             reference_hash_rate,
+            operation_fee: (status.proposal_count > 0).then_some(operation_fee),
+            next_operation_fee,
             consensus: context.backend.genesis().parameters.clone(),
         }),
     })

@@ -71,7 +71,7 @@ impl Executor<'_> {
         let payer = payer.filter(|&payer| self.writer.burn_fee(payer, batch.fee));
         let payer = payer.ok_or(InclusionError::CannotPayFee { fee: batch.fee })?;
         let sender = sender.unwrap_or_else(|| self.writer.find_or_create_account(&batch.sender));
-        let byte_reserve = compute_byte_reserve(self.genesis.operation_fee, transaction);
+        let byte_reserve = compute_byte_reserve(self.prices.operation_fee, transaction);
         self.raise_reserve(payer, before_fee, byte_reserve).map_err(|reason| match reason {
             RejectionReason::StateFull => InclusionError::AccountCapacity,
             _ => InclusionError::CannotCoverReserve,

@@ -143,10 +143,16 @@ pub fn create_child(parent: &Block, miners: &[PublicKey], payload: PayloadCommit
     create_block(create_context(parent), miners, payload)
 }
 
+fn create_fee_operation(fee: Amount) -> ChainOperation {
+    let proposal = ParameterProposal { sequence: 0, change: ParameterChange::OperationFee(fee) };
+    ChainOperation::Parameters(ParameterCertificate { proposal, approvals: Vec::new() })
+}
+
 pub fn create_block(context: BlockContext, miners: &[PublicKey], payload: PayloadCommitment) -> Block {
-    let BlockContext { parent, height, version, timestamp_ms } = context;
+    let BlockContext { parent, height, version, timestamp_ms, proposed_fee } = context;
     let votes = miners.iter().map(|&miner| Vote::new(parent, miner, 0, 0)).collect();
-    let body = BlockBody { votes, ..BlockBody::default() };
+    let operations = Vec::from_iter(proposed_fee.map(create_fee_operation));
+    let body = BlockBody { votes, operations, ..BlockBody::default() };
     let body_hash = body.compute_hash();
     let header = BlockHeader { version, height, parent, timestamp_ms, body_hash, payload, ..BlockHeader::default() };
     Block::new(header, body, Signature::ZERO).unwrap()

@@ -7,6 +7,7 @@ mod cancellation;
 mod capacity;
 mod currencies;
 mod execution;
+mod fee_changes;
 mod fixture;
 mod guards;
 mod invalid_keys;

@@ -113,6 +113,7 @@ impl Proposals {
                 parent,
                 height,
                 timestamp_ms: draft.timestamp_ms(),
+                proposed_fee: draft.body().find_proposed_fee(),
                 rewarded_miners,
                 content,
             };

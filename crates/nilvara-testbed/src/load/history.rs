@@ -234,6 +234,11 @@ impl History {
                 }
                 entry
             });
+            let fee_change = executed.block.body().find_proposed_fee().map(|operation_fee| {
+                let epoch_length = self.environment.genesis.parameters.epoch_length;
+                let first_height = nilvara_types::compute_activation_height(epoch_length, executed.block.height());
+                json!({"operation_fee": operation_fee, "first_height": first_height})
+            });
             let mut rewards = IndexMap::<_, u32>::new();
             executed
                 .block
@@ -249,6 +254,7 @@ impl History {
                 "version": executed.block.header().version,
                 "timestamp_ms": executed.block.header().timestamp_ms,
                 "has_recovery": executed.block.body().list_recoveries().next().is_some(),
+                "fee_change": fee_change,
                 "rewards": Vec::from_iter(rewards),
                 "transactions": transactions.collect::<Vec<_>>(),
             })

@@ -52,6 +52,7 @@ use tracker::Tracker;
 use crate::{Manifest, NodeSet};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FEE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RESEND_SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the reads at the end of a run, and the wait for each block that the history still lacks.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
@@ -207,14 +208,36 @@ async fn start_run(
     }
     tasks.spawn(blocks::settle_final_blocks(run.clone()));
     tasks.spawn(resend_overdue_transactions(run.clone()));
+    read_operation_fee(&run).await;
+    tasks.spawn(follow_operation_fee(run.clone()));
     run.wait_for_blocks().await?;
     Ok((run, workload))
+}
+
+async fn follow_operation_fee(run: Arc<Run>) {
+    loop {
+        sleep(FEE_POLL_INTERVAL).await;
+        read_operation_fee(&run).await;
+    }
+}
+
+/// Asks the available node with the highest final height. Keeps the previous fee if that fails.
+async fn read_operation_fee(run: &Run) {
+    let node_index = {
+        let tracker = run.tracker.lock();
+        (0..run.clients.len()).max_by_key(|&index| (tracker.is_available(index), tracker.get_final_height(index)))
+    };
+    let client = run.clients[node_index.unwrap_or(0)].clone().with_request_timeout(node_tasks::STATUS_TIMEOUT);
+    if let Ok(prices) = client.get_prices().await {
+        *run.environment.operation_fee.write() = prices.operation_fee;
+    }
 }
 
 async fn resend_overdue_transactions(run: Arc<Run>) {
     loop {
         sleep(RESEND_SCAN_INTERVAL).await;
-        let renewals = run.tracker.lock().list_renewals();
+        let operation_fee = *run.environment.operation_fee.read();
+        let renewals = run.tracker.lock().list_renewals(operation_fee);
         let renewing_run = run.clone();
         let renew_batch = move |(batch, sender_offset, kind)| {
             let attempt = renewing_run.environment.sign_batch(sender_offset, batch);

@@ -171,7 +171,7 @@ impl Worker {
             payments: call.payments.clone(),
         };
         batch.fee =
-            environment.genesis.operation_fee * batch.count_fee_units(1 + usize::from(batch.fee_payer.is_some()));
+            *environment.operation_fee.read() * batch.count_fee_units(1 + usize::from(batch.fee_payer.is_some()));
         let mut signed = SignedBatch::from(batch);
         signed.add_signature(&environment.network_id, Role::Sender, &self.key);
         call.partner_role

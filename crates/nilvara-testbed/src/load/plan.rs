@@ -99,6 +99,8 @@ pub(super) struct Environment {
     pub options: LoadOptions,
     pub genesis: Genesis,
     pub network_id: NetworkId,
+    /// The fee in force, as a node last reported it.
+    pub operation_fee: parking_lot::RwLock<u64>,
     pub account_set: AccountSet,
     /// The number of honest nodes.
     pub node_count: usize,
@@ -122,6 +124,7 @@ impl Environment {
         Self {
             options,
             network_id: genesis.compute_network_id(),
+            operation_fee: genesis.operation_fee.into(),
             genesis,
             account_set,
             node_count,

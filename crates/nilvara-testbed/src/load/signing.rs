@@ -12,7 +12,7 @@ impl Environment {
     pub fn sign_plan(&self, plan: Plan, checked_height: u64) -> Transaction {
         let Plan { sender_offset, slot, transfers, signed, .. } = plan;
         let account = &self.account_set.accounts[sender_offset];
-        let (sender, fee) = (account.address, self.genesis.operation_fee * transfers.len() as u64);
+        let (sender, fee) = (account.address, *self.operation_fee.read() * transfers.len() as u64);
         let sign_transfers = || {
             let Some(Slot { lane_offset, sequence }) = slot else {
                 let create_payment = |transfer| Payment {

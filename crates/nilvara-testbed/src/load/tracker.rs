@@ -246,7 +246,9 @@ impl Tracker {
             SubmitResult::Failed | SubmitResult::Refused(ErrorCode::Syncing) => {
                 self.resend_transaction(transaction, true)
             }
-            SubmitResult::Refused(ErrorCode::OutdatedBatch) => entry.state = SendState::Outdated,
+            SubmitResult::Refused(ErrorCode::OutdatedBatch | ErrorCode::OutdatedFee) => {
+                entry.state = SendState::Outdated
+            }
             SubmitResult::Refused(code) if code.is_retryable() && !code.depends_on_state() => {
                 entry.refusal_count = (entry.refusal_count + 1) % REFUSALS_PER_FAILOVER;
                 let is_failover = entry.refusal_count == 0;
@@ -277,19 +279,20 @@ impl Tracker {
         transactions.iter().for_each(|transaction| self.resend_transaction(transaction, true));
     }
 
-    /// Returns a new attempt, with its sender's offset and its kind, for each batch that no later block can contain. No settled
+    /// Returns a new attempt, with its sender's offset and its kind, for each batch that has left its window or offers less than `operation_fee`. No settled
     /// block has its ids, which is what a look-up would show.
-    pub fn list_renewals(&self) -> Vec<(Batch, usize, Kind)> {
+    pub fn list_renewals(&self, operation_fee: u64) -> Vec<(Batch, usize, Kind)> {
         let create_renewal = |entry: &Entry| {
             let batch = entry.transaction.as_batch().filter(|batch| batch.checked_height < self.settled_height)?;
+            let fee = operation_fee * batch.count_fee_units(1);
             let is_outdated = match entry.state {
                 SendState::Outdated => true,
-                SendState::Answered(_) => batch.get_last_window_height() <= self.settled_height,
+                SendState::Answered(_) => batch.get_last_window_height() <= self.settled_height || batch.fee < fee,
                 SendState::Sending => false,
             };
             is_outdated.then(|| {
                 (
-                    Batch { checked_height: self.settled_height, ..batch.clone() },
+                    Batch { checked_height: self.settled_height, fee, ..batch.clone() },
                     entry.sender_offset,
                     entry.delivery.kind,
                 )
@@ -618,9 +621,9 @@ mod tests {
             Batch { sender, fee_payer: None, checked_height: 4, fee: 1, nonce: 0, is_atomic, is_long_lived, payments };
         add_transaction(&mut tracker, &batch.sign(&Hash::ZERO, &key).unwrap(), Kind::Normal);
         tracker.complete_height(259);
-        assert!(tracker.list_renewals().is_empty());
+        assert!(tracker.list_renewals(1).is_empty());
         tracker.complete_height(260);
-        let (renewal, ..) = tracker.list_renewals().remove(0);
+        let (renewal, ..) = tracker.list_renewals(1).remove(0);
         assert_eq!(renewal.checked_height, 260);
         let attempt = renewal.sign(&Hash::ZERO, &key).unwrap();
         tracker.replace_attempt(attempt.clone());

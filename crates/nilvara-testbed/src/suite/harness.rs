@@ -29,7 +29,7 @@ pub(super) struct Harness {
     pub replaced_disks: Vec<usize>,
     /// The failures after which the scenario continued.
     pub invariant_failures: Vec<anyhow::Error>,
-    clients: Vec<NodeClient>,
+    pub clients: Vec<NodeClient>,
     start_time: Instant,
 }
 
@@ -57,6 +57,17 @@ impl Harness {
             invariant_failures: Vec::new(),
             start_time: Instant::now(),
         })
+    }
+
+    /// Runs `nilvara COMMAND ARGUMENTS --json` with the configuration of `node`.
+    pub async fn run_node_command(&self, node: usize, name: &str, arguments: &[&str]) -> Result<serde_json::Value> {
+        let entry = &self.devnet.manifest().nodes[node];
+        let mut command = Command::new(&entry.command[0]);
+        command.arg(name).args(arguments).arg("--json").arg("--config").arg(&entry.config_file);
+        let output = command.output().await?;
+        let error = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`{name} {}` fails on node {node}: {error}", arguments.join(" "));
+        Ok(serde_json::from_slice(&output.stdout)?)
     }
 
     pub fn log_step(&self, message: &str) {

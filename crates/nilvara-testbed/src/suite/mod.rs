@@ -3,6 +3,7 @@
 mod clock;
 mod disks;
 mod harness;
+mod parameters;
 mod recovery;
 mod scenarios;
 

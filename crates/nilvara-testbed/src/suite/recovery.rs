@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use nilvara_api::NodeStatus;
 use serde_json::Value;
-use tokio::{process::Command, time::sleep};
+use tokio::time::sleep;
 
 use super::harness::{Harness, RECOVERY_TIMEOUT};
 
@@ -14,13 +14,7 @@ const CONFIRMATION: &str = "--confirm-lost-signers";
 
 impl Harness {
     async fn run_recovery_command(&self, node: usize, arguments: &[&str]) -> Result<Value> {
-        let entry = &self.devnet.manifest().nodes[node];
-        let mut command = Command::new(&entry.command[0]);
-        command.arg("recovery").args(arguments).arg("--json").arg("--config").arg(&entry.config_file);
-        let output = command.output().await?;
-        let error = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`recovery {}` fails on node {node}: {error}", arguments.join(" "));
-        Ok(serde_json::from_slice(&output.stdout)?)
+        self.run_node_command(node, "recovery", arguments).await
     }
 
     async fn expect_refusal(&self, node: usize, arguments: &[&str], cause: &str) -> Result<()> {

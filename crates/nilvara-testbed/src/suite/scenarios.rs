@@ -15,7 +15,7 @@ use super::{
     clock::ClockShim,
     disks,
     harness::{Harness, RECOVERY_TIMEOUT},
-    recovery,
+    parameters, recovery,
 };
 use crate::Fault;
 
@@ -54,6 +54,7 @@ pub enum Scenario {
     RecoveryInterrupted,
     RecoveryOldDisks,
     RecoveryRefused,
+    ParameterChange,
 }
 
 impl fmt::Display for Scenario {
@@ -76,6 +77,7 @@ impl Scenario {
                 | AccountOperations
                 | RecoveryInterrupted
                 | RecoveryOldDisks
+                | ParameterChange
         )
     }
 
@@ -97,7 +99,7 @@ impl Scenario {
             | RecoveryRefused => Some("pending_answers"),
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
             | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations
-            | Recovery | RecoveryInterrupted | RecoveryOldDisks => Some("returns_after_outage"),
+            | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange => Some("returns_after_outage"),
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -151,6 +153,7 @@ impl Scenario {
             Self::RecoveryInterrupted => recovery::interrupt_and_repeat(harness, node_count).await,
             Self::RecoveryOldDisks => recovery::recover_from_old_disks(harness, node_count).await,
             Self::RecoveryRefused => recovery::refuse_partitioned_sides(harness, node_count).await,
+            Self::ParameterChange => parameters::raise_and_lower_fee(harness).await,
             Self::AccountOperations => {
                 for scenario in [Self::PartitionFlapping, Self::KillAll, Self::OldDisk] {
                     Box::pin(scenario.inject_faults(harness, rate)).await?;

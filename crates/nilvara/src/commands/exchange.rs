@@ -216,6 +216,7 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
         _ => (PaymentState::Unknown, Some(Reason::NotSeen)),
     };
     status.transaction_id = Some(id);
+    let has_outdated_fee = offer.fee != list.operation_fee;
     let mut transaction = json!(status);
     transaction["id"] = json!(id);
     let expiry = format!("{}{}", format_time(offer.deadline_ms), if is_expired { " (expired)" } else { "" });
@@ -223,9 +224,15 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
         [vec![("Reference", format!("{:?}", offer.reference)), ("Expiry", expiry)], list_payment_fields(&status)]
             .concat();
     for (_, text) in fields.iter_mut().filter(|(name, _)| *name == "Status" && status.status == PaymentState::Unknown) {
-        *text = "open".into();
+        *text = match has_outdated_fee {
+            true => format!(
+                "open, but no block accepts its fee of {} while operation_fee is {}",
+                offer.fee, list.operation_fee
+            ),
+            false => "open".into(),
+        };
     }
-    let result = json!({ "offer": offer, "is_expired": is_expired, "transaction": transaction });
+    let result = json!({ "offer": offer, "is_expired": is_expired, "has_outdated_fee": has_outdated_fee, "transaction": transaction });
     print_terms(output, client, [&offer.maker, &offer.taker], &offer.list_signers(), fields, result).await
 }
 

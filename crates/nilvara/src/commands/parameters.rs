@@ -24,6 +24,7 @@ enum Command {
         /// The configuration file of the running node.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// `operation_fee=N`: in minor units, within a factor of 10 of the fee in force. It starts after the next whole epoch.
         /// `reference_hash_rate=N`: the attempts per second of all remaining miners. Approve it only if the others have
         /// left for good. If they are only cut off from this node, both sides can finalize.
         /// `block_version=N`: a later block version, which this node must have.

@@ -114,4 +114,5 @@ class LaneSigner:
     def _sign_operations(
         self, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int | None = None
     ) -> Transaction:
-        return sign_transaction(self._pool.genesis, self._key, self._lane, sequence, expiry_height, operations, nonce)
+        genesis, fee = self._pool.genesis, self._pool.operation_fee
+        return sign_transaction(genesis, self._key, self._lane, sequence, expiry_height, operations, nonce, fee)

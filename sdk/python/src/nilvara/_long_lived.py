@@ -68,7 +68,7 @@ def retain_payment(
 def create_long_lived_batch(
     pool: NodePool, sender: bytes, taker: bytes | None, checked_height: int, payment: Payment, signature_count: int
 ) -> Batch:
-    batch = create_batch(sender, taker, checked_height, [payment], pool.genesis.operation_fee, signature_count)
+    batch = create_batch(sender, taker, checked_height, [payment], pool.operation_fee, signature_count)
     return Batch.from_reader(Reader(batch._replace(is_long_lived=True).to_bytes()), pool.genesis)
 
 
@@ -79,7 +79,7 @@ class PresignedCall(PaymentCall):
         super().__init__(batch.payments[0].id, batch.payments[0].action, timeout, max_risk)
         self._batch, self._may_submit = batch, False
         self.record_attempt(
-            Attempt(batch.compute_id(), transaction.encoding if transaction else b"", batch.checked_height)
+            Attempt(batch.compute_id(), transaction.encoding if transaction else b"", batch.checked_height, batch.fee)
         )
 
     def _is_result(self, status: PaymentStatus) -> bool:

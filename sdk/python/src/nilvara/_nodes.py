@@ -81,6 +81,8 @@ class NodePool:
         self.genesis = genesis or Genesis(
             self._call_any_node(lambda node, timeout: node.fetch_json("network", timeout=timeout))["genesis"]
         )
+        # The fee in force at the last read of an account or of the height rate.
+        self.operation_fee = self.genesis.operation_fee
         self.last_final_block = LastFinalBlock(
             state_directory / "final-blocks-v1" / f"{self.genesis.network_id.hex()}.json"
         )
@@ -128,6 +130,11 @@ class NodePool:
             return answer
 
         return self.call_all_nodes(fetch_answer)
+
+    def record_operation_fee(self, view: Json) -> Json:
+        """Returns `view`. That of an earlier release has no fee."""
+        self.operation_fee = int(view.get("operation_fee") or self.operation_fee)
+        return view
 
     def call_all_nodes(self, call: Callable[[Node, float], T]) -> list[T]:
         """Returns the results of all nodes that respond promptly, and at least one.

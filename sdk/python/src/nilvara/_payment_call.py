@@ -23,6 +23,7 @@ class LedgerHead(NamedTuple):
 
     checked_height: int
     ledger_time_ms: int
+    operation_fee: int
 
 
 @dataclass(eq=False)
@@ -32,6 +33,8 @@ class Attempt:
     transaction_id: str
     encoding: bytes
     checked_height: int
+    # The fee in force at the signature.
+    operation_fee: int
     # Whether a node has accepted it, or a submission got no response.
     is_delivered: bool = False
     refusing_nodes: set[Node] = field(default_factory=set)
@@ -114,6 +117,7 @@ class PaymentCall:
             attempt is not None
             and not self._is_above_attempt(status)
             and head.checked_height < attempt.checked_height + WINDOW_HEIGHTS
+            and head.operation_fee <= attempt.operation_fee
         )
         if self.deadline_ms is None and self.validity is not None:
             self.deadline_ms = now_ms + round(self.validity * 1000)

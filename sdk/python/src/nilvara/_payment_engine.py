@@ -28,7 +28,7 @@ UNKNOWN_HISTORY_MESSAGE = (
     "set from_height, which lets a key from below that height pay again"
 )
 
-Signer = Callable[[Sequence[Payment], int], Transaction]
+Signer = Callable[[Sequence[Payment], LedgerHead], Transaction]
 
 
 def _read_head(node: Node, answer: Json, ids: list[str]) -> LedgerHead:
@@ -36,7 +36,7 @@ def _read_head(node: Node, answer: Json, ids: list[str]) -> LedgerHead:
         raise RequestError(f"the results from {node.url} do not match the requested payment ids")
     if "halted" in (answer["withheld_reason"], *(view["reason"] for view in answer["results"])):
         raise RequestError(f"{node.url} has halted on conflicting certificates", "halted")
-    return LedgerHead(answer["checked_height"], answer["ledger_time_ms"])
+    return LedgerHead(answer["checked_height"], answer["ledger_time_ms"], int(answer["operation_fee"]))
 
 
 def look_up_payments(
@@ -151,8 +151,8 @@ class PaymentRun:
         for indexes in pack_payments(payments):
             assert self._sign_payments
             batch = [payments[index] for index in indexes]
-            transaction = self._sign_payments(batch, head.checked_height)
-            attempt = Attempt(transaction.id, transaction.encoding, head.checked_height)
+            transaction = self._sign_payments(batch, head)
+            attempt = Attempt(transaction.id, transaction.encoding, head.checked_height, head.operation_fee)
             for call in (call for payment in batch for call in unsigned[payment]):
                 call.record_attempt(attempt)
         return answer["withheld_reason"] is not None or any(view["status"] == "unknown" for view in views.values())
@@ -175,13 +175,14 @@ class PaymentRun:
                 attempt.is_delivered = True
             raise
         refusals = []
+        outdated_codes = {"outdated_batch", "outdated_fee"} if self._sign_payments else {"outdated_batch"}
         for (attempt, calls), view in zip(attempts.items(), views, strict=True):
             if "error" not in view:
                 attempt.is_delivered = True
                 for call in calls if view["status"] == "pending" else []:
                     call.update_status(PaymentStatus(call.id.hex(), "pending", view["reason"], view["id"]))
-            # The next look-up shows the outcome or the height that has outdated a batch.
-            elif (refusal := node.convert_refusal(view["error"])).code != "outdated_batch":
+            # The next look-up shows the outcome, the height or the fee that has outdated a batch.
+            elif (refusal := node.convert_refusal(view["error"])).code not in outdated_codes:
                 refusals.append(refusal)
                 if is_lasting_refusal(refusal) and not attempt.is_delivered:
                     attempt.refusing_nodes.add(node)
@@ -270,10 +271,10 @@ class PaymentEngine:
                 if not _try_start_thread(run.complete_calls_in_background):
                     run.complete_calls_in_background()
 
-    def _sign_payments(self, payments: Sequence[Payment], checked_height: int) -> Transaction:
+    def _sign_payments(self, payments: Sequence[Payment], head: LedgerHead) -> Transaction:
         genesis, payer = self._pool.genesis, self._fee_payer
         accounts = (self._key.account_key, payer.account_key if payer else None)
-        batch = create_batch(*accounts, checked_height, payments, genesis.operation_fee, 2 if payer else 1)
+        batch = create_batch(*accounts, head.checked_height, payments, head.operation_fee, 2 if payer else 1)
         return sign_batch(genesis, batch, self._key, payer)
 
 

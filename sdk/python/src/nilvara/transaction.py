@@ -144,9 +144,10 @@ def encode_body(
     operations: Sequence[bytes],
     nonce: int | None = None,
     signature_count: int = 1,
+    operation_fee: int | None = None,
 ) -> bytes:
-    """Returns the signed part of a transaction with the minimum fee."""
-    fee = genesis.operation_fee * (len(operations) + signature_count - 1)
+    """Returns the signed part of a transaction with the minimum fee. `operation_fee` defaults to that of `genesis`."""
+    fee = (operation_fee or genesis.operation_fee) * (len(operations) + signature_count - 1)
     version = VERSION_WITHOUT_NONCE if nonce is None else VERSION_WITH_NONCE
     body = HEADER_LAYOUT.pack(version, sender, lane, sequence, expiry_height, fee) + encode_list(operations)
     return body if nonce is None else body + nonce.to_bytes(NONCE_LENGTH, "little")
@@ -160,9 +161,10 @@ def sign_transaction(
     expiry_height: int,
     operations: Sequence[bytes],
     nonce: int | None = None,
+    operation_fee: int | None = None,
 ) -> Transaction:
     """Uses version 3 only if the operations or `key` need it."""
-    body = encode_body(genesis, key.account_key, lane, sequence, expiry_height, operations, nonce)
+    body = encode_body(genesis, key.account_key, lane, sequence, expiry_height, operations, nonce, 1, operation_fee)
     if key.public_key != key.account_key or any(map(requires_approvals, operations)):
         return approve_body(genesis, key, body)
     transaction_id, message = hash_body(genesis, body)
