@@ -27,6 +27,22 @@ Approvals travel in heartbeats, which are already signed, limited per signer, re
 
 The price: a setting took effect at a restart. A proposal needs blocks, and the thresholds follow at the next boundary, up to an hour later. A network that commits nothing needs a recovery.
 
+## Proposals of the fee
+
+The ledger needs the same fee for a block when it validates, replays, syncs and starts from a snapshot. The options were compared on paper:
+
+| Where the fee is kept | Result |
+|---|---|
+| In the chain state, handed to the ledger with each block | Changes the chain state's encoding, and each of the four paths needs its own plumbing |
+| In every header | Changes all block hashes, for a value that rarely changes |
+| **In three cells of the ledger, written by the block that records the proposal** | Chosen. The state root, snapshots and the reversal of tentative blocks already cover cells. No hash changes until the first proposal |
+
+The leader builds its payload before the block exists, so the request for it names the proposed fee. The bounds on a fee are checked by each approving node, not by blocks: a third of the weight is honest and has approved it.
+
+Both SDKs signed the fee of the genesis. They now take it from answers that they already read, so a payment needs no further request.
+An exchange must pay exactly one fee, because the maker sets what the taker pays, so any change outdates the open offers.
+`vote_reward` is not included: past balances multiply a miner's vote count by one reward, and would need the reward of every height, also on a node that has joined by a snapshot.
+
 ## Nodes without weight
 
 They have no prepares as anchors. Waiting for the vote bound would cost each of them 1/2,000 of the network's hash rate, so at most a few hundred could exist. Counting votes from a block's arrival needs no

@@ -137,6 +137,8 @@ impl Wallet {
             if gap_length > MAX_BATCH_LENGTH as u64 {
                 return Err(CancellationError::GapTooLong(gap_length).into());
             }
+            // The lane's state has come with the fee in force.
+            let body = client.build_cancellation(self.address(), id)?;
             let mut transactions = vec![body.clone().sign(client.network_id(), key)?];
             for sequence in gaps.into_iter().flatten() {
                 transactions

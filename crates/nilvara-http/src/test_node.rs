@@ -87,6 +87,8 @@ pub struct TestNode {
     block_risk: Mutex<BlockRisk>,
     block_version: Mutex<u8>,
     time_offset_ms: Mutex<u64>,
+    /// The `operation_fee` that the next block records.
+    proposed_fee: Mutex<Option<u64>>,
 }
 
 impl TestNode {
@@ -174,6 +176,7 @@ impl TestNode {
             is_reporting: Mutex::new(true),
             block_risk: Mutex::new(BLOCK_RISK),
             block_version: Mutex::new(BLOCK_VERSION),
+            proposed_fee: Mutex::default(),
             time_offset_ms: Mutex::default(),
         };
         node.start_server();
@@ -335,15 +338,32 @@ impl TestNode {
         Batch { fee: batch.count_fee_units(1) * self.genesis().operation_fee, ..batch }
     }
 
+    /// Finalizes empty blocks until `fee` is in force in the next one.
+    pub fn change_operation_fee(&self, fee: u64) {
+        *self.proposed_fee.lock() = Some(fee);
+        while self.backend.ledger.get_operation_fee() != fee {
+            self.finalize_transactions(&[]);
+        }
+    }
+
     /// Builds a tentative child of the final block.
     pub fn propose_block(&self, selection: Selection) -> ExecutedBlock {
         let (ledger, _) = &mut *self.backend.writers.lock();
         let (parent, height) = (ledger.final_hash(), ledger.final_height() + 1);
-        let body = BlockBody { votes: vec![Vote::new(parent, self.backend.miner(), 0, 0)], ..BlockBody::default() };
+        let proposed_fee = self.proposed_fee.lock().take();
+        let operations = Vec::from_iter(proposed_fee.map(|fee| {
+            let proposal = ParameterProposal { sequence: 0, change: ParameterChange::OperationFee(fee) };
+            ChainOperation::Parameters(ParameterCertificate { proposal, approvals: Vec::new() })
+        }));
+        let body = BlockBody {
+            votes: vec![Vote::new(parent, self.backend.miner(), 0, 0)],
+            operations,
+            ..BlockBody::default()
+        };
         let (version, timestamp_ms) = (*self.block_version.lock(), height * 1_000 + *self.time_offset_ms.lock());
         let built = ledger
             .build_payload(
-                BlockContext { version, ..BlockContext::new(parent, height, timestamp_ms) },
+                BlockContext { version, proposed_fee, ..BlockContext::new(parent, height, timestamp_ms) },
                 &body.list_rewarded_miners(),
                 selection,
             )

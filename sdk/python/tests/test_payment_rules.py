@@ -36,7 +36,12 @@ class ScriptedNode:
 
     def __init__(self, genesis: Genesis) -> None:
         self.genesis, self.url, self.batches, self.submission_count = genesis, "", list[Batch](), 0
-        self.head: dict[str, Any] = {"checked_height": 100, "ledger_time_ms": 0, "withheld_reason": None}
+        self.head: dict[str, Any] = {
+            "checked_height": 100,
+            "ledger_time_ms": 0,
+            "operation_fee": "10",
+            "withheld_reason": None,
+        }
         self.view: dict[str, Any] = {"status": "not_found"}
         self.refusal: dict[str, Any] = {}
         self.relation, self.first_stored_height = "contains", 1
@@ -260,3 +265,17 @@ def test_offer_expires_by_ledger_time(node: ScriptedNode) -> None:
     with pytest.raises(PermanentRefusalError, match="expired"):
         accept_offer(node)
     assert len(node.batches) == 1
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_payment_is_signed_again_with_a_raised_fee(node: ScriptedNode, is_refused: bool) -> None:
+    def handle_batch(batch: Batch) -> None:
+        node.head["operation_fee"], node.refusal = "30", {}
+        if batch.fee == 30:
+            node.record_outcome("final", batch)
+
+    if is_refused:
+        node.refusal = {"status": "unknown", "error": {"code": "outdated_fee", "message": "", "retryable": False}}
+    node.on_batch = handle_batch
+    assert node.send_transfer().is_final
+    assert [batch.fee for batch in node.batches] == [10, 30]

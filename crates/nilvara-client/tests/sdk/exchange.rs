@@ -182,3 +182,23 @@ async fn drafts_and_calls_with_one_key_pay_once_and_any_account_can_retain_a_dra
     assert!(matches!(prepare_draft(payment.action.clone()).await, Err(Error::ClosedPayment(..))));
     assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
 }
+
+#[tokio::test]
+async fn a_changed_fee_refuses_open_offers_and_keeps_settled_ones_final() {
+    let node = start_node();
+    let client = create_client(&[&node]);
+    let settled = sign_offer(&node, None, create_request(92, LONG_VALIDITY)).await.unwrap();
+    assert_eq!(accept_offer(&node, &settled).await, "final");
+    let open = sign_offer(&node, Some("deal"), create_request(92, LONG_VALIDITY)).await.unwrap();
+    let acceptance = client.sign_acceptance(&derive_account_key(1), &open).await.unwrap();
+    node.change_operation_fee(3 * open.fee);
+
+    assert_eq!(accept_offer(&node, &settled).await, "final");
+    let result = client.sign_acceptance(&derive_account_key(1), &open).await;
+    assert!(matches!(result, Err(Error::Offer(OfferError::Fee { expected, .. })) if expected == 3 * open.fee));
+    let error = node.finalize_until(client.settle_transaction(&acceptance, WAIT)).await.unwrap_err();
+    assert!(error.to_string().contains("does not match the operation_fee"), "{error}");
+    let renewed = sign_offer(&node, Some("deal"), create_request(92, LONG_VALIDITY)).await.unwrap();
+    assert_eq!(accept_offer(&node, &renewed).await, "final");
+    assert_eq!(list_balance_changes(&client).await, [-200, 184, 200, -184]);
+}

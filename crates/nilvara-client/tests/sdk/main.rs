@@ -2,6 +2,7 @@
 
 mod cancellation;
 mod exchange;
+mod fee_changes;
 mod follower;
 mod history;
 mod last_final_block;

@@ -217,7 +217,10 @@ class Account:
             raise InvalidInputError(f"over {MAX_BATCH_LENGTH} earlier sequence numbers are missing")
         key = key.with_address(self.address)
         return [
-            sign_transaction(self._genesis, key, noop.lane, sequence, MAX_U64, [NOOP_TAG], None, self._pool.operation_fee) for sequence in sequences
+            sign_transaction(
+                self._genesis, key, noop.lane, sequence, MAX_U64, [NOOP_TAG], None, self._pool.operation_fee
+            )
+            for sequence in sequences
         ]
 
     def _settle_transactions(
@@ -247,5 +250,15 @@ class Account:
         self, lane: int, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int
     ) -> Draft:
         genesis, policy = self._genesis, self.get_policy()
-        body = encode_body(genesis, self._sender, lane, sequence, expiry_height, operations, nonce, policy.threshold, self._pool.operation_fee)
+        body = encode_body(
+            genesis,
+            self._sender,
+            lane,
+            sequence,
+            expiry_height,
+            operations,
+            nonce,
+            policy.threshold,
+            self._pool.operation_fee,
+        )
         return Draft(genesis, "transaction", policy, Body.from_reader(Reader(body), genesis))
