@@ -352,7 +352,10 @@ impl TestNode {
         let (parent, height) = (ledger.final_hash(), ledger.final_height() + 1);
         let proposed_fee = self.proposed_fee.lock().take();
         let operations = Vec::from_iter(proposed_fee.map(|fee| {
-            let proposal = ParameterProposal { sequence: 0, change: ParameterChange::OperationFee(fee) };
+            let proposal = ParameterProposal {
+                sequence: 0,
+                change: ParameterChange { operation_fee: Some(fee), ..Default::default() },
+            };
             ChainOperation::Parameters(ParameterCertificate { proposal, approvals: Vec::new() })
         }));
         let body = BlockBody {

@@ -15,9 +15,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ApprovalReport {
-    /// `NAME=VALUE`.
+    /// Each `NAME=VALUE`.
     pub change: String,
-    /// Whether the node's committed block has this value.
+    /// Whether the node's committed block has these values.
     pub is_recorded: bool,
     /// The share of the weight whose approvals the node holds, with its own.
     pub approved_weight_share: f64,
@@ -30,23 +30,23 @@ pub struct ApprovalReport {
 /// Refuses a change that the node cannot follow, or that its measurements show to be unsafe.
 fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
     let status = context.consensus_status.read().clone();
-    match change {
-        ParameterChange::ReferenceHashRate(rate) => {
-            let measured_rate = status.measured_vote_rate * status.vote_work as f64;
-            check_reference_hash_rate(&context.genesis.parameters, rate.to_attempts_per_second(), measured_rate)?;
-        }
-        ParameterChange::OperationFee(fee) => check_fee_change(context.ledger.get_operation_fee(), fee)?,
-        ParameterChange::BlockVersion(version) => {
-            ensure!(
-                version <= BLOCK_VERSION,
-                "block_version is {version}, but this node has only the versions up to {BLOCK_VERSION}; upgrade it first"
-            );
-            let min_version = status.version_schedule.get_version(status.signing.epoch);
-            ensure!(
-                version >= min_version,
-                "block_version is {version}, expected at least {min_version}, which is in force"
-            );
-        }
+    if let Some(rate) = change.reference_hash_rate {
+        let measured_rate = status.measured_vote_rate * status.vote_work as f64;
+        check_reference_hash_rate(&context.genesis.parameters, rate.to_attempts_per_second(), measured_rate)?;
+    }
+    if let Some(fee) = change.operation_fee {
+        check_fee_change(context.ledger.get_operation_fee(), fee)?;
+    }
+    if let Some(version) = change.block_version {
+        ensure!(
+            version <= BLOCK_VERSION,
+            "block_version is {version}, but this node has only the versions up to {BLOCK_VERSION}; upgrade it first"
+        );
+        let min_version = status.version_schedule.get_version(status.signing.epoch);
+        ensure!(
+            version >= min_version,
+            "block_version is {version}, expected at least {min_version}, which is in force"
+        );
     }
     Ok(())
 }
@@ -82,11 +82,9 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
             receiver.recv()?;
             return Ok(ApprovalReport {
                 change: change.to_string(),
-                is_recorded: match change {
-                    ParameterChange::ReferenceHashRate(rate) => status.reference_hash_rate == rate,
-                    ParameterChange::BlockVersion(version) => status.version_schedule.version == version,
-                    ParameterChange::OperationFee(fee) => context.ledger.get_fee_schedule().fee == fee,
-                },
+                is_recorded: change.reference_hash_rate.is_none_or(|rate| status.reference_hash_rate == rate)
+                    && change.block_version.is_none_or(|version| status.version_schedule.version == version)
+                    && change.operation_fee.is_none_or(|fee| context.ledger.get_fee_schedule().fee == fee),
                 approved_weight_share: approval.approved_weight_share,
                 required_weight_share: approval.required_weight_share,
                 last_epoch: approval.last_epoch,

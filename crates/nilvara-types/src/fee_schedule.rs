@@ -1,6 +1,6 @@
 //! Rule P5: the `operation_fee` of each height.
 
-use crate::{Amount, BlockBody, ChainOperation, ParameterChange};
+use crate::{Amount, BlockBody, ChainOperation};
 
 /// Signers approve no higher fee, so that no price of the ledger saturates.
 pub const MAX_OPERATION_FEE: Amount = 1 << 32;
@@ -69,10 +69,7 @@ pub fn check_fee_change(current_fee: Amount, fee: Amount) -> Result<(), FeeChang
 impl BlockBody {
     pub fn find_proposed_fee(&self) -> Option<Amount> {
         self.operations.iter().find_map(|operation| match operation {
-            ChainOperation::Parameters(certificate) => match certificate.proposal.change {
-                ParameterChange::OperationFee(fee) => Some(fee),
-                _ => None,
-            },
+            ChainOperation::Parameters(certificate) => certificate.proposal.change.operation_fee,
             _ => None,
         })
     }

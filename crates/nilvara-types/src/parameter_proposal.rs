@@ -6,22 +6,47 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Amount, Domain, HashRate, NetworkId, ParseError, Signature, SignerIndex, hash::Hash};
 
-/// Its text form is `NAME=VALUE`. Stored blocks contain the variant's index, so new variants are appended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub enum ParameterChange {
-    ReferenceHashRate(HashRate),
-    BlockVersion(u8),
+/// The new values, which are recorded together. Its text form is one or more `NAME=VALUE`, separated by spaces, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ParameterChange {
+    pub reference_hash_rate: Option<HashRate>,
+    pub block_version: Option<u8>,
     /// The ledger applies it. See [`crate::FeeSchedule`].
-    OperationFee(Amount),
+    pub operation_fee: Option<Amount>,
+}
+
+impl ParameterChange {
+    fn add_assignment(&mut self, text: &str) -> Result<(), ParseError> {
+        let create_error = |cause: String| ParseError::new("parameter change", cause);
+        let (name, value) =
+            text.split_once('=').ok_or_else(|| create_error(format!("{text:?}, expected NAME=VALUE")))?;
+        let create_range_error =
+            |limit| create_error(format!("{name} is {value:?}, expected an integer below {limit}"));
+        let is_repeated = match name {
+            "reference_hash_rate" => self.reference_hash_rate.replace(value.parse()?).is_some(),
+            "block_version" => {
+                self.block_version.replace(value.parse().map_err(|_| create_range_error("256"))?).is_some()
+            }
+            "operation_fee" => {
+                self.operation_fee.replace(value.parse().map_err(|_| create_range_error("2^64"))?).is_some()
+            }
+            _ => {
+                let expected = "operation_fee, reference_hash_rate or block_version";
+                return Err(create_error(format!("{name:?} cannot be changed, expected {expected}")));
+            }
+        };
+        if is_repeated { Err(create_error(format!("{name} is given twice"))) } else { Ok(()) }
+    }
 }
 
 impl fmt::Display for ParameterChange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::ReferenceHashRate(rate) => write!(formatter, "reference_hash_rate={rate}"),
-            Self::BlockVersion(version) => write!(formatter, "block_version={version}"),
-            Self::OperationFee(fee) => write!(formatter, "operation_fee={fee}"),
-        }
+        let assignments = [
+            self.reference_hash_rate.map(|rate| format!("reference_hash_rate={rate}")),
+            self.block_version.map(|version| format!("block_version={version}")),
+            self.operation_fee.map(|fee| format!("operation_fee={fee}")),
+        ];
+        formatter.write_str(&Vec::from_iter(assignments.into_iter().flatten()).join(" "))
     }
 }
 
@@ -29,22 +54,9 @@ impl FromStr for ParameterChange {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let cause = match text.split_once('=') {
-            Some(("reference_hash_rate", value)) => return Ok(Self::ReferenceHashRate(value.parse()?)),
-            Some(("block_version", value)) => match value.parse() {
-                Ok(version) => return Ok(Self::BlockVersion(version)),
-                Err(_) => format!("block_version is {value:?}, expected an integer up to 255"),
-            },
-            Some(("operation_fee", value)) => match value.parse() {
-                Ok(fee) => return Ok(Self::OperationFee(fee)),
-                Err(_) => format!("operation_fee is {value:?}, expected an integer number of minor units below 2^64"),
-            },
-            Some((name, _)) => {
-                format!("{name:?} cannot be changed, expected operation_fee, reference_hash_rate or block_version")
-            }
-            None => format!("{text:?}, expected NAME=VALUE"),
-        };
-        Err(ParseError::new("parameter change", cause))
+        let mut change = Self::default();
+        text.split(' ').try_for_each(|assignment| change.add_assignment(assignment))?;
+        Ok(change)
     }
 }
 
@@ -73,4 +85,24 @@ pub struct ParameterCertificate {
     pub proposal: ParameterProposal,
     /// By ascending index in the table of the state after the block's parent.
     pub approvals: Vec<(SignerIndex, ParameterApproval)>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_has_distinct_names_in_any_order() {
+        let change: ParameterChange = "operation_fee=20 block_version=4".parse().unwrap();
+        assert_eq!(change.to_string(), "block_version=4 operation_fee=20");
+        assert_eq!(change.to_string().parse::<ParameterChange>().unwrap(), change);
+        for (text, cause) in [
+            ("", "expected NAME=VALUE"),
+            ("operation_fee=1 operation_fee=2", "given twice"),
+            ("operation_fee=-1", "below 2^64"),
+            ("operation_fee=1 vote_reward=2", "cannot be changed"),
+        ] {
+            assert!(text.parse::<ParameterChange>().unwrap_err().to_string().contains(cause), "{text}");
+        }
+    }
 }

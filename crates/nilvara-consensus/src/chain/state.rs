@@ -353,14 +353,15 @@ impl ChainState {
                     self.check_parameter_certificate(genesis, certificate)?;
                     ensure!(extension.proposal_count == certificate.proposal.sequence, BlockError::DuplicateProposal);
                     extension.proposal_count += 1;
-                    match certificate.proposal.change {
-                        ParameterChange::ReferenceHashRate(rate) => extension.lost_work.set_reference_hash_rate(rate),
-                        // The ledger's state holds the fee.
-                        ParameterChange::OperationFee(_) => {}
-                        ParameterChange::BlockVersion(version) => {
-                            let epoch = self.get_child_epoch(&genesis.parameters, body);
-                            extension.version_schedule = extension.version_schedule.apply_proposal(epoch, version)?;
-                        }
+                    // The ledger's state holds the fee.
+                    let ParameterChange { reference_hash_rate, block_version, operation_fee: _ } =
+                        certificate.proposal.change;
+                    if let Some(rate) = reference_hash_rate {
+                        extension.lost_work.set_reference_hash_rate(rate);
+                    }
+                    if let Some(version) = block_version {
+                        let epoch = self.get_child_epoch(&genesis.parameters, body);
+                        extension.version_schedule = extension.version_schedule.apply_proposal(epoch, version)?;
                     }
                 }
             }

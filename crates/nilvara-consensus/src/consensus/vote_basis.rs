@@ -80,11 +80,10 @@ impl Consensus {
             }
         }
         let approved_rate = match basis.approval {
-            Some((ParameterProposal { change: ParameterChange::ReferenceHashRate(rate), .. }, last_epoch))
-                if epoch <= last_epoch =>
-            {
-                rate
-            }
+            Some((
+                ParameterProposal { change: ParameterChange { reference_hash_rate: Some(rate), .. }, .. },
+                last_epoch,
+            )) if epoch <= last_epoch => rate,
             _ => basis.hash_rate,
         };
         let rate = chain_rate.max(basis.hash_rate.min(approved_rate));

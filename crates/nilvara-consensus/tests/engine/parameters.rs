@@ -11,7 +11,8 @@ use crate::{
 };
 
 pub fn approve_rate(cluster: &mut Cluster, indexes: impl IntoIterator<Item = usize>, rate: f64) {
-    let change = ParameterChange::ReferenceHashRate(HashRate::from_attempts_per_second(rate));
+    let change =
+        ParameterChange { reference_hash_rate: Some(HashRate::from_attempts_per_second(rate)), ..Default::default() };
     indexes.into_iter().for_each(|index| cluster.nodes[index].inputs.push(Input::ApproveParameterChange(change)));
 }
 
@@ -178,9 +179,10 @@ fn a_later_block_version_activates_without_a_pause_and_stops_a_node_that_lacks_i
     cluster.options.variant = Some(Variant::NextBlockVersion);
     for index in 0..3 {
         restart_from_disk(&mut cluster, index);
-        cluster.nodes[index]
-            .inputs
-            .push(Input::ApproveParameterChange(ParameterChange::BlockVersion(BLOCK_VERSION + 1)));
+        cluster.nodes[index].inputs.push(Input::ApproveParameterChange(ParameterChange {
+            block_version: Some(BLOCK_VERSION + 1),
+            ..Default::default()
+        }));
     }
     cluster.run_seconds(8.0);
     let status = cluster.get_status(3);

@@ -144,7 +144,8 @@ pub fn create_child(parent: &Block, miners: &[PublicKey], payload: PayloadCommit
 }
 
 fn create_fee_operation(fee: Amount) -> ChainOperation {
-    let proposal = ParameterProposal { sequence: 0, change: ParameterChange::OperationFee(fee) };
+    let proposal =
+        ParameterProposal { sequence: 0, change: ParameterChange { operation_fee: Some(fee), ..Default::default() } };
     ChainOperation::Parameters(ParameterCertificate { proposal, approvals: Vec::new() })
 }
 

@@ -28,13 +28,15 @@ enum Command {
         /// `reference_hash_rate=N`: the attempts per second of all remaining miners. Approve it only if the others have
         /// left for good. If they are only cut off from this node, both sides can finalize.
         /// `block_version=N`: a later block version, which this node must have.
-        #[arg(value_name = "NAME=VALUE")]
-        change: ParameterChange,
+        /// Several values form one proposal, and every signer must approve the same ones.
+        #[arg(value_name = "NAME=VALUE", required = true)]
+        assignments: Vec<String>,
     },
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Command::Approve { config, change } = arguments.command;
+    let Command::Approve { config, assignments } = arguments.command;
+    let change: ParameterChange = assignments.join(" ").parse()?;
     let request = ControlRequest::ApproveParameterChange(change);
     let report: ApprovalReport = send_control_request(&NodeConfig::read(&config)?, &request)?;
     let [approved, required] = [report.approved_weight_share, report.required_weight_share].map(|share| 100.0 * share);

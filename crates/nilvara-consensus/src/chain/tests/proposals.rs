@@ -1,6 +1,7 @@
 use super::*;
 
-const RATE_CHANGE: ParameterChange = ParameterChange::ReferenceHashRate(HashRate(7));
+const RATE_CHANGE: ParameterChange =
+    ParameterChange { reference_hash_rate: Some(HashRate(7)), block_version: None, operation_fee: None };
 
 /// Returns the first block of epoch 1 of three equal founders, whose table the short window keeps.
 fn create_tip() -> Tip {
@@ -33,7 +34,10 @@ fn a_proposal_is_recorded_once_with_the_current_approvals_of_a_quorum() {
         (vec![create_operation(0, RATE_CHANGE, &[1, 0, 1])], BlockError::ExpiredApproval),
         (vec![create_operation(1, RATE_CHANGE, &[1; 3])], BlockError::ProposalSequence { actual: 1, expected: 0 }),
         (vec![operation.clone(); 2], BlockError::DuplicateProposal),
-        (vec![create_operation(0, ParameterChange::BlockVersion(3), &[1; 3])], BlockError::ProposedVersion(3)),
+        (
+            vec![create_operation(0, ParameterChange { block_version: Some(3), ..Default::default() }, &[1; 3])],
+            BlockError::ProposedVersion(3),
+        ),
     ] {
         assert_eq!(add_block(&tip, operations).err(), Some(expected));
     }
@@ -56,8 +60,11 @@ fn each_approval_is_a_signature_claim_on_its_proposal_and_its_last_epoch() {
 
 #[test]
 fn a_proposed_block_version_is_required_after_a_whole_epoch_and_invalid_before() {
-    let mut tip =
-        add_block(&create_tip(), vec![create_operation(0, ParameterChange::BlockVersion(5), &[1; 3])]).unwrap();
+    let mut tip = add_block(
+        &create_tip(),
+        vec![create_operation(0, ParameterChange { block_version: Some(5), ..Default::default() }, &[1; 3])],
+    )
+    .unwrap();
     for (expected, actual) in [(4, 5), (4, 5), (5, 4), (5, 6)] {
         let block = tip.assemble_child(0, &[]);
         assert_eq!(block.header().version, expected);
