@@ -239,12 +239,12 @@ async fn resend_overdue_transactions(run: Arc<Run>) {
         let operation_fee = *run.environment.operation_fee.read();
         let renewals = run.tracker.lock().list_renewals(operation_fee);
         let renewing_run = run.clone();
-        let renew_batch = move |(batch, sender_offset, kind)| {
-            let attempt = renewing_run.environment.sign_batch(sender_offset, batch);
-            renewing_run.history.record_transaction(&attempt, kind);
-            renewing_run.tracker.lock().replace_attempt(attempt);
+        let renew_attempt = move |renewal: tracker::Renewal| {
+            let attempt = renewing_run.environment.sign_renewal(&renewal);
+            renewing_run.history.record_transaction(&attempt, renewal.kind);
+            renewing_run.tracker.lock().replace_attempt(&renewal.previous, attempt);
         };
-        tokio::task::spawn_blocking(|| renewals.into_iter().for_each(renew_batch)).await.ok();
+        tokio::task::spawn_blocking(|| renewals.into_iter().for_each(renew_attempt)).await.ok();
         run.tracker.lock().resend_overdue(run.get_elapsed_time());
     }
 }

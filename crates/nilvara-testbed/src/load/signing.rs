@@ -1,11 +1,14 @@
 //! Turns plans into signed transactions.
 
 use nilvara_types::{
-    Action, Approval, ApprovalList, Batch, Operation, Payment, PaymentId, Role, SignedBatch, Transaction,
+    Action, Approval, ApprovalList, Batch, Content, Operation, Payment, PaymentId, Role, SignedBatch, Transaction,
     TransactionBody,
 };
 
-use super::plan::{Environment, Plan, Slot};
+use super::{
+    plan::{Environment, Plan, Slot},
+    tracker::Renewal,
+};
 
 impl Environment {
     /// The ids of a batch are random, so no look-up is needed for `checked_height`.
@@ -36,15 +39,32 @@ impl Environment {
             };
             let (lane, operations) =
                 (self.first_lane + u16::from(lane_offset), transfers.into_iter().map(Operation::Transfer).collect());
-            TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations, nonce: None }
-                .sign_with(&self.network_id, |message| self.account_set.sign_message(account, message))
-                .expect("a workload yields well-formed transfers")
+            self.sign_body(
+                sender_offset,
+                TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations, nonce: None },
+            )
         };
         signed.get_or_init(sign_transfers).clone()
     }
 
+    fn sign_body(&self, sender_offset: usize, body: TransactionBody) -> Transaction {
+        let account = &self.account_set.accounts[sender_offset];
+        body.sign_with(&self.network_id, |message| self.account_set.sign_message(account, message))
+            .expect("a workload yields well-formed transfers")
+    }
+
+    pub fn sign_renewal(&self, renewal: &Renewal) -> Transaction {
+        let Renewal { checked_height, fee, sender_offset, .. } = *renewal;
+        match renewal.previous.content() {
+            Content::Batch(signed) => {
+                self.sign_batch(sender_offset, Batch { checked_height, fee, ..signed.batch.clone() })
+            }
+            Content::Plain(plain) => self.sign_body(sender_offset, TransactionBody { fee, ..plain.body.clone() }),
+        }
+    }
+
     /// Replaces the nonce of `batch`.
-    pub fn sign_batch(&self, sender_offset: usize, batch: Batch) -> Transaction {
+    fn sign_batch(&self, sender_offset: usize, batch: Batch) -> Transaction {
         let batch = Batch { nonce: rand::random(), ..batch };
         let message = Role::Sender.compute_signing_hash(&self.network_id, &batch.compute_id());
         let signature = self.account_set.sign_message(&self.account_set.accounts[sender_offset], &message);

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use nilvara_api::{ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES};
-use nilvara_types::{Batch, Hash, LaneKey, RejectionReason, Transaction, TransactionId};
+use nilvara_types::{Hash, LaneKey, RejectionReason, Transaction, TransactionId};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 
@@ -34,12 +34,14 @@ enum SendState {
     /// In a node's queue, or in a request.
     Sending,
     Answered(Duration),
-    /// A node has refused the batch's `checked_height`.
+    /// A node has refused the fee, or a batch's `checked_height`.
     Outdated,
 }
 
 struct Entry {
     transaction: Transaction,
+    /// The attempts that `transaction` has replaced.
+    earlier_ids: Vec<TransactionId>,
     delivery: Delivery,
     sender_offset: usize,
     serial_number: u64,
@@ -62,8 +64,22 @@ fn get_slot(transaction: &Transaction) -> (LaneKey, u64) {
     transaction.as_batch().map_or((id.lane_key, id.sequence), |batch| (LaneKey(batch.payments[0].id.0), 0))
 }
 
-fn is_same_payment(left: &Transaction, right: &Transaction) -> bool {
-    left.as_batch().is_some() || left.id() == right.id()
+impl Entry {
+    /// `transaction` must have the entry's slot.
+    fn has_attempt(&self, transaction: &Transaction) -> bool {
+        self.transaction.as_batch().is_some()
+            || self.transaction.id() == transaction.id()
+            || self.earlier_ids.contains(transaction.id())
+    }
+}
+
+/// What a new attempt changes in `previous`.
+pub(super) struct Renewal {
+    pub previous: Transaction,
+    pub checked_height: u64,
+    pub fee: u64,
+    pub sender_offset: usize,
+    pub kind: Kind,
 }
 
 impl EntryTable {
@@ -72,10 +88,7 @@ impl EntryTable {
     }
 
     fn find_entry(&mut self, transaction: &Transaction) -> Option<&mut Entry> {
-        self.0
-            .get_mut(&get_slot(transaction))?
-            .iter_mut()
-            .find(|entry| is_same_payment(&entry.transaction, transaction))
+        self.0.get_mut(&get_slot(transaction))?.iter_mut().find(|entry| entry.has_attempt(transaction))
     }
 
     fn remove_slot(&mut self, slot: (LaneKey, u64)) -> SmallVec<[Entry; 1]> {
@@ -190,6 +203,7 @@ impl Tracker {
         let state = SendState::Sending;
         let entry = Entry {
             transaction,
+            earlier_ids: Vec::new(),
             delivery,
             sender_offset,
             serial_number,
@@ -279,31 +293,35 @@ impl Tracker {
         transactions.iter().for_each(|transaction| self.resend_transaction(transaction, true));
     }
 
-    /// Returns a new attempt, with its sender's offset and its kind, for each batch that has left its window or offers less than `operation_fee`. No settled
-    /// block has its ids, which is what a look-up would show.
-    pub fn list_renewals(&self, operation_fee: u64) -> Vec<(Batch, usize, Kind)> {
+    /// Returns a new attempt for each batch that has left its window, and each transaction that offers less than `operation_fee`.
+    /// No settled block has its ids or its slot, which is what a look-up would show.
+    pub fn list_renewals(&self, operation_fee: u64) -> Vec<Renewal> {
         let create_renewal = |entry: &Entry| {
-            let batch = entry.transaction.as_batch().filter(|batch| batch.checked_height < self.settled_height)?;
-            let fee = operation_fee * batch.count_fee_units(1);
+            let (batch, checked_height) = (entry.transaction.as_batch(), self.settled_height);
+            let fee = operation_fee * entry.transaction.count_operations() as u64;
             let is_outdated = match entry.state {
                 SendState::Outdated => true,
-                SendState::Answered(_) => batch.get_last_window_height() <= self.settled_height || batch.fee < fee,
+                SendState::Answered(_) => {
+                    entry.transaction.fee() < fee
+                        || batch.is_some_and(|batch| batch.get_last_window_height() <= checked_height)
+                }
                 SendState::Sending => false,
             };
-            is_outdated.then(|| {
-                (
-                    Batch { checked_height: self.settled_height, fee, ..batch.clone() },
-                    entry.sender_offset,
-                    entry.delivery.kind,
-                )
+            (is_outdated && batch.is_none_or(|batch| batch.checked_height < checked_height)).then(|| Renewal {
+                previous: entry.transaction.clone(),
+                checked_height,
+                fee,
+                sender_offset: entry.sender_offset,
+                kind: entry.delivery.kind,
             })
         };
         self.entries.0.values().flatten().filter_map(create_renewal).collect()
     }
 
-    /// Sends `attempt` instead of the earlier ones with its ids.
-    pub fn replace_attempt(&mut self, attempt: Transaction) {
-        if let Some(entry) = self.entries.find_entry(&attempt) {
+    /// Sends `attempt` instead of `previous`, which has the same ids or slot.
+    pub fn replace_attempt(&mut self, previous: &Transaction, attempt: Transaction) {
+        if let Some(entry) = self.entries.find_entry(previous) {
+            entry.earlier_ids.push(*previous.id());
             entry.transaction = attempt.clone();
             self.resend_transaction(&attempt, false);
         }
@@ -411,7 +429,7 @@ impl Tracker {
     ) -> bool {
         let mut is_own = false;
         for entry in self.entries.remove_slot(get_slot(transaction)) {
-            let is_winner = is_same_payment(&entry.transaction, transaction);
+            let is_winner = entry.has_attempt(transaction);
             is_own |= is_winner;
             self.settle_entry(&entry, if is_winner { rejection } else { Some(RejectionReason::Conflict) }, height, now);
         }
@@ -460,7 +478,8 @@ impl Tracker {
     /// Settles a transaction that a node rejects because a block consumed its slot before it was first sent.
     pub fn settle_late_conflict(&mut self, id: &TransactionId, height: u64, now: Duration) {
         for entry in self.entries.remove_slot((id.lane_key, id.sequence)) {
-            if entry.transaction.id() == id {
+            // The rival of a new attempt may be an earlier one, which the block shows.
+            if entry.transaction.id() == id && entry.earlier_ids.is_empty() {
                 self.settle_entry(&entry, Some(RejectionReason::Conflict), height, now);
             } else {
                 self.entries.insert_entry(entry);
@@ -479,7 +498,9 @@ impl Tracker {
 
 #[cfg(test)]
 mod tests {
-    use nilvara_types::{Action, Operation, Payment, PaymentId, PublicKey, SecretKey, Signature, TransactionBody};
+    use nilvara_types::{
+        Action, Batch, Operation, Payment, PaymentId, PublicKey, SecretKey, Signature, TransactionBody,
+    };
 
     use super::*;
 
@@ -623,14 +644,32 @@ mod tests {
         tracker.complete_height(259);
         assert!(tracker.list_renewals(1).is_empty());
         tracker.complete_height(260);
-        let (renewal, ..) = tracker.list_renewals(1).remove(0);
+        let renewal = tracker.list_renewals(1).remove(0);
         assert_eq!(renewal.checked_height, 260);
-        let attempt = renewal.sign(&Hash::ZERO, &key).unwrap();
-        tracker.replace_attempt(attempt.clone());
+        let attempt = Batch { checked_height: 260, ..renewal.previous.as_batch().unwrap().clone() }
+            .sign(&Hash::ZERO, &key)
+            .unwrap();
+        tracker.replace_attempt(&renewal.previous, attempt.clone());
         assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, 80 * SECOND), [*attempt.id()]);
         tracker.record_final_height(0, 261, 83 * SECOND);
         assert!(tracker.settle_slot(&attempt, None, 261, 83 * SECOND));
         assert_eq!(get_max_latencies(&tracker)[0], Some(83.0));
+    }
+
+    #[test]
+    fn either_attempt_settles_a_plain_transaction_whose_fee_has_risen() {
+        for is_renewal_final in [false, true] {
+            let mut tracker = create_tracker();
+            let previous = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+            assert!(tracker.list_renewals(1).is_empty());
+            let body =
+                TransactionBody { fee: tracker.list_renewals(3)[0].fee, ..previous.as_plain().unwrap().body.clone() };
+            let attempt = Transaction::new(body, Signature([0; 64])).unwrap();
+            tracker.replace_attempt(&previous, attempt.clone());
+            assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, SECOND), [*attempt.id()]);
+            assert!(tracker.list_renewals(3).is_empty());
+            assert!(tracker.settle_slot(if is_renewal_final { &attempt } else { &previous }, None, 1, SECOND));
+        }
     }
 
     #[test]
