@@ -73,6 +73,8 @@ pub enum SettlementFailure {
          another network; resend the signed transaction to get its outcome"
     )]
     UnverifiedId,
+    #[error("its signature is not valid on this network, so it may have settled on the one that this has replaced")]
+    ReplacedNetwork,
     /// No node can tell whether the payment was made.
     #[error(transparent)]
     IncompleteIndex(Box<RequestError>),
@@ -215,6 +217,12 @@ impl<'a> Settlement<'a> {
         &mut self,
         mut report_progress: impl FnMut(SettlementProgress),
     ) -> Option<(usize, SettlementFailure)> {
+        // A successor reuses the sequence numbers, so its nodes could report a conflict for such a transaction.
+        let is_foreign =
+            |entry: &Entry| entry.transaction.iter().any(|signed| self.client.may_be_of_predecessor(signed));
+        if let Some(index) = self.entries.iter().position(is_foreign) {
+            return Some((index, SettlementFailure::ReplacedNetwork));
+        }
         while !self.open_indexes.is_empty() {
             if let Some(failure) =
                 self.find_decisive_answer().or_else(|| self.find_unreachable_risk()).or_else(|| self.advance_refusal())

@@ -102,7 +102,8 @@ impl Wallet {
         options: PaymentOptions,
         mut report_acceptance: impl FnMut(),
     ) -> Result<PaymentOutcome, Error> {
-        let Some(plain) = transaction.as_plain().filter(|_| find_retired_body(transaction).is_none()) else {
+        let can_settle = find_retired_body(transaction).is_none() && !self.client.may_be_of_predecessor(transaction);
+        let Some(plain) = transaction.as_plain().filter(|_| can_settle) else {
             return self.client.settle_transaction(transaction, options.wait).await;
         };
         // The key that signed it may be replaced by now. A new signature keeps the id.
@@ -122,6 +123,11 @@ impl Client {
         verify_transactions(self.network_id(), std::slice::from_ref(transaction))
     }
 
+    /// Returns whether this network has replaced another, and `transaction` was not signed for it.
+    pub(crate) fn may_be_of_predecessor(&self, transaction: &Transaction) -> bool {
+        self.genesis().find_predecessor_hash().is_some() && !self.is_signed_for_network(transaction)
+    }
+
     /// Returns whether `status` is a rejection after which an earlier release signs the payment again under another id.
     pub async fn may_have_other_id(&self, status: &TransactionStatus) -> Result<bool, RequestError> {
         let Some(id) = &status.conflicting_id else { return Ok(status.reason == Some(Reason::GuardConflict)) };
@@ -138,7 +144,7 @@ impl Client {
         if transaction.as_batch().is_some() {
             return Ok(self.settle_batch(transaction, options).await?);
         }
-        let status = match find_retired_body(transaction) {
+        let status = match find_retired_body(transaction).filter(|_| !self.may_be_of_predecessor(transaction)) {
             Some(body) => timeout(options.timeout, self.resolve_retired_transaction(transaction, body, options))
                 .await
                 .map_err(|_| Error::Timeout)??,

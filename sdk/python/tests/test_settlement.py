@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from devnet import LARGE_AMOUNT, Devnet, create_address, run_command
+from devnet import LARGE_AMOUNT, Devnet, create_address, run_command, wait_for_all_nodes
 from generate_vectors import FEE_PAYER, build_offer
 from nilvara import (
     Client,
@@ -30,6 +30,7 @@ from nilvara import (
     Wallet,
     verify_receipt,
 )
+from nilvara.transaction import sign_transaction
 from servers import Request, run_server
 
 
@@ -165,3 +166,18 @@ def test_repeated_acceptance_that_reaches_no_node_is_unresolved(devnet: Devnet) 
 def test_offer_of_another_network_is_refused(devnet: Devnet, genesis: Genesis) -> None:
     with pytest.raises(VerificationError, match="network_id"):
         Wallet(devnet.client, FEE_PAYER).accept_offer(build_offer(genesis))
+
+
+def test_successor_denies_no_payment_of_its_predecessor(devnet: Devnet) -> None:
+    client, key, transfer = Client(devnet.urls[:2]), devnet.keys[1], Transfer(create_address(), "USD", 1, "INV-7")
+    predecessor = Genesis(client.genesis.document | {"name": "predecessor"})
+    transaction = sign_transaction(predecessor, key, 480, 0, 1 << 40, [transfer.to_operation(predecessor)], 7)
+    wallet = Wallet(client, key, 480)
+    [outcome] = wallet.settle_transactions(wallet.sign_transfers([Transfer(create_address(), "USD", 1)]))
+    wait_for_all_nodes(devnet, outcome)
+    client.genesis.is_successor = True
+    with pytest.raises(UnresolvedError, match="has replaced"):
+        wallet.settle_transactions([transaction])
+    with pytest.raises(UnresolvedError, match="has replaced"):
+        client.find_transfers(key.address, "unpaid on a successor")
+    assert not client.find_transfers(key.address, "unpaid on a successor", from_height=1).events

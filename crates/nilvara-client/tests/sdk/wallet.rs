@@ -210,3 +210,26 @@ async fn a_silent_node_gets_only_the_first_request() {
     listener.set_nonblocking(true).unwrap();
     assert_eq!(listener.incoming().map_while(Result::ok).count(), 2);
 }
+
+#[tokio::test]
+async fn stored_transaction_of_the_predecessor_is_neither_rejected_nor_signed_again() {
+    let predecessor = TestNode::start();
+    let settled = [predecessor.sign_transfer(0, 0, create_transfer(1, 5))];
+    let name =
+        format!("{} after {}", predecessor.genesis().name, predecessor.finalize_transactions(&settled).block.hash());
+    let [dead, successor] = [(); 2].map(|()| TestNode::start_with(&name, Default::default()));
+    let client = create_client(&[&successor]);
+    let wallet = open_wallet(&client).await;
+    dead.stop_server();
+    // The second round follows a transaction of the successor with the same sequence number.
+    for sequence in 0..2 {
+        let call = wallet.settle_stored_transaction(&settled[0], WAIT.into(), || {});
+        let error = successor.finalize_until(call).await.unwrap_err();
+        assert!(error.is_unresolved(false), "{error}");
+        // After a failover, the call reads the status before it submits.
+        let error = create_client(&[&dead, &successor]).settle_transactions(&settled, WAIT, |_| {}).await.unwrap_err();
+        assert_eq!(error.cause, SettlementFailure::ReplacedNetwork);
+        successor.finalize_transactions(&[successor.sign_transfer(0, sequence, create_transfer(2, 1))]);
+    }
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 0);
+}

@@ -67,6 +67,13 @@ class Settlement:
         self._complete_ids: set[str] = set()
         self._failover = Failover(pool)
         self._previous_node: Node | None = None
+        # A successor reuses the sequence numbers, so its nodes could report a conflict for an older transaction.
+        for transaction in transactions if pool.genesis.is_successor else []:
+            try:
+                Transaction.from_hex(transaction.to_hex(), pool.genesis)
+            except InvalidInputError as error:
+                cause = "it was not signed for this network, so it may have settled on the one that this has replaced"
+                raise self._create_error(transaction.id, cause) from error
 
     def wait_for_outcomes(self, on_stall: Callable[[], None] | None = None) -> list[TransactionStatus]:
         """Calls `on_stall` after each round that brings no outcome."""

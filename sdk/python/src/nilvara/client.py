@@ -16,7 +16,7 @@ from ._proofs import FinalityProof
 from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
 from ._state import PathName, find_state_directory
 from .currency import Supply, SupplyAudit, audit_supply, fetch_supply
-from .errors import InvalidInputError, RequestError, verify_condition
+from .errors import InvalidInputError, RequestError, UnresolvedError, verify_condition
 from .exchange import Offer
 from .follower import EventFollower
 from .genesis import Genesis
@@ -117,6 +117,10 @@ class Client:
             raise InvalidInputError(f"from_height is {from_height}, expected at most {account['height'] + 1}")
         views = list(search_history(self.pool, address, reference, from_height or 1, account["height"]))
         events = [Event.from_json(view, self.genesis) for view in reversed(views)]
+        outcomes = [event.outcome for event in events]
+        if from_height is None and self.genesis.is_successor and not any(outcome.is_final for outcome in outcomes):
+            cause = "the transfer may have settled on the network that this one has replaced"
+            raise UnresolvedError(f"{cause}; from_height=1 ignores that", outcomes, [])
         return ReferenceMatches(events, Freshness.from_json(account))
 
     def wait_for_outcomes(

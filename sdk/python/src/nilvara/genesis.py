@@ -108,6 +108,8 @@ class Genesis:
     def __init__(self, document: Json) -> None:
         self.document = document
         self.name: str = document["name"]
+        # Whether an earlier release has founded this network to replace another.
+        self.is_successor = bool(re.search(r" after [0-9a-f]{64}\Z", self.name))
         self.parameters: Json = document["parameters"]
         check_version(document, GENESIS_VERSIONS)
         codes = {name: code for name, (code, versions) in PARAMETER_CODES.items() if document["version"] in versions}
