@@ -35,11 +35,13 @@ the index. The recipient's balance on every node confirms the decoding.
 | 6 | `d1cdd18b` | 2 | 27 | 1,297 | 4,315 | 1,194 | Passed |
 | 7 | `d1cdd18b` | 3 | 27 | 1,557 | 4,382 | 1,304 | Passed |
 | 8 | `d1cdd18b` | 5 | 27 | 1,148 | 4,291 | 1,180 | Passed |
+| 9 | `cc14badc` | 6 | 27 | 1,581 | 5,250 | 1,393 | Passed |
+| 10 | `cc14badc` | 7 | 9 | 451 | 1,358 | 363 | Only the injected double payment |
 
 The seed fixes the order of the faults, but not their timing. Only 3 of the 101 boundaries of runs 6 to 8 had a longer proof, so the unit test
 `the_proof_of_a_client_neither_requires_nor_contradicts_blocks_above_its_boundary` is the evidence for that fix.
 
-Run 1 had `--inject-double-payment`, which the checker reported. It also reported three unpaid keyless intents. That was the script's
+Runs 1 and 10 had `--inject-double-payment`, which the checker reported. Run 1 also reported three unpaid keyless intents. That was the script's
 error: it did not repeat a call that had sent nothing.
 
 ## Finds
@@ -70,4 +72,4 @@ My wrong guess for the halt was state shared between two concurrent runs. The ri
 - `from_height` above a payment's height still reported it. A full standard output changed no exit code to "not paid".
 - The examples of the payment, bulk payment, exchange, account key and Python pages ran as written, except a statement of a future month.
   `transfer --queue` did not exist.
-- `scripts/check_promises.py --rate 100` passed its fault schedule at `9da46951`, with 25,160 transactions.
+- `scripts/check_promises.py --rate 100` passed its fault schedule at `9da46951` and `cc14badc`, with 25,160 and 24,792 transactions.
