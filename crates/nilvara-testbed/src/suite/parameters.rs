@@ -45,7 +45,7 @@ impl Harness {
     }
 }
 
-/// One node is down while the fee rises, and another restarts before the fee falls.
+/// One node is down while the fee rises, and another returns with an empty disk before the fee falls.
 pub(super) async fn raise_and_lower_fee(harness: &mut Harness) -> Result<()> {
     let (nodes, fee) = (harness.list_nodes(), harness.clients[0].get_prices().await?.operation_fee);
     let first_height = harness.approve_fee(3 * fee).await?;
@@ -58,6 +58,7 @@ pub(super) async fn raise_and_lower_fee(harness: &mut Harness) -> Result<()> {
 
     let first_height = harness.approve_fee(2 * fee).await?;
     harness.kill_nodes(&others[..1])?;
+    harness.erase_disks(&others[..1])?;
     harness.recover_nodes(&others[..1], &[]).await?;
     harness.expect_fee(&nodes, 2 * fee, first_height).await
 }
