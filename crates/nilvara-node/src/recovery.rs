@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use crossbeam_channel::{Sender, bounded};
 use foldhash::HashMap;
 use nilvara_config::{NodeConfig, read_key_file};
-use nilvara_consensus::{Input, LOCAL_PEER, RecoveryCommand, RecoveryRefusal, RecoveryStatus};
+use nilvara_consensus::{Input, LOCAL_PEER, ProposalStatus, RecoveryCommand, RecoveryRefusal, RecoveryStatus};
 use nilvara_core::sync::SyncInput;
 use nilvara_types::{
     ConfirmedRecoveries, ConsensusMessage, Hash, PublicKey, RecoveryCertificate, RecoveryMessage, RecoveryProposal,
@@ -162,15 +162,24 @@ pub fn execute_command(context: &Context, command: RecoveryCommand) -> Result<()
     Ok(())
 }
 
+/// Only such a proposal of the engine may hide the recovery at which sync has stopped. The engine can need sync to reach
+/// the base of one that is confirmed.
+fn awaits_confirmation(status: &ProposalStatus, confirmed: &ConfirmedRecoveries) -> bool {
+    status.is_complete && status.proposal.needs_confirmation && !confirmed.contains(&status.proposal.compute_hash())
+}
+
 pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
     let status = context.consensus_status.read().recovery.clone();
     let unconfirmed = context.recovery.find_unconfirmed_proposal(&status);
-    // A proposal of this node must not hide a recovery that others have completed.
-    let own = status.proposal.as_ref().filter(|own| own.is_complete || unconfirmed.is_none());
+    let confirmed_recovery_hashes = read_confirmed_recoveries(&context.config)?;
+    let own = status
+        .proposal
+        .as_ref()
+        .filter(|own| unconfirmed.is_none() || awaits_confirmation(own, &confirmed_recovery_hashes));
     let proposal = own.map(|own| &own.proposal).or(unconfirmed.as_ref());
     Ok(RecoverySummary {
         recovery_count: status.recovery_count,
-        confirmed_recovery_hashes: read_confirmed_recoveries(&context.config)?,
+        confirmed_recovery_hashes,
         is_reporting: status.is_reporting,
         reported_weight_share: status.reported_weight_share,
         trusted_weight_share: status.trusted_weight_share,
@@ -185,4 +194,22 @@ pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
         unreported_signers: status.unreported_signers,
         ahead_reporters: status.ahead_reporters,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_confirmed_or_automatic_recovery_of_the_engine_does_not_hide_the_next_one() {
+        for (needs_confirmation, is_confirmed, expected) in
+            [(true, false, true), (true, true, false), (false, false, false)]
+        {
+            let proposal = RecoveryProposal { needs_confirmation, ..RecoveryProposal::default() };
+            let confirmed = ConfirmedRecoveries::from_iter(is_confirmed.then(|| proposal.compute_hash()));
+            let status =
+                ProposalStatus { proposal, approved_weight_share: 0.6, has_own_approval: false, is_complete: true };
+            assert_eq!(awaits_confirmation(&status, &confirmed), expected);
+        }
+    }
 }
