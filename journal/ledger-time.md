@@ -35,6 +35,21 @@ behind the true time, and about 180 blocks became final in each run.
 - Without a proof, the first block after an upgrade had the time of the genesis, in a day that was long closed. That block now needs one. It ignores its parent's timestamp, which a leader can forge.
 - The durations behind the lost work used `timestamp_ms`. They use the votes' times.
 
-## Left open
+## A leader that omits the proof
 
-A faulty leader can omit the proof in the first block after a pause, and settle an offer whose deadline passed meanwhile. Only a signing rule could prevent that.
+It keeps its parent's time in the first block after a pause, and settles an offer whose deadline passed meanwhile. Validity cannot exclude that, because the chain has no evidence of the pause.
+
+| Option | Result, on paper |
+|---|---|
+| Compare the block with the node's own clock | A wrong clock delays every block at that node, and the quorum may need it |
+| Refuse the block | Signers that disagree at the threshold never prepare the same block |
+| Compare at arrival only, as rule C7 does | After a restart of all nodes, the block arrives before the heartbeats |
+| **Delay it once the node can prove a time `8Δ` later, until a third has prepared it** | Rule T3. It uses the proof that the node would include as a leader, so wrong clocks on under half of the weight have no effect |
+
+In the engine test, the best leader sends such a block after a minute without mining, and after a restart of all nodes a year later. An honest block wins in both cases.
+
+The first form used rule C7's delay of `6Δ` after the hold, and failed three simulator tests: recovery from an even partition took 19.75 s, against a limit of 15 s. Each side delayed the other's honest block from the
+start of the partition, and never saw its prepares, because rule L6 sent only those of the peer's own candidate. It now also sends those of a stale candidate. Sides of under a third would still have waited, so the delay
+is now `2Δ`, and overlaps with the hold, during which nothing becomes final anyway.
+
+The block still wins if no other is prepared within the delay, as when payloads take 10 s, which an expected-to-fail test shows. And a block that signers have prepared at the start of a pause keeps its time, whoever leads it, so a deadline bounds the ledger time of a settlement and not the time of its finality.

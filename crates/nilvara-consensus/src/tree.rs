@@ -36,6 +36,8 @@ pub struct TreeBlock {
     pub(crate) bound: BlockBound,
     /// When the block arrived, if it had expired votes (rule C7).
     pub(crate) expired_time: Option<Duration>,
+    /// When this node first saw that the ledger time of the block lags (rule T3).
+    pub(crate) stale_time: Option<Duration>,
     votes: Vec<Vote>,
     fingerprints: HashSet<u64>,
 }
@@ -54,6 +56,7 @@ impl TreeBlock {
             payload_duration: Duration::ZERO,
             bound,
             expired_time: None,
+            stale_time: None,
             votes: Vec::new(),
             fingerprints: HashSet::default(),
         }

@@ -97,6 +97,7 @@ impl Consensus {
             source != LOCAL_PEER && self.vote_expiry.has_expired_votes(self.parameters(), &self.tree, block);
         entry.expired_time = is_expired.then_some(self.now.monotonic);
         self.tree.insert_block(entry);
+        self.mark_stale_blocks(u64::MAX);
         for &vote in block.body().votes.iter().chain(&block.body().late_votes) {
             // A vote on an uncle is valid at the work of the ancestor of its height, which may be lower.
             match self

@@ -25,6 +25,7 @@ mod proposing;
 mod recovery;
 mod repair;
 mod reports;
+mod stale_blocks;
 mod status;
 mod throttle;
 mod vote_basis;

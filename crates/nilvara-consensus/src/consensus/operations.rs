@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use nilvara_types::{
-    BLOCK_VERSION, Block, ChainOperation, ClockReading, Heartbeat, ParameterApproval, ParameterCertificate,
+    BLOCK_VERSION, Block, ChainOperation, ClockProof, ClockReading, Heartbeat, ParameterApproval, ParameterCertificate,
     ParameterChange, ParameterProposal, PublicKey, SignatureClaim, SignerTable,
 };
 
@@ -46,6 +46,12 @@ impl Consensus {
                 || self.keyring.verify_claims(&[SignatureClaim { key, message, signature: approval.signature }])
         };
         pool.approvals.extend(heartbeat.approval.filter(is_valid).map(|entry| (key, entry)));
+        self.mark_stale_blocks(heartbeat.timestamp_ms);
+    }
+
+    /// Returns the clock proof for a child of `parent`, if one is due and the latest readings suffice.
+    pub(super) fn build_clock_proof(&self, parent: &ChainState) -> Option<ClockProof> {
+        parent.build_clock_proof(&self.genesis, |key| self.operation_pool.readings.get(key).copied())
     }
 
     /// Replaces the operator's approval, which this node's heartbeats carry from now on.
@@ -89,7 +95,7 @@ impl Consensus {
     pub(super) fn list_operations(&self, parent: &TreeBlock) -> Option<Vec<ChainOperation>> {
         let recoveries = self.list_due_recoveries(parent);
         let parent = parent.state.apply_recoveries(&self.genesis, recoveries.iter().copied()).ok()?;
-        let proof = parent.build_clock_proof(&self.genesis, |key| self.operation_pool.readings.get(key).copied());
+        let proof = self.build_clock_proof(&parent);
         if proof.is_none() && parent.needs_clock_proof() {
             return None;
         }

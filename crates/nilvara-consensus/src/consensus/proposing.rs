@@ -66,12 +66,8 @@ impl Consensus {
 
     /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.
     fn check_expiry_support(&mut self) {
-        let is_supported = |block: &TreeBlock| {
-            let statement = self.pool.build_statement(block.epoch, block.height(), block.hash(), Phase::Prepare);
-            self.pool.has_honest_signer(&statement)
-        };
         let mut blocks = self.tree.list_blocks(self.tree.tip().height()..);
-        if blocks.any(|block| self.vote_expiry.find_delay_start(block).is_some() && is_supported(block)) {
+        if blocks.any(|block| self.vote_expiry.find_delay_start(block).is_some() && self.has_honest_prepare(block)) {
             self.vote_expiry.cancel_expiry();
         }
     }
@@ -183,8 +179,9 @@ impl Consensus {
         let start_time = round.start_time.max(self.finality.hold_end_time);
         let is_delayed = |block: &TreeBlock| {
             let get_end_time = |time: Duration| time.max(start_time) + self.timing.expired_block_delay;
-            !block.is_relayed
-                && self.vote_expiry.find_delay_start(block).is_some_and(|time| self.now.monotonic < get_end_time(time))
+            let expired_time = self.vote_expiry.find_delay_start(block).filter(|_| !block.is_relayed);
+            expired_time.is_some_and(|time| self.now.monotonic < get_end_time(time))
+                || self.is_stale_block_delayed(round, block)
         };
         let is_eligible = |block: &&TreeBlock| {
             self.tree.is_descendant(block.hash(), self.tree.committed())

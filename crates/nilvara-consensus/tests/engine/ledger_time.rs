@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use nilvara_consensus::chain::BlockDraft;
 use nilvara_types::{
-    BlockBody, ChainOperation, ClockProof, ClockReading, ConsensusMessage, Hash, PayloadCommitment, Signature,
+    BlockBody, ChainOperation, ClockProof, ClockReading, ConsensusMessage, Hash, PayloadCommitment, Phase, Signature,
+    Vote,
 };
 
 use crate::cluster::Cluster;
@@ -70,6 +71,83 @@ fn the_time_catches_up_in_the_first_block_after_a_pause() {
     // The block above the tip may predate the pause.
     let (block, _) = &cluster.nodes[0].disk.stored_blocks[tip_height as usize + 1];
     assert!(block.header().timestamp_ms >= pause_end_ms, "{:?}", block.header());
+}
+
+/// Stops mining for a minute, or restarts all nodes a year later. The best leader then sends a block without a clock proof,
+/// and no payload is checked for `check_delay_seconds`.
+/// Returns how far the time of the final block at that height is behind the end of the pause.
+fn measure_lag_after_faulty_block(is_restarted: bool, transaction_count: u32, check_delay_seconds: f64) -> u64 {
+    let mut cluster = Cluster::new(7);
+    cluster.transaction_count = 1;
+    cluster.run_seconds(8.0);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 0);
+    cluster.run_seconds(if is_restarted { 2.0 } else { 60.0 });
+    let tip = cluster.nodes[0].engine.tree().tip();
+    let (height, time_ms) = (tip.height() + 1, tip.block.header().timestamp_ms);
+    let leader = tip.state.leader_draw().list_leaders(height)[0];
+    let leader_index = cluster.nodes.iter().position(|node| node.key.public_key() == leader).unwrap();
+    let attempts = (0..).map(|nonce| Vote::new(tip.hash(), leader, time_ms, nonce));
+    let mut votes = Vec::from_iter(attempts.filter(|vote| vote.meets_work(tip.block.header().vote_work)).take(128));
+    votes.sort_by_key(Vote::hash);
+    let certificates = vec![cluster.forge_certificate(tip.height(), tip.hash(), Phase::Prepare)];
+    let body = BlockBody { votes, certificates, ..BlockBody::default() };
+    let draft = BlockDraft::from_body(&cluster.genesis, &tip.state, body).unwrap();
+    let commitment = PayloadCommitment { transaction_count, ..PayloadCommitment::default() };
+    let block = Arc::new(draft.sign_block(&cluster.nodes[leader_index].key, commitment));
+    let offset_ms = if is_restarted { YEAR_MS } else { 0 };
+    if is_restarted {
+        set_clock_offsets(&mut cluster, 0..7, offset_ms);
+    }
+    let pause_end_ms = cluster.read_clocks(offset_ms).wall_ms;
+    for index in 0..7 {
+        cluster.nodes[index].votes_per_step = 9;
+        cluster.nodes[index].delayed_checks = Some(Vec::new());
+        cluster.inject_message(index, ConsensusMessage::Block(block.clone()));
+    }
+    cluster.run_seconds(check_delay_seconds);
+    cluster.nodes.iter_mut().for_each(|node| node.inputs.extend(node.delayed_checks.take().unwrap()));
+    cluster.run_seconds(20.0);
+    assert_eq!(cluster.penalty_count, 0);
+    let (final_block, _) = &cluster.nodes[leader_index].disk.stored_blocks[height as usize - 1];
+    pause_end_ms.saturating_sub(final_block.header().timestamp_ms)
+}
+
+#[test]
+fn a_faulty_leader_cannot_keep_the_time_from_before_a_pause() {
+    for is_restarted in [false, true] {
+        let lag_ms = measure_lag_after_faulty_block(is_restarted, 1, 0.0);
+        assert!(lag_ms <= 8_000, "is_restarted {is_restarted}: lag_ms {lag_ms}");
+        assert!(
+            measure_lag_after_faulty_block(is_restarted, 0, 0.0) >= 60_000,
+            "a block without transactions is not delayed"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_faulty_leader_cannot_keep_the_time_although_the_other_blocks_are_slow() {
+    assert!(
+        measure_lag_after_faulty_block(false, 1, 10.0) <= 8_000,
+        "known issue: the delay ends before another block is prepared"
+    );
+}
+
+#[test]
+fn wrong_clocks_on_under_a_third_of_the_weight_delay_no_block_with_transactions() {
+    let heights = [0, -YEAR_MS, YEAR_MS].map(|offset_ms| {
+        let mut cluster = Cluster::new(7);
+        cluster.transaction_count = 1;
+        set_clock_offsets(&mut cluster, 0..2, offset_ms);
+        // The quorum now needs both wrong clocks.
+        cluster.run_seconds(10.0);
+        cluster.nodes[2..4].iter_mut().for_each(|node| node.is_paused = true);
+        cluster.run_seconds(30.0);
+        let start_height = cluster.get_status(6).final_height;
+        cluster.run_seconds(20.0);
+        cluster.get_status(6).final_height - start_height
+    });
+    assert!(heights.iter().all(|height_count| *height_count >= 20), "{heights:?}");
 }
 
 #[test]

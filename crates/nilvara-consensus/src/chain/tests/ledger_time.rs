@@ -102,11 +102,3 @@ fn a_block_without_its_clock_readings_yields_the_same_state_and_is_valid_only_by
     assert_eq!(check_transition(&tip.genesis, &parent.state, &pruned), Ok(tip.state));
     assert_eq!(parent.apply_block(pruned).err(), Some(BlockError::PrunedSignatures));
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_faulty_leader_cannot_keep_the_time_from_before_a_pause() {
-    let parent = add_block(&create_tip(), BLOCK_VERSION, 1_000, Vec::new()).unwrap();
-    let time_ms = add_block(&parent, BLOCK_VERSION, 86_400_000, Vec::new()).map(|tip| tip.block.header().timestamp_ms);
-    assert!(!time_ms.is_ok_and(|time_ms| time_ms < 86_400_000), "known issue: the leader can omit the clock proof");
-}
