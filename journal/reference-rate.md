@@ -52,3 +52,19 @@ anchor, but an attacker defeats that by releasing its history in bursts. They th
 
 The first epoch had no start time, and took rule C6's estimate, which ignores stalls. In the engine test with repeated stalls, the table then stated `f` = 0.323 while the attacker held 0.362. The first
 epoch now starts at the first block's votes. The epochs before an upgrade still have only estimates.
+
+## An outage before the upgrade
+
+The state of version 3 has one window. After a longer outage, the chain starts from the reduced rate, and `f` falls from its true value to about `α`. Only the nodes' signing states have the earlier rate, and they differ, so it cannot enter the chain state.
+
+| Option | Result |
+|---|---|
+| Start from the window's highest estimate | On paper: misses an outage of a whole window, and counts a miner that came and went as lost |
+| Upgraded nodes approve their rate automatically | On paper: a proposal needs one value, and any rounding splits the signers at its steps |
+| Divide the table's `f` by the ratio of the rates | On paper: ignores that no weight has moved, and so stops networks that version 3 kept running |
+| **Each upgraded node computes the table's bounds again with its earlier rate, and takes the higher ones** | Chosen. A healthy network's two rates agree, so nothing changes there |
+
+The rate is that of the earlier thresholds, so a value that the deleted setting had lowered stays lowered. It decays like the chain's, and ends with an approval, a committed rate or a confirmed recovery.
+
+Receipts and joiners have only the table, so their expected-to-fail test remains, and the remedy is a proposal of the earlier rate. The stalls of the window before the upgrade are still missed: the signing state
+has their history, but using it needs the floating-point estimator that version 4 deleted.

@@ -75,6 +75,18 @@ impl LostWork {
         }
     }
 
+    /// Raises the rate to `min_rate`. The epochs before the upgrade keep their proportions, so that growth is still no loss. No
+    /// chain state may hold the result, which is rounded as a float.
+    pub fn raise_reference_hash_rate(&mut self, min_rate: HashRate) {
+        let first_measured = self.epochs.iter().find(|epoch| epoch.duration_ms.is_some());
+        let upgrade_rate = first_measured.map_or(self.reference_hash_rate, |epoch| epoch.reference);
+        for epoch in Arc::make_mut(&mut self.epochs) {
+            let rate_share = (epoch.reference.0 as f64 / upgrade_rate.0 as f64).min(1.0);
+            epoch.reference = epoch.reference.max(HashRate((min_rate.0 as f64 * rate_share) as u128));
+        }
+        self.reference_hash_rate = self.reference_hash_rate.max(min_rate);
+    }
+
     pub fn replace_founder_keys(&mut self, get_next_key: impl Fn(PublicKey) -> PublicKey) {
         let signers = &mut Arc::make_mut(&mut self.founders).signers;
         let mut entries =

@@ -185,6 +185,13 @@ impl ChainState {
         })
     }
 
+    /// Returns the bounds of [`Self::table`] if the reference hash rate had been at least `min_rate` since the upgrade.
+    pub(crate) fn compute_raised_bounds(&self, genesis: &Genesis, min_rate: HashRate) -> TableBounds {
+        let mut lost_work = self.get_lost_work(genesis).into_owned();
+        lost_work.raise_reference_hash_rate(min_rate);
+        lost_work.compute_bounds(genesis, &self.table, self.build_signer_sample())
+    }
+
     /// Returns the table from which the moved weight `d` is measured.
     pub(crate) fn get_founders(&self, genesis: &Genesis) -> Arc<SignerTable> {
         self.get_lost_work(genesis).founders.clone()

@@ -31,6 +31,7 @@ impl Consensus {
     /// Takes the bounds of the current epoch, whose table the committed block has.
     pub(super) fn update_signer_bound(&mut self) {
         let bounds = self.table().bounds.unwrap_or_else(|| self.tree.committed().state.get_table_bounds(&self.genesis));
+        let bounds = self.apply_upgrade_rate(bounds);
         self.pool.set_relayed_commit_share(bounds.compute_unique_share(self.vote_basis.hash_rate) + RELAY_MARGIN);
         let stored_epoch = self.tree.stored().height() / self.parameters().epoch_length;
         self.table_bounds.retain(|epoch, _| *epoch >= stored_epoch);

@@ -28,6 +28,7 @@ mod reports;
 mod stale_blocks;
 mod status;
 mod throttle;
+mod upgrade_rate;
 mod vote_basis;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

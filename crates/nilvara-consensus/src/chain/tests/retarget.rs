@@ -232,7 +232,7 @@ fn the_reference_rate_follows_only_a_change_that_lasts_half_the_window() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn the_upgrade_to_block_version_4_keeps_the_reference_rate_from_before_a_long_outage() {
+fn receipts_and_joiners_get_the_reference_rate_from_before_a_long_outage_and_an_upgrade() {
     let mut model = Model::new(50.0);
     for hash_rate in [10.0, 6.0] {
         model.hash_rate = hash_rate;
