@@ -34,7 +34,11 @@ a million UUIDs have only digits and one `e`, which would refuse many files of 2
 
 A defect refuses a row only while it is unpaid, so a file that an earlier release has paid still reads `already_paid`. What remains open:
 a row that an earlier release has paid with a now refused reference, and that a spreadsheet then turns into an accepted one
-(`Oktober 2027` to `46661`, `Gebühr 7` to `Gebhr 7`), pays again. Closing that needs the old tables.
+(`Oktober 2027` to `46661`), pays again. So does a keyed copy in a wrong code page (`GebÃ¼hr 7`). Closing that needs the old tables.
+
+A conversion to ASCII needs no table. `9d47542` caught `Gebühr 7` saved as `Gebhr 7`, and the first version of this design paid it again, as it did `Geb?hr 7` once the refusal's advice to add a key was followed.
+The index now stores a non-ASCII reference also without those characters, under the same kind of key with a flag, so a look-up still takes one range scan. `pay` refuses such a match with the same amount, and does not
+recognize it, because `Счёт 7` and `7` may be two payments. Only `?` and U+FFFD make the index strip a query, so `Mägi` and `Mõgi` stay distinct.
 
 ## A reference that has settled under another id
 
@@ -46,6 +50,17 @@ Guards are gone, so nothing excludes a concurrent transfer with another id. `pay
 before the look-up by reference, because a partitioned node would otherwise hide a final transfer. Parsing and the look-up by id overlap with
 that wait. `--ignore-other-transfers` skips only the wait. Skipping the look-up, as its name once implied, would pay the rows of earlier
 releases again.
+
+Two simultaneous runs with and without keys can therefore both pay a row. Only a common id excludes that, and the ledger gives a payment one id. These were rejected on paper:
+
+| A keyed row also claims its keyless id by | Why not |
+|---|---|
+| A `Close` or `Cancel` in the transfer's batch | Payments are skipped singly, so the transfer still settles after the keyless one. An atomic batch has only transfers |
+| A `Cancel` in an earlier block | It doubles the fee and the latency, and if that run stops, the keyless file reads `cancelled` for good. Two different keys still both pay |
+| A `Close` in an earlier block | The keyless run looks up again, and races as before |
+| Paying under the keyless id only | The key no longer protects a row whose reference a spreadsheet changes |
+
+It needs a second id per payment in the transaction format, which also doubles the ledger's window and the index for keyed rows. The expected-to-fail test remains.
 
 ## Truncation
 

@@ -191,6 +191,9 @@ pub struct ReferenceList {
     pub withheld_reason: Option<Reason>,
     /// The matches of each query, oldest first, in the order of the request.
     pub results: Vec<Vec<ReferenceMatch>>,
+    /// For each query, the settled transfers whose reference becomes the query's if its non-ASCII characters are dropped or
+    /// replaced by `?`. They may be other payments.
+    pub lossy_results: Vec<Vec<ReferenceMatch>>,
     /// The retired lanes in which a release before block version 4 has cancelled a payment of the account, ascending.
     #[serde(default)]
     pub cancelled_lanes: Vec<u16>,

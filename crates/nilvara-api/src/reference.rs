@@ -37,6 +37,20 @@ pub fn unquote_reference(reference: &str) -> String {
     }
 }
 
+/// Returns `reference` without the characters that ASCII lacks, if it has any and a reference remains. A conversion to ASCII
+/// drops them, or writes question marks in their place.
+pub fn strip_non_ascii(reference: &str) -> Option<String> {
+    let strip_characters = || reference.nfc().filter(|&character| character.is_ascii() && character != '?').collect();
+    (!reference.is_ascii()).then(strip_characters).filter(|text: &String| !unquote_reference(text).is_empty())
+}
+
+/// Returns `reference` without the placeholders of characters that a conversion has lost, if it has any.
+pub fn strip_placeholders(reference: &str) -> Option<String> {
+    reference
+        .contains(['?', char::REPLACEMENT_CHARACTER])
+        .then(|| reference.chars().filter(|&character| character.is_ascii() && character != '?').collect())
+}
+
 /// Matches Unicode's default ignorable code points, and the control characters that are not whitespace.
 fn is_invisible(character: char) -> bool {
     matches!(

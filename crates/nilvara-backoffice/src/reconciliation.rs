@@ -118,12 +118,18 @@ impl PaymentFile {
             uncertainty: withheld_reason.map(|reason| format!("finality is withheld ({reason})")),
             cancelled_lanes: references.cancelled_lanes.into_iter().collect(),
         };
-        for ((index, status), mut matches) in open_rows.into_iter().zip(references.results) {
+        let results = references.results.into_iter().zip(references.lossy_results);
+        for ((index, status), (mut matches, mut lossy_matches)) in open_rows.into_iter().zip(results) {
             let result = if status.status == PaymentState::Final {
                 self.rows[index].record_respelled_payment(&status, &matches)
             } else {
                 matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
-                self.rows[index].record_other_transfers(&matches)
+                lossy_matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
+                if matches.is_empty() && self.rows[index].defect.is_none() {
+                    self.rows[index].check_lossy_matches(&lossy_matches)
+                } else {
+                    self.rows[index].record_other_transfers(&matches)
+                }
             };
             let row = &mut self.rows[index];
             let may_be_paid = result.is_ok() && !matches.is_empty();
@@ -205,6 +211,18 @@ impl PaymentRow {
         self.reported_id = transfer.payment_id;
         self.result = RowResult::new(RowStatus::AlreadyPaid, Some(transfer.transaction_id), transfer.position, None);
         Ok(())
+    }
+
+    /// Refuses a row that may be a copy of one of `matches` in another text encoding. It may as well be another payment.
+    fn check_lossy_matches(&self, matches: &[ReferenceMatch]) -> Result<(), String> {
+        let Some(transfer) = matches.iter().find(|transfer| transfer.amount == self.transfer.amount) else {
+            return Ok(());
+        };
+        Err(format!(
+            "reference {:?} may have lost non-ASCII characters, since transaction {} has paid this recipient and amount with \
+             them; restore the reference, or give the row an idempotency_key and pass --allow-repeated-references",
+            self.transfer.reference, transfer.transaction_id
+        ))
     }
 
     /// Describes the transaction that has the row's identity and other content.

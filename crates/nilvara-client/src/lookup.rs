@@ -65,6 +65,7 @@ impl Client {
             merged.checked_height = merged.checked_height.min(list.checked_height);
             merged.withheld_reason = merged.withheld_reason.or(list.withheld_reason);
             merged.results.extend(list.results);
+            merged.lossy_results.extend(list.lossy_results);
             merged
         });
         Ok(merged.expect("there is at least one request"))

@@ -195,7 +195,9 @@ impl NodeClient {
     ) -> Result<ReferenceList> {
         let list =
             self.fetch_json(self.build_post(&format!("accounts/{sender}/references/lookup")).json(request)).await?;
-        self.check_subject(list, |list: &ReferenceList| list.results.len() == request.queries.len())
+        self.check_subject(list, |list: &ReferenceList| {
+            [list.results.len(), list.lossy_results.len()] == [request.queries.len(); 2]
+        })
     }
 
     pub async fn get_transaction_proof(&self, id: &TransactionId) -> Result<TransactionProof> {

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use borsh::BorshSerialize;
 use foldhash::HashMap;
-use nilvara_api::{ActionKind, TransactionResult};
+use nilvara_api::{ActionKind, TransactionResult, strip_non_ascii};
 use nilvara_storage::BlockSummary;
 use nilvara_types::{Action, Operation, Outcome, PublicKey, RETIRED_LANES, TransactionBody, encode};
 
@@ -43,10 +43,16 @@ impl BlockWriter {
         let (transaction, sender) = (result.transaction, result.transaction.sender());
         let mut is_referenced = transaction.as_batch().is_some();
         for leg in result.list_settled_legs().filter(|leg| has_reference_key(transaction, leg)) {
-            let prefix = ReferenceKey::new(sender, &leg.recipient, leg.asset, leg.reference).build_prefix();
-            let key =
-                keys::append_location(prefix, Location { operation_index: leg.operation_index as u8, ..location });
-            self.add_entry(key, &TransferEntry { amount: leg.amount, payment_id: leg.payment_id });
+            let create_key = |reference: &str| ReferenceKey::new(sender, &leg.recipient, leg.asset, reference);
+            let exact_key = create_key(leg.reference);
+            let lossy_key =
+                strip_non_ascii(leg.reference).map(|text| create_key(&text)).filter(|key| *key != exact_key);
+            let location = Location { operation_index: leg.operation_index as u8, ..location };
+            for key in [exact_key].into_iter().chain(lossy_key) {
+                let entry =
+                    TransferEntry { amount: leg.amount, payment_id: leg.payment_id, is_lossy: key != exact_key };
+                self.add_entry(keys::append_location(key.build_prefix(), location), &entry);
+            }
             is_referenced = true;
         }
         let mut outcome_count = 0;

@@ -41,6 +41,8 @@ impl OutcomeEntry {
 pub struct TransferEntry {
     pub amount: Amount,
     pub payment_id: Option<PaymentId>,
+    /// Whether the entry's key is that of the reference without its non-ASCII characters.
+    pub is_lossy: bool,
 }
 
 /// What the indexed blocks contain of one sender. The index lacks nothing of it if the counts equal those of the ledger.

@@ -150,11 +150,26 @@ async fn unstable_reference_that_a_transfer_has_paid_is_recognized_or_refused() 
 #[should_panic(expected = "known issue")]
 async fn unstable_reference_of_an_earlier_release_is_not_paid_again_in_a_stable_form() {
     let mut refusal_count = 0;
-    for [paid, saved] in [["Oktober 2027", "46661"], ["12345 678", "12345678"], ["Gebühr 7", "Gebhr 7"]] {
+    for [paid, saved] in [["Oktober 2027", "46661"], ["12345 678", "12345678"]] {
         refusal_count +=
             usize::from(prepare_run(&start_node_with_transfer(paid), &format!("@,USD,1.00,{saved}\n")).await.is_err());
     }
-    assert_eq!(refusal_count, 3, "known issue");
+    assert_eq!(refusal_count, 2, "known issue");
+}
+
+#[tokio::test]
+async fn paid_reference_that_has_lost_its_non_ascii_characters_is_refused() {
+    for paid in ["Gebühr 7", "Gebu\u{308}hr 7"] {
+        let node = start_node_with_transfer(paid);
+        for cells in ["Gebhr 7", "GEBHR 7,a", "Geb?hr 7,a", "Geb??hr 7,a"] {
+            assert_refused(prepare_run(&node, &format!("@,USD,1.00,{cells}\n")).await, "may have lost non-ASCII");
+        }
+        assert!(prepare_run(&node, "@,USD,1.00,Geb?hr 7\n").await.is_err());
+        assert_eq!(pay_rows(&node, "@,USD,2.00,Gebhr 7\n@,USD,1.00,Gebähr 7,b\n").await, [2, 0, 0]);
+        let options = RunOptions { allows_repeated_references: true, ..create_options() };
+        let mut run = prepare_run_with(&[&node], "@,USD,1.00,Geb?hr 7,a\n", options).await.unwrap();
+        assert_eq!(settle_run(&node, &mut run).await, [1, 0, 0]);
+    }
 }
 
 /// The lanes are those in which release `9d47542` has signed these rows.

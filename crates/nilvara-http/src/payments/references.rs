@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{
     ErrorCode, MAX_REFERENCE_MATCHES, Position, Reason, ReferenceList, ReferenceLookupRequest, ReferenceMatch,
-    list_legs,
+    list_legs, strip_placeholders,
 };
 use nilvara_index::{IndexView, LaneEntry, ReferenceKey, has_reference_key};
 use nilvara_ledger::{OutcomeState, PendingTransaction};
@@ -41,7 +41,11 @@ pub async fn find_references(
             }
             let asset = context.backend.genesis().parse_asset(&query.asset);
             let asset = asset.map_err(|error| create_error(error.to_string()))?;
-            keys.push(ReferenceKey::new(&account, &query.recipient, &asset, &query.reference));
+            let create_key = |reference: &str| ReferenceKey::new(&account, &query.recipient, &asset, reference);
+            keys.push((
+                create_key(&query.reference),
+                strip_placeholders(&query.reference).map(|text| create_key(&text)),
+            ));
         }
         let recipients = queries.iter().map(|query| query.recipient).collect();
         let pending = collect_pending(&context.backend.ledger().list_pending_of_sender(&account), &recipients);
@@ -59,11 +63,21 @@ pub async fn find_references(
             return Err(create_unknown_error(context, index.incomplete_reason));
         }
         let (mut results, mut remaining_count) = (Vec::with_capacity(keys.len()), MAX_REFERENCE_MATCHES);
-        for key in keys {
-            let settled = list_settled(view, key, from_height.unwrap_or(0), remaining_count + 1);
-            let matches = settled.and_then(|settled| append_pending(view, &account, settled, pending.get(&key)));
-            let matches = matches.map_err(convert_error)?;
-            remaining_count = remaining_count.checked_sub(matches.len()).ok_or_else(create_limit_error)?;
+        let mut lossy_results = Vec::with_capacity(keys.len());
+        for (key, stripped_key) in keys {
+            let mut read_settled = |key| {
+                let [exact, lossy] =
+                    list_settled(view, key, from_height.unwrap_or(0), remaining_count + 1).map_err(convert_error)?;
+                remaining_count =
+                    remaining_count.checked_sub(exact.len() + lossy.len()).ok_or_else(create_limit_error)?;
+                Ok::<_, HttpError>((exact, lossy))
+            };
+            let (settled, lossy) = read_settled(key)?;
+            lossy_results.push(stripped_key.map(read_settled).transpose()?.map_or(lossy, |found| found.1));
+            let settled_count = settled.len();
+            let matches = append_pending(view, &account, settled, pending.get(&key)).map_err(convert_error)?;
+            remaining_count =
+                remaining_count.checked_sub(matches.len() - settled_count).ok_or_else(create_limit_error)?;
             results.push(matches);
         }
         let lanes = view.list_retired_lanes(&account).map_err(convert_error)?.into_iter();
@@ -71,7 +85,13 @@ pub async fn find_references(
         let cancelled_lanes = lanes.filter(|(_, entry)| is_cancelled(entry)).map(|(lane, _)| lane).collect();
         context.check_not_withdrawn(index.checked_height)?;
         let withheld_reason = context.get_withheld_reason();
-        Ok(ReferenceList { checked_height: index.checked_height, withheld_reason, results, cancelled_lanes })
+        Ok(ReferenceList {
+            checked_height: index.checked_height,
+            withheld_reason,
+            results,
+            lossy_results,
+            cancelled_lanes,
+        })
     };
     context.run_blocking(Pool::Scans, read_matches).await
 }
@@ -102,18 +122,24 @@ fn collect_pending(transactions: &[PendingTransaction], recipients: &HashSet<Pub
     matches
 }
 
+/// Returns the exact matches and the lossy ones.
 fn list_settled(
     view: &IndexView,
     key: ReferenceKey,
     first_height: u64,
     max_count: usize,
-) -> nilvara_index::Result<Vec<ReferenceMatch>> {
-    let mut matches = Vec::new();
+) -> nilvara_index::Result<[Vec<ReferenceMatch>; 2]> {
+    let mut matches = [Vec::new(), Vec::new()];
     for (location, entry) in view.list_transfers(key, first_height, max_count)? {
         let (block, transaction_id) = view.read_transaction(location)?;
         let position =
             Some(Position { height: block.height, index: location.transaction_index, block_hash: block.hash });
-        matches.push(ReferenceMatch { payment_id: entry.payment_id, transaction_id, amount: entry.amount, position });
+        matches[usize::from(entry.is_lossy)].push(ReferenceMatch {
+            payment_id: entry.payment_id,
+            transaction_id,
+            amount: entry.amount,
+            position,
+        });
     }
     Ok(matches)
 }
