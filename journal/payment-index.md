@@ -54,7 +54,7 @@ A test that deletes, truncates and flips each file found three faults that we ha
 
 - Without its journal, fjall restarts the sequence numbers. Plain reads saw the covered ranges, and snapshots saw no entries: a wrong `not_found`. Opening now compares the two.
 - No checksum covers a batch's sequence number in the journal, so one flipped bit made the entries and the covered ranges disagree. A ring of commit numbers detects that.
-- A damaged manifest panics, which aborts a release build. A file counts the attempts to open, and the fourth start rebuilds.
+- A damaged manifest panics, which aborts a release build. At first a file counted the attempts to open, and the fourth start rebuilt. The library stores a checksum of each manifest and never reads it, so opening now verifies it, and the test allows no panic but the journal's debug assertions. The count remains for unforeseen ones.
 
 A new journal is also a sparse file of 64 MiB, which filled small volumes when copied, and decoding whole blocks broke the API's memory test.
 

@@ -16,6 +16,7 @@ use crate::{
     block_writer::BlockWriter,
     entries::{Coverage, decode_value},
     keys::{COMMIT_PREFIX, COVERAGE_KEY, build_commit_key},
+    manifest::verify_manifests,
 };
 
 const CACHE_BYTES: u64 = 32 << 20;
@@ -40,7 +41,7 @@ pub struct IndexDatabase {
 impl IndexDatabase {
     /// `directory` must exist.
     ///
-    /// The library panics on some damage to its manifest, and a release build then aborts. A file therefore counts the attempts
+    /// A panic of the library on unforeseen damage aborts a release build. A file therefore counts the attempts
     /// that have not returned, and this reports damage before the node can fail for good.
     pub fn open(directory: &Path) -> Result<Self> {
         let (is_new, attempts_path) = (fs::read_dir(directory)?.next().is_none(), directory.join("open-attempts"));
@@ -52,6 +53,7 @@ impl IndexDatabase {
         }
         fs::File::create(&attempts_path)?.set_len(attempt_count + 1)?;
         let result = panic::catch_unwind(|| {
+            verify_manifests(directory)?;
             // A new journal is a sparse file of 64 MiB, which a copy of the directory would fill. Opening it again truncates it.
             if is_new {
                 Self::open_once(directory)?;
@@ -259,6 +261,9 @@ mod tests {
                 let context = format!("{} variant {index}", damaged_path.display());
                 if let Err(error) = check_database(copy.path(), &key.public_key(), &context) {
                     assert!(error.is_damage(), "{context}: {error}");
+                    // A panic aborts a release build. Those of the journal are debug assertions.
+                    let is_journal = damaged_path.extension().is_some_and(|extension| extension == "jnl");
+                    assert!(is_journal || !error.to_string().contains("panicked"), "{context}: {error}");
                 }
             }
         }

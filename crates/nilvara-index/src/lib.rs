@@ -8,6 +8,7 @@ mod entries;
 mod handle;
 mod indexer;
 mod keys;
+mod manifest;
 mod view;
 
 pub use block_writer::BlockWriter;
