@@ -63,5 +63,9 @@ A new journal is also a sparse file of 64 MiB, which filled small volumes when c
 The index is far from the roofline, and costs more CPU time than the ledger's 2.7 µs. About 40% of the samples are in the memtable's skip list and its key comparisons. A hash map
 for recent blocks, ingested as sorted tables without a journal, should remove most of that. It needs pruning to wait for those flushes.
 
+The look-ups' p99 of 170 ms is open. A look-up waits for the index to reach the ledger's height, and a block of 4,096 payments takes that thread 70 ms (computed), so a higher priority would not remove the tail. Answering
+at the index's height would say `not_found` for a payment that another route has just reported final. The sound rule is to wait only for ids with an outcome in the unindexed blocks. The ledger's window knows them, but only
+its worker thread can read it.
+
 A node whose peers have all pruned an account's blocks answers `unknown` for it. Fetching the account's records from a peer's index is not built. The hash chain would prove
 their ids, heights, outcomes and content hashes, but not their transaction ids, positions or references.

@@ -99,6 +99,18 @@ async fn a_mistyped_batch_id_is_recognized() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_batch_id_with_two_mistyped_digits_is_recognized() {
+    let (node, _) = start_node();
+    let mut id = finalize_batches(&node).1[0].id().to_string();
+    for index in [3, 50] {
+        id.replace_range(index..=index, if &id[index..=index] == "0" { "1" } else { "0" });
+    }
+    let (_, body) = get_json(&node, &format!("/v1/transactions/{id}")).await;
+    assert_eq!(body["error"]["code"], "mistyped_id", "known issue: {body}");
+}
+
+#[tokio::test]
 async fn an_event_lists_only_the_transfers_that_share_its_status() {
     let (node, _) = start_node();
     finalize_batches(&node);

@@ -88,6 +88,20 @@ async fn a_damaged_deleted_or_foreign_index_is_rebuilt() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn an_index_that_lacks_space_to_grow_answers_for_the_blocks_that_it_has() {
+    let (node, directory) = (TestNode::start(), TempDir::new().unwrap());
+    finalize_outcomes(&node, 3);
+    check_index(&node, &start_index(&node, directory.path())).await;
+    let index =
+        PaymentIndex::start(node.store().clone(), IndexOptions::new(directory.path(), u64::MAX, || ())).unwrap();
+    index.set_final_height(3);
+    let mut states = index.watch_state();
+    let first_view = states.wait_for(|state| state.get_latest_view().is_some());
+    assert!(tokio::time::timeout(Duration::from_secs(2), first_view).await.is_ok(), "known issue: the index closes");
+}
+
+#[tokio::test]
 async fn an_index_that_is_ahead_of_the_store_answers_once_the_store_has_its_block() {
     let (node, restored_node, directory) = (TestNode::start(), TestNode::start(), TempDir::new().unwrap());
     finalize_outcomes(&node, 3);
