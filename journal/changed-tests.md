@@ -19,3 +19,19 @@ New block hashes draw other leaders for the same seed.
 - `every_attack_acts_and_keeps_the_p99_under_15_seconds` ended at 180 s, and counted a pending transfer as never final if it was older than the slowest final one. With `combined`, the attacker now leads the last heights, so the p99 was
   infinite, although it is 13.7 s once those transfers are final. The load still ends at 180 s, with the same seed and limit. The run continues to 200 s, and no transfer may remain pending. Seeds 2 to 24 gave 7.3 to 13.3 s, and 7.4 to 13.4 s with `9d47542`.
 - The expected failure of `nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds` occurs on about one seed in 30. It now lists several.
+
+## Client tests after payment ids
+
+An independent, model-run check compared the names of all removed client tests with their replacements, and read those without an obvious one.
+
+| What no test caught any longer | Verdict |
+|---|---|
+| A journal entry of a replaced network, on its successor | A regression: the Rust client ignored it and paid again. Fixed, and tested in both SDKs |
+| A stored transaction of a replaced network | A regression: Python reported a conflict, and Rust's `settle_stored_transaction` signed it again. Fixed and tested in both |
+| Python's `find_transfers` without a match on a successor | A regression: it returned no events. Fixed and tested. In Rust only the `find` command checks this |
+| Random interruptions and retries of identical calls | Restored on a devnet, with 40 seeded callers instead of 300 simulated interleavings |
+| An unfunded payment without a key, and one whose outcome a node lacks, in Python | Restored. Each new Python test fails on a mutated SDK or before its fix |
+| The promise check passed even if no two transactions had raced for one key | Restored: it needs two transactions with one key. The `degradation` schedule passes at 200 transfers per second |
+
+The promise check's other changes follow the new rules, and two are stricter: identical transfers on two machines must both pay, and a cancellation is compared with the number of payments.
+Its broker now cancels a key instead of a plain transaction. No replacement was written for a follower beside a retired node, or for `pay` at raised prices below a full ledger.

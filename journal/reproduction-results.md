@@ -41,3 +41,22 @@ an outage. It passed with a wait of 1,000 s, and an independent variant whose cl
 `reports-backup-makes-disk-untrusted`, `reports-nginx-414-hangs-follower`, `reports-rsync-restore-stays-trusted`, `reports-split-amount-before-reference`,
 `soak-backfill-skips-blocks-that-peer-holds`, `soak-gap-hides-earlier-history`, `storage-archive-index-omits-blocks`, `storage-damaged-epoch-proof-blocks-sync`,
 `storage-lost-last-segment-undetected`, `storage-sync-exceeds-memory-on-slow-disk`, `storage-unreadable-index-run-blocks-start`.
+
+# After payment ids, recovery in place and log repair
+
+An independent, model-run check ran 81 scripts once each on a release build, on 32 cores at load averages of 55 to 770. The six of deployment, which were open at `9d47542`, all pass.
+It left out the eight that drive `nilvara successor`, the three that need a mock peer, and `reports-pruning-precedes-disk-alerts`.
+
+| Result | Scripts |
+|---|---|
+| Pass unchanged (58) | All but those below |
+| Fail, as at `9d47542` | `history-k1-volume-rollback-double-spend`, and `network-k37-slow-quorum-stalls` with 64 s against its limit of 60 s |
+| Fail, because the promise is withdrawn | `clients-keyed-transfer-ignores-keyed-row`: a row and a transfer with one reference and different keys both pay. With one key they pay once. A keyed transfer after a final row without a key also pays again, which `9d47542` refused |
+| Fail, because the script expects a refusal to start | `storage-lost-last-segment-undetected`: the node rolls back and syncs, no query fails, and the next start succeeds. `test_node_repairs_its_log` covers it |
+| Pass once they have `rsync` or `NILVARA_ALERTS` | `reports-rsync-restore-stays-trusted`, `operator-mempool-alert-silent-during-429` |
+| Pass once adapted to the new output and exit code 4 | `clients-concurrent-key-rotation-restores-old-key`, `clients-joined-retry-entry-absorbs-next-payment`, `clients-journal-entry-removed-before-report`, `clients-keyed-repeat-reports-old-rejection`, `leads-k22-retry-reports-other-payment` |
+| Pass with a keyed row, a valid lane, or without the removed lane route | `clients-unicode-version-splits-payment-identity`, `ledger-growth-limit-rejects-dependent-payment`, `ledger-noop-blocks-exhaust-every-node` (unchanged, it sends nothing) |
+| Inconclusive, as before | Eight of the ten above, whose replacements in `tests/scenarios/` were run. `history-closed-statement-changes` passes |
+| Inconclusive | `storage-archive-index-omits-blocks`: no join lacked a row, and the script's timeout ended it before its last check |
+
+`clients-python-forked-workers-pay-key-twice` hung in its first run: an idle worker had missed the script's own SIGTERM handler, with no frame of the SDK on its stack. A second run passed.
