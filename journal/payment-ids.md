@@ -103,6 +103,20 @@ The Rust client ran seven times on one devnet, each time as a new process of the
 Its plain transactions run beside the payments, at 10 per second. Python's run before them, at 50 per second, on a devnet with epochs of 16 heights. Python used 6.5 to 7.7 s of CPU time per 18,000
 payments with futures, and 12.7 to 14.4 s with threads.
 
+The [saturation runs](../docs/throughput.md#saturation) split the CPU time by thread, in µs per final transfer and node. The payment index includes its store's workers.
+Its thread has a low priority, and we did not record whether it kept up, so its figures are lower bounds.
+
+| Load | Payment index | Ledger | Verifier | Network | Pending 10 s after the load, millions |
+|---|---|---|---|---|---|
+| `9d47542`, single | | 4.6, 4.0, 4.1 | 10.7, 9.5, 9.7 | 6.4, 5.0, 5.3 | 0.99, 0.40, 0.47 |
+| `e19a375`, single, plain | 8.5, 10.3, 9.1 | 3.7, 4.5, 3.9 | 9.1, 11.0, 9.7 | 4.9, 6.0, 5.2 | 1.02, 1.38, 1.12 |
+| `e19a375`, single, with ids | 13.7, 16.4, 14.8 | 8.8, 10.7, 9.2 | 11.2, 12.6, 11.0 | 6.9, 7.7, 6.4 | 1.75, 1.92, 1.78 |
+| `9d47542`, batched | | 0.5, 0.6, 0.6 | 0.2, 0.2, 0.2 | 0.5, 0.5, 0.5 | 0, 0, 0 |
+| `e19a375`, batched, with ids | 7.2, 7.4, 7.9 | 2.6, 2.7, 2.5 | 0.4, 0.4, 0.5 | 0.9, 1.1, 1.3 | 7.50, 7.64, 7.79 |
+
+The index is the largest cost with ids, so its [headroom](payment-index.md#headroom) comes first. In earlier series on a shared host, `b7add70` reached 106,000 to 110,000 single and 546,000 to 595,000
+batched transfers per second, and `9b2e6f3` reached 70,000 to 85,000 and 293,000 to 335,000.
+
 ## The model test
 
 `tests/ledger/model` compares three ledgers on random block trees with a model that never forgets an outcome. It crosses the version switch on rival
