@@ -51,6 +51,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Timing the SDKs and the CLI](client-timing.md)
 - [Payments that spend funds still in flight](dependent-payments.md)
 - [Issued currencies](issued-currencies.md)
+- [An independent check of payment ids](payment-check.md)
 - [Payment ids in the ledger](payment-ids.md)
 - [The payment index](payment-index.md)
 - [The Python SDK's payment engine](python-payment-engine.md)
@@ -123,6 +124,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Checking the real signing code exhaustively](model-check.md)
 - [Rehearsing the operator's procedures](operations.md)
 - [Independent check of the promises](promise-check.md)
+- [An independent check of recovery, the upgrade and ledger time](recovery-check.md)
 - [The reproductions of the bugs of `c5a38ba`, run again](reproduction-results.md)
 - [Regression tests, run without their fixes](reverted-fixes.md)
 - [A review of the rules of block version 4, before they were built](rule-review.md)
