@@ -251,8 +251,17 @@ impl Submission {
     /// signature is invalid.
     fn get_refusal(&self) -> Option<&SubmitError> {
         let is_unknown = match self.record {
-            // A consumed sequence number shows that a plain transaction has an outcome. Nothing shows that for a batch.
-            Record::Unknown(reason) => reason != Reason::HistoryUnavailable || self.transaction.id().is_batch(),
+            // The transaction may have settled in a missing block, so a refusal must not state that it is outdated. A plain one
+            // has consumed its sequence number, whereas a batch may still be valid and meet another refusal.
+            Record::Unknown(Reason::HistoryUnavailable) => {
+                use AdmissionError::{OutdatedBatch, OutdatedFee, PaymentsDecided};
+                let is_outdated = matches!(
+                    self.error,
+                    Some(SubmitError::Admission(OutdatedBatch { .. } | OutdatedFee { .. } | PaymentsDecided { .. }))
+                );
+                self.transaction.id().is_batch() && !is_outdated
+            }
+            Record::Unknown(_) => true,
             _ => false,
         };
         self.error.as_ref().filter(|error| is_unknown || matches!(error, SubmitError::InvalidSignature))

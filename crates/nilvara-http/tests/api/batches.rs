@@ -75,7 +75,7 @@ async fn a_status_lists_the_outcomes_and_a_resend_returns_it() {
 }
 
 #[tokio::test]
-async fn a_batch_in_a_missing_block_is_unknown_and_its_resend_is_outdated() {
+async fn a_batch_in_a_missing_block_is_unknown_and_its_resend_is_not_refused() {
     let ((source, _), (node, client)) = (start_node(), start_node());
     let (_, [transaction, ..]) = finalize_batches(&source);
     (2..EPOCH_LENGTH).for_each(|_| drop(source.finalize_mempool()));
@@ -84,7 +84,7 @@ async fn a_batch_in_a_missing_block_is_unknown_and_its_resend_is_outdated() {
     let statuses = client.get_transactions(&[*transaction.id(), *unsent.id()], WaitQuery::default()).await.unwrap();
     assert_eq!([statuses[0].reason, statuses[1].reason], [Some(Reason::HistoryUnavailable), Some(Reason::NotSeen)]);
     let result = client.submit_transactions(&[transaction]).await.unwrap().remove(0);
-    assert_eq!(result.error.map(|error| error.code), Some(ErrorCode::OutdatedBatch));
+    assert_eq!((result.status, result.reason, result.error), (Status::Unknown, Some(Reason::HistoryUnavailable), None));
 }
 
 #[tokio::test]
