@@ -1,7 +1,7 @@
 //! The risk figures of a final block.
 
 use nilvara_risk::compute_daily_risk;
-use nilvara_types::{BlockRisk, Parameters};
+use nilvara_types::{BlockRisk, FinalityLevel, Parameters};
 use serde::{Deserialize, Serialize, Serializer};
 use utoipa::{
     PartialSchema, ToSchema,
@@ -24,6 +24,10 @@ pub struct Risk {
     /// The larger of the union bounds over one day: `vote_risk` once per block, and `signer_risk` once per
     /// epoch.
     pub risk_per_day: f64,
+    /// What the node has waited for: `delay_bound`, `vote_bound` or `certificate`.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub finality_level: FinalityLevel,
     pub assumptions: Assumptions,
 }
 
@@ -35,14 +39,20 @@ pub struct Assumptions {
     /// and later miners, and the history is unique only if that confirmation was true.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_after_confirmed_recovery: bool,
-    /// Neither bound depends on it. Nodes whose messages meet it never finalize conflicting blocks, whatever the keys.
+    /// Neither bound depends on it. At the level `delay_bound`, nodes whose messages meet it never finalize conflicting
+    /// blocks, whatever the keys.
     pub delay_bound_seconds: f64,
     pub vote_risk: String,
     pub signer_risk: String,
 }
 
 impl Risk {
-    pub fn new(bounds: BlockRisk, largest_key_share: f64, parameters: &Parameters) -> Self {
+    pub fn new(
+        bounds: BlockRisk,
+        finality_level: FinalityLevel,
+        largest_key_share: f64,
+        parameters: &Parameters,
+    ) -> Self {
         let block_seconds = parameters.block_interval_ms as f64 / 1000.0;
         let daily_signer_risk = compute_daily_risk(bounds.signer_risk, block_seconds * parameters.epoch_length as f64);
         let vote_risk = bounds.vote_risk.unwrap_or(parameters.risk_bound);
@@ -52,6 +62,7 @@ impl Risk {
             signer_risk: bounds.signer_risk,
             largest_key_share,
             risk_per_day: compute_daily_risk(vote_risk, block_seconds).max(daily_signer_risk),
+            finality_level,
             assumptions: Assumptions {
                 attacker_share: parameters.attacker_share,
                 is_after_confirmed_recovery: false,

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use nilvara_types::Hash;
+use nilvara_types::{FinalityLevel, Hash};
 use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 
 use crate::{FileError, NetworkConfig, access_file};
@@ -59,6 +59,9 @@ impl Default for ApiConfig {
 pub struct ConsensusConfig {
     /// The hash of a recent epoch boundary block, which the synchronized history must contain.
     pub checkpoint: Option<Hash>,
+    /// A level below the default reports blocks up to a delay bound sooner, and gives up a guarantee against stolen keys.
+    /// Choose one if the stated risks suffice. See `journal/finality-levels.md`.
+    pub finality_level: FinalityLevel,
     #[serde(skip_serializing, deserialize_with = "refuse_reference_hash_rate")]
     reference_hash_rate: (),
     /// `devnet` and `successor create` of the first release wrote this and the next setting into every file, as `false`.

@@ -133,6 +133,7 @@ impl EngineSetup {
 /// Local policy, which nodes of one network may set differently.
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
+    pub finality_level: nilvara_types::FinalityLevel,
     /// The hash of a boundary that the operator trusts. It overrides the keys of the epochs up to it.
     pub trusted_boundary: Option<Hash>,
     /// The configured keys, if one has retired and the engine runs under another. The status reports their weight.
@@ -159,8 +160,6 @@ pub enum Variant {
     NoBackoff,
     /// Without rule C7. Unsafe. See `journal/vote-expiry.md`.
     NoVoteExpiry,
-    /// Without rule F2, and without F3, which also lets a block age. Unsafe.
-    NoAgeWait,
     /// Without rule F3. Unsafe.
     NoVoteBound,
     /// Also has the block version after `BLOCK_VERSION`, with the same rules, to test its activation.

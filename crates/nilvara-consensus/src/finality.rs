@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Certificate, Hash, Parameters, PendingReason};
+use nilvara_types::{Certificate, FinalityLevel, Hash, Parameters, PendingReason};
 
 use crate::{BlockTree, CertificatePool, Conflict, TreeBlock, timing::Timing};
 
@@ -94,6 +94,7 @@ impl Finality {
         tree: &BlockTree,
         pool: &CertificatePool,
         parameters: &Parameters,
+        level: FinalityLevel,
         target: &Target,
     ) -> (Duration, PendingReason) {
         let ancestors = tree.list_ancestors(target.certificate.statement.block);
@@ -101,6 +102,7 @@ impl Finality {
             let time = block.get_prepare_time().expect("the ancestors of a prepared block are prepared");
             match is_contested(tree, pool, parameters, block) {
                 true => (time + 2 * self.timing.delay_bound, PendingReason::RivalVotes),
+                false if level < FinalityLevel::DelayBound => (time, PendingReason::AwaitingVotes),
                 false => (time + self.timing.delay_bound, PendingReason::AwaitingVotes),
             }
         });

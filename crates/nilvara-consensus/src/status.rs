@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Hash, HashRate, ParameterChange, PendingReason, PublicKey, Work};
+use nilvara_types::{FinalityLevel, Hash, HashRate, ParameterChange, PendingReason, PublicKey, Work};
 
 use crate::chain::VersionSchedule;
 pub use crate::vote_bound::VoteRequirement;
@@ -11,6 +11,8 @@ pub use crate::vote_bound::VoteRequirement;
 pub struct ConsensusStatus {
     pub final_height: u64,
     pub final_hash: Hash,
+    /// The level that all final blocks have met.
+    pub final_level: FinalityLevel,
     pub committed_height: u64,
     /// The highest prepared block, on which this node mines.
     pub tip_height: u64,

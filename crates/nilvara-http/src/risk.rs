@@ -34,7 +34,8 @@ impl Context {
     pub fn compute_risk(&self, height: u64, stored: BlockRisk) -> Risk {
         let parameters = &self.backend.genesis().parameters;
         let epoch = height.saturating_sub(1) / parameters.epoch_length;
-        let recovery = &self.backend.get_consensus_status().recovery;
+        let status = self.backend.get_consensus_status();
+        let recovery = &status.recovery;
         let read_figures = || self.read_epoch_figures(epoch, &recovery.followed_proposals);
         let figures =
             self.epoch_figures.0.lock().try_get_or_insert((epoch, recovery.recovery_count), read_figures).cloned();
@@ -45,7 +46,7 @@ impl Context {
         let stored = BlockRisk { signer_risk: stored.signer_risk.max(figures.signer_risk), ..stored };
         let bounds = self.finality.borrow().compute_current_risk(height, stored);
         let table_entry = figures.largest_key_shares.iter().rfind(|(base_height, _)| *base_height < height.max(1));
-        let mut risk = Risk::new(bounds, table_entry.map_or(1.0, |entry| entry.1), parameters);
+        let mut risk = Risk::new(bounds, status.final_level, table_entry.map_or(1.0, |entry| entry.1), parameters);
         risk.assumptions.is_after_confirmed_recovery =
             recovery.first_confirmed_height.is_some_and(|base| base < height);
         risk

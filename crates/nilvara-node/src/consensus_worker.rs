@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use anyhow::Context as _;
 use crossbeam_channel::Receiver;
 use nilvara_consensus::{
-    ChainSnapshot, Conflict, ConsensusStatus, Effect, Finalization, Input, Now, decode_lowered_risks,
+    ChainSnapshot, Conflict, ConsensusStatus, Effect, Finalization, Input, Now, decode_final_level,
+    decode_lowered_risks,
 };
 use nilvara_core::{Core, Output};
 use nilvara_ledger::BuiltPayload;
@@ -323,6 +324,7 @@ impl ConsensusWorker {
         let finality = self.context.finality.borrow();
         let conflict_height = self.launcher.conflict.as_ref().map(|conflict| conflict.height);
         ConsensusStatus {
+            final_level: decode_final_level(self.launcher.setup.signing_state.as_deref()),
             final_height: finality.height,
             final_hash: finality.hash,
             committed_height: self.applied_height,

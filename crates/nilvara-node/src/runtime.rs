@@ -102,6 +102,7 @@ pub(crate) fn build_engine_setup(
         previous_keyring: previous_key.map(|key| Arc::new(key) as _),
         final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
         options: EngineOptions {
+            finality_level: config.consensus.finality_level,
             trusted_boundary: config.consensus.checkpoint,
             unconfigured_keys: recovered.unconfigured_keys.clone(),
             ..EngineOptions::default()

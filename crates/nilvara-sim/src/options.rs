@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 pub use nilvara_consensus::Variant;
-use nilvara_types::{Parameters, Profile};
+use nilvara_types::{FinalityLevel, Parameters, Profile};
 
 use crate::{
     AttackerFactory, Fault, ScheduledFault,
@@ -49,13 +49,12 @@ pub enum ConfirmationRule {
     Ak,
 }
 
-const VARIANTS: [(&str, Variant); 7] = [
+const VARIANTS: [(&str, Variant); 6] = [
     ("ticket-ranks", Variant::TicketRanks),
     ("early-mining", Variant::EarlyMining),
     ("deferred-commit", Variant::DeferredCommit),
     ("no-backoff", Variant::NoBackoff),
     ("no-vote-expiry", Variant::NoVoteExpiry),
-    ("no-age-wait", Variant::NoAgeWait),
     ("no-vote-bound", Variant::NoVoteBound),
 ];
 
@@ -122,6 +121,7 @@ pub struct SimulationOptions {
     pub tick: Duration,
     /// A changed or removed rule, at every node.
     pub variant: Option<Variant>,
+    pub finality_level: FinalityLevel,
     pub rule: ConfirmationRule,
 }
 
@@ -147,6 +147,7 @@ impl SimulationOptions {
             fault_period: None,
             tick: NetworkModel::Messages.get_default_tick(),
             variant: None,
+            finality_level: FinalityLevel::default(),
             rule: ConfirmationRule::Margin,
         }
     }

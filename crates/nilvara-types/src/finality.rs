@@ -7,6 +7,46 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Block, Payload, Rejections};
 
+/// What a node waits for before it reports a committed block final, from the weakest to the strongest.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum FinalityLevel {
+    /// The commit certificate and `k` votes. Stolen keys can mislead the node.
+    Certificate,
+    /// Also the vote bound. Stolen keys can mislead the node only with more than the assumed hash rate.
+    VoteBound,
+    /// Also a delay bound without a rival. While messages meet that bound, no keys and no hash rate can mislead the node.
+    #[default]
+    DelayBound,
+}
+
+impl fmt::Display for FinalityLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+impl std::str::FromStr for FinalityLevel {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Deserialize::deserialize(serde::de::value::StrDeserializer::new(name))
+    }
+}
+
 /// The two failure bounds of one final block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BlockRisk {

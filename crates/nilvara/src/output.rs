@@ -80,6 +80,7 @@ fn list_risk_fields(position: Option<Position>, risk: Option<&Risk>) -> Fields {
         fields.extend([
             ("Position", format!("height {}, index {}", position.height, position.index)),
             ("Risk", format!("{:.1e} for this block, {:.1e} for a day of such blocks", risk.risk, risk.risk_per_day)),
+            ("Level", risk.finality_level.to_string()),
             ("Vote risk", vote_risk.unwrap_or_else(|| "not established".into())),
             ("Signer risk", format!("{:.1e} if attacker share <= {share} and no key is stolen", risk.signer_risk)),
             ("Largest key", format!("{:.1}% of the signer weight", risk.largest_key_share * 100.0)),

@@ -35,6 +35,11 @@ pub fn decode_lowered_risks(bytes: &[u8]) -> Vec<(u64, f64)> {
     split_vote_basis(bytes).0.map(|basis| basis.lowered_risks).unwrap_or_default()
 }
 
+/// Returns the level that all final blocks have met, from the bytes of an [`Effect::Persist`].
+pub fn decode_final_level(bytes: Option<&[u8]>) -> nilvara_types::FinalityLevel {
+    bytes.and_then(|bytes| split_vote_basis(bytes).0).unwrap_or_default().final_level
+}
+
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.
 pub fn decode_signing_state(bytes: Option<&[u8]>) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
     decode_durable_records(bytes).map(|(state, evidence, _)| (state, evidence))

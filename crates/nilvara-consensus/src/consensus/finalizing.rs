@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_types::{BlockRisk, FinalityProof, PendingReason};
+use nilvara_types::{BlockRisk, FinalityLevel, FinalityProof, PendingReason};
 
 use super::Consensus;
 use crate::{
@@ -15,14 +15,23 @@ use crate::{
 pub(super) const MAX_UNSTORED_HEIGHTS: u64 = 128;
 
 impl Consensus {
+    /// A node without weight waits for no vote bound, so the age is its only protection against stolen keys.
+    fn get_finality_level(&self) -> FinalityLevel {
+        match self.options.finality_level {
+            FinalityLevel::VoteBound if self.find_signer_index().is_none() => FinalityLevel::DelayBound,
+            level => level,
+        }
+    }
+
     pub(super) fn get_vote_requirement(&self) -> VoteRequirement {
         match self.options.variant {
-            Some(Variant::NoVoteBound | Variant::NoAgeWait) => VoteRequirement::None,
+            Some(Variant::NoVoteBound) => VoteRequirement::None,
             // Old keys can certify any weight for a node that has no final block.
             _ if self.finality.height == 0 => self.vote_basis.requirement.max(self.initial_requirement),
             _ if self.recovery.needs_vote_bound(self.finality.height) => {
                 self.vote_basis.requirement.max(VoteRequirement::IncludedAttacker)
             }
+            _ if self.get_finality_level() == FinalityLevel::Certificate => VoteRequirement::None,
             _ => self.vote_basis.requirement,
         }
     }
@@ -41,8 +50,14 @@ impl Consensus {
 
     /// Returns what `target` waits for under rules F1 to F3, and until when if that is known.
     pub(super) fn find_obstacle(&self, target: &Target) -> Option<(Duration, PendingReason)> {
-        let (time, reason) = self.finality.compute_age_time(&self.tree, &self.pool, self.parameters(), target);
-        if time > self.now.monotonic && self.options.variant != Some(Variant::NoAgeWait) {
+        let (time, reason) = self.finality.compute_age_time(
+            &self.tree,
+            &self.pool,
+            self.parameters(),
+            self.get_finality_level(),
+            target,
+        );
+        if time > self.now.monotonic {
             return Some((time, reason));
         }
         let block = target.path[target.last_index];
@@ -123,6 +138,9 @@ impl Consensus {
 
     fn store_blocks(&mut self, finalization: Finalization) {
         let (is_final, unreported_height) = (finalization.is_final, self.tree.stored().height());
+        // A weaker level must be durable before its first block, and a stronger one holds only after it.
+        let level = self.get_finality_level();
+        self.record_final_level(level.min(self.vote_basis.final_level));
         let hashes: Vec<_> = finalization.blocks.iter().map(|(block, _)| block.hash()).collect();
         self.effects.push(Effect::Finalize(finalization));
         hashes.into_iter().for_each(|hash| self.advance_stored_block(hash));
@@ -133,7 +151,15 @@ impl Consensus {
             (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());
             (self.finality.last_time, self.finality.lacks_commit_weight) = (Some(self.now.monotonic), false);
             self.update_vote_basis();
+            self.record_final_level(level);
             self.lower_vote_risks(vote_risk.map(|vote_risk| (unreported_height, vote_risk)));
+        }
+    }
+
+    /// Stores `level` as the one that all final blocks have met.
+    pub(super) fn record_final_level(&mut self, level: FinalityLevel) {
+        if std::mem::replace(&mut self.vote_basis.final_level, level) != level {
+            self.persist_evidence(None);
         }
     }
 

@@ -36,6 +36,7 @@ impl From<LegacyBasis> for VoteBasis {
             }),
             approval: None,
             lowered_risks: basis.lowered_risks,
+            final_level: nilvara_types::FinalityLevel::DelayBound,
         }
     }
 }

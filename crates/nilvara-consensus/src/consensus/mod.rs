@@ -38,7 +38,7 @@ use nilvara_types::{
     TableBounds,
 };
 
-pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state};
+pub use self::attesting::{SIGNING_STATE_VERSION, decode_final_level, decode_lowered_risks, decode_signing_state};
 use self::{proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,

@@ -29,6 +29,7 @@ impl Consensus {
             vote_risk: block.bound.vote_risk,
         });
         ConsensusStatus {
+            final_level: self.vote_basis.final_level,
             final_height: self.finality.height,
             final_hash: self.finality.hash,
             committed_height,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::{RATE_HEADROOM, compute_min_hash_rate};
-use nilvara_types::{HashRate, ParameterChange, ParameterProposal, SignerTable};
+use nilvara_types::{FinalityLevel, HashRate, ParameterChange, ParameterProposal, SignerTable};
 
 use super::{Consensus, attesting::split_vote_basis, upgrade_rate::UpgradeRate};
 use crate::{Effect, EngineSetup, vote_bound::VoteRequirement};
@@ -24,6 +24,8 @@ pub(super) struct VoteBasis {
     pub approval: Option<(ParameterProposal, u64)>,
     /// The bounds that fell after their blocks were stored. Each covers all blocks up to its height, and none covers another.
     pub lowered_risks: Vec<(u64, f64)>,
+    /// The level of the latest final block, which covers its ancestors.
+    pub final_level: FinalityLevel,
 }
 
 impl VoteBasis {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nilvara_consensus::{Engine, Input, Now, PayloadVerdict};
-use nilvara_types::{ConsensusMessage, Hash, Parameters, PeerId, PendingReason, Phase, Profile};
+use nilvara_types::{ConsensusMessage, FinalityLevel, Hash, Parameters, PeerId, PendingReason, Phase, Profile};
 
 use crate::{
     cluster::{Cluster, Disk},
@@ -20,8 +20,12 @@ fn start_cluster(node_count: usize) -> Cluster {
 }
 
 /// Returns the seconds from the next prepared block until it is final. `is_contested` gives it a rival.
-fn measure_age(is_contested: bool) -> f64 {
-    let mut cluster = start_cluster(4);
+fn measure_age(level: FinalityLevel, is_contested: bool) -> f64 {
+    let mut cluster = Cluster::new(4);
+    cluster.options.finality_level = level;
+    cluster.restart_node(0, None);
+    cluster.run_seconds(8.0);
+    cluster.assert_progress();
     let height = cluster.get_status(0).tip_height + 1;
     while cluster.get_status(0).tip_height < height {
         cluster.run_seconds(0.125);
@@ -41,8 +45,30 @@ fn measure_age(is_contested: bool) -> f64 {
 
 #[test]
 fn a_block_is_final_at_the_age_of_one_delay_bound_and_of_two_if_contested() {
-    assert_eq!(measure_age(false), 2.0);
-    assert!(measure_age(true) >= 4.0);
+    assert_eq!(measure_age(FinalityLevel::DelayBound, false), 2.0);
+    assert!(measure_age(FinalityLevel::DelayBound, true) >= 4.0);
+}
+
+#[test]
+fn the_lower_levels_wait_for_an_age_only_at_a_contested_height() {
+    let levels = [FinalityLevel::Certificate, FinalityLevel::VoteBound];
+    let [certificate_seconds, vote_bound_seconds] = levels.map(|level| measure_age(level, false));
+    assert!(certificate_seconds < vote_bound_seconds && vote_bound_seconds < 2.0);
+    assert!(levels.into_iter().all(|level| measure_age(level, true) >= 4.0));
+}
+
+#[test]
+fn a_restarted_node_states_a_stronger_level_only_once_a_block_has_met_it() {
+    let mut cluster = start_cluster(4);
+    let mut stated_level = FinalityLevel::DelayBound;
+    for level in [FinalityLevel::Certificate, FinalityLevel::DelayBound, FinalityLevel::VoteBound] {
+        cluster.options.finality_level = level;
+        cluster.restart_node(0, None);
+        assert_eq!(cluster.get_status(0).final_level, stated_level);
+        cluster.run_seconds(10.0);
+        stated_level = cluster.get_status(0).final_level;
+        assert_eq!(stated_level, level);
+    }
 }
 
 #[test]

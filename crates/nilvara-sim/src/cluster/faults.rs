@@ -135,7 +135,11 @@ impl Cluster {
             final_block: disk.final_block,
             is_disk_trusted: disk.is_trusted,
             is_key_in_use: false,
-            options: EngineOptions { variant: self.options.variant, ..Default::default() },
+            options: EngineOptions {
+                variant: self.options.variant,
+                finality_level: self.options.finality_level,
+                ..Default::default()
+            },
         }
         .with_epoch_proofs(|epoch| disk.epoch_proofs.get(&epoch).cloned());
         let process = node.process.as_mut().expect("the node is running");

@@ -89,9 +89,12 @@ pub struct Arguments {
     #[arg(long, value_parser = parse_duration)]
     tick: Option<Duration>,
     /// Changes or removes one rule at every node: ticket-ranks, early-mining, deferred-commit, no-backoff,
-    /// no-vote-expiry, no-age-wait or no-vote-bound.
+    /// no-vote-expiry or no-vote-bound.
     #[arg(long, value_parser = parse_variant)]
     variant: Option<Variant>,
+    /// What every node waits for: delay_bound, vote_bound or certificate.
+    #[arg(long, default_value_t)]
+    finality_level: nilvara_types::FinalityLevel,
     /// The rule whose confirmations are counted and checked.
     #[arg(long, value_enum, default_value = "margin")]
     rule: ConfirmationRule,
@@ -132,6 +135,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         fault_period: arguments.fault_period,
         tick: arguments.tick.unwrap_or(arguments.network.get_default_tick()),
         variant: arguments.variant,
+        finality_level: arguments.finality_level,
         rule: arguments.rule,
         non_founder_count: arguments.non_founders,
         ..defaults

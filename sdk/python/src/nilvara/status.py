@@ -25,13 +25,16 @@ class Risk(NamedTuple):
     largest_key_share: float
     # If true, the history is unique only if the operators' confirmation of lost signers was true.
     is_after_confirmed_recovery: bool = False
+    # What the node has waited for: "delay_bound", "vote_bound" or "certificate".
+    finality_level: str = "delay_bound"
 
     @classmethod
     def from_json(cls, view: Json) -> Self:
         bounds = (view["risk"], view["vote_risk"], view["signer_risk"], view["risk_per_day"])
         assumptions = (view["assumptions"]["attacker_share"], view["assumptions"]["delay_bound_seconds"])
         is_after_recovery = view["assumptions"].get("is_after_confirmed_recovery", False)
-        return cls(*bounds, *assumptions, view["largest_key_share"], is_after_recovery)
+        finality_level = view.get("finality_level", "delay_bound")
+        return cls(*bounds, *assumptions, view["largest_key_share"], is_after_recovery, finality_level)
 
     def __str__(self) -> str:
         vote_risk = "not established" if self.vote_risk is None else f"{self.vote_risk:.1e}"
