@@ -167,6 +167,7 @@ impl PaymentRun {
         let indexes = self.file.list_indexes(RowStatus::Unpaid);
         let payments = indexes.iter().map(|&index| &self.file.rows[index]).map(|row| Payment {
             id: row.id,
+            secondary_id: None,
             deadline_ms: None,
             action: Action::Transfer(row.transfer.clone()),
         });

@@ -62,7 +62,7 @@ impl Wallet {
         from_height: Option<u64>,
         options: WaitOptions,
     ) -> Result<Cancellation, Error> {
-        let payment = Payment { id, deadline_ms: None, action: Action::Cancel };
+        let payment = Payment::new(id, None, Action::Cancel);
         let outcome = self.send_payment(payment, PaymentOptions { from_height, ..options.into() }).await?;
         // After any other outcome, a later attempt could settle.
         if !matches!(outcome.status, PaymentState::Final | PaymentState::Cancelled) {

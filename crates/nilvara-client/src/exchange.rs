@@ -95,6 +95,7 @@ impl Offer {
         };
         let payment = Payment {
             id: self.payment_id,
+            secondary_id: None,
             deadline_ms: Some(self.deadline_ms),
             action: Action::Exchange(trade.into()),
         };

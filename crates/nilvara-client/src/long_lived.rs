@@ -33,7 +33,7 @@ impl Client {
         check_open(&list.results[0])?;
         let taker = if let Action::Exchange(trade) = &action { Some(trade.taker) } else { None };
         let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms, validity));
-        let batch = create_batch(sender, taker, list.checked_height, vec![Payment { id, deadline_ms, action }]);
+        let batch = create_batch(sender, taker, list.checked_height, vec![Payment::new(id, deadline_ms, action)]);
         list_legs(&batch).try_for_each(|leg| leg.recipient.check_validity())?;
         let kind = if taker.is_some() { DraftKind::Offer } else { DraftKind::Transaction };
         self.create_batch_draft(kind, Batch { is_long_lived: validity.is_some(), ..batch }, ApprovalList::default())
@@ -111,7 +111,7 @@ impl Wallet {
         }
         let duration_seconds = validity.as_millis().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
         let retention = Retention { account: batch.0.sender, id: batch.0.payments[0].id, duration_seconds };
-        let payment = Payment { id: PaymentId(rand::random()), deadline_ms: None, action: Action::Retain(retention) };
+        let payment = Payment::new(PaymentId(rand::random()), None, Action::Retain(retention));
         let from_height = Some(self.client.get_next_height(&self.address()).await?);
         let outcome = self.send_payment(payment, PaymentOptions { from_height, ..options.into() }).await;
         let cause = match outcome {

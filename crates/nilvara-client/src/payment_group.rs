@@ -337,7 +337,7 @@ impl Group {
         let (mut payments, mut positions) = (Vec::<(u64, Payment, Vec<usize>)>::new(), HashMap::new());
         for (index, checked_height, is_close) in unsigned {
             let own_payment = &self.entries[index].payment;
-            let close = Payment { id: own_payment.id, deadline_ms: None, action: Action::Close };
+            let close = Payment::new(own_payment.id, None, Action::Close);
             let payment = if is_close { close } else { own_payment.clone() };
             match positions.entry(payment.id) {
                 hash_map::Entry::Vacant(slot) => {

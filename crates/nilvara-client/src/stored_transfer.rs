@@ -138,7 +138,7 @@ impl Wallet {
                 }
             }
         };
-        let payment = Payment { id, deadline_ms, action: Action::Transfer(stored.transfer.clone()) };
+        let payment = Payment::new(id, deadline_ms, Action::Transfer(stored.transfer.clone()));
         Ok(self.send_payment(payment, PaymentOptions { from_height: Some(from_height), ..options }).await?)
     }
 

@@ -75,7 +75,7 @@ impl Wallet {
         options: WaitOptions,
     ) -> Result<PaymentOutcome, Error> {
         let id = PaymentId::from_idempotency_key(idempotency_key)?;
-        let payment = Payment { id, deadline_ms: self.compute_deadline_ms(), action: Action::Transfer(transfer) };
+        let payment = Payment::new(id, self.compute_deadline_ms(), Action::Transfer(transfer));
         Ok(self.send_payment(payment, options.into()).await?)
     }
 

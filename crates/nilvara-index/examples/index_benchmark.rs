@@ -70,6 +70,7 @@ impl Options {
         }
         let build_payment = |number| Payment {
             id: derive_hash(number).into(),
+            secondary_id: None,
             deadline_ms: None,
             action: Action::Transfer(self.build_transfer(number)),
         };

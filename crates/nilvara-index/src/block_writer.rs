@@ -55,16 +55,14 @@ impl BlockWriter {
             }
             is_referenced = true;
         }
-        let mut outcome_count = 0;
         for (operation_index, payment, outcome) in result.list_outcomes() {
             let (action, content_hash) = ((&payment.action).into(), payment.action.compute_content_hash());
             let entry =
                 OutcomeEntry { location: Location { operation_index, ..location }, outcome, action, content_hash };
             self.add_outcome(keys::build_payment_key(sender, &payment.id), entry)?;
-            outcome_count += 1;
         }
         let counts = self.added_counts.entry(*sender).or_default();
-        counts.outcome_count += outcome_count;
+        counts.outcome_count += transaction.as_batch().map_or(0, |batch| batch.payments.len() as u64);
         counts.plain_transaction_count += u64::from(transaction.as_plain().is_some());
         if let Some(plain) = transaction.as_plain().filter(|plain| RETIRED_LANES.contains(&plain.body.lane)) {
             self.add_legacy_payment(location, &plain.body, result.find_rejection().is_none())?;

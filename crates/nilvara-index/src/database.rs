@@ -181,7 +181,7 @@ mod tests {
                 nonce: 0,
                 is_atomic: false,
                 is_long_lived: false,
-                payments: vec![Payment { id: derive_id(height), deadline_ms: None, action: Action::Cancel }],
+                payments: vec![Payment::new(derive_id(height), None, Action::Cancel)],
             };
             let block = BlockSummary {
                 height,

@@ -63,10 +63,6 @@ pub fn build_legacy_payment_key(account: &PublicKey, lane: u16, nonce: u64) -> V
     build_key(Tag::LegacyPayment, &[&account.0, &lane.to_be_bytes(), &nonce.to_be_bytes()])
 }
 
-pub fn build_payment_prefix(account: &PublicKey) -> Vec<u8> {
-    build_key(Tag::Payment, &[&account.0])
-}
-
 pub fn build_payment_key(account: &PublicKey, id: &PaymentId) -> Vec<u8> {
     build_key(Tag::Payment, &[&account.0, &id.0])
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use borsh::BorshDeserialize;
 use fjall::{Keyspace, Readable, Snapshot};
 use nilvara_storage::BlockSummary;
-use nilvara_types::{OutcomeRecord, PaymentId, PublicKey, TransactionId};
+use nilvara_types::{PaymentId, PublicKey, TransactionId};
 
 use crate::{
     AccountCounts, IndexError, LaneEntry, Location, OutcomeEntry, ReferenceKey, Result, TransferEntry,
@@ -94,18 +94,5 @@ impl IndexView {
         let block = self.read_value(&keys::build_block_key(location.height))?;
         let found = block.zip(self.read_value(&keys::build_transaction_key(location))?);
         found.ok_or_else(|| IndexError::Inconsistent(format!("the transaction at {location:?} is missing")))
-    }
-
-    /// Returns the indexed outcomes of `account` in the order of its `OutcomeChain`.
-    pub fn list_outcome_records(&self, account: &PublicKey) -> Result<Vec<OutcomeRecord>> {
-        let (prefix, mut records) = (keys::build_payment_prefix(account), Vec::new());
-        for guard in self.snapshot.prefix(&self.keyspace, &prefix) {
-            let (key, value) = guard.into_inner()?;
-            let id = PaymentId(*key[prefix.len()..].first_chunk().expect("a key with the prefix has an id"));
-            let OutcomeEntry { location, outcome, content_hash, .. } = decode_value(&value)?;
-            records.push((location, OutcomeRecord { id, height: location.height, outcome, content_hash }));
-        }
-        records.sort_unstable_by_key(|record| record.0);
-        Ok(records.into_iter().map(|record| record.1).collect())
     }
 }

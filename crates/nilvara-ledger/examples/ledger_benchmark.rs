@@ -81,6 +81,7 @@ fn create_transaction(
     if arguments.payment_ids {
         let payments = transfers.map(|(id, transfer)| Payment {
             id,
+            secondary_id: None,
             deadline_ms: Some(u64::MAX),
             action: Action::Transfer(transfer),
         });

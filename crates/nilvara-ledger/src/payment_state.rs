@@ -75,6 +75,11 @@ impl PaymentState {
         Ok(skips)
     }
 
+    /// `checked_height` must be within the window.
+    pub fn has_outcome_above(&self, sender: AccountIndex, id: &PaymentId, checked_height: u64) -> bool {
+        self.window.find_last_height(&create_window_key(sender, id), u64::MAX) > Some(checked_height)
+    }
+
     /// Starts a block of version 4, and removes the retention records for whose expiry `is_past` holds.
     pub fn begin_block(&mut self, height: u64, mut is_past: impl FnMut(u64) -> bool) {
         if self.last_legacy_height.is_none() {

@@ -66,8 +66,13 @@ impl Batch {
                 action => action.check_format()?,
             }
         }
-        if self.payments.len() > 1 {
-            let mut ids = Vec::from_iter(self.payments.iter().map(|payment| payment.id));
+        let secondary_ids = self.payments.iter().filter_map(|payment| payment.secondary_id);
+        let has_secondary_id = secondary_ids.clone().next().is_some();
+        if self.is_long_lived && has_secondary_id {
+            return Err(TransactionFormatError::LongLivedSecondaryId);
+        }
+        if self.payments.len() > 1 || has_secondary_id {
+            let mut ids = Vec::from_iter(self.payments.iter().map(|payment| payment.id).chain(secondary_ids));
             ids.sort_unstable();
             if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
                 return Err(TransactionFormatError::RepeatedPaymentId(pair[0]));

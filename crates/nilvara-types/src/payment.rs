@@ -1,13 +1,13 @@
 //! Payments with ids, and their outcomes. `docs/payments.md` states the rules.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::{
-    Amount, Asset, Domain, Hash, MAX_REFERENCE_BYTES, ParseError, PublicKey, RejectionReason, SigningPolicy,
-    TransactionFormatError, Transfer, operation::decode_reference,
+    Amount, Asset, Domain, Hash, MAX_REFERENCE_BYTES, ParseError, PublicKey, Rejection, RejectionReason, SigningPolicy,
+    Transaction, TransactionFormatError, Transfer, operation::decode_reference,
 };
 
 /// `W`: the number of blocks for which the ledger remembers an outcome. Block validity depends on it, so it never changes.
@@ -86,12 +86,48 @@ impl PaymentId {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payment {
     pub id: PaymentId,
+    /// Excludes concurrent payments with other ids: a settlement records it in the ledger's window, and the payment is rejected
+    /// as a conflict if the window has it above the batch's `checked_height`.
+    pub secondary_id: Option<PaymentId>,
     /// A block with a later ledger time records `expired`, unless the action is [`Action::Cancel`].
     pub deadline_ms: Option<u64>,
     pub action: Action,
+}
+
+const DEADLINE_FLAG: u8 = 1;
+const SECONDARY_ID_FLAG: u8 = 2;
+
+impl Payment {
+    pub fn new(id: PaymentId, deadline_ms: Option<u64>, action: Action) -> Self {
+        Self { id, secondary_id: None, deadline_ms, action }
+    }
+}
+
+/// The optional fields share one byte of flags.
+impl BorshSerialize for Payment {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = self.deadline_ms.map_or(0, |_| DEADLINE_FLAG) | self.secondary_id.map_or(0, |_| SECONDARY_ID_FLAG);
+        (self.id, flags).serialize(writer)?;
+        self.deadline_ms.iter().try_for_each(|deadline_ms| deadline_ms.serialize(writer))?;
+        self.secondary_id.iter().try_for_each(|id| id.serialize(writer))?;
+        self.action.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Payment {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, flags) = <(PaymentId, u8)>::deserialize_reader(reader)?;
+        if flags > DEADLINE_FLAG | SECONDARY_ID_FLAG {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("flags are {flags}, expected 0 to 3")));
+        }
+        let deadline_ms = (flags & DEADLINE_FLAG != 0).then(|| u64::deserialize_reader(reader)).transpose()?;
+        let secondary_id =
+            (flags & SECONDARY_ID_FLAG != 0).then(|| PaymentId::deserialize_reader(reader)).transpose()?;
+        Ok(Self { id, secondary_id, deadline_ms, action: Action::deserialize_reader(reader)? })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -196,25 +232,26 @@ impl Outcome {
     }
 }
 
-/// One link of an account's hash chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OutcomeRecord {
-    pub id: PaymentId,
-    pub height: u64,
-    pub outcome: Outcome,
-    pub content_hash: ContentHash,
-}
-
-/// Commits to all outcomes of one account's payments, so that an index of them can be checked for completeness.
+/// Commits to all batches of one sender and to their results, so a node can verify a copy of them from any source.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OutcomeChain {
+    /// The number of payments in those batches, which bounds the size of a copy.
     pub count: u64,
     pub hash: Hash,
 }
 
 impl OutcomeChain {
-    pub fn append_record(&mut self, record: &OutcomeRecord) {
-        *self =
-            Self { count: self.count.wrapping_add(1), hash: Hash::compute(Domain::OutcomeChain, &(self.hash, record)) };
+    /// `transaction` is at `transaction_index` in the block at `height`, and has `rejections` there.
+    pub fn append_batch(
+        &mut self,
+        height: u64,
+        transaction_index: u32,
+        transaction: &Transaction,
+        rejections: &[Rejection],
+    ) {
+        let reasons = Vec::from_iter(rejections.iter().map(|rejection| (rejection.payment_index, rejection.reason)));
+        let link = (self.hash, height, transaction_index, transaction.id().digest, reasons);
+        let count = self.count.wrapping_add(transaction.count_operations() as u64);
+        *self = Self { count, hash: Hash::compute(Domain::OutcomeChain, &link) };
     }
 }

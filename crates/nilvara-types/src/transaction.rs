@@ -73,6 +73,8 @@ pub enum TransactionFormatError {
     AtomicAction,
     #[error("every payment of a long-lived batch needs a deadline_ms")]
     MissingDeadline,
+    #[error("no payment of a long-lived batch can have a secondary_id")]
+    LongLivedSecondaryId,
 }
 
 /// The fields and signatures of a transaction.

@@ -99,7 +99,7 @@ impl Filler {
         let transactions =
             (0..account_count).map(|index| self.sign_operations(&derive_key(index), 0, 0, operations.clone()));
         self.settle_until_failure(transactions, OPERATIONS_PER_REQUEST).await?;
-        let payments = vec![Payment { id: PaymentId([0; 16]), deadline_ms: None, action: Action::Transfer(transfer) }];
+        let payments = vec![Payment::new(PaymentId([0; 16]), None, Action::Transfer(transfer))];
         for first_index in (0..account_count).step_by(BATCHES_PER_CHECKED_HEIGHT) {
             let checked_height = self.client.get_account(&self.key.address()).await?.freshness.final_height;
             let sign_batch = |key: SecretKey| {

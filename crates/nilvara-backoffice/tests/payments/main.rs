@@ -99,7 +99,7 @@ async fn assert_paid_once(node: &TestNode, row_count: u64) {
 
 /// Returns a batch of account 0 that has checked the final height.
 async fn create_batch(node: &TestNode, actions: impl IntoIterator<Item = (PaymentId, Action)>) -> Batch {
-    let payments = Vec::from_iter(actions.into_iter().map(|(id, action)| Payment { id, deadline_ms: None, action }));
+    let payments = Vec::from_iter(actions.into_iter().map(|(id, action)| Payment::new(id, None, action)));
     Batch {
         sender: derive_address(0),
         fee_payer: None,

@@ -57,7 +57,7 @@ fn record_submissions(node: &TestNode, is_admitted: bool) -> mpsc::UnboundedRece
 /// Pays account 1.
 fn create_payment(key: &str, amount: u64) -> Payment {
     let id = PaymentId::from_idempotency_key(key).unwrap();
-    Payment { id, deadline_ms: None, action: Action::Transfer(create_transfer(1, amount)) }
+    Payment::new(id, None, Action::Transfer(create_transfer(1, amount)))
 }
 
 /// Returns a wallet of account 0, for calls that write no file.

@@ -60,7 +60,7 @@ fn sign_batch_samples() -> Vec<Transaction> {
     ];
     let mut ids = (0..).map(|byte| PaymentId([byte; 16]));
     let sign_sample = |(index, role, actions): (usize, Option<Role>, Vec<Action>)| {
-        let create_payment = |(action, id)| Payment { id, deadline_ms: role.map(|_| 1_000), action };
+        let create_payment = |(action, id)| Payment::new(id, role.map(|_| 1_000), action);
         let mut batch = Batch {
             sender: keys[index].address(),
             fee_payer: role.map(|_| keys[1 - index].address()),

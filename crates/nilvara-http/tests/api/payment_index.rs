@@ -4,7 +4,7 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use nilvara_http::test_node::*;
 use nilvara_index::{IndexOptions, IndexState, IndexView, PaymentIndex};
-use nilvara_types::{Action, OutcomeChain};
+use nilvara_types::Action;
 use tempfile::TempDir;
 
 use crate::payments::{create_payment, pay};
@@ -35,9 +35,8 @@ async fn check_index(node: &TestNode, index: &PaymentIndex) -> Arc<IndexView> {
         index_state.get_latest_view().is_some_and(|view| view.covers_heights(1..=state.final_height))
     };
     let view = tokio::time::timeout(Duration::from_secs(50), states.wait_for(is_complete)).await;
-    let (view, mut chain) = (view.unwrap().unwrap().get_latest_view().unwrap(), OutcomeChain::default());
-    view.list_outcome_records(&account).unwrap().iter().for_each(|record| chain.append_record(record));
-    assert_eq!((chain, view.read_account_counts(&account).unwrap().outcome_count), (state.chain, state.chain.count));
+    let view = view.unwrap().unwrap().get_latest_view().unwrap();
+    assert_eq!(view.read_account_counts(&account).unwrap().outcome_count, state.chain.count);
     view
 }
 

@@ -19,7 +19,7 @@ pub fn derive_id(index: u64) -> PaymentId {
 }
 
 pub fn create_payment(index: u64, action: Action) -> Payment {
-    Payment { id: derive_id(index), deadline_ms: None, action }
+    Payment::new(derive_id(index), None, action)
 }
 
 /// Returns a transfer to account 1.

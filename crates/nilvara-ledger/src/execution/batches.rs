@@ -1,8 +1,6 @@
 //! The rules that execute a transaction of version 4.
 
-use nilvara_types::{
-    Action, Batch, Outcome, OutcomeRecord, Payment, Rejection, RejectionReason, Retention, Transaction,
-};
+use nilvara_types::{Action, Batch, Payment, Rejection, RejectionReason, Retention, Transaction};
 use smallvec::SmallVec;
 
 use super::{Execution, Executor, Overdraft};
@@ -52,7 +50,7 @@ impl Executor<'_> {
                 reasons.fill(Some(reason));
             }
         }
-        self.record_outcomes(open, &reasons);
+        self.record_outcomes(transaction, open, &reasons);
         Ok(Execution::Included { is_settled: reasons.contains(&None) })
     }
 
@@ -92,6 +90,10 @@ impl Executor<'_> {
         };
         if payments.iter().any(is_expired) {
             return Ok(Some((RejectionReason::Expired, &open.batch.sender)));
+        }
+        let mut secondary_ids = payments.iter().filter_map(|payment| payment.secondary_id.as_ref());
+        if secondary_ids.any(|id| self.writer.payments.has_outcome_above(open.sender, id, open.batch.checked_height)) {
+            return Ok(Some((RejectionReason::Conflict, &open.batch.sender)));
         }
         let start = self.writer.create_savepoint();
         for payment in payments {
@@ -133,23 +135,22 @@ impl Executor<'_> {
     }
 
     /// `reasons` has the entry of each payment in the block's rejections.
-    fn record_outcomes(&mut self, OpenBatch { batch, sender, .. }: OpenBatch, reasons: &[Option<RejectionReason>]) {
-        let (height, transaction_index) = (self.height, self.transaction_count);
-        let list_outcomes = || {
-            let results = batch.payments.iter().zip(reasons);
-            results.filter_map(|(payment, &reason)| Some((payment, Outcome::from_result(&payment.action, reason)?)))
-        };
-        self.writer.payments.record_outcomes(batch, sender, list_outcomes().map(|(payment, _)| &payment.id), height);
-        self.writer.update_outcome_chain(sender, |chain| {
-            for (Payment { id, action, .. }, outcome) in list_outcomes() {
-                let content_hash = action.compute_content_hash();
-                chain.append_record(&OutcomeRecord { id: *id, height, outcome, content_hash });
-            }
+    fn record_outcomes(&mut self, transaction: &Transaction, open: OpenBatch, reasons: &[Option<RejectionReason>]) {
+        let (OpenBatch { batch, sender, .. }, height, transaction_index) = (open, self.height, self.transaction_count);
+        let results = batch.payments.iter().zip(reasons).filter(|result| *result.1 != Some(RejectionReason::Duplicate));
+        let ids = results.flat_map(|(payment, reason)| {
+            std::iter::once(&payment.id).chain(payment.secondary_id.as_ref().filter(|_| reason.is_none()))
         });
+        self.writer.payments.record_outcomes(batch, sender, ids, height);
         let create_rejection = |(reason, payment_index): (&Option<_>, u8)| {
             Some(Rejection { transaction_index, payment_index, reason: (*reason)? })
         };
+        let first_index = self.rejections.0.len();
         self.rejections.0.extend(reasons.iter().zip(0..=u8::MAX).filter_map(create_rejection));
+        let rejections = &self.rejections.0[first_index..];
+        self.writer.update_outcome_chain(sender, |chain| {
+            chain.append_batch(height, transaction_index, transaction, rejections)
+        });
         self.free_payment_count -= batch.payments.len() as u64;
     }
 }

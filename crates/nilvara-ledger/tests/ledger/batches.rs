@@ -41,15 +41,34 @@ fn each_payment_has_its_own_outcome_and_extends_the_hash_chain() {
         create_payment(5, Action::Close),
     ];
     let expected = [Settled, Rejected(InsufficientFunds), Rejected(Expired), Cancelled, Rejected(Expired)];
-    assert_eq!(settle_batch(&mut chain, &create_batch(0, 0, &payments)), expected.map(Some));
+    let batch = create_batch(0, 0, &payments);
+    assert_eq!(settle_batch(&mut chain, &batch), expected.map(Some));
     assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 1_000_000 - 5 * FEE), (USD, 40)]);
     let mut outcome_chain = OutcomeChain::default();
-    for (Payment { id, action, .. }, outcome) in payments.iter().zip(expected) {
-        let content_hash = action.compute_content_hash();
-        outcome_chain.append_record(&OutcomeRecord { id: *id, height: 1, outcome, content_hash });
-    }
+    let rejections = [(1, InsufficientFunds), (2, Expired), (4, Expired)].map(|(payment_index, reason)| Rejection {
+        transaction_index: 0,
+        payment_index,
+        reason,
+    });
+    outcome_chain.append_batch(1, 0, &batch, &rejections);
+    assert_eq!(outcome_chain.count, 5);
     let expected = OutcomeState { final_height: 1, chain: outcome_chain, last_legacy_height: Some(0) };
     assert_eq!(chain.ledger.reader().get_outcome_state(&derive_key(0)), expected);
+}
+
+#[test]
+fn a_settled_secondary_id_rejects_the_payments_that_were_checked_before_it() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let secondary_id = Some(create_payment(100, Action::Cancel).id);
+    for (id, checked_height, amount, expected) in [
+        (1, 0, 1_000, Rejected(InsufficientFunds)),
+        (2, 0, 1, Settled),
+        (3, 1, 1, Rejected(Conflict)),
+        (4, 2, 1, Settled),
+    ] {
+        let payment = Payment { secondary_id, ..create_transfer_payment(id, 1, USD, amount) };
+        assert_eq!(settle_batch(&mut chain, &create_batch(0, checked_height, &[payment])), [Some(expected)], "id {id}");
+    }
 }
 
 #[test]

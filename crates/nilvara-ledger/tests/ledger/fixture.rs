@@ -53,7 +53,7 @@ fn create_approvals(signers: &[u32]) -> ApprovalList {
 }
 
 pub fn create_payment(id: u32, action: Action) -> Payment {
-    Payment { id: PaymentId(u128::from(id).to_le_bytes()), deadline_ms: None, action }
+    Payment::new(PaymentId(u128::from(id).to_le_bytes()), None, action)
 }
 
 pub fn create_transfer_payment(id: u32, recipient: u32, asset: impl Into<Asset>, amount: Amount) -> Payment {

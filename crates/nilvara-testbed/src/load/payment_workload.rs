@@ -49,7 +49,7 @@ impl Call {
     }
 
     fn from_action(id: PaymentId, action: Action) -> Self {
-        Self::new(&[&Payment { id, deadline_ms: None, action }])
+        Self::new(&[&Payment::new(id, None, action)])
     }
 }
 
@@ -75,7 +75,7 @@ impl Worker {
     /// Returns the concurrent calls of one round. Those that share an id are adjacent, so they use different nodes.
     fn create_calls(&self) -> Vec<Call> {
         let (partner, now_ms) = (self.partner_key.address(), get_unix_time().as_millis() as u64);
-        let create_payment = |action, deadline_ms| Payment { id: PaymentId(rand::random()), deadline_ms, action };
+        let create_payment = |action, deadline_ms| Payment::new(PaymentId(rand::random()), deadline_ms, action);
         let create_transfer = |amount, deadline_ms| {
             let transfer = Transfer { recipient: partner, asset: Asset::NATIVE, amount, reference: String::new() };
             create_payment(Action::Transfer(transfer), deadline_ms)

@@ -20,6 +20,7 @@ impl Environment {
             let Some(Slot { lane_offset, sequence }) = slot else {
                 let create_payment = |transfer| Payment {
                     id: PaymentId(rand::random()),
+                    secondary_id: None,
                     deadline_ms: None,
                     action: Action::Transfer(transfer),
                 };

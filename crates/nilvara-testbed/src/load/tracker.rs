@@ -636,7 +636,7 @@ mod tests {
     #[test]
     fn batch_is_signed_again_after_its_window_and_keeps_its_send_time() {
         let (mut tracker, key) = (create_tracker(), SecretKey::derive_insecure("tracker", 0));
-        let payments = vec![Payment { id: PaymentId([1; 16]), deadline_ms: None, action: Action::Cancel }];
+        let payments = vec![Payment::new(PaymentId([1; 16]), None, Action::Cancel)];
         let (sender, is_atomic, is_long_lived) = (key.address(), false, false);
         let batch =
             Batch { sender, fee_payer: None, checked_height: 4, fee: 1, nonce: 0, is_atomic, is_long_lived, payments };

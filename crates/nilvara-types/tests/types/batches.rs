@@ -9,7 +9,7 @@ fn derive_key(index: u64) -> SecretKey {
 }
 
 fn create_batch(actions: impl IntoIterator<Item = Action>) -> Batch {
-    let create_payment = |(action, byte)| Payment { id: PaymentId([byte; 16]), deadline_ms: None, action };
+    let create_payment = |(action, byte)| Payment::new(PaymentId([byte; 16]), None, action);
     Batch {
         sender: derive_key(0).address(),
         fee_payer: None,

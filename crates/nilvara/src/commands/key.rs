@@ -115,7 +115,7 @@ async fn rotate_key(
         let (policy, options) = (SigningPolicy::new(1, keys.collect())?, options.subtract_elapsed(start_time));
         let result = match idempotency_key {
             Some(id) => {
-                let payment = Payment { id, deadline_ms: None, action: Action::SetPolicy(policy) };
+                let payment = Payment::new(id, None, Action::SetPolicy(policy));
                 Wallet::new(client.clone(), old_key.clone())
                     .send_payment(payment, options.into())
                     .await

@@ -238,7 +238,7 @@ impl Run {
         match identity {
             Identity::Key(id, transfer) => {
                 eprintln!("Sending payment {id}");
-                let payment = Payment { id: *id, deadline_ms, action: Action::Transfer(transfer.clone()) };
+                let payment = Payment::new(*id, deadline_ms, Action::Transfer(transfer.clone()));
                 Ok(wallet.send_payment(payment, options).await?)
             }
             Identity::File { transaction, .. } => {

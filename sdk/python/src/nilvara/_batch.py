@@ -15,6 +15,7 @@ from .policy import SigningPolicy
 BATCH_PREFIX = b"\4"
 EXCHANGE_TAG, SET_POLICY_TAG, CANCEL, CLOSE, RETAIN_TAG = b"\1", b"\2", b"\3", b"\4", b"\5"
 PAYMENT_ID_LENGTH = 16
+DEADLINE_FLAG, SECONDARY_ID_FLAG = 1, 2
 # A batch that is not long-lived is valid for this many heights after its `checked_height`.
 WINDOW_HEIGHTS = 256
 SECONDS_PER_DAY = 86_400
@@ -69,10 +70,14 @@ class Payment(NamedTuple):
     action: bytes
     legs: tuple[Json, ...] = ()
     new_policy: SigningPolicy | None = None
+    secondary_id: bytes = b""
 
     @classmethod
     def from_reader(cls, reader: Reader, genesis: Genesis, sender: bytes, index: int) -> Self:
-        id, deadline_ms = reader.read_bytes(PAYMENT_ID_LENGTH), reader.read_integer(8) if reader.read_bool() else None
+        id, flags = reader.read_bytes(PAYMENT_ID_LENGTH), reader.read_integer(1)
+        verify_condition(flags <= DEADLINE_FLAG | SECONDARY_ID_FLAG, f"flags are {flags}, expected 0 to 3")
+        deadline_ms = reader.read_integer(8) if flags & DEADLINE_FLAG else None
+        secondary_id = reader.read_bytes(PAYMENT_ID_LENGTH) if flags & SECONDARY_ID_FLAG else b""
         start_offset, tag, legs, policy = reader.offset, reader.read_bytes(1), list[Json](), None
         if tag == TRANSFER_TAG:
             legs = [read_transfer_leg(reader, genesis, format_address(sender), index)]
@@ -85,11 +90,12 @@ class Payment(NamedTuple):
         else:
             verify_condition(tag in (CANCEL, CLOSE), f"action tag is {tag[0]}, expected 0 to 5")
         views = tuple(leg | {"payment_id": id.hex()} for leg in legs)
-        return cls(id, deadline_ms, reader.get_bytes_since(start_offset), views, policy)
+        return cls(id, deadline_ms, reader.get_bytes_since(start_offset), views, policy, secondary_id)
 
     def to_bytes(self) -> bytes:
-        deadline = None if self.deadline_ms is None else self.deadline_ms.to_bytes(8, "little")
-        return self.id + encode_option(deadline) + self.action
+        deadline = b"" if self.deadline_ms is None else self.deadline_ms.to_bytes(8, "little")
+        flags = (DEADLINE_FLAG if deadline else 0) | (SECONDARY_ID_FLAG if self.secondary_id else 0)
+        return self.id + bytes([flags]) + deadline + self.secondary_id + self.action
 
     def count_fee_units(self) -> int:
         if not self.action.startswith(RETAIN_TAG):

@@ -57,9 +57,9 @@ impl ModelState {
                 Ok(()) => Outcome::Settled,
                 Err(reason) => Outcome::Rejected(reason),
             };
-            let (id, height, content_hash) = (payment.id, header.height, payment.action.compute_content_hash());
-            self.outcome_heights.insert((batch.sender, id), height);
-            self.open_account(batch.sender).chain.append_record(&OutcomeRecord { id, height, outcome, content_hash });
+            for id in [payment.id].into_iter().chain(payment.secondary_id.filter(|_| result.is_ok())) {
+                self.outcome_heights.insert((batch.sender, id), header.height);
+            }
             Some(outcome)
         };
         Some(batch.payments.iter().map(execute_payment).collect())
@@ -77,6 +77,10 @@ impl ModelState {
             .any(|payment| payment.action != Action::Cancel && payment.deadline_ms.unwrap_or(time_ms) < time_ms)
         {
             return Err(RejectionReason::Expired);
+        }
+        let mut secondary_ids = payments.iter().filter_map(|payment| payment.secondary_id);
+        if secondary_ids.any(|id| self.outcome_heights.get(&(batch.sender, id)) > Some(&batch.checked_height)) {
+            return Err(RejectionReason::Conflict);
         }
         for payment in payments {
             match &payment.action {

@@ -135,6 +135,10 @@ impl Simulation {
         for payment in batch.payments.iter_mut().filter(|_| batch.is_long_lived) {
             payment.deadline_ms = Some(1_000 * (height + rng.random_range(0..5) - 1));
         }
+        // Secondary ids are also the ids of other batches.
+        if !batch.is_long_lived && rng.random_bool(0.3) {
+            batch.payments[0].secondary_id = Some(create_payment((first_id + 3) % PAYMENT_ID_COUNT, Action::Cancel).id);
+        }
         let fee_payer_signers = Vec::from_iter(fee_payer.map(|account| state.find_signer_index(account)));
         approve_batch(batch, &[state.find_signer_index(sender)], &fee_payer_signers)
     }
@@ -222,6 +226,8 @@ impl Simulation {
                     Vec::from_iter(payload.rejections.list_outcomes(index, batch).map(|entry| entry.1)),
                     outcomes
                 );
+                let chain = &mut state.open_account(batch.sender).chain;
+                chain.append_batch(block.height(), index, transaction, payload.rejections.select_transaction(index));
                 let is_retained = block.height() > batch.get_last_window_height();
                 self.payment_outcomes.extend(outcomes.into_iter().map(|outcome| (outcome, is_retained)));
                 continue;
