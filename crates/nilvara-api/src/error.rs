@@ -33,6 +33,8 @@ pub enum ErrorCode {
     RequestTimeout,
     /// The node has pruned these blocks, or joined from a later snapshot.
     HistoryUnavailable,
+    /// The answer needs the node's archive, which is missing, slow or damaged.
+    ArchiveUnavailable,
     RequestTooLarge,
     UnsupportedMediaType,
     Overloaded,
@@ -66,7 +68,7 @@ impl ErrorCode {
             Self::UnsupportedMediaType => 415,
             Self::Overloaded => 429,
             Self::Internal => 500,
-            Self::Syncing | Self::Halted | Self::NotReady => 503,
+            Self::Syncing | Self::Halted | Self::NotReady | Self::ArchiveUnavailable => 503,
         }
     }
 

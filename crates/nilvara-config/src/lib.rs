@@ -6,6 +6,7 @@ mod genesis_tables;
 mod key_file;
 mod network_config;
 mod node_config;
+mod served_accounts;
 mod table_file;
 mod table_syntax;
 
@@ -17,6 +18,7 @@ pub use genesis_tables::*;
 pub use key_file::*;
 pub use network_config::*;
 pub use node_config::*;
+pub use served_accounts::*;
 pub use table_file::*;
 
 /// A file that cannot be read, parsed or written.

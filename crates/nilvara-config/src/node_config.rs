@@ -116,6 +116,8 @@ const SEGMENT_BYTES_RANGE: std::ops::RangeInclusive<u64> = 32 << 10..=1 << 30;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
+    /// One address per line. The whole history of these accounts stays on the local disk.
+    pub served_accounts_file: Option<PathBuf>,
     /// Deletes blocks more than this many heights below the final block, which bounds disk use. Off because outcomes,
     /// receipts and statements of deleted blocks are no longer served. Turn it on if another node keeps the history.
     /// See `journal/storage.md`.
@@ -146,8 +148,12 @@ impl NodeConfig {
             }
             let directory = path.parent().unwrap_or(Path::new(""));
             let fields = [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
-            for field in fields.into_iter().chain(&mut config.previous_key_file).chain(&mut config.key_state_directory)
-            {
+            let optional_fields = [
+                &mut config.previous_key_file,
+                &mut config.key_state_directory,
+                &mut config.storage.served_accounts_file,
+            ];
+            for field in fields.into_iter().chain(optional_fields.into_iter().flatten()) {
                 *field = directory.join(&*field);
             }
             Ok(config)

@@ -141,6 +141,16 @@ fn config_round_trip_preserves_optional_settings() {
 }
 
 #[test]
+fn served_accounts_allow_comments_and_name_an_invalid_line() {
+    let (_directory, path) = create_path("served.txt");
+    let address = nilvara_types::SecretKey::derive_insecure("served", 0).public_key();
+    fs::write(&path, format!("\u{feff}# customers\r\n\r\n {address} # treasury\r\n")).unwrap();
+    assert_eq!(nilvara_config::read_served_accounts(&path).unwrap(), [address]);
+    fs::write(&path, format!("{address}\n{address}x\n")).unwrap();
+    assert!(nilvara_config::read_served_accounts(&path).unwrap_err().cause.starts_with("line 2: "));
+}
+
+#[test]
 fn invalid_config_names_the_cause() {
     let (_directory, path) = create_path("node.toml");
     for (content, expected_cause) in [

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
 use nilvara_config::ApiConfig;
-use nilvara_storage::{Lookup, StoreReader};
+use nilvara_storage::{Lookup, StoreReader, allow_archive_reads, try_without_archive};
 use nilvara_types::{BackfillState, NetworkId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -34,11 +34,12 @@ const MAX_BLOCK_READER_COUNT: usize = 4;
 /// The limit on the ids of all batch look-ups in progress.
 const MAX_LOOKUP_ID_COUNT: usize = 1 << 18;
 
-/// Blocking work runs in two pools, so that a status query never queues behind a scan.
+/// Blocking work runs in separate pools, so that a status query never queues behind a scan, nor either behind the archive.
 #[derive(Clone, Copy)]
 pub enum Pool {
     PointReads,
     Scans,
+    Archive,
 }
 
 pub struct Context {
@@ -58,7 +59,7 @@ pub struct Context {
     pub opening_state: OpeningState,
     pub chunk_cache: Mutex<ChunkCache>,
     pub digest_cache: Mutex<LruCache<u64, Arc<PayloadDigest>>>,
-    pools: [WorkerPool; 2],
+    pools: [WorkerPool; 3],
 }
 
 impl Context {
@@ -79,7 +80,8 @@ impl Context {
             epoch_figures: EpochFiguresCache::default(),
             recent_samples: Mutex::default(),
             opening_state: OpeningState::default(),
-            pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
+            pools: [("api-reads", 2), ("api-scans", 2), ("api-archive", 4)]
+                .map(|(name, thread_count)| WorkerPool::start(name, thread_count, connection_count)),
             chunk_cache: Mutex::default(),
             digest_cache: Mutex::new(LruCache::new(CACHED_DIGEST_COUNT)),
         }
@@ -91,7 +93,24 @@ impl Context {
             .transpose()
     }
 
+    /// Runs `work` in `pool`. If it needs the archive, its result is discarded, and a clone runs in [`Pool::Archive`].
     pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        pool: Pool,
+        work: impl FnOnce(&Self) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        if !matches!(pool, Pool::Archive) {
+            let local_work = work.clone();
+            let try_work = move |context: &Self| try_without_archive(|| local_work(context)).transpose();
+            if let Some(value) = self.run_job(pool, try_work).await? {
+                return Ok(value);
+            }
+        }
+        self.run_job(Pool::Archive, move |context| allow_archive_reads(|| work(context))).await
+    }
+
+    /// Like [`Self::run_blocking`], for `work` that reads no old block.
+    pub async fn run_job<T: Send + 'static>(
         self: &Arc<Self>,
         pool: Pool,
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,

@@ -37,7 +37,11 @@ impl HttpError {
 
 impl From<StorageError> for HttpError {
     fn from(error: StorageError) -> Self {
-        Self::from_internal(error)
+        match error {
+            StorageError::Archive(cause) => Self::new(ErrorCode::ArchiveUnavailable, cause),
+            StorageError::Archived => Self::new(ErrorCode::ArchiveUnavailable, error),
+            _ => Self::from_internal(error),
+        }
     }
 }
 

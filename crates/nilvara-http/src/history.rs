@@ -146,6 +146,7 @@ fn find_heights(
     Ok((heights, covered_height))
 }
 
+#[derive(Clone)]
 pub struct PageBuilder {
     filter: AccountFilter,
     /// Where the next page starts.

@@ -25,7 +25,7 @@ const CLIENT_SHARE_FACTOR: usize = 3;
 /// A connection that has waited this long for its peer is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A client's further jobs wait outside the worker pools, so they do not delay those of others.
-const MAX_CLIENT_JOB_COUNTS: [usize; 2] = [32, 4];
+const MAX_CLIENT_JOB_COUNTS: [usize; 3] = [32, 4, 3];
 const MAX_CLIENT_BLOCK_READER_COUNT: usize = 3;
 /// A client's further submissions wait outside the backend, so they do not cause the refusal of those of others.
 const MAX_CLIENT_SUBMISSION_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
@@ -39,7 +39,7 @@ tokio::task_local! {
 pub struct Client {
     address: IpAddr,
     /// By [`Pool`](crate::context::Pool).
-    pub job_permits: [Semaphore; 2],
+    pub job_permits: [Semaphore; 3],
     pub block_reader_permits: Semaphore,
     /// In the unit of [`compute_backlog_charge`](crate::compute_backlog_charge).
     pub submission_permits: Arc<Semaphore>,

@@ -10,7 +10,7 @@ use nilvara_index::{IndexOptions, PaymentIndex};
 use nilvara_ledger::{
     Admission, BlockContext, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter,
 };
-use nilvara_storage::{ArchiveWriter, SnapshotMetadata, Store, StoreOptions, StoreReader};
+use nilvara_storage::{FetchedWriter, SnapshotMetadata, Store, StoreOptions, StoreReader};
 use nilvara_types::*;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -456,7 +456,7 @@ impl TestNode {
     /// Copies the missing blocks from `source` into the archive.
     pub fn backfill_history(&self, source: &Self) {
         while let Some(mut heights) = self.backend.store.take_missing_heights() {
-            let writer = ArchiveWriter::new(self.backend.store.clone(), heights.clone()).unwrap();
+            let writer = FetchedWriter::new(self.backend.store.clone(), heights.clone()).unwrap();
             let writer = heights.try_fold(writer, |writer, height| {
                 let (executed, risk) = source.backend.store.read_executed_block(height).unwrap().into_option().unwrap();
                 let proof = source.certify_block(&executed.block);

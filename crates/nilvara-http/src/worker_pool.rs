@@ -9,15 +9,13 @@ use tokio::sync::oneshot;
 
 use crate::error::{HttpError, Result};
 
-const THREAD_COUNT: usize = 2;
-
 /// The threads end once the pool is dropped.
 pub struct WorkerPool(Sender<Box<dyn FnOnce() + Send>>);
 
 impl WorkerPool {
-    pub fn start(thread_name: &str, max_job_count: usize) -> Self {
+    pub fn start(thread_name: &str, thread_count: usize, max_job_count: usize) -> Self {
         let (sender, receiver) = crossbeam_channel::bounded::<Box<dyn FnOnce() + Send>>(max_job_count);
-        for jobs in std::iter::repeat_n(receiver, THREAD_COUNT) {
+        for jobs in std::iter::repeat_n(receiver, thread_count) {
             let builder = std::thread::Builder::new().name(thread_name.into());
             builder.spawn(move || jobs.iter().for_each(|job| job())).expect("cannot start an API worker thread");
         }

@@ -4,7 +4,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use anyhow::Context as _;
 use crossbeam_channel::bounded;
-use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use nilvara_config::{NodeConfig, read_genesis, read_key_file, read_served_accounts};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_index::{IndexOptions, PaymentIndex};
@@ -138,7 +138,9 @@ pub fn run_node(
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
-    let store_options = build_store_options(&config, previous_key.as_ref());
+    let served_accounts = config.storage.served_accounts_file.as_deref().map(read_served_accounts).transpose()?;
+    let served_accounts = served_accounts.map(|accounts| Arc::new(accounts.into_iter().collect()));
+    let store_options = StoreOptions { served_accounts, ..build_store_options(&config, previous_key.as_ref()) };
     let min_free_bytes = store_options.min_free_bytes;
     let key_state_directories = list_key_state_directories(&config)?;
     let (store, recovered) = open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options)?;
@@ -244,7 +246,7 @@ pub fn run_node(
         network: network.clone(),
         synchronizer: Synchronizer::new(sync_setup),
         runtime: runtime.handle().clone(),
-        archive_writers: Default::default(),
+        fetched_writers: Default::default(),
         engine_tasks,
     };
     spawn_worker("sync", &failures, move || {

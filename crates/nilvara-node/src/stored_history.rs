@@ -41,8 +41,8 @@ impl History for StoredHistory<'_> {
         self.0.get_latest_snapshot().map_or(0, |snapshot| snapshot.height())
     }
 
-    fn has_archive_space(&self) -> bool {
-        self.0.check_archive_space().is_ok()
+    fn has_backfill_space(&self) -> bool {
+        self.0.check_backfill_space().is_ok()
     }
 
     fn is_block_lost(&self, height: u64) -> bool {

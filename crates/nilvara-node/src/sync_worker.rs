@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use crossbeam_channel::Receiver;
 use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
 use nilvara_network::Network;
-use nilvara_storage::ArchiveWriter;
+use nilvara_storage::FetchedWriter;
 use nilvara_types::{BackfillState, CommittedBatch};
 use tokio::runtime::Handle;
 
@@ -27,7 +27,7 @@ pub struct SyncWorker {
     /// Awaits the responses.
     pub runtime: Handle,
     /// By last height, of the ranges that a backfill has not ended.
-    pub archive_writers: BTreeMap<u64, ArchiveWriter>,
+    pub fetched_writers: BTreeMap<u64, FetchedWriter>,
     /// These start the engine and pass it the stored tentative blocks, once the history contains `consensus.checkpoint`.
     pub engine_tasks: Vec<ConsensusTask>,
 }
@@ -91,20 +91,20 @@ impl SyncWorker {
                 context.send_to_storage(StorageTask::StoreBatch { batch, origin: BatchOrigin::Sync });
             }
             SyncEffect::InstallSnapshot(snapshot) => context.send_to_storage(StorageTask::InstallSnapshot(snapshot)),
-            SyncEffect::ArchiveBatch { heights, batch } => {
+            SyncEffect::FetchedBatch { heights, batch } => {
                 let is_first = batch.blocks[0].0.block.height() == *heights.start();
-                let writer = self.archive_writers.remove(heights.end()).filter(|_| !is_first).map(Ok);
+                let writer = self.fetched_writers.remove(heights.end()).filter(|_| !is_first).map(Ok);
                 let writer =
-                    writer.or_else(|| is_first.then(|| ArchiveWriter::new(context.store.clone(), heights.clone())));
-                let stage_blocks = |mut writer: ArchiveWriter| writer.stage_blocks(&batch).map(|_| writer);
+                    writer.or_else(|| is_first.then(|| FetchedWriter::new(context.store.clone(), heights.clone())));
+                let stage_blocks = |mut writer: FetchedWriter| writer.stage_blocks(&batch).map(|_| writer);
                 match writer.map(|writer| stage_blocks(writer?)) {
-                    Some(Ok(writer)) => drop(self.archive_writers.insert(*heights.end(), writer)),
+                    Some(Ok(writer)) => drop(self.fetched_writers.insert(*heights.end(), writer)),
                     Some(Err(error)) => tracing::warn!(?heights, %error, "cannot store old blocks"),
                     None => {}
                 }
             }
-            SyncEffect::EndArchiveRange { last_height, proof } => {
-                let Some((writer, proof)) = self.archive_writers.remove(&last_height).zip(proof) else { return };
+            SyncEffect::EndFetchedRange { last_height, proof } => {
+                let Some((writer, proof)) = self.fetched_writers.remove(&last_height).zip(proof) else { return };
                 match writer.append_batch(CommittedBatch { blocks: Vec::new(), proof: *proof, next_table: None }) {
                     Ok(_) => tracing::info!(last_height, "fetched old blocks"),
                     Err(error) => tracing::warn!(last_height, %error, "cannot store old blocks"),

@@ -324,7 +324,7 @@ fn run_conflict_resolution(evidence_epochs: [u64; 2]) -> StorageTask {
         network,
         synchronizer: Synchronizer::new(SyncSetup::new(genesis.clone(), key)),
         runtime: runtime.handle().clone(),
-        archive_writers: Default::default(),
+        fetched_writers: Default::default(),
         engine_tasks: Vec::new(),
     };
     thread::spawn(move || {

@@ -31,6 +31,12 @@ pub enum StorageError {
     /// The arguments break the method's contract. Nothing was written, and the store remains usable.
     #[error("invalid write: {0}")]
     InvalidWrite(String),
+    /// See [`allow_archive_reads`](crate::allow_archive_reads).
+    #[error("the read needs the archive, for which this thread must not wait")]
+    Archived,
+    /// The archive is missing, slow, damaged or forged. A later read may succeed.
+    #[error("{0}")]
+    Archive(String),
     #[error("the store refuses writes because an earlier write failed: {0}")]
     Poisoned(String),
 }

@@ -10,9 +10,9 @@ impl StoreReader {
     pub fn list_held_ranges(&self) -> Vec<RangeInclusive<u64>> {
         let view = self.history.view.read();
         let (first_height, first_contiguous_height) = (view.get_first_height(), view.first_contiguous_height);
-        let archived = view.archived_segments.values().filter(|segment| Some(**segment) != view.unindexed_segment);
+        let fetched = view.fetched_segments.values().filter(|segment| Some(**segment) != view.unindexed_segment);
         let mut parts: Vec<_> =
-            archived.map(|segment| segment.first_height.max(first_height)..segment.number + 1).collect();
+            fetched.map(|segment| segment.first_height.max(first_height)..segment.number + 1).collect();
         let logged = view.segments.windows(2).map(|pair| pair[0].first_height..pair[1].first_height);
         let logged: Vec<_> = logged.filter(|heights| heights.start < first_contiguous_height).collect();
         drop(view);

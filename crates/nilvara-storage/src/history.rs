@@ -1,4 +1,4 @@
-//! The committed part of the log and the archive, addressed by height.
+//! The committed part of the log and the fetched tier, addressed by height.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Lookup, Result,
-    archive::SEGMENT_HEIGHT_COUNT,
+    fetched::SEGMENT_HEIGHT_COUNT,
     record::RecordFile,
     segment::SegmentId,
     segment_files::{HeightEntry, SegmentFiles},
@@ -21,12 +21,14 @@ pub struct HistoryView {
     pub segments: Vec<SegmentId>,
     /// The heights of the active segment. Every other segment has a heights file.
     pub active_entries: Vec<HeightEntry>,
-    /// The archive's segments by their first height. The `number` of each is its last height.
-    pub archived_segments: BTreeMap<u64, SegmentId>,
-    /// The archived segment that the index does not cover yet.
+    /// The fetched segments by their first height. The `number` of each is its last height.
+    pub fetched_segments: BTreeMap<u64, SegmentId>,
+    /// The fetched segment that the index does not cover yet.
     pub unindexed_segment: Option<SegmentId>,
     /// From this height on, every block is held with its payload and indexed.
     pub first_contiguous_height: u64,
+    /// From this height on, the log itself has every block.
+    pub first_recent_height: u64,
     /// This process has pruned the lower heights for space, so it does not fetch them again.
     pub min_fetched_height: u64,
     /// The first of `segments`, if it only stands for lost ones. It has no files and no heights.
@@ -55,27 +57,27 @@ impl HistoryView {
         self.segments[..self.count_segments_through(height)].last().copied()
     }
 
-    /// Returns the height after the last segment, of the log or the archive, that lies below `height`.
+    /// Returns the height after the last segment, of the log or the fetched tier, that lies below `height`.
     pub fn find_pruning_end(&self, height: u64) -> u64 {
-        let mut archived_ends = self.archived_segments.range(..height).rev().map(|(_, segment)| segment.number + 1);
-        let archived_end = archived_ends.find(|end| *end <= height);
-        archived_end.max(self.find_log_segment(height).map(|segment| segment.first_height)).unwrap_or(0)
+        let mut fetched_ends = self.fetched_segments.range(..height).rev().map(|(_, segment)| segment.number + 1);
+        let fetched_end = fetched_ends.find(|end| *end <= height);
+        fetched_end.max(self.find_log_segment(height).map(|segment| segment.first_height)).unwrap_or(0)
     }
 
-    /// Returns the archived segments that contain `height`. They overlap after a repair, and any of them may be the intact one.
-    fn list_archived_segments(&self, height: u64) -> impl Iterator<Item = SegmentId> {
-        let candidates = self.archived_segments.range(height.saturating_sub(SEGMENT_HEIGHT_COUNT)..=height);
+    /// Returns the fetched segments that contain `height`. They overlap after a repair, and any of them may be the intact one.
+    fn list_fetched_segments(&self, height: u64) -> impl Iterator<Item = SegmentId> {
+        let candidates = self.fetched_segments.range(height.saturating_sub(SEGMENT_HEIGHT_COUNT)..=height);
         candidates.rev().map(|(_, segment)| *segment).filter(move |segment| height <= segment.number)
     }
 
-    pub fn find_archived_segment(&self, height: u64) -> Option<SegmentId> {
-        self.list_archived_segments(height).next()
+    pub fn find_fetched_segment(&self, height: u64) -> Option<SegmentId> {
+        self.list_fetched_segments(height).next()
     }
 }
 
 pub struct History {
     pub log_files: SegmentFiles,
-    pub archive_files: SegmentFiles,
+    pub fetched_files: SegmentFiles,
     pub view: RwLock<HistoryView>,
     /// Heights at which a read has found damage.
     pub damaged_heights: Mutex<BTreeSet<u64>>,
@@ -97,7 +99,7 @@ impl History {
     }
 
     /// Calls `read` with the entry of `height` and the files that it refers to: from the log, and if that yields nothing, from
-    /// the archive. `read` returns `None` for data not held.
+    /// the fetched tier. `read` returns `None` for data not held.
     pub fn read_entry<T>(
         &self,
         height: u64,
@@ -110,13 +112,13 @@ impl History {
             Some(entry) => read(entry, files),
             None => Ok(None),
         };
-        let archived_segments = Vec::from_iter(self.view.read().list_archived_segments(height));
+        let fetched_segments = Vec::from_iter(self.view.read().list_fetched_segments(height));
         let mut result = read_entry(&self.log_files, self.find_log_entry(height));
         let mut is_pruned = height < self.view.read().get_first_height();
         if !matches!(result, Ok(Some(_))) {
-            for segment in archived_segments {
-                result = read_entry(&self.archive_files, self.archive_files.read_entry(segment, height));
-                is_pruned = self.view.read().find_archived_segment(height).is_none();
+            for segment in fetched_segments {
+                result = read_entry(&self.fetched_files, self.fetched_files.read_entry(segment, height));
+                is_pruned = self.view.read().find_fetched_segment(height).is_none();
                 if result.is_ok() {
                     break;
                 }
@@ -180,13 +182,13 @@ impl History {
         std::iter::successors(find_next_height(first_height), move |height| find_next_height(height + 1))
     }
 
-    /// Lowers `first_contiguous_height` across the archive and the earlier parts of the log.
+    /// Lowers `first_contiguous_height` across the fetched tier and the earlier parts of the log.
     pub fn extend_contiguous_heights(&self) {
         loop {
             let height = self.view.read().first_contiguous_height - 1;
             let is_logged = self.has_logged_payload(height);
             let mut view = self.view.write();
-            let first_height = match (view.find_archived_segment(height), view.find_log_segment(height)) {
+            let first_height = match (view.find_fetched_segment(height), view.find_log_segment(height)) {
                 _ if view.first_contiguous_height != height + 1 => return,
                 (Some(segment), Some(_)) => segment.first_height.max(view.get_first_height()),
                 // The first block of a segment may be that of an installed snapshot.

@@ -1,7 +1,7 @@
 //! The index from transaction slots and accounts to final blocks. It can be rebuilt from the log.
 //!
 //! Recent blocks have one sorted array each in memory. A background thread flushes these to a run, and another merges
-//! runs of one level into one of the next. The log's runs cover consecutive ranges of heights. The archive has an index of
+//! runs of one level into one of the next. The log's runs cover consecutive ranges of heights. The fetched tier has an index of
 //! its own, whose runs may leave gaps.
 
 use std::{
@@ -28,8 +28,8 @@ use crate::{
 /// The keys of this many transactions are copied before any is hashed, so that the processor overlaps the cache misses.
 const KEY_BATCH_LENGTH: usize = 64;
 
-/// Part of the archive's index key, so runs of another version are rebuilt. Those of version 0 may omit blocks.
-const ARCHIVE_RUN_VERSION: u8 = 1;
+/// Part of the fetched tier's index key, so runs of another version are rebuilt. Those of version 0 may omit blocks.
+const FETCHED_RUN_VERSION: u8 = 1;
 
 /// A keyed hash, so that senders cannot choose colliding keys. The two kinds of key differ in length.
 #[derive(Clone, Copy)]
@@ -66,7 +66,7 @@ impl KeyHasher {
 }
 
 /// Appends the accounts whose balances `transaction` may change. A taker is its sender or its fee payer.
-fn collect_accounts(transaction: &Transaction, accounts: &mut Vec<PublicKey>) {
+pub(crate) fn collect_accounts(transaction: &Transaction, accounts: &mut Vec<PublicKey>) {
     accounts.push(*transaction.sender());
     match transaction.content() {
         Content::Plain(plain) => {
@@ -111,7 +111,7 @@ pub struct Index {
     pub allows_gaps: bool,
     /// The size of the inputs of a running merge, whose space it frees at its end.
     pub merging_bytes: AtomicU64,
-    /// Keeps the archive's set of segments constant while runs are built from it.
+    /// Keeps the fetched tier's set of segments constant while runs are built from it.
     pub coverage_lock: Mutex<()>,
 }
 
@@ -123,7 +123,7 @@ impl Index {
         heights: RangeInclusive<u64>,
         allows_gaps: bool,
     ) -> Result<Self> {
-        let index_key = if allows_gaps { index_key.map(|byte| byte ^ ARCHIVE_RUN_VERSION) } else { index_key };
+        let index_key = if allows_gaps { index_key.map(|byte| byte ^ FETCHED_RUN_VERSION) } else { index_key };
         let mut runs = Vec::new();
         for path in list_files(&directory, RUN_EXTENSION)? {
             match Run::open(&path) {
@@ -228,12 +228,12 @@ mod tests {
     use crate::index_run::RunHeader;
 
     #[test]
-    fn the_archive_deletes_the_runs_of_release_c5a38ba_which_may_omit_blocks() {
+    fn the_fetched_index_deletes_the_runs_of_release_c5a38ba_which_may_omit_blocks() {
         let (directory, index_key) = (tempfile::tempdir().unwrap(), [7; 16]);
         let header = RunHeader { index_key, first_height: 1, last_height: 9, level: 0, entry_count: 0 };
         Run::create(directory.path(), header, std::iter::empty(), || Ok(())).unwrap();
-        let count_runs = |is_archive| {
-            Index::open(directory.path().into(), index_key, 1..=9, is_archive).unwrap().get_view().runs.len()
+        let count_runs = |is_fetched| {
+            Index::open(directory.path().into(), index_key, 1..=9, is_fetched).unwrap().get_view().runs.len()
         };
         assert_eq!([false, true].map(count_runs), [1, 0]);
     }

@@ -118,7 +118,7 @@ impl Index {
         Ok(runs)
     }
 
-    /// Indexes the part of the archive's `heights` that no run covers.
+    /// Indexes the part of the fetched tier's `heights` that no run covers.
     pub fn add_heights(&self, history: &History, heights: RangeInclusive<u64>, options: &StoreOptions) -> Result<()> {
         let first_height = self.get_view().runs.iter().fold(*heights.start(), |height, run| {
             if run.header.get_heights().contains(&height) { run.header.last_height + 1 } else { height }
@@ -158,7 +158,7 @@ impl Index {
             let usable_bytes = read_available_bytes(&self.directory)?.saturating_sub(options.reserved_bytes);
             let runs = self.get_view().runs.clone();
             let headers = runs.iter().map(|run| run.header).collect_vec();
-            // Only the archive's index allows gaps, and the backfill extends it downward.
+            // Only the fetched tier's index allows gaps, and the backfill extends it downward.
             let ranges = list_merge_ranges(&headers, options.max_index_level, self.allows_gaps);
             let inputs = ranges.into_iter().map(|range| &runs[range]).find(|inputs| {
                 sum_run_bytes(inputs) < usable_bytes && !inputs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed))
@@ -211,7 +211,7 @@ impl Index {
     }
 }
 
-fn maintain_indexes(StoreReader { history, index, archive_index, options, .. }: &StoreReader) -> Result<()> {
+fn maintain_indexes(StoreReader { history, index, fetched_index, options, .. }: &StoreReader) -> Result<()> {
     // The next block repeats a failed step, by when the damaged run or block may have been replaced.
     let postpone_failure = |result: Result<()>| match result {
         Err(error) if error.is_out_of_space() || error.is_damage() => {
@@ -222,12 +222,12 @@ fn maintain_indexes(StoreReader { history, index, archive_index, options, .. }: 
     };
     let first_height = history.view.read().get_first_height();
     postpone_failure(index.repair_runs(history, |height| history.list_log_heights(height), options))?;
-    if archive_index.get_view().runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) {
-        let _guard = archive_index.coverage_lock.lock();
-        postpone_failure(archive_index.repair_runs(history, |height| height.., options))?;
+    if fetched_index.get_view().runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) {
+        let _guard = fetched_index.coverage_lock.lock();
+        postpone_failure(fetched_index.repair_runs(history, |height| height.., options))?;
     }
     postpone_failure(index.compact_runs(first_height, options))?;
-    postpone_failure(archive_index.compact_runs(first_height, options))
+    postpone_failure(fetched_index.compact_runs(first_height, options))
 }
 
 /// Adds blocks to the log's [`Index`], and owns the threads of both indexes.
@@ -262,7 +262,7 @@ impl IndexWriter {
 
 impl Drop for IndexWriter {
     fn drop(&mut self) {
-        for index in [&self.reader.index, &self.reader.archive_index] {
+        for index in [&self.reader.index, &self.reader.fetched_index] {
             index.is_closing.store(true, Ordering::SeqCst);
         }
     }

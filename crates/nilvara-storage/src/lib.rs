@@ -6,11 +6,12 @@
 //!
 //! A *finalization* stores blocks that have a commit certificate. Which of them the node reports final is a separate record.
 
-mod archive;
+mod archive_access;
 mod block_record;
 mod compaction;
 mod directory;
 mod error;
+mod fetched;
 mod first_start;
 mod held_ranges;
 mod history;
@@ -37,9 +38,10 @@ mod span_cache;
 mod store;
 mod worker;
 
-pub use archive::ArchiveWriter;
+pub use archive_access::{allow_archive_reads, try_without_archive};
 pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, read_legacy_creation_time_ms};
 pub use error::{Result, StorageError};
+pub use fetched::FetchedWriter;
 pub use first_start::initialize_signing_state;
 pub use model::*;
 pub use nilvara_types::SnapshotMetadata;

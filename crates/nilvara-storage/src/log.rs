@@ -254,15 +254,15 @@ impl Log {
             segments,
             active_entries,
             first_contiguous_height,
+            first_recent_height: first_contiguous_height,
             placeholder_segment,
             ..HistoryView::default()
         }
         .into();
-        let archive_files =
-            SegmentFiles::new(directory.with_file_name(ARCHIVE_DIRECTORY), SegmentReader::open_archived);
+        let fetched_files = SegmentFiles::new(directory.with_file_name(ARCHIVE_DIRECTORY), SegmentReader::open_fetched);
         let history = Arc::new(History {
             log_files,
-            archive_files,
+            fetched_files,
             view,
             damaged_heights: Default::default(),
             pruning_limit: Default::default(),
@@ -382,7 +382,7 @@ impl Log {
         view.segments.push(id);
         view.active_entries = entries;
         if is_installed {
-            view.first_contiguous_height = first_height + 1;
+            (view.first_contiguous_height, view.first_recent_height) = (first_height + 1, first_height + 1);
         }
         Ok(())
     }
@@ -410,6 +410,7 @@ impl Log {
         let first_kept_number = referenced_numbers.min().unwrap_or(first_readable.number);
         let mut view = self.history.view.write();
         view.segments.drain(..pruned_count);
+        view.first_recent_height = view.first_recent_height.max(first_readable.first_height);
         view.first_contiguous_height = view.first_contiguous_height.max(first_readable.first_height);
         drop(view);
         // On a full disk this frees the space for the bound. After a crash, start-up rebuilds these files.

@@ -13,7 +13,7 @@ const MIN_WARNING_ATTEMPT_COUNT: u64 = 16;
 
 #[derive(Clone)]
 pub enum RepairRequest {
-    /// `heights` lie within one segment of the archive.
+    /// `heights` lie within one segment of the fetched tier.
     Lost {
         heights: RangeInclusive<u64>,
         attempt_count: u64,
@@ -78,11 +78,11 @@ impl StoreReader {
         self.repair_queue.lock().iter().any(has_height) && self.is_block_lost(height)
     }
 
-    /// Returns whether a log segment of `height` cannot be opened or ends before its records, and the archive lacks the block.
+    /// Returns whether a log segment of `height` cannot be opened or ends before its records, and the fetched tier lacks the block.
     /// Requests no repair.
     pub fn is_block_lost(&self, height: u64) -> bool {
         let history = &self.history;
-        let is_archived = history.view.read().find_archived_segment(height).is_some();
+        let is_fetched = history.view.read().find_fetched_segment(height).is_some();
         let open_segments = || {
             let mut locations = history
                 .find_log_entry(height)?
@@ -94,6 +94,6 @@ impl StoreReader {
                 result.inspect_err(|_| history.log_files.close_segment(location.segment))
             })
         };
-        !is_archived && open_segments().is_err()
+        !is_fetched && open_segments().is_err()
     }
 }

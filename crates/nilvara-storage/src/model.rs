@@ -1,7 +1,11 @@
 //! The values that the store accepts and returns.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, PublicKey, Rejection, Transaction};
+
+pub type AccountSet = foldhash::HashSet<PublicKey>;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -15,13 +19,15 @@ pub struct StoreOptions {
     /// to about 35 GB. With 0 the index saves some CPU, but a look-up slows down in proportion to the history, which
     /// suits only a short retention. See `journal/storage.md`.
     pub max_index_level: u8,
-    /// The free space that index merges leave to the log. The archive leaves an eighth of it, and snapshots a 256th,
+    /// The free space that index merges leave to the log. The fetched tier leaves an eighth of it, and snapshots a 256th,
     /// because only they let pruning advance.
     pub reserved_bytes: u64,
     /// [`Store::prune_history`](crate::Store::prune_history) deletes blocks more than this many heights below the last.
     pub retained_heights: Option<u64>,
     /// It also deletes the oldest blocks while the file system has less free space than this.
     pub min_free_bytes: u64,
+    /// The accounts whose whole history stays on the local disk.
+    pub served_accounts: Option<Arc<AccountSet>>,
     /// The key whose signing state the store's key takes over.
     pub previous_key: Option<PublicKey>,
     /// Runs first in each background thread.
@@ -44,6 +50,7 @@ impl Default for StoreOptions {
             reserved_bytes: 256 << 20,
             retained_heights: None,
             min_free_bytes: 0,
+            served_accounts: None,
             previous_key: None,
             initialize_thread: || (),
         }
@@ -107,6 +114,9 @@ pub struct BlockSummary {
 
 /// A transaction of a block, and its entries in the block's rejections.
 pub type ExecutedTransaction = (Transaction, Vec<Rejection>);
+
+/// A block, and some of its transactions by ascending index.
+pub type AccountTransactions = (BlockSummary, Vec<(u32, ExecutedTransaction)>);
 
 /// A transaction in a final block.
 #[derive(Clone, Debug, PartialEq)]

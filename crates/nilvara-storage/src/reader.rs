@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use itertools::Itertools;
@@ -14,21 +14,25 @@ use nilvara_types::{
 use parking_lot::Mutex;
 
 use crate::{
-    BlockSummary, ExecutedTransaction, FinalTransaction, Lookup, Result, Snapshot, StoreOptions,
+    AccountSet, AccountTransactions, BlockSummary, ExecutedTransaction, FinalTransaction, Lookup, Result, Snapshot,
+    StoreOptions,
     history::History,
-    index::Index,
+    index::{Index, collect_accounts},
     index_run::Entry,
     lost_heights::RepairRequest,
     record::{read_value_file, write_value_file},
     snapshot::SnapshotSet,
 };
 
+/// Transactions per read, because one decoded block can take over 100 MiB.
+const CHUNK_LENGTH: u32 = 128;
+
 /// A handle that reads only durable data, and never waits for the writer's I/O. Every read verifies checksums.
 #[derive(Clone)]
 pub struct StoreReader {
     pub(crate) history: Arc<History>,
     pub(crate) index: Arc<Index>,
-    pub(crate) archive_index: Arc<Index>,
+    pub(crate) fetched_index: Arc<Index>,
     pub(crate) options: StoreOptions,
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
@@ -49,6 +53,16 @@ impl StoreReader {
         self.history.view.read().first_contiguous_height
     }
 
+    /// Returns the lowest height from which the log has every final block. A read of a lower one may need the archive.
+    pub fn get_first_recent_height(&self) -> u64 {
+        self.history.view.read().first_recent_height
+    }
+
+    pub fn get_served_accounts(&self) -> &AccountSet {
+        static NO_ACCOUNTS: LazyLock<AccountSet> = LazyLock::new(AccountSet::default);
+        self.options.served_accounts.as_deref().unwrap_or(&NO_ACCOUNTS)
+    }
+
     /// Keeps the blocks from `height` on beyond `retained_heights`. A lack of free space still prunes them.
     pub fn set_pruning_limit(&self, height: Option<u64>) {
         *self.history.pruning_limit.write() = height;
@@ -58,7 +72,7 @@ impl StoreReader {
         self.history.read_height(height, |entry, _| Ok(Some(entry.to_summary())))
     }
 
-    /// Like [`Self::read_summary`], for a block whose payload is held. Only the archive has that of an installed snapshot.
+    /// Like [`Self::read_summary`], for a block whose payload is held. Only the fetched tier has that of an installed snapshot.
     pub fn read_payload_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
         self.history.read_payload(height, |entry, _| Ok(entry.to_summary()))
     }
@@ -116,6 +130,28 @@ impl StoreReader {
         })
     }
 
+    /// Like [`Self::read_transactions`], for the transactions that name one of `accounts`, as in
+    /// [`Self::find_account_heights`]. Needs no archive if all `accounts` are served, and the block names one of them.
+    pub fn read_account_transactions(
+        &self,
+        accounts: &AccountSet,
+        height: u64,
+        indexes: Range<u32>,
+    ) -> Result<Lookup<AccountTransactions>> {
+        self.history.read_payload(height, |entry, file| {
+            let end = indexes.end.min(entry.block.layout.transaction_count);
+            let (mut transactions, mut names) = (Vec::new(), Vec::new());
+            for start in (indexes.start..end).step_by(CHUNK_LENGTH as usize) {
+                let chunk = entry.block.read_transactions(file, start..end.min(start + CHUNK_LENGTH))?;
+                transactions.extend((start..).zip(chunk).filter(|(_, (transaction, _))| {
+                    collect_accounts(transaction, &mut names);
+                    names.drain(..).any(|name| accounts.contains(&name))
+                }));
+            }
+            Ok((entry.to_summary(), transactions))
+        })
+    }
+
     pub(crate) fn get_epoch_path(&self, epoch: u64) -> PathBuf {
         self.epoch_directory.join(format!("{epoch:010}.proof"))
     }
@@ -155,7 +191,7 @@ impl StoreReader {
                 (id.lane_key, id.sequence) == (*lane_key, sequence)
             }))
         };
-        let mut indexes = [&self.index, &self.archive_index].into_iter();
+        let mut indexes = [&self.index, &self.fetched_index].into_iter();
         indexes.find_map(|index| index.find_slot(lane_key, sequence, resolve).transpose()).transpose()
     }
 
@@ -171,8 +207,8 @@ impl StoreReader {
         let heights = view.get_first_height().max(*heights.start())..=view.get_stored_height().min(*heights.end());
         drop(view);
         let logged = self.index.find_account_heights(account, heights.clone(), max_count)?;
-        let archived = self.archive_index.find_account_heights(account, heights, max_count)?;
-        Ok(logged.into_iter().merge(archived).dedup().take(max_count).collect())
+        let fetched = self.fetched_index.find_account_heights(account, heights, max_count)?;
+        Ok(logged.into_iter().merge(fetched).dedup().take(max_count).collect())
     }
 
     pub fn get_latest_snapshot(&self) -> Option<Arc<Snapshot>> {

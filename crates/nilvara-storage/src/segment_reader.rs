@@ -48,7 +48,7 @@ impl SegmentReader {
         Ok(Self { table: is_compacted.then(|| file.decode_extent(TABLE_POINTER)).transpose()?, file })
     }
 
-    pub fn open_archived(path: &Path) -> Result<Self> {
+    pub fn open_fetched(path: &Path) -> Result<Self> {
         Ok(Self { file: RecordFile::open(path)?, table: None })
     }
 

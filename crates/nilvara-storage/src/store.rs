@@ -123,7 +123,7 @@ impl Store {
         let reader = StoreReader {
             history: log.history.clone(),
             index: open_index(INDEX_DIRECTORY, false)?,
-            archive_index: open_index(ARCHIVE_DIRECTORY, true)?,
+            fetched_index: open_index(ARCHIVE_DIRECTORY, true)?,
             options: options.clone(),
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
@@ -132,7 +132,7 @@ impl Store {
             header_directory: directory.path.join(HEADER_DIRECTORY).into(),
             epoch_length: genesis.parameters.epoch_length,
         };
-        reader.open_archive()?;
+        reader.open_fetched_segments()?;
         reader.enqueue_lost_heights();
         reader.index.add_unflushed_blocks(&reader.history, &options)?;
         let failure = WriteFailure::default();
@@ -520,17 +520,17 @@ impl Store {
         let mut height = options.get_retained_height(self.log.state.stored_height).min(pruning_limit);
         let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
         // History is not deleted for space that a merge returns. The merge itself ends before the disk is full.
-        let merging_bytes: u64 = [&self.reader.index, &self.reader.archive_index]
+        let merging_bytes: u64 = [&self.reader.index, &self.reader.fetched_index]
             .iter()
             .map(|index| index.merging_bytes.load(Ordering::SeqCst))
             .sum();
         let view = self.log.history.view.read();
-        let archived_end = view.archived_segments.values().next().map(|segment| segment.number + 1);
+        let fetched_end = view.fetched_segments.values().next().map(|segment| segment.number + 1);
         let logged_end = view.segments.get(1).map(|segment| segment.first_height);
         let has_heights = !view.active_entries.is_empty();
         drop(view);
         if available_bytes.saturating_add(merging_bytes) < options.min_free_bytes {
-            height = height.max(archived_end.into_iter().chain(logged_end).min().unwrap_or(0));
+            height = height.max(fetched_end.into_iter().chain(logged_end).min().unwrap_or(0));
             let mut view = self.log.history.view.write();
             view.min_fetched_height = view.min_fetched_height.max(height);
             drop(view);
@@ -541,7 +541,7 @@ impl Store {
         // Pruning blocks keeps more than this free, unless none are left to prune.
         let snapshot_height = snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
         if available_bytes < options.min_free_bytes / 2
-            && archived_end.into_iter().chain(logged_end).all(|end| end > snapshot_height)
+            && fetched_end.into_iter().chain(logged_end).all(|end| end > snapshot_height)
         {
             self.reader.remove_header_files(1)?;
         }
@@ -584,14 +584,14 @@ impl Store {
             let (first_height, end_height) =
                 (view.get_first_height(), view.find_pruning_end(height.min(snapshot_height)));
             let first_height =
-                view.archived_segments.keys().next().map_or(first_height, |first| first_height.min(*first));
+                view.fetched_segments.keys().next().map_or(first_height, |first| first_height.min(*first));
             drop(view);
             let mut height = end_height;
             if keeps_headers {
                 store.uncopied_height = store.reader.copy_headers(store.uncopied_height.max(first_height), end_height);
                 height = height.min(store.uncopied_height);
             }
-            store.reader.prune_archive(height)?;
+            store.reader.prune_fetched_segments(height)?;
             store.log.prune_below(height)
         })
     }

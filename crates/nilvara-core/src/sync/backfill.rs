@@ -63,7 +63,7 @@ impl Backfill {
             self.resume_time = now + RETRY_INTERVAL;
             let missing_heights = history.take_missing_heights();
             let heights = missing_heights.clone().and_then(|heights| self.limit_heights(history, downloader, heights));
-            if heights.is_some() && !history.has_archive_space() {
+            if heights.is_some() && !history.has_backfill_space() {
                 self.state = BackfillState::NoSpace;
                 return;
             }
@@ -86,7 +86,7 @@ impl Backfill {
             if let Some(last_height) = heights.as_ref().map(|heights| *heights.end())
                 && self.staged_ranges.remove(&last_height).is_some()
             {
-                downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof: None });
+                downloader.effects.push(SyncEffect::EndFetchedRange { last_height, proof: None });
             }
             self.job =
                 heights.and_then(|heights| Some((heights.clone(), Replay::for_heights(setup, history, heights)?, now)));
@@ -108,13 +108,13 @@ impl Backfill {
                     if own_hash.is_some() && self.staged_ranges.contains_key(&(first_block.height() - 1)) {
                         self.ancestor_hashes.0.insert(first_block.height() - 1, first_block.parent());
                     }
-                    downloader.effects.push(SyncEffect::ArchiveBatch { heights: heights.clone(), batch });
+                    downloader.effects.push(SyncEffect::FetchedBatch { heights: heights.clone(), batch });
                     if let Some(proof) = last_proof {
                         if self.is_oldest_first && own_hash.is_none() {
                             self.staged_ranges.insert(last_height, proof);
                         } else {
                             let proof = Some(proof.into());
-                            downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof });
+                            downloader.effects.push(SyncEffect::EndFetchedRange { last_height, proof });
                         }
                         (self.failure_count, self.completed_heights) = (0, Some(heights.clone()));
                         if std::mem::take(&mut self.is_oldest_first) {
@@ -125,7 +125,7 @@ impl Backfill {
                     }
                 }
                 _ => {
-                    downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof: None });
+                    downloader.effects.push(SyncEffect::EndFetchedRange { last_height, proof: None });
                     self.record_failure(now);
                 }
             }
@@ -148,7 +148,7 @@ impl Backfill {
             let (last_height, proof) = entry.remove_entry();
             let proof = (proof.headers[0].compute_hash() == hash).then(|| proof.into());
             self.oldest_failure_count += usize::from(proof.is_none());
-            downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof });
+            downloader.effects.push(SyncEffect::EndFetchedRange { last_height, proof });
             // The next search must see the driver's write.
             self.resume_time = self.resume_time.max(now + Duration::from_millis(1));
         }

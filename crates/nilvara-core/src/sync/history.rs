@@ -38,7 +38,7 @@ pub trait History {
     }
 
     /// Returns whether the disk has space for further old blocks.
-    fn has_archive_space(&self) -> bool {
+    fn has_backfill_space(&self) -> bool {
         true
     }
 

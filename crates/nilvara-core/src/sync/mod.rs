@@ -111,16 +111,16 @@ pub enum SyncEffect {
     InstallSnapshot(Box<VerifiedSnapshot>),
     /// The next blocks of `heights`, which are the end of a result of [`History::take_missing_heights`].
     /// The driver writes them to a temporary file before its next poll, without an answer.
-    ArchiveBatch {
+    FetchedBatch {
         heights: RangeInclusive<u64>,
         batch: CommittedBatch,
     },
     /// Makes the range that ends at `last_height` part of the history, or discards its blocks if `proof` is `None`.
-    EndArchiveRange {
+    EndFetchedRange {
         last_height: u64,
         proof: Option<Box<FinalityProof>>,
     },
-    /// Replaces the proof of one of [`History::list_damaged_epochs`], like `ArchiveBatch` without an answer.
+    /// Replaces the proof of one of [`History::list_damaged_epochs`], like `FetchedBatch` without an answer.
     RepairEpochProof(Box<EpochProof>),
     /// Headers have led from `required_boundary`, which is at this height, to the stored block. So the driver ends a halt
     /// whose certificates lie at or below it. No engine has run yet.

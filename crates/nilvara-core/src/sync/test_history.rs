@@ -27,7 +27,7 @@ pub struct TestHistory {
     pub epoch_proofs: Vec<EpochProof>,
     pub snapshot: Option<(SnapshotMetadata, Vec<Vec<u8>>)>,
     pub fetches_old_blocks: bool,
-    pub has_archive_space: bool,
+    pub has_backfill_space: bool,
     /// The heights of a missing log segment. They count as held even while `blocks` lacks them.
     pub lost_heights: Range<u64>,
     pub damaged_epochs: Vec<u64>,
@@ -57,7 +57,7 @@ impl TestHistory {
             epoch_proofs: Vec::new(),
             snapshot: None,
             fetches_old_blocks: false,
-            has_archive_space: true,
+            has_backfill_space: true,
             lost_heights: 0..0,
             damaged_epochs: Vec::new(),
             block_shape: (1, 1),
@@ -142,8 +142,8 @@ impl History for TestHistory {
         self.snapshot.as_ref().map_or(0, |(metadata, _)| metadata.block.height())
     }
 
-    fn has_archive_space(&self) -> bool {
-        self.has_archive_space
+    fn has_backfill_space(&self) -> bool {
+        self.has_backfill_space
     }
 
     fn is_block_lost(&self, height: u64) -> bool {

@@ -16,6 +16,7 @@ use crate::{context::Context, error::HttpError};
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The index and the ledger's counts for one look-up of one account.
+#[derive(Clone)]
 pub struct AccountIndex {
     pub account: PublicKey,
     /// `None` while the database is closed.

@@ -18,6 +18,7 @@ use crate::{
 };
 
 /// What this node knows about one id.
+#[derive(Clone)]
 enum Record {
     Unknown(Reason),
     NotFound,

@@ -225,7 +225,7 @@ async fn verify_remaining_signatures(
         }
         Ok(submissions)
     };
-    context.run_blocking(Pool::Scans, verify_signatures).await
+    context.run_job(Pool::Scans, verify_signatures).await
 }
 
 /// Makes later look-ups of the verified transactions that have lost a conflict report it.

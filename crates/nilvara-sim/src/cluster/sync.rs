@@ -69,7 +69,7 @@ impl Cluster {
 
     pub(super) fn apply_sync_effect(&mut self, index: usize, effect: SyncEffect) {
         match effect {
-            SyncEffect::ArchiveBatch { .. } | SyncEffect::EndArchiveRange { .. } | SyncEffect::RepairEpochProof(_) => {
+            SyncEffect::FetchedBatch { .. } | SyncEffect::EndFetchedRange { .. } | SyncEffect::RepairEpochProof(_) => {
                 unreachable!("a simulated disk reports no missing or damaged data")
             }
             SyncEffect::Request { id, peer, body, timeout } => self.send_sync_request(index, id, peer, body, timeout),

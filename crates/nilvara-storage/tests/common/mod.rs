@@ -20,6 +20,7 @@ pub const EPOCH_LENGTH: u64 = 20;
 
 /// A few blocks per segment, and about one block per index run.
 pub const SMALL_FILES: StoreOptions = StoreOptions {
+    served_accounts: None,
     previous_key: None,
     segment_bytes: 16 << 10,
     certificate_heights: u64::MAX,

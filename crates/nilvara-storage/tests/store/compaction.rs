@@ -13,7 +13,7 @@ use nilvara_fuzz::{Format, Mutator};
 use nilvara_storage::{Lookup, Result, Store, StoreOptions, StoreReader};
 use nilvara_types::*;
 
-use crate::{archive::fetch_missing_range, common::*};
+use crate::{common::*, fetched::fetch_missing_range};
 
 const CERTIFICATE_HEIGHTS: u64 = 4;
 /// The distance from the stored height at which a segment is due.

@@ -1,9 +1,9 @@
 //! The store, on real files.
 
-mod archive;
 #[path = "../common/mod.rs"]
 mod common;
 mod compaction;
+mod fetched;
 mod history;
 mod mutations;
 mod recovery;

@@ -134,12 +134,12 @@ impl<'a> Driver<'a> {
                     self.synchronizer.handle_input(self.now, SyncInput::Applied);
                 }
             }
-            SyncEffect::ArchiveBatch { heights, batch } => {
+            SyncEffect::FetchedBatch { heights, batch } => {
                 let blocks = self.staged_blocks.entry(*heights.end()).or_default();
                 assert_eq!(batch.blocks[0].0.block.height(), heights.start() + blocks.len() as u64);
                 blocks.extend(batch.blocks.into_iter().map(|(executed, _)| executed));
             }
-            SyncEffect::EndArchiveRange { last_height, proof } => {
+            SyncEffect::EndFetchedRange { last_height, proof } => {
                 let blocks = self.staged_blocks.remove(&last_height).filter(|_| proof.is_some());
                 history.blocks.extend(blocks.into_iter().flatten().map(|executed| (executed.block.height(), executed)));
             }

@@ -387,12 +387,12 @@ fn a_node_catches_up_with_peers_that_have_pruned_over_10000_heights_of_its_epoch
 #[test]
 fn the_backfill_waits_for_space_without_counting_as_complete() {
     let source = TestHistory { fetches_old_blocks: true, ..TestHistory::new(50, 16, 1) }.with_blocks(120, None);
-    let mut own = TestHistory { has_archive_space: false, ..source.clone() };
+    let mut own = TestHistory { has_backfill_space: false, ..source.clone() };
     own.prune_below(101);
     let mut driver = Driver::new(own, vec![create_honest_peer(&source)], |_| ());
     driver.run_until(60, |_| false);
     assert_eq!(driver.synchronizer.get_backfill_state(), nilvara_types::BackfillState::NoSpace);
-    driver.history.has_archive_space = true;
+    driver.history.has_backfill_space = true;
     assert!(driver.run_until(120, |driver| driver.history.get_first_height() == 1));
 }
 

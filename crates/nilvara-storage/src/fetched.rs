@@ -20,8 +20,8 @@ use crate::{
 /// The grid restarts in each epoch, because one certificate proves a whole segment.
 pub const SEGMENT_HEIGHT_COUNT: u64 = 128;
 
-/// The archive leaves this fraction of `reserved_bytes` to the log.
-const ARCHIVE_RESERVE_DIVISOR: u64 = 8;
+/// The fetched tier leaves this fraction of `reserved_bytes` to the log.
+const BACKFILL_RESERVE_DIVISOR: u64 = 8;
 
 impl StoreReader {
     /// Returns the lowest height that pruning would keep.
@@ -31,13 +31,13 @@ impl StoreReader {
         view.get_first_height().max(retained_height).max(view.min_fetched_height)
     }
 
-    /// Fails if the disk has no space for further blocks in the archive.
-    pub fn check_archive_space(&self) -> Result<()> {
-        let reserved_bytes = self.options.reserved_bytes / ARCHIVE_RESERVE_DIVISOR;
-        require_available_bytes(&self.history.archive_files.directory, reserved_bytes)
+    /// Fails if the disk has no space for further blocks in the fetched tier.
+    pub fn check_backfill_space(&self) -> Result<()> {
+        let reserved_bytes = self.options.reserved_bytes / BACKFILL_RESERVE_DIVISOR;
+        require_available_bytes(&self.history.fetched_files.directory, reserved_bytes)
     }
 
-    /// Returns the heights of the next segment that the archive should get: one with a damaged block, or else in turn those
+    /// Returns the heights of the next segment that the fetched tier should get: one with a damaged block, or else in turn those
     /// of lost log segments and the highest missing one, if pruning would keep them.
     /// A damaged height is returned again only after a further failed read.
     pub fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
@@ -69,16 +69,16 @@ impl StoreReader {
         first_height..=last_height.min(self.get_stored_height())
     }
 
-    /// Makes the archive's complete segments readable.
-    pub(crate) fn open_archive(&self) -> Result<()> {
-        let mut segments = list_segments(&self.history.archive_files.directory, HEIGHTS_EXTENSION)?;
+    /// Makes the fetched tier's complete segments readable.
+    pub(crate) fn open_fetched_segments(&self) -> Result<()> {
+        let mut segments = list_segments(&self.history.fetched_files.directory, HEIGHTS_EXTENSION)?;
         // Each segment follows those that it contains, which may replace its damaged blocks when it is indexed.
         segments.sort_by_key(|segment| (segment.number, Reverse(segment.first_height)));
         // A restored log can end below a segment, whose blocks cannot be read or indexed then.
         for segment in segments.into_iter().filter(|segment| segment.number <= self.get_stored_height()) {
-            match self.check_archived_length(segment).and_then(|()| self.publish_archived_segment(segment)) {
+            match self.check_fetched_length(segment).and_then(|()| self.publish_fetched_segment(segment)) {
                 Err(error) if error.is_damage() => {
-                    tracing::warn!(%error, "a damaged archive segment counts as missing")
+                    tracing::warn!(%error, "a damaged fetched segment counts as missing")
                 }
                 result => result?,
             }
@@ -88,8 +88,8 @@ impl StoreReader {
     }
 
     /// Fails if the file of `segment` is missing, or ends before the finalization that is its last record.
-    fn check_archived_length(&self, segment: SegmentId) -> Result<()> {
-        let files = &self.history.archive_files;
+    fn check_fetched_length(&self, segment: SegmentId) -> Result<()> {
+        let files = &self.history.fetched_files;
         let result = files.read_entry(segment, segment.number).and_then(|entry| {
             entry.map_or(Ok(()), |entry| files.open_segment(segment)?.check_record_end(entry.finalization.extent))
         });
@@ -97,49 +97,49 @@ impl StoreReader {
         result
     }
 
-    fn publish_archived_segment(&self, segment: SegmentId) -> Result<()> {
+    fn publish_fetched_segment(&self, segment: SegmentId) -> Result<()> {
         let (history, first_height) = (&self.history, segment.first_height);
-        let _guard = self.archive_index.coverage_lock.lock();
+        let _guard = self.fetched_index.coverage_lock.lock();
         history.view.write().unindexed_segment = Some(segment);
-        history.view.write().archived_segments.insert(first_height, segment);
-        let result = self.archive_index.add_heights(history, first_height..=segment.number, &self.options);
+        history.view.write().fetched_segments.insert(first_height, segment);
+        let result = self.fetched_index.add_heights(history, first_height..=segment.number, &self.options);
         let mut view = history.view.write();
         view.unindexed_segment = None;
         if result.is_err() {
-            view.archived_segments.remove(&first_height);
+            view.fetched_segments.remove(&first_height);
         }
         result
     }
 
-    /// Deletes the archive's segments that end below `height`.
-    pub(crate) fn prune_archive(&self, height: u64) -> Result<()> {
+    /// Deletes the fetched segments that end below `height`.
+    pub(crate) fn prune_fetched_segments(&self, height: u64) -> Result<()> {
         // The next call repeats the pruning, so the log's writer need not wait for the index.
-        let Some(_guard) = self.archive_index.coverage_lock.try_lock() else { return Ok(()) };
+        let Some(_guard) = self.fetched_index.coverage_lock.try_lock() else { return Ok(()) };
         let mut view = self.history.view.write();
-        let pruned = view.archived_segments.extract_if(..height, |_, segment| segment.number < height);
+        let pruned = view.fetched_segments.extract_if(..height, |_, segment| segment.number < height);
         let Some(last_height) = pruned.map(|(_, segment)| segment.number).max() else { return Ok(()) };
         view.first_contiguous_height = view.first_contiguous_height.max(last_height + 1);
         drop(view);
-        self.history.archive_files.remove_files_below(height, HEIGHTS_EXTENSION)?;
-        self.history.archive_files.remove_files_below(height, LOG_EXTENSION)
+        self.history.fetched_files.remove_files_below(height, HEIGHTS_EXTENSION)?;
+        self.history.fetched_files.remove_files_below(height, LOG_EXTENSION)
     }
 }
 
-/// Writes one segment of the archive, on any thread. A failure does not affect the log, and dropping the writer discards
+/// Writes one segment of the fetched tier, on any thread. A failure does not affect the log, and dropping the writer discards
 /// the segment.
-pub struct ArchiveWriter {
+pub struct FetchedWriter {
     reader: StoreReader,
     segment: SegmentId,
     file: AtomicFile,
     blocks: Vec<(StoredBlock, BlockRisk)>,
 }
 
-impl ArchiveWriter {
+impl FetchedWriter {
     /// `heights` must be the end of a result of [`StoreReader::take_missing_heights`], or a result of
     /// [`StoreReader::find_oldest_missing_heights`].
     pub fn new(reader: StoreReader, heights: RangeInclusive<u64>) -> Result<Self> {
         let segment = SegmentId { number: *heights.end(), first_height: *heights.start() };
-        let file = AtomicFile::create(&segment.get_path(&reader.history.archive_files.directory, LOG_EXTENSION))?;
+        let file = AtomicFile::create(&segment.get_path(&reader.history.fetched_files.directory, LOG_EXTENSION))?;
         Ok(Self { reader, segment, file, blocks: Vec::new() })
     }
 
@@ -150,7 +150,7 @@ impl ArchiveWriter {
 
     /// Writes the next blocks without making them readable. Returns whether the segment has all its blocks.
     pub fn stage_blocks(&mut self, batch: &CommittedBatch) -> Result<bool> {
-        self.reader.check_archive_space()?;
+        self.reader.check_backfill_space()?;
         let (segment, writer) = (self.segment, &mut self.file.writer);
         let mut heights = segment.first_height + self.blocks.len() as u64..=segment.number;
         let last_old_height = self.reader.get_last_old_height();
@@ -158,7 +158,10 @@ impl ArchiveWriter {
             let is_old = executed.block.height() <= last_old_height;
             let (layout, content) = if is_old { encode_pruned_record(executed) } else { encode_record(executed) }?;
             if heights.next() != Some(layout.height) {
-                return Err(StorageError::InvalidWrite(format!("height {} is not the archive's next", layout.height)));
+                return Err(StorageError::InvalidWrite(format!(
+                    "height {} is not the fetched tier's next",
+                    layout.height
+                )));
             }
             let location = Location { segment, extent: writer.append_record(RecordKind::Block, &content)? };
             self.blocks.push((StoredBlock { layout, location }, *risk));
@@ -174,9 +177,9 @@ impl ArchiveWriter {
         let create_entry = |(block, risk)| HeightEntry { block, risk, finalization, proven_height: segment.number };
         let history = &self.reader.history;
         history
-            .archive_files
+            .fetched_files
             .write_heights_file(segment, &Vec::from_iter(self.blocks.into_iter().map(create_entry)))?;
-        self.reader.publish_archived_segment(segment)?;
+        self.reader.publish_fetched_segment(segment)?;
         history.damaged_heights.lock().retain(|height| !(segment.first_height..=segment.number).contains(height));
         history.extend_contiguous_heights();
         Ok(())

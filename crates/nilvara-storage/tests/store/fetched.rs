@@ -2,7 +2,7 @@
 
 use std::{fs, ops::RangeInclusive, path::Path};
 
-use nilvara_storage::{ArchiveWriter, StoreOptions, StoreReader};
+use nilvara_storage::{FetchedWriter, StoreOptions, StoreReader};
 use nilvara_types::CommittedBatch;
 
 use crate::common::*;
@@ -15,7 +15,7 @@ fn create_batch(fixture: &Fixture, height: u64) -> CommittedBatch {
 /// Writes the next range that the store lacks, as sync does.
 pub fn fetch_missing_range(fixture: &Fixture, reader: &StoreReader) -> Option<RangeInclusive<u64>> {
     let heights = reader.take_missing_heights()?;
-    let writer = ArchiveWriter::new(reader.clone(), heights.clone()).unwrap();
+    let writer = FetchedWriter::new(reader.clone(), heights.clone()).unwrap();
     let writer =
         heights.clone().try_fold(writer, |writer, height| writer.append_batch(create_batch(fixture, height)).unwrap());
     assert!(writer.is_none());
@@ -63,7 +63,7 @@ fn the_gaps_of_installed_snapshots_are_filled_from_the_top() {
     fixture.install_snapshot(&mut store, 50, 2).and_then(|()| fixture.commit_heights(&mut store, 51..=85)).unwrap();
     fixture.install_snapshot(&mut store, 105, 5).unwrap();
     assert_eq!(fetch_missing_range(&fixture, &store.create_reader()), Some(101..=105));
-    let abandoned = ArchiveWriter::new(store.create_reader(), 81..=100).unwrap();
+    let abandoned = FetchedWriter::new(store.create_reader(), 81..=100).unwrap();
     drop((abandoned.append_batch(create_batch(&fixture, 81)), store));
 
     let (mut store, _) = fixture.open_store().unwrap();
@@ -91,7 +91,7 @@ fn the_gaps_above_held_blocks_are_filled_from_the_bottom() {
     for (min_height, expected) in [(30, 30..=40), (30, 41..=60), (1, 21..=40), (1, 81..=100), (1, 101..=110)] {
         let (store, _) = fixture.open_store().unwrap();
         assert_eq!(store.create_reader().find_oldest_missing_heights(min_height), Some(expected.clone()));
-        let mut writer = Some(ArchiveWriter::new(store.create_reader(), expected.clone()).unwrap());
+        let mut writer = Some(FetchedWriter::new(store.create_reader(), expected.clone()).unwrap());
         for height in expected {
             writer = writer.unwrap().append_batch(create_batch(&fixture, height)).unwrap();
         }
@@ -243,7 +243,7 @@ fn a_segment_that_starts_late_closes_a_gap_or_is_extended_later() {
     let reader = store.create_reader();
     for (first_height, expected_first_height) in [(30, 30), (24, 1)] {
         assert_eq!(reader.take_missing_heights(), Some(21..=40));
-        let writer = ArchiveWriter::new(reader.clone(), first_height..=40).unwrap();
+        let writer = FetchedWriter::new(reader.clone(), first_height..=40).unwrap();
         (first_height..=40)
             .try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
         assert_eq!(reader.get_first_contiguous_height(), expected_first_height);
@@ -260,7 +260,7 @@ fn a_segment_replaces_exactly_the_segments_that_it_contains() {
     fixture.commit_heights(&mut store, 1..=5).and_then(|()| fixture.install_snapshot(&mut store, 60, 3)).unwrap();
     let reader = store.create_reader();
     let write_segment = |mut heights: RangeInclusive<u64>| {
-        let writer = ArchiveWriter::new(reader.clone(), heights.clone()).unwrap();
+        let writer = FetchedWriter::new(reader.clone(), heights.clone()).unwrap();
         heights.try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
     };
     [22..=39, 40..=40].into_iter().for_each(write_segment);
@@ -351,7 +351,7 @@ fn a_shorter_replacement_of_a_damaged_segment_is_read_after_a_restart() {
     let reader = store.create_reader();
     assert_eq!(fetch_missing_range(&fixture, &reader), Some(21..=40));
     fs::write(&fixture.list_files("archive", "log")[0], "damaged").unwrap();
-    let writer = ArchiveWriter::new(reader.clone(), 24..=40).unwrap();
+    let writer = FetchedWriter::new(reader.clone(), 24..=40).unwrap();
     (24..=40).try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
     assert_complete(&fixture, &reader, 40);
     drop(store);
@@ -459,7 +459,7 @@ fn the_replaced_end_of_a_missing_segment_is_not_lost() {
         |reader: StoreReader| Vec::from_iter((1..=45).filter(|height| reader.is_block_lost(*height)));
     let (store, _) = fixture.open_store().unwrap();
     assert!(list_lost_heights(store.create_reader()).starts_with(&[1, 2]));
-    let writer = ArchiveWriter::new(store.create_reader(), 2..=20).unwrap();
+    let writer = FetchedWriter::new(store.create_reader(), 2..=20).unwrap();
     (2..=20).try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
     drop(store);
     let (store, _) = fixture.open_store().unwrap();
@@ -500,9 +500,9 @@ fn a_node_within_twice_reserved_bytes_of_its_limit_fetches_old_blocks_that_fit()
 fn old_blocks_that_do_not_fit_stay_missing() {
     let (fixture, store) = open_joiner(StoreOptions { reserved_bytes: u64::MAX, ..SMALL_FILES });
     let reader = store.create_reader();
-    let writer = ArchiveWriter::new(reader.clone(), reader.take_missing_heights().unwrap()).unwrap();
+    let writer = FetchedWriter::new(reader.clone(), reader.take_missing_heights().unwrap()).unwrap();
     assert!(writer.append_batch(create_batch(&fixture, 21)).is_err_and(|error| error.is_out_of_space()));
-    assert!(reader.check_archive_space().is_err() && reader.take_missing_heights().is_some());
+    assert!(reader.check_backfill_space().is_err() && reader.take_missing_heights().is_some());
 }
 
 #[test]
