@@ -76,7 +76,7 @@ impl Consensus {
             signed.push((tip_height, tip_hash, Phase::Prepare));
         }
         self.signing.decide_commit(tip_height, tip_hash);
-        if let Some(candidate) = self.candidate.map(|hash| self.tree.get_block_mut(&hash))
+        if let Some(candidate) = self.pacemaker.candidate.map(|hash| self.tree.get_block_mut(&hash))
             && !candidate.is_signed
             && self.signing.try_prepare(tip_height + 1, candidate.hash())
         {

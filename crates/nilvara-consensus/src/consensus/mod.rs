@@ -27,7 +27,6 @@ mod repair;
 mod reports;
 mod stale_blocks;
 mod status;
-mod throttle;
 mod upgrade_rate;
 mod vote_basis;
 
@@ -39,7 +38,7 @@ use nilvara_types::{
 };
 
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_final_level, decode_lowered_risks, decode_signing_state};
-use self::{proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
+use self::{repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
@@ -48,8 +47,8 @@ use crate::{
     delay_monitor::DelayMonitor,
     finality::Finality,
     inbox::{Inbox, Received},
-    leaders::{Backoff, PayloadLimit},
     orphans::Orphans,
+    pacemaker::Pacemaker,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
     signing::{Position, SigningRules, Term},
@@ -87,16 +86,8 @@ pub struct Consensus {
     mining_job: Option<MiningJob>,
     vote_expiry: VoteExpiry,
 
-    leader_draw: Arc<LeaderDraw>,
-    round: Option<Round>,
-    /// The best validated block of the round that is due.
-    candidate: Option<Hash>,
-    proposal: Option<Proposal>,
+    pacemaker: Pacemaker,
     operation_pool: operations::OperationPool,
-    /// The last tip for which the node has decided on [`Effect::ExpectProposal`].
-    predicted_parent: Hash,
-    backoff: Backoff,
-    payload_limit: PayloadLimit,
 
     signing: SigningRules,
     /// The certificates that the signing state relies on and that no stored block carries.
@@ -111,7 +102,6 @@ pub struct Consensus {
     restart_height: u64,
     /// When a heartbeat of another process with this key last arrived.
     duplicate_key_time: Option<Duration>,
-    throttle: throttle::Throttle,
     /// Whether another process with this key signs, or has answered a request of this one. This one then signs nothing
     /// until a restart.
     is_key_in_use: bool,
@@ -198,19 +188,13 @@ impl Consensus {
             is_syncing: false,
             inbox: Inbox::default(),
             orphans: Orphans::default(),
-            leader_draw: first_block.state.leader_draw().clone(),
+            pacemaker: Pacemaker::new(first_block.state.leader_draw().clone()),
             tree: BlockTree::new(first_block),
             pool: CertificatePool::new(checkpoint, height),
             block_requests: BTreeMap::new(),
             mining_job: None,
             vote_expiry: VoteExpiry::new(timing, time),
-            round: None,
-            candidate: None,
-            proposal: None,
             operation_pool: operations::OperationPool::default(),
-            predicted_parent: Hash::ZERO,
-            backoff: Backoff::default(),
-            payload_limit: PayloadLimit::default(),
             signing,
             signing_evidence: signing_evidence.clone(),
             last_signed_height: None,
@@ -220,7 +204,6 @@ impl Consensus {
             resume_position: None,
             restart_height: 0,
             duplicate_key_time: None,
-            throttle: throttle::Throttle::default(),
             is_key_in_use,
             vote_bound,
             vote_basis,
@@ -259,17 +242,17 @@ impl Consensus {
 
     /// Returns the draw of the current epoch.
     pub fn leader_draw(&self) -> &LeaderDraw {
-        &self.leader_draw
+        &self.pacemaker.leader_draw
     }
 
     /// Returns the round of the height above the tip, once that height has started.
     pub fn round(&self) -> Option<&Round> {
-        self.round.as_ref()
+        self.pacemaker.round.as_ref()
     }
 
     /// Returns the best validated block of the round that is due.
     pub fn candidate(&self) -> Option<Hash> {
-        self.candidate
+        self.pacemaker.candidate
     }
 
     /// Returns this node's index in the current epoch's table.
@@ -376,7 +359,7 @@ impl Consensus {
 
     /// Rules C2, C4 and C7.
     fn update_mining_job(&mut self) {
-        let early_parent = self.candidate.filter(|_| self.options.variant == Some(Variant::EarlyMining));
+        let early_parent = self.pacemaker.candidate.filter(|_| self.options.variant == Some(Variant::EarlyMining));
         let parent = early_parent.and_then(|hash| self.tree.find_block(&hash)).unwrap_or(self.tree.tip());
         let is_mining = parent.votes().len() < self.parameters().get_vote_limit()
             && !self.vote_expiry.is_closed(self.parameters(), parent)

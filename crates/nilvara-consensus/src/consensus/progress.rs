@@ -99,7 +99,7 @@ impl Consensus {
         self.update_reference_rate();
         let boundary = self.tree.committed();
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);
-        self.leader_draw = boundary.state.leader_draw().clone();
+        self.pacemaker.leader_draw = boundary.state.leader_draw().clone();
         let (previous_table, height) = (self.table().clone(), boundary.height());
         self.pool.enter_epoch(checkpoint, height);
         self.carry_recoveries_over();
@@ -125,32 +125,12 @@ impl Consensus {
 
     /// Records how the heights from `first_height` to the tip went, and stops fetching the rivals that have lost.
     fn close_heights(&mut self, first_height: u64) {
+        let (pacemaker, context) = self.borrow_pacemaker();
+        pacemaker.record_heights(context, first_height);
         let tip = self.tree.tip();
         let rivals = self.tree.list_blocks(first_height..=tip.height());
         let rivals: Vec<_> =
             rivals.filter(|block| block.epoch == tip.epoch && block.get_prepare_time().is_none()).collect();
-        let leaders = self.round.iter().flat_map(|round| round.leaders()).map(|(key, _)| *key);
-        let has_losing_payload = leaders
-            .take_while(|key| *key != tip.block.header().leader)
-            .any(|key| rivals.iter().any(|block| block.block.header().leader == key && block.has_transactions()));
-        self.payload_limit.record_winner(
-            &self.timing,
-            tip,
-            has_losing_payload,
-            self.round.as_ref().is_some_and(|round| round.is_in_backoff),
-        );
-        if let Some(round) = self.round.as_ref().filter(|round| round.position == self.get_position())
-            && let Some(start_time) =
-                self.tree.find_block(&tip.block.parent()).and_then(|parent| parent.get_prepare_time())
-        {
-            let winner = round.leaders().iter().find(|(key, _)| *key == tip.block.header().leader);
-            let rank = winner.map_or(usize::MAX, |(_, rank)| *rank);
-            // A minority cannot raise the median delay. Clock offsets can, but not the two delays that a round takes.
-            let (now, table) = (self.now.monotonic, &self.pool.checkpoint().table);
-            let median_delay = self.monitor.measure_median_delay(now, table).unwrap_or_default();
-            let link_delay = median_delay.min(now.saturating_sub(round.start_time) / 2);
-            self.backoff.record_height(&self.timing, now - start_time, rank, link_delay);
-        }
         let unvalidated = rivals.iter().filter(|block| !block.is_validated() && !self.is_certified(&block.block));
         // A block from the disk may have this node's prepare, so it stays until its height is committed (rule S3).
         for hash in

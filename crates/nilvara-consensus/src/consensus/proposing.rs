@@ -9,27 +9,39 @@ use super::Consensus;
 use crate::{
     Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock, Variant,
     chain::{BlockDraft, DRAW_COUNT, VoteSource},
-    leaders::{append_undrawn_signers, list_ticket_order},
+    pacemaker::{Context, Pacemaker, Proposal, append_undrawn_signers, list_ticket_order},
 };
 
 /// A leader proposes no transactions further above its committed block, and signers prepare none twice as far (rule C5).
 const MAX_UNCOMMITTED_HEIGHTS: u64 = 32;
 
-/// This node's block of the current round, until it is published.
-pub(super) struct Proposal {
-    request_id: u64,
-    draft: BlockDraft,
-    commitment: Option<PayloadCommitment>,
-}
-
 impl Consensus {
+    pub(super) fn borrow_pacemaker(&mut self) -> (&mut Pacemaker, Context<'_>) {
+        let context = Context {
+            now: self.now.monotonic,
+            timing: &self.timing,
+            parameters: &self.genesis.parameters,
+            table: &self.pool.checkpoint().table,
+            tree: &self.tree,
+            monitor: &self.monitor,
+        };
+        (&mut self.pacemaker, context)
+    }
+
+    pub(super) fn throttle_transactions(&mut self) {
+        let (pacemaker, context) = self.borrow_pacemaker();
+        if pacemaker.update_throttle(context) {
+            self.effects.push(Effect::ThrottleTransactions(2 * self.timing.poll_interval));
+        }
+    }
+
     pub(super) fn run_round(&mut self) {
-        self.candidate = None;
+        self.pacemaker.candidate = None;
         self.update_round();
-        let Some(round) = self.round.take() else { return self.predict_proposal() };
+        let Some(round) = self.pacemaker.round.take() else { return self.predict_proposal() };
         self.check_expiry_support();
         let (mut is_payload_pending, mut disqualified_count) = (false, 0);
-        let (mut has_validated_block, mut fallback_count) = (false, self.backoff.count_fallback_blocks());
+        let (mut has_validated_block, mut fallback_count) = (false, self.pacemaker.backoff.count_fallback_blocks());
         // Without a quorum no block ends the round, so every key of an attacker could add two.
         let leader_count = if self.is_cut_off() { DRAW_COUNT as usize } else { usize::MAX };
         for (index, &(leader, frozen_rank)) in round.leaders().iter().take(leader_count).enumerate() {
@@ -45,7 +57,7 @@ impl Consensus {
                 let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
                 if is_expected && self.list_round_blocks(&leader).count() > 1 {
                     disqualified_count += 1;
-                    self.backoff.record_equivocation();
+                    self.pacemaker.backoff.record_equivocation();
                 }
                 continue;
             };
@@ -54,14 +66,14 @@ impl Consensus {
                 continue;
             }
             if !std::mem::replace(&mut has_validated_block, true) {
-                self.candidate = Some(block.hash()).filter(|_| self.poll_timer(due_time));
+                self.pacemaker.candidate = Some(block.hash()).filter(|_| self.poll_timer(due_time));
             }
             let Some(remaining_count) = fallback_count.checked_sub(1) else { break };
             fallback_count = remaining_count;
         }
         // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
-        self.proposal.take_if(|proposal| proposal.commitment.is_some());
-        self.round = Some(round);
+        self.pacemaker.proposal.take_if(|proposal| proposal.commitment.is_some());
+        self.pacemaker.round = Some(round);
     }
 
     /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.
@@ -75,13 +87,14 @@ impl Consensus {
     /// While the tip lacks votes, tells the driver once if this node is the best leader that signs.
     fn predict_proposal(&mut self) {
         let (parent, height) = (self.tree.tip().hash(), self.tree.tip().height() + 1);
-        if std::mem::replace(&mut self.predicted_parent, parent) != parent
+        if std::mem::replace(&mut self.pacemaker.predicted_parent, parent) != parent
             && self.can_sign()
             && self
+                .pacemaker
                 .leader_draw
                 .list_leaders(height)
                 .iter()
-                .find(|key| self.is_expected_leader(key, self.backoff.is_active()))
+                .find(|key| self.is_expected_leader(key, self.pacemaker.backoff.is_active()))
                 == Some(&self.key)
         {
             self.effects.push(Effect::ExpectProposal { parent, height, content: self.select_content(0) });
@@ -94,7 +107,7 @@ impl Consensus {
             && self.tree.tip().height() < self.pool.checkpoint().get_end_height()
             && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
         match has_payload {
-            true => self.throttle.limit_content(self.payload_limit.get_content(&self.timing, self.parameters())),
+            true => self.pacemaker.limit_content(&self.timing, self.parameters()),
             false => PayloadContent::Given(Arc::default()),
         }
     }
@@ -113,14 +126,14 @@ impl Consensus {
         let (now, position) = (self.now.monotonic, (self.epoch(), self.tree.tip().height() + 1));
         let commit_time = self.tree.committed().get_prepare_time().expect("the committed block is prepared");
         let is_quorum_absent = self.monitor.find_suspension_reason() == Some(PendingReason::InsufficientSigners);
-        self.backoff.record_committed_age(&self.timing, now - commit_time, is_quorum_absent);
-        let is_in_backoff = self.backoff.is_active() && self.options.variant != Some(Variant::NoBackoff);
-        if self.round.take_if(|round| round.position != position).is_some() {
-            self.proposal = None;
+        self.pacemaker.backoff.record_committed_age(&self.timing, now - commit_time, is_quorum_absent);
+        let is_in_backoff = self.pacemaker.backoff.is_active() && self.options.variant != Some(Variant::NoBackoff);
+        if self.pacemaker.round.take_if(|round| round.position != position).is_some() {
+            self.pacemaker.proposal = None;
         }
         let uses_tickets = self.options.variant == Some(Variant::TicketRanks) && !is_in_backoff;
         let list_order = || {
-            let table_order = self.leader_draw.list_leaders(position.1);
+            let table_order = self.pacemaker.leader_draw.list_leaders(position.1);
             if uses_tickets {
                 list_ticket_order(&self.tree, table_order)
             } else if is_in_backoff {
@@ -129,7 +142,7 @@ impl Consensus {
                 table_order
             }
         };
-        if let Some(round) = self.round.as_mut().filter(|round| round.is_in_backoff || !is_in_backoff) {
+        if let Some(round) = self.pacemaker.round.as_mut().filter(|round| round.is_in_backoff || !is_in_backoff) {
             if uses_tickets {
                 round.set_order(&list_order());
             }
@@ -142,7 +155,8 @@ impl Consensus {
             let weights = self.monitor.weights();
             let expects_all = uses_tickets || !is_quorum(weights.signing, weights.total);
             let is_expected = |key: &PublicKey| expects_all || self.is_expected_leader(key, is_in_backoff);
-            self.round = Some(Round::new(self.timing, position, start_time, is_in_backoff, &list_order(), is_expected));
+            self.pacemaker.round =
+                Some(Round::new(self.timing, position, start_time, is_in_backoff, &list_order(), is_expected));
         }
     }
 
@@ -240,7 +254,7 @@ impl Consensus {
             return;
         }
         if let Some(Proposal { request_id, draft, commitment: Some(commitment) }) =
-            self.proposal.take_if(|proposal| proposal.commitment.is_some())
+            self.pacemaker.proposal.take_if(|proposal| proposal.commitment.is_some())
         {
             let block = Arc::new(draft.sign_block(&*self.keyring, commitment));
             self.insert_block(LOCAL_PEER, &block, false).expect("an assembled block is valid");
@@ -248,7 +262,7 @@ impl Consensus {
             self.effects.push(Effect::BlockProposed { request_id, block });
             return;
         }
-        if self.proposal.is_some() {
+        if self.pacemaker.proposal.is_some() {
             return;
         }
         let Some(draft) = self.find_parent().and_then(|parent| self.assemble_draft(parent)) else { return };
@@ -263,11 +277,11 @@ impl Consensus {
             rewarded_miners: draft.body().list_rewarded_miners(),
             content: self.select_content(rank),
         }));
-        self.proposal = Some(Proposal { request_id, draft, commitment: None });
+        self.pacemaker.proposal = Some(Proposal { request_id, draft, commitment: None });
     }
 
     pub(super) fn record_built_payload(&mut self, request_id: u64, commitment: PayloadCommitment) {
-        if let Some(proposal) = self.proposal.as_mut().filter(|proposal| proposal.request_id == request_id) {
+        if let Some(proposal) = self.pacemaker.proposal.as_mut().filter(|proposal| proposal.request_id == request_id) {
             proposal.commitment = Some(commitment);
         }
     }

@@ -106,7 +106,7 @@ impl Consensus {
     fn send_progress(&mut self, peer: PeerId) {
         let (committed, tip) = (self.tree.committed(), self.tree.tip());
         let mut candidate_signers = vec![0; self.table().signers.len().div_ceil(8)];
-        if let Some(hash) = self.candidate {
+        if let Some(hash) = self.pacemaker.candidate {
             let statement = self.pool.build_statement(self.epoch(), tip.height() + 1, hash, Phase::Prepare);
             for index in self.pool.list_attestations(statement).map(|attestation| usize::from(attestation.signer_index))
             {
@@ -120,7 +120,7 @@ impl Consensus {
             tip_height: tip.height(),
             tip_hash: tip.hash(),
             tip_vote_count: tip.votes().len() as u32,
-            candidate: self.candidate,
+            candidate: self.pacemaker.candidate,
             candidate_signers,
         };
         self.send_messages(peer, [ConsensusMessage::Progress(Box::new(progress))]);
@@ -167,11 +167,11 @@ impl Consensus {
         if (progress.tip_vote_count as usize) < quorum_size {
             messages.extend(self.tree.tip().votes().iter().take(quorum_size).copied().map(ConsensusMessage::Vote));
         }
-        if let Some(round) = &self.round {
+        if let Some(round) = &self.pacemaker.round {
             // The best relayed block that outranks the peer's candidate, or the proof that its leader equivocates.
             for (leader, _) in round.leaders() {
                 let blocks: Vec<_> = self.list_round_blocks(leader).filter(|block| block.is_relayed).collect();
-                let is_selected = |hash| [progress.candidate, self.candidate].contains(&Some(hash));
+                let is_selected = |hash| [progress.candidate, self.pacemaker.candidate].contains(&Some(hash));
                 let is_last = blocks.iter().any(|block| is_selected(block.hash()));
                 // An unknown candidate may be a third block of this leader, which this node refuses.
                 let is_unknown = progress.candidate.is_some_and(|hash| self.tree.find_block(&hash).is_none());
@@ -193,8 +193,8 @@ impl Consensus {
             messages.extend(missing.map(ConsensusMessage::Attestation));
         }
         // The peer delays a stale block until it has these prepares (rule T3).
-        if let Some(block) = self.candidate.and_then(|hash| self.tree.find_block(&hash))
-            && self.candidate != progress.candidate
+        if let Some(block) = self.pacemaker.candidate.and_then(|hash| self.tree.find_block(&hash))
+            && self.pacemaker.candidate != progress.candidate
             && self.has_honest_prepare(block)
             && self.is_stale(block)
         {

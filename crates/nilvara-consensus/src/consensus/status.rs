@@ -14,7 +14,7 @@ impl Consensus {
     pub(super) fn build_status(&self, now: Duration) -> ConsensusStatus {
         let (tip, committed_height) = (self.tree.tip(), self.tree.committed().height());
         let vote_work = tip.block.header().vote_work;
-        let best_chain = self.tree.list_ancestors(tip.hash()).map(|block| block.hash()).chain(self.candidate);
+        let best_chain = self.tree.list_ancestors(tip.hash()).map(|block| block.hash()).chain(self.pacemaker.candidate);
         let best_chain: foldhash::HashSet<_> = best_chain.collect();
         let validated = self.tree.list_blocks(self.tree.stored().height() + 1..).filter(|block| block.is_validated());
         let blocks = validated.map(|block| TentativeBlockStatus {
@@ -47,7 +47,7 @@ impl Consensus {
             approval: self.build_approval_status(),
             vote_requirement: self.get_vote_requirement(),
             is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
-            is_in_backoff: self.backoff.is_active(),
+            is_in_backoff: self.pacemaker.backoff.is_active(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),
             recovery: self.build_recovery_status(),
@@ -102,9 +102,9 @@ impl Consensus {
             PendingReason::LowHashRate
         } else if self.finality.lacks_commit_weight {
             PendingReason::InsufficientSigners
-        } else if self.tree.committed().height() > self.finality.height || self.round.is_none() {
+        } else if self.tree.committed().height() > self.finality.height || self.pacemaker.round.is_none() {
             PendingReason::AwaitingVotes
-        } else if self.candidate.is_none() {
+        } else if self.pacemaker.candidate.is_none() {
             PendingReason::AwaitingBlock
         } else {
             PendingReason::AwaitingCertificate

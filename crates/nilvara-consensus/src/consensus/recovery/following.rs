@@ -200,7 +200,7 @@ impl Consensus {
         let hashes = Vec::from_iter(hashes.into_iter().flat_map(|hash| self.tree.remove_subtree(hash)));
         self.effects.extend((!hashes.is_empty()).then_some(Effect::DiscardBlocks(hashes)));
         self.tree.update_tip(self.epoch());
-        (self.round, self.proposal, self.candidate) = (None, None, None);
+        self.pacemaker.cancel_round();
     }
 
     /// Rules G6 and G7.
@@ -256,7 +256,7 @@ impl Consensus {
 
     fn replace_checkpoint(&mut self, certificate: &RecoveryCertificate) {
         let checkpoint = self.pool.checkpoint().apply_recovery(certificate).expect("a followed recovery is complete");
-        self.leader_draw =
+        self.pacemaker.leader_draw =
             crate::chain::LeaderDraw::for_recovery(certificate.proposal.base_hash, &checkpoint.table).into();
         self.pool.replace_checkpoint(checkpoint, &certificate.proposal);
     }

@@ -1,16 +1,9 @@
-//! Who proposes a height, and when (section L). All of this is policy: no safety rule reads a rank.
-
-mod backoff;
-mod order;
-mod payload_limit;
+//! The ranks and timeouts of one height (rules L2, L3 and L5).
 
 use std::time::Duration;
 
-pub(crate) use backoff::Backoff;
 use foldhash::HashMap;
 use nilvara_types::PublicKey;
-pub(crate) use order::{append_undrawn_signers, list_ticket_order};
-pub(crate) use payload_limit::PayloadLimit;
 
 use crate::timing::Timing;
 

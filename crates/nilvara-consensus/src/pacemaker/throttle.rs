@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use nilvara_types::{Parameters, is_quorum};
 
-use super::Consensus;
-use crate::{Effect, PayloadContent};
+use super::Context;
+use crate::PayloadContent;
 
 /// Of a single transfer. A header has only the number of its transactions.
 const TRANSACTION_BYTES: f64 = 160.0;
@@ -49,46 +49,41 @@ impl Throttle {
             count.filter(|count| count * TRANSACTION_BYTES < parameters.max_payload_bytes as f64);
         *self = Self { height, max_transaction_count, ..Self::default() };
     }
-}
 
-impl Consensus {
-    pub(super) fn throttle_transactions(&mut self) {
-        let (now, tip, delay_bound) = (self.now.monotonic, self.tree.tip(), self.timing.delay_bound);
+    /// Returns whether the node must hold back its clients' transactions.
+    pub fn update_limit(&mut self, context: Context) -> bool {
+        let Context { now, tree, monitor, .. } = context;
+        let (tip, delay_bound) = (tree.tip(), context.timing.delay_bound);
         let height = tip.height() + 1;
-        let (weights, throttle) = (self.monitor.weights(), &mut self.throttle);
+        let weights = monitor.weights();
         let has_lagging_signers = weights.present_lagging > 0;
         let needs_them = has_lagging_signers && !is_quorum(weights.present - weights.present_lagging, weights.total);
         // A longer path, or an overload of most links, would keep every height slow at any limit.
-        let measure_median_delay = || self.monitor.measure_median_delay(now, &self.pool.checkpoint().table);
+        let measure_median_delay = || monitor.measure_median_delay(now, context.table);
         // A wait during the absence of a quorum, or of a prompt signer, does not measure the links.
         if !is_quorum(weights.present, weights.total)
             || weights.returned > 0
             || 2 * weights.present_lagging > weights.total
             || has_lagging_signers && measure_median_delay().is_none_or(|delay| delay > delay_bound / 3)
         {
-            *throttle = Throttle::default();
-            return;
+            *self = Self::default();
+            return false;
         }
-        if throttle.height != height {
-            throttle.advance_height(height, has_lagging_signers, &self.genesis.parameters);
+        if self.height != height {
+            self.advance_height(height, has_lagging_signers, context.parameters);
         }
-        let blocks = self.tree.list_blocks(height..=height).filter(|block| block.is_validated());
+        let blocks = tree.list_blocks(height..=height).filter(|block| block.is_validated());
         if let Some(count) = blocks.map(|block| block.block.header().payload.transaction_count).max() {
-            let wait = now - *throttle.validation_time.get_or_insert(now);
-            let is_suspected = needs_them || throttle.max_transaction_count.is_some();
-            throttle.is_slow = has_lagging_signers && wait >= if is_suspected { delay_bound } else { 3 * delay_bound };
-            if throttle.is_slow && count > 0 {
+            let wait = now - *self.validation_time.get_or_insert(now);
+            let is_suspected = needs_them || self.max_transaction_count.is_some();
+            self.is_slow = has_lagging_signers && wait >= if is_suspected { delay_bound } else { 3 * delay_bound };
+            if self.is_slow && count > 0 {
                 let count = (f64::from(count) * (delay_bound / 2).div_duration_f64(wait)).max(MIN_TRANSACTION_COUNT);
-                throttle.max_transaction_count = Some(count.min(throttle.max_transaction_count.unwrap_or(count)));
+                self.max_transaction_count = Some(count.min(self.max_transaction_count.unwrap_or(count)));
             }
         }
         let tip_count = f64::from(tip.block.header().payload.transaction_count);
-        if throttle
-            .max_transaction_count
-            .is_some_and(|count| throttle.is_slow || has_lagging_signers && tip_count >= 0.75 * count)
-        {
-            self.effects.push(Effect::ThrottleTransactions(2 * self.timing.poll_interval));
-        }
+        self.max_transaction_count.is_some_and(|count| self.is_slow || has_lagging_signers && tip_count >= 0.75 * count)
     }
 }
 
