@@ -31,7 +31,8 @@ impl Mempool {
     /// Yields a superset of the entries that share an id with `batch`, with repetitions.
     fn list_rival_indexes(&self, batch: &Batch) -> impl Iterator<Item = u32> {
         let sender = self.batches.hash_account(&batch.sender);
-        batch.payments.iter().flat_map(move |payment| self.batches.list_by_payment(sender, &payment.id))
+        let ids = batch.payments.iter().flat_map(|payment| std::iter::once(&payment.id).chain(&payment.secondary_id));
+        ids.flat_map(move |id| self.batches.list_by_payment(sender, id))
     }
 
     /// Returns the waiting batches that may share an id with `transactions`, or whose checked height is below
