@@ -51,7 +51,7 @@ anchor, but an attacker defeats that by releasing its history in bursts. They th
 ## What failed
 
 The first epoch had no start time, and took rule C6's estimate, which ignores stalls. In the engine test with repeated stalls, the table then stated `f` = 0.323 while the attacker held 0.362. The first
-epoch now starts at the first block's votes. The epochs before an upgrade still have only estimates.
+epoch now starts at the first block's votes.
 
 ## An outage before the upgrade
 
@@ -62,9 +62,16 @@ The state of version 3 has one window. After a longer outage, the chain starts f
 | Start from the window's highest estimate | On paper: misses an outage of a whole window, and counts a miner that came and went as lost |
 | Upgraded nodes approve their rate automatically | On paper: a proposal needs one value, and any rounding splits the signers at its steps |
 | Divide the table's `f` by the ratio of the rates | On paper: ignores that no weight has moved, and so stops networks that version 3 kept running |
-| **Each upgraded node computes the table's bounds again with its earlier rate, and takes the higher ones** | Chosen. A healthy network's two rates agree, so nothing changes there |
+| Each upgraded node computes the table's bounds again with its earlier rate, and takes the higher ones | Built first. Receipts and joiners have only the table, and understated `f`. All nodes missed the stalls of the last window |
+| Signers' heartbeats carry their rates, and the block takes the median | On paper: in the case that matters the attacker has over a third, and so the median of a quorum that its leader selects |
+| Each verifier derives the rate from the boundary headers | On paper: three implementations, and a flag in every table for "a proposal has replaced it" |
+| **The first block of version 4 carries what the boundary headers show** | Chosen |
 
-The rate is that of the earlier thresholds, so a value that the deleted setting had lowered stays lowered. It decays like the chain's, and ends with an approval, a committed rate or a confirmed recovery.
+The wrong guess was that only the signing states have the earlier rate. The epoch proofs have it too, with each epoch's duration, and every node holds the same ones.
+Block validity cannot read them, so the comparison runs where the signatures of operations are verified: before a node signs, and not again under a commit certificate.
+Receipts, joiners and the Python SDK needed no change, and the node's own rate was deleted.
 
-Receipts and joiners have only the table, so their expected-to-fail test remains, and the remedy is a proposal of the earlier rate. The stalls of the window before the upgrade are still missed: the signing state
-has their history, but using it needs the floating-point estimator that version 4 deleted.
+`tests/engine/upgrade.rs` builds chains of version 3 for eight engines. After an outage of 37.5% for two windows, the attacker has 40% of the weight, and the tables after the upgrade state more.
+
+The price: a network whose operators had lowered the deleted setting returns to its earlier rate until they approve the lower one. And a leader of version 3 with `k` votes of its own could move its
+boundary's time between its neighbours'. That overstates `f` by up to 6 points for one window, and understates it only in epochs with under `α` of the reference rate (computed).

@@ -5,11 +5,11 @@ use std::{sync::Arc, time::Duration};
 use nilvara_risk::get_table_hash_rate;
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, FinalityProof, Genesis, Hash, HashRate,
-    ParameterChange, PayloadCommitment, PeerId, PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote,
-    Work, verify_batch,
+    LEDGER_TIME_BLOCK_VERSION, ParameterChange, PayloadCommitment, PeerId, PublicKey, SecretKey, Signature,
+    SignatureClaim, SignerTable, Vote, Work, verify_batch,
 };
 
-use crate::{AmbiguousBoundaries, ConsensusStatus};
+use crate::{AmbiguousBoundaries, ConsensusStatus, chain::BoundaryLog};
 
 /// A reading of the node's two clocks. Safety depends on `monotonic` alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,6 +80,8 @@ pub struct EngineSetup {
     pub snapshot: Option<ChainSnapshot>,
     /// Set by [`Self::with_epoch_proofs`]. `None` counts every boundary up to the snapshot as ambiguous.
     pub skipped_boundaries: Option<AmbiguousBoundaries>,
+    /// Completed by [`Self::with_epoch_proofs`], if `snapshot` precedes block version 4.
+    pub boundary_log: BoundaryLog,
     /// Set by [`Self::with_epoch_proofs`]: the height of `trusted_boundary`, and the reference hash rate there.
     pub trusted_rate: Option<(u64, HashRate)>,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
@@ -99,6 +101,11 @@ impl EngineSetup {
         let height = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height());
         let end_epoch = height / self.genesis.parameters.epoch_length;
         self.skipped_boundaries = Some(AmbiguousBoundaries::from_proofs(&self, end_epoch, &read_proof));
+        if self.snapshot.as_ref().is_some_and(|snapshot| snapshot.block.header().version < LEDGER_TIME_BLOCK_VERSION) {
+            for proof in (0..end_epoch).filter_map(&read_proof) {
+                self.boundary_log.add_boundary(&self.genesis.parameters, &proof.finality.headers[0]);
+            }
+        }
         let final_epoch = self.final_block.map_or(0, |block| block.0) / self.genesis.parameters.epoch_length;
         self.trusted_rate = self.options.trusted_boundary.and_then(|boundary| {
             (final_epoch..end_epoch).rev().find_map(|epoch| {
@@ -114,6 +121,7 @@ impl EngineSetup {
     pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>, seed: [u8; 32]) -> Self {
         let options = EngineOptions::default();
         Self {
+            boundary_log: BoundaryLog::from_genesis(&genesis),
             genesis,
             keyring,
             previous_keyring: None,

@@ -52,8 +52,8 @@ pub struct History {
     pub outages: Vec<(usize, u64)>,
     /// In time order.
     pub faults: Vec<Fault>,
-    /// When the first block with a recovery certificate was recorded. The founding weights do not apply afterwards.
-    pub recovery_time_us: Option<u64>,
+    /// Of the first block with a recovery certificate. The founding weights do not apply from there on.
+    pub recovery_height: Option<u64>,
     pub load_counts: LoadCounts,
     pub line_count: u64,
 }

@@ -130,7 +130,7 @@ impl History {
                 transactions,
             } => {
                 ensure!(height > 0, "a `block` record has height 0");
-                self.recovery_time_us = self.recovery_time_us.or(has_recovery.then_some(time_us));
+                self.recovery_height = self.recovery_height.into_iter().chain(has_recovery.then_some(height)).min();
                 self.add_claim(node, time_us, height, hash);
                 let entries = transactions
                     .iter()

@@ -272,7 +272,10 @@ fn finality_during_a_partition_or_an_excess_delay_fails() {
     mutate_fault(json!({"sides": [], "delay_ms": 2000})).assert_failures(&[]);
     let has_recovery = json!({"has_recovery": true});
     mutate_fault(json!({})).set_fields("block 1", has_recovery.clone()).assert_failures(&[]);
-    mutate_fault(json!({})).set_fields("block 2", has_recovery).assert_failures(&["finality_withheld"]);
+    mutate_fault(json!({})).set_fields("block 3", has_recovery.clone()).assert_failures(&[]);
+    let mut late_recovery = mutate_fault(json!({}));
+    late_recovery.0.insert(1, ("block 4", merge_fields(create_block(230, 4, &[]), has_recovery)));
+    late_recovery.assert_failures(&["finality_withheld"]);
     for (shares, expected) in [([0.7, 0.3], &[][..]), ([0.3, 0.7], &["finality_withheld"])] {
         let nodes = [0, 1].map(|index| json!({"index": index, "honest": true, "weight_share": shares[index]}));
         mutate_fault(json!({})).set_fields("header", json!({"nodes": nodes})).assert_failures(expected);

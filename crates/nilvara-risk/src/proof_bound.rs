@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The timestamp of a boundary is limited by those of this many boundaries on each side, because a leader can forge it.
-const TIMESTAMP_RADIUS: usize = 2;
+pub const TIMESTAMP_RADIUS: usize = 2;
 
 /// Earlier block versions have other weight rules.
 pub const FIRST_BOUNDED_VERSION: u8 = 3;

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Hash, NetworkId, ParameterCertificate, Signature, SignerIndex};
+use crate::{Domain, Hash, HashRate, NetworkId, ParameterCertificate, Signature, SignerIndex, Work};
 
 /// The limit on the operations of one block.
 pub const MAX_CHAIN_OPERATION_COUNT: usize = 8;
@@ -14,6 +14,8 @@ pub enum ChainOperation {
     Parameters(ParameterCertificate),
     /// Only in a child of the recovery's base. It takes effect before the block's other content.
     Recovery(crate::RecoveryCertificate),
+    /// Exactly in a child of a block of version 3.
+    UpgradeHistory(UpgradeHistory),
 }
 
 impl ChainOperation {
@@ -32,7 +34,31 @@ impl ChainOperation {
             Self::ClockProof(proof) => proof.readings.len(),
             Self::Parameters(certificate) => certificate.approvals.len(),
             Self::Recovery(certificate) => certificate.approvals.len(),
+            Self::UpgradeHistory(_) => 0,
         }
+    }
+}
+
+/// What the headers say about lost work, and the chain state of block version 3 lacks. It has the committed boundaries that
+/// start and end the epochs of the signer window, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpgradeHistory(pub Vec<BoundarySample>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BoundarySample {
+    pub time_ms: u64,
+    /// 0 before block version 3, whose votes have another rate.
+    pub vote_work: Work,
+    /// Of the epoch that starts at the boundary.
+    pub reference_hash_rate: HashRate,
+}
+
+impl crate::BlockBody {
+    pub fn list_upgrade_histories(&self) -> impl Iterator<Item = &UpgradeHistory> {
+        self.operations.iter().filter_map(|operation| match operation {
+            ChainOperation::UpgradeHistory(history) => Some(history),
+            _ => None,
+        })
     }
 }
 

@@ -72,6 +72,10 @@ pub enum BlockError {
     ClockProof(u64),
     #[error("the first block of version 4 after an upgrade lacks a clock proof")]
     MissingClockProof,
+    #[error("the block has {count} upgrade histories, expected {expected}")]
+    UpgradeHistoryCount { count: usize, expected: usize },
+    #[error("the block's upgrade history differs from that of this node's epoch proofs")]
+    UpgradeHistory,
     #[error("the parameter proposal has sequence {actual}, expected {expected}")]
     ProposalSequence { actual: u64, expected: u64 },
     #[error("an approval of the parameter proposal has expired")]

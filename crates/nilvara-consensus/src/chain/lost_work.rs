@@ -4,7 +4,9 @@ use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::{SignerSample, WindowSample, compute_min_hash_rate, decay_hash_rate};
-use nilvara_types::{Genesis, HashRate, Parameters, PublicKey, RecoveryCertificate, Signer, SignerTable, TableBounds};
+use nilvara_types::{
+    Genesis, HashRate, Parameters, PublicKey, RecoveryCertificate, Signer, SignerTable, TableBounds, UpgradeHistory,
+};
 
 use super::{compute_median, push_bounded, weights::merge_equal_keys};
 
@@ -12,9 +14,9 @@ use super::{compute_median, push_bounded, weights::merge_equal_keys};
 struct EpochRates {
     /// The mean of rule C6's estimates, which ignore stalls, or the lower rate of a later proposal.
     estimate: HashRate,
-    /// The included work divided by `duration_ms`, or else the estimate.
+    /// The included work divided by the duration, or else the estimate.
     included: HashRate,
-    /// `None` if the epoch's start has no time.
+    /// `None` if the epoch's start has no time, or it precedes the upgrade.
     duration_ms: Option<u64>,
     reference: HashRate,
 }
@@ -34,7 +36,7 @@ pub(super) struct LostWork {
     pub reference_hash_rate: HashRate,
     /// Of the window, oldest first.
     epochs: Arc<VecDeque<EpochRates>>,
-    /// Of the current epoch. `None` if an earlier block version has started it.
+    /// Of the current epoch. `None` if a recovery or block version 2 has started it.
     pub start_time_ms: Option<u64>,
     /// The founders' weights, under the keys to which they have been handed over.
     pub founders: Arc<SignerTable>,
@@ -75,16 +77,21 @@ impl LostWork {
         }
     }
 
-    /// Raises the rate to `min_rate`. The epochs before the upgrade keep their proportions, so that growth is still no loss. No
-    /// chain state may hold the result, which is rounded as a float.
-    pub fn raise_reference_hash_rate(&mut self, min_rate: HashRate) {
-        let first_measured = self.epochs.iter().find(|epoch| epoch.duration_ms.is_some());
-        let upgrade_rate = first_measured.map_or(self.reference_hash_rate, |epoch| epoch.reference);
-        for epoch in Arc::make_mut(&mut self.epochs) {
-            let rate_share = (epoch.reference.0 as f64 / upgrade_rate.0 as f64).min(1.0);
-            epoch.reference = epoch.reference.max(HashRate((min_rate.0 as f64 * rate_share) as u128));
+    /// Adds what the estimates miss: a higher rate before the window, and stalls. `vote_counts` are those of the latest epochs.
+    pub fn apply_upgrade_history(&mut self, parameters: &Parameters, history: &UpgradeHistory, vote_counts: &[u64]) {
+        let Some(last) = history.0.last() else { return };
+        self.reference_hash_rate = self.reference_hash_rate.max(last.reference_hash_rate);
+        self.start_time_ms = Some(last.time_ms);
+        let epochs = Arc::make_mut(&mut self.epochs).iter_mut().rev();
+        for ((epoch, boundaries), vote_count) in epochs.zip(history.0.windows(2).rev()).zip(vote_counts.iter().rev()) {
+            let (start, end) = (boundaries[0], boundaries[1]);
+            epoch.reference = epoch.reference.max(start.reference_hash_rate);
+            // The unit of a vote count is the epoch's largest `vote_work`. Rule C6 keeps that within a tenth of its estimates.
+            let unit_rate = HashRate::from_work(parameters.votes_per_block.into(), parameters.block_interval_ms);
+            let unit_work = (epoch.estimate.0 / 11 * 10 / unit_rate.0).max(start.vote_work.into());
+            let work = unit_work.saturating_mul((*vote_count).into());
+            epoch.included = epoch.included.min(HashRate::from_work(work, end.time_ms.abs_diff(start.time_ms)));
         }
-        self.reference_hash_rate = self.reference_hash_rate.max(min_rate);
     }
 
     pub fn replace_founder_keys(&mut self, get_next_key: impl Fn(PublicKey) -> PublicKey) {

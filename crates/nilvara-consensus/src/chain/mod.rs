@@ -1,6 +1,7 @@
 //! Block validity: rules C1, C3, C6, T and W. Everything here is a function of a block and its ancestors, in integers.
 
 mod assembly;
+mod boundary_log;
 mod error;
 mod leader_draw;
 mod ledger_time;
@@ -19,6 +20,7 @@ mod weights;
 mod work_estimates;
 
 pub use assembly::{BlockDraft, VoteSource};
+pub use boundary_log::BoundaryLog;
 pub use error::BlockError;
 pub(crate) use leader_draw::DRAW_COUNT;
 pub use leader_draw::LeaderDraw;

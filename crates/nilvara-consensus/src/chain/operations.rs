@@ -26,6 +26,7 @@ pub fn list_operation_claims(
     let mut claims = Vec::new();
     for operation in &block.body().operations {
         match operation {
+            ChainOperation::UpgradeHistory(_) => {}
             ChainOperation::Recovery(certificate) => claims.extend(certificate.list_claims()),
             ChainOperation::ClockProof(proof) => {
                 for (index, reading) in &proof.readings {

@@ -15,7 +15,7 @@ use super::{
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryLog {
     /// Of all recoveries of the chain.
-    pub count: u32,
+    pub proposal_hashes: Arc<Vec<Hash>>,
     /// Of the current epoch, whose proofs carry them.
     pub certificates: Arc<Vec<RecoveryCertificate>>,
     /// The base of the first recovery that has needed a confirmation.
@@ -25,6 +25,10 @@ pub struct RecoveryLog {
 }
 
 impl RecoveryLog {
+    pub fn count(&self) -> u32 {
+        self.proposal_hashes.len() as u32
+    }
+
     /// Returns the `boundary` of the statements of the epoch that starts at the block `boundary`.
     pub(super) fn derive_boundary(&self, boundary: Hash) -> Hash {
         self.certificates.iter().fold(boundary, |hash, certificate| certificate.proposal.derive_boundary(hash))
@@ -46,14 +50,14 @@ impl ChainState {
         for certificate in certificates {
             let (proposal, state) = (&certificate.proposal, state.to_mut());
             let error = BlockError::Recovery(proposal.compute_hash());
-            let expected = (state.recoveries.count + 1, self.height(), self.block_hash());
+            let expected = (state.recoveries.count() + 1, self.height(), self.block_hash());
             ensure!((proposal.number, proposal.base_height, proposal.base_hash) == expected, error);
             let table = state.build_checkpoint(genesis).apply_recovery(certificate).map_err(|_| error)?.table;
             state.leader_draw = Arc::new(LeaderDraw::for_recovery(proposal.base_hash, &table));
             state.weights = WeightWindow::new(&table);
             state.table = Arc::new(table);
             state.replace_lost_work(LostWork::for_recovery(&genesis.parameters, &state.table, certificate));
-            state.recoveries.count = proposal.number;
+            Arc::make_mut(&mut state.recoveries.proposal_hashes).push(proposal.compute_hash());
             if proposal.needs_confirmation {
                 state.recoveries.first_confirmed_height.get_or_insert(proposal.base_height);
                 state.recoveries.last_confirmed = Some(proposal.clone().into());

@@ -7,7 +7,7 @@ use nilvara_risk::SignerSample;
 use nilvara_types::{
     Block, BlockBody, Certificate, ChainOperation, Checkpoint, ClockProof, ClockReading, Domain, Genesis, Hash,
     HashRate, LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, ParameterChange, Parameters, PublicKey, SignerTable,
-    TableBounds, Work, encode,
+    TableBounds, UpgradeHistory, Work, encode,
 };
 
 use super::{
@@ -29,7 +29,7 @@ const STATE_VERSION: u8 = 4;
 /// The first byte after a block of version 4. The [`StateExtension`] follows the other fields.
 const EXTENDED_STATE_VERSION: u8 = 5;
 
-/// The fields that block version 4 adds. Its first block initializes them from the genesis and the other fields alone, so
+/// The fields that block version 4 adds. Its first block initializes them from its own content and the other fields, so
 /// that nodes that start from different snapshots of version 3 agree.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct StateExtension {
@@ -61,6 +61,9 @@ pub struct ChainState {
     /// Encoded after `extension`.
     #[borsh(skip)]
     pub(super) recoveries: super::RecoveryLog,
+    /// Only in the result of [`Self::with_upgrade_history`].
+    #[borsh(skip)]
+    upgrade_history: UpgradeHistory,
 }
 
 impl ChainSnapshot {
@@ -89,6 +92,7 @@ impl ChainState {
             table: Arc::new(table),
             extension: None,
             recoveries: Default::default(),
+            upgrade_history: Default::default(),
         }
     }
 
@@ -152,6 +156,19 @@ impl ChainState {
         &self.leader_draw
     }
 
+    /// Returns whether the block has version 3, so that a child of version 4 must carry an [`UpgradeHistory`].
+    pub fn needs_upgrade_history(&self) -> bool {
+        self.extension.is_none() && self.block_epoch.is_some()
+    }
+
+    /// Returns the state whose reference hash rate and bounds include `history`, if it needs one.
+    pub fn with_upgrade_history(&self, history: &UpgradeHistory) -> Cow<'_, Self> {
+        match self.needs_upgrade_history() {
+            true => Cow::Owned(Self { upgrade_history: history.clone(), ..self.clone() }),
+            false => Cow::Borrowed(self),
+        }
+    }
+
     /// Before the first block of version 4, returns the value with which that block would start.
     fn get_lost_work(&self, genesis: &Genesis) -> Cow<'_, LostWork> {
         let Some(extension) = &self.extension else {
@@ -159,11 +176,14 @@ impl ChainState {
                 return Cow::Owned(LostWork::for_recovery(&genesis.parameters, &self.table, certificate));
             }
             let estimates = self.work_estimates.list_hash_rates(&genesis.parameters);
-            return Cow::Owned(LostWork::from_estimates(
-                genesis,
-                self.height() / genesis.parameters.epoch_length,
-                &estimates,
-            ));
+            let epoch = self.height() / genesis.parameters.epoch_length;
+            let mut lost_work = LostWork::from_estimates(genesis, epoch, &estimates);
+            lost_work.apply_upgrade_history(
+                &genesis.parameters,
+                &self.upgrade_history,
+                &self.weights.list_vote_counts(),
+            );
+            return Cow::Owned(lost_work);
         };
         Cow::Borrowed(&extension.lost_work)
     }
@@ -183,13 +203,6 @@ impl ChainState {
         self.table.bounds.unwrap_or_else(|| {
             self.get_lost_work(genesis).compute_bounds(genesis, &self.table, self.build_signer_sample())
         })
-    }
-
-    /// Returns the bounds of [`Self::table`] if the reference hash rate had been at least `min_rate` since the upgrade.
-    pub(crate) fn compute_raised_bounds(&self, genesis: &Genesis, min_rate: HashRate) -> TableBounds {
-        let mut lost_work = self.get_lost_work(genesis).into_owned();
-        lost_work.raise_reference_hash_rate(min_rate);
-        lost_work.compute_bounds(genesis, &self.table, self.build_signer_sample())
     }
 
     /// Returns the table from which the moved weight `d` is measured.
@@ -297,7 +310,15 @@ impl ChainState {
 
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].
     pub(super) fn apply_body(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
-        self.apply_recoveries(genesis, body.list_recoveries())?.apply_content(genesis, version, body)
+        let count = body.list_upgrade_histories().count();
+        let expected = usize::from(version >= LEDGER_TIME_BLOCK_VERSION && self.needs_upgrade_history());
+        ensure!(count == expected, BlockError::UpgradeHistoryCount { count, expected });
+        let parent = body
+            .list_upgrade_histories()
+            .next()
+            .map_or(Cow::Borrowed(self), |history| self.with_upgrade_history(history));
+        let state = parent.apply_recoveries(genesis, body.list_recoveries())?.apply_content(genesis, version, body)?;
+        Ok(Self { upgrade_history: UpgradeHistory::default(), ..state })
     }
 
     fn apply_content(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
@@ -348,7 +369,7 @@ impl ChainState {
         }
         for operation in &body.operations {
             match operation {
-                ChainOperation::Recovery(_) => {}
+                ChainOperation::Recovery(_) | ChainOperation::UpgradeHistory(_) => {}
                 ChainOperation::ClockProof(proof) => {
                     // `check_format` refuses a pruned block, so a commit certificate has validated this one.
                     if body.pruned_signatures_hash.is_none() {

@@ -1,9 +1,11 @@
 //! Applies the thresholds of a signer table to commit certificates (rule F1).
 
+use std::borrow::Cow;
+
 use nilvara_types::{Certificate, PublicKey, TableBounds};
 
 use super::Consensus;
-use crate::ambiguous_boundaries::list_signer_keys;
+use crate::{ambiguous_boundaries::list_signer_keys, chain::ChainState};
 
 /// Commits are relayed beyond this node's threshold by this share of the weight, since a peer may assume a higher hash rate.
 const RELAY_MARGIN: f64 = 0.02;
@@ -25,13 +27,20 @@ impl Consensus {
             signed_share,
             intersection_share,
         );
+        self.boundary_log.add_boundary(&self.genesis.parameters, self.tree.committed().block.header());
         self.boundary_deadline = None;
+    }
+
+    /// Returns `state`, of a block of the current epoch, with what it lacks about lost work before block version 4.
+    pub(super) fn complete_state<'a>(&self, state: &'a ChainState) -> Cow<'a, ChainState> {
+        state.with_upgrade_history(&self.boundary_log.build_history(self.parameters()))
     }
 
     /// Takes the bounds of the current epoch, whose table the committed block has.
     pub(super) fn update_signer_bound(&mut self) {
-        let bounds = self.table().bounds.unwrap_or_else(|| self.tree.committed().state.get_table_bounds(&self.genesis));
-        let bounds = self.apply_upgrade_rate(bounds);
+        let committed = self.tree.committed();
+        let compute_bounds = || self.complete_state(&committed.state).get_table_bounds(&self.genesis);
+        let bounds = self.table().bounds.unwrap_or_else(compute_bounds);
         self.pool.set_relayed_commit_share(bounds.compute_unique_share(self.vote_basis.hash_rate) + RELAY_MARGIN);
         let stored_epoch = self.tree.stored().height() / self.parameters().epoch_length;
         self.table_bounds.retain(|epoch, _| *epoch >= stored_epoch);

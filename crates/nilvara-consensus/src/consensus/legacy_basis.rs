@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use nilvara_types::HashRate;
 
-use super::{VoteBasis, upgrade_rate::UpgradeRate};
+use super::VoteBasis;
 use crate::vote_bound::VoteRequirement;
 
 pub(super) const LEGACY_BASIS_VERSION: u8 = 6;
@@ -12,8 +12,7 @@ pub(super) const LEGACY_BASIS_VERSION: u8 = 6;
 pub(super) struct LegacyBasis {
     height: u64,
     decay_height: u64,
-    /// The rate of the thresholds.
-    reference_hash_rate: f64,
+    _threshold_hash_rate: f64,
     /// The rate of the stated risks, which the setting `consensus.reference_hash_rate` did not lower.
     unconfigured_hash_rate: f64,
     _configured_rate: Option<[f64; 2]>,
@@ -30,10 +29,6 @@ impl From<LegacyBasis> for VoteBasis {
             requirement: basis.requirement,
             hash_rate: HashRate::from_attempts_per_second(basis.unconfigured_hash_rate),
             rate_height: basis.decay_height,
-            upgrade_rate: Some(UpgradeRate {
-                hash_rate: HashRate::from_attempts_per_second(basis.reference_hash_rate),
-                height: basis.decay_height,
-            }),
             approval: None,
             lowered_risks: basis.lowered_risks,
             final_level: nilvara_types::FinalityLevel::DelayBound,
@@ -55,7 +50,6 @@ mod tests {
         let bytes = encode(&(fields, *b"limits"));
         let (Some(basis), b"limits") = split_vote_basis(&bytes) else { panic!("the basis does not decode") };
         assert_eq!((basis.hash_rate.to_attempts_per_second(), basis.rate_height), (400.0, 80));
-        assert_eq!(basis.upgrade_rate.unwrap().hash_rate.to_attempts_per_second(), 100.0);
         assert_eq!((basis.requirement, basis.lowered_risks), (VoteRequirement::HiddenAttacker, vec![(70, 1e-20)]));
     }
 }

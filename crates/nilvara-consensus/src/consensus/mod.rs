@@ -27,7 +27,6 @@ mod repair;
 mod reports;
 mod stale_blocks;
 mod status;
-mod upgrade_rate;
 mod vote_basis;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -43,7 +42,7 @@ use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
     ambiguous_boundaries::AmbiguousBoundaries,
-    chain::{ChainState, LeaderDraw},
+    chain::{BoundaryLog, ChainState, LeaderDraw},
     delay_monitor::DelayMonitor,
     finality::Finality,
     inbox::{Inbox, Received},
@@ -113,6 +112,7 @@ pub struct Consensus {
     /// By epoch, from that of the stored block's child to the current one.
     table_bounds: BTreeMap<u64, TableBounds>,
     ambiguous_boundaries: AmbiguousBoundaries,
+    boundary_log: BoundaryLog,
     /// When the current epoch ends although its boundary has too few commits.
     boundary_deadline: Option<Duration>,
     finality: Finality,
@@ -131,6 +131,7 @@ impl Consensus {
             seed,
             snapshot,
             skipped_boundaries,
+            boundary_log,
             trusted_rate: _,
             final_block,
             signing_state,
@@ -167,6 +168,7 @@ impl Consensus {
             finality: Finality::new(timing, time, final_block),
             table_bounds: BTreeMap::new(),
             ambiguous_boundaries,
+            boundary_log,
             boundary_deadline: None,
             initial_requirement: VoteRequirement::from_weight_share(
                 genesis.build_signer_table().compute_largest_share(),

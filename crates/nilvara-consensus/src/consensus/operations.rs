@@ -94,7 +94,9 @@ impl Consensus {
     /// Returns the operations of this node's child of `parent`, or `None` if it lacks a required one.
     pub(super) fn list_operations(&self, parent: &TreeBlock) -> Option<Vec<ChainOperation>> {
         let recoveries = self.list_due_recoveries(parent);
-        let parent = parent.state.apply_recoveries(&self.genesis, recoveries.iter().copied()).ok()?;
+        let history = parent.state.needs_upgrade_history().then(|| self.boundary_log.build_history(self.parameters()));
+        let parent = self.complete_state(&parent.state);
+        let parent = parent.apply_recoveries(&self.genesis, recoveries.iter().copied()).ok()?;
         let proof = self.build_clock_proof(&parent);
         if proof.is_none() && parent.needs_clock_proof() {
             return None;
@@ -113,15 +115,23 @@ impl Consensus {
         let recoveries = recoveries.into_iter().cloned().map(ChainOperation::Recovery);
         Some(
             recoveries
+                .chain(history.map(ChainOperation::UpgradeHistory))
                 .chain(proof.map(ChainOperation::ClockProof))
                 .chain(certificate.map(ChainOperation::Parameters))
                 .collect(),
         )
     }
 
-    /// Verifies the signatures of the operations of `block`, whose parent the tree holds.
+    /// Verifies what a commit certificate vouches for: the signatures and the upgrade history of `block`, whose parent the tree holds.
     pub(super) fn verify_operations(&self, block: &Block) -> Result<(), BlockError> {
         let parent = self.tree.find_block(&block.parent()).expect("the tree holds the parent");
+        if block
+            .body()
+            .list_upgrade_histories()
+            .any(|history| *history != self.boundary_log.build_history(self.parameters()))
+        {
+            return Err(BlockError::UpgradeHistory);
+        }
         let state = parent.state.apply_recoveries(&self.genesis, block.body().list_recoveries())?;
         let claims = list_operation_claims(&self.pool.checkpoint().network_id, state.table(), block)?;
         if claims.is_empty() || self.keyring.verify_claims(&claims) {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::{RATE_HEADROOM, compute_min_hash_rate};
 use nilvara_types::{FinalityLevel, HashRate, ParameterChange, ParameterProposal, SignerTable};
 
-use super::{Consensus, attesting::split_vote_basis, upgrade_rate::UpgradeRate};
+use super::{Consensus, attesting::split_vote_basis};
 use crate::{Effect, EngineSetup, vote_bound::VoteRequirement};
 
 /// Anchors at this multiple of `anchor_interval` earn too little weight to enter a signer table.
@@ -18,8 +18,6 @@ pub(super) struct VoteBasis {
     /// The reference hash rate that this node has accepted from the chain, at `rate_height`.
     pub hash_rate: HashRate,
     pub rate_height: u64,
-    /// What block version 3 has left, until operators state a rate.
-    pub upgrade_rate: Option<UpgradeRate>,
     /// The proposal that the operator has approved, and the last epoch of that approval.
     pub approval: Option<(ParameterProposal, u64)>,
     /// The bounds that fell after their blocks were stored. Each covers all blocks up to its height, and none covers another.
@@ -67,9 +65,8 @@ impl Consensus {
     /// Follows the committed chain's reference hash rate: upwards at once, and downwards only to that of a block that has met
     /// the vote bound at the present rate, to that of the checkpoint, or to one that the operator has approved.
     pub(super) fn update_reference_rate(&mut self) {
-        self.update_upgrade_rate();
+        let chain_rate = self.complete_state(&self.tree.committed().state).get_reference_hash_rate(&self.genesis);
         let (committed, epoch, basis) = (self.tree.committed(), self.epoch(), &mut self.vote_basis);
-        let chain_rate = committed.state.get_reference_hash_rate(&self.genesis);
         if chain_rate < basis.hash_rate {
             if let Some(proposal) = &committed.state.recoveries().last_confirmed
                 && self.options.confirmed_recoveries.contains(&proposal.compute_hash())

@@ -15,5 +15,5 @@ mod request_flood;
 mod restarts;
 mod signer_bound;
 mod stolen_keys;
-mod upgrade_rate;
+mod upgrade;
 mod vote_expiry;

@@ -411,3 +411,13 @@ fn run_random_recovery(seed: u64) {
 fn random_losses_and_restarts_lose_no_final_block() {
     (0..8).for_each(run_random_recovery);
 }
+
+#[test]
+fn approving_a_recovery_again_succeeds_after_any_number_of_epochs() {
+    let mut cluster = start_cluster(5, 12);
+    cluster.lose_nodes([3, 4]);
+    let hash = cluster.recover_network(&[0, 1, 2], 4 * 12).compute_hash();
+    assert!(cluster.get_status(0).recovery.followed_proposals.is_empty());
+    assert_eq!(cluster.approve_proposal(0, hash, true), Ok(()));
+    assert_eq!(cluster.approve_proposal(0, Hash::ZERO, true), Err(RecoveryRefusal::UnknownProposal(Hash::ZERO)));
+}

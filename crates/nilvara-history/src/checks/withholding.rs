@@ -36,7 +36,7 @@ pub fn check_withholding(history: &History, chain: &Chain) -> Check {
     let has_attacker = history.header.nodes.iter().any(|node| !node.honest);
     for (fault_index, fault) in history.faults.iter().enumerate() {
         let blocked_nodes = find_blocked_nodes(&history.header, fault);
-        if blocked_nodes.is_empty() || history.recovery_time_us.is_some_and(|time_us| time_us < fault.time_us) {
+        if blocked_nodes.is_empty() {
             continue;
         }
         let interval = fault.time_us..history.faults.get(fault_index + 1).map_or(u64::MAX, |next| next.time_us);
@@ -58,6 +58,7 @@ pub fn check_withholding(history: &History, chain: &Chain) -> Check {
             let outcome = chain.find_outcome(history, index)?;
             (outcome.result != ExecutionResult::Conflict).then_some((outcome.position.height, index))
         });
+        let heights = heights.filter(|(height, _)| history.recovery_height.is_none_or(|first| *height < first));
         let Some((height, transaction)) = heights.min() else { continue };
         for node in blocked_nodes.into_iter().filter(|&node| final_heights.get_height(node, interval.end) >= height) {
             let message = format!(

@@ -125,6 +125,7 @@ impl Cluster {
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
         let setup = EngineSetup {
             skipped_boundaries: None,
+            boundary_log: nilvara_consensus::chain::BoundaryLog::from_genesis(&self.genesis),
             trusted_rate: None,
             previous_keyring: None,
             genesis: self.genesis.clone(),

@@ -27,6 +27,11 @@ fn add_block(tip: &Tip, version: u8, vote_time_ms: u64, operations: Vec<ChainOpe
         Vec::from_iter((0..51).map(|nonce| Vote::new(tip.block.hash(), create_key(0), vote_time_ms, nonce)));
     votes.sort_by_key(Vote::hash);
     let certificates = Vec::from_iter((tip.block.height() > 0).then(|| tip.create_certificate()));
+    let needs_history = version >= BLOCK_VERSION && tip.state.needs_upgrade_history();
+    let operations = operations
+        .into_iter()
+        .chain(needs_history.then(|| ChainOperation::UpgradeHistory(UpgradeHistory::default())))
+        .collect();
     let body = BlockBody { votes, certificates, operations, ..BlockBody::default() };
     let block = tip.sign_draft(&BlockDraft::from_versioned_body(&tip.genesis, &tip.state, version, body)?);
     tip.apply_block(borsh::from_slice(&encode(&block)).unwrap())

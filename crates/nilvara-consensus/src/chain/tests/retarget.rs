@@ -229,14 +229,3 @@ fn the_reference_rate_follows_only_a_change_that_lasts_half_the_window() {
         assert!((model.compute_reference_ratio() / expected - 1.0).abs() < 0.05);
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn receipts_and_joiners_get_the_reference_rate_from_before_a_long_outage_and_an_upgrade() {
-    let mut model = Model::new(50.0);
-    for hash_rate in [10.0, 6.0] {
-        model.hash_rate = hash_rate;
-        model.mine_heights(1_500);
-    }
-    assert!(model.compute_reference_ratio() > 9.0, "known issue: the state of version 3 has only one window");
-}

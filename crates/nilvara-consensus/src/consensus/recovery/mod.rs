@@ -78,10 +78,10 @@ impl Recovery {
         }
         record.followed.extend(log.certificates.iter().map(|known| (known.proposal.number, known.clone())));
         let pending =
-            record.followed.values().chain(&record.blocking).filter(|known| known.proposal.number > log.count);
+            record.followed.values().chain(&record.blocking).filter(|known| known.proposal.number > log.count());
         let candidates = pending.map(|known| (known.proposal.compute_hash(), known.clone())).collect();
-        record.close_recoveries(log.count);
-        Self { record, count: log.count, candidates, ..Self::default() }
+        record.close_recoveries(log.count());
+        Self { record, count: log.count(), candidates, ..Self::default() }
     }
 
     /// Returns whether the key may sign nothing, and give no trusted report (rules G1 and G5).

@@ -60,7 +60,9 @@ impl Consensus {
 
     /// Rules G3 to G5. A complete certificate needs only the confirmation, also from a node that is no reporter.
     fn approve_recovery(&mut self, hash: Hash, confirms_lost_signers: bool) -> Result<(), RecoveryRefusal> {
-        if self.recovery.list_followed().any(|known| known.proposal.compute_hash() == hash) {
+        if self.tree.committed().state.recoveries().proposal_hashes.contains(&hash)
+            || self.recovery.list_followed().any(|known| known.proposal.compute_hash() == hash)
+        {
             return Ok(());
         }
         let certificate = self.recovery.candidates.get(&hash).ok_or(RecoveryRefusal::UnknownProposal(hash))?;
@@ -151,7 +153,11 @@ impl Consensus {
         reporters: &BTreeMap<PublicKey, Pledge>,
         needs_confirmation: bool,
     ) -> Option<RecoveryProposal> {
-        let state = self.apply_base_recoveries(base);
+        let (state, mut log) = (self.apply_base_recoveries(base), self.boundary_log.clone());
+        if base.height() == self.pool.checkpoint().get_end_height() {
+            log.add_boundary(self.parameters(), base.block.header());
+        }
+        let state = state.with_upgrade_history(&log.build_history(self.parameters()));
         let reference_hash_rate = state.get_reference_hash_rate(&self.genesis);
         let bounds = TableBounds { reference_hash_rate, ..state.get_table_bounds(&self.genesis) };
         // Nodes on both sides of a boundary must derive the same proposal, so the bounds depend on the base's table alone.
