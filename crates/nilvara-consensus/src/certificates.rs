@@ -251,6 +251,10 @@ impl CertificatePool {
             || self.tallies.get(statement).is_some_and(|tally| 3 * tally.weight > self.total_weight)
     }
 
+    pub(crate) fn count_attestations(&self, statement: &Statement) -> usize {
+        self.tallies.get(statement).map_or(0, |tally| tally.signatures.len())
+    }
+
     /// Returns the signatures over `statement` that arrived one by one.
     pub fn list_attestations(&self, statement: Statement) -> impl Iterator<Item = Attestation> {
         let signatures = self.tallies.get(&statement).into_iter().flat_map(|tally| &tally.signatures);

@@ -168,6 +168,8 @@ pub enum Variant {
     NoBackoff,
     /// Without rule C7. Unsafe. See `journal/vote-expiry.md`.
     NoVoteExpiry,
+    /// Votes have no echoes. See `journal/echo-anchors.md`.
+    NoEchoes,
     /// Without rule F3. Unsafe.
     NoVoteBound,
     /// Also has the block version after `BLOCK_VERSION`, with the same rules, to test its activation.
@@ -190,8 +192,8 @@ pub struct Conflict {
 
 #[derive(Clone, Debug)]
 pub enum Input {
-    /// The local miner solved the puzzle of an [`Effect::Mine`].
-    VoteMined(Vote),
+    /// The local miner solved the puzzle of an [`Effect::Mine`], with this salt.
+    VoteMined(Vote, u64),
     /// An unverified message, possibly a duplicate.
     Message {
         source: PeerId,
@@ -241,6 +243,18 @@ pub struct MiningJob {
     pub work: Work,
     /// Whether the node must find one vote soon, whatever its configured hash rate: as an anchor, or for a report request.
     pub needs_anchor: bool,
+    /// The hash of the [`PrepareDigest`](nilvara_types::PrepareDigest) to which the nonces commit.
+    pub digest_hash: Option<Hash>,
+}
+
+impl MiningJob {
+    /// Returns the attempts of one `salt`, which must be unpredictable, because votes are anchors. Only one vote per salt
+    /// counts as an echo.
+    pub fn list_attempts(&self, miner: PublicKey, timestamp_ms: u64, salt: u64) -> impl Iterator<Item = Vote> {
+        let first_nonce = self.digest_hash.map_or(salt, |hash| nilvara_types::derive_first_nonce(&hash, salt));
+        let nonces = (0..nilvara_types::NONCES_PER_SALT).map(move |counter| first_nonce.wrapping_add(counter));
+        nonces.map(move |nonce| Vote::new(self.parent, miner, timestamp_ms, nonce))
+    }
 }
 
 /// Which transactions a proposed block contains.
@@ -282,7 +296,7 @@ pub struct Finalization {
 /// Work for the driver, to be started in order. Writes must also become durable in order.
 #[derive(Clone, Debug)]
 pub enum Effect {
-    /// Replaces the miner's job, or stops the miner. Its nonces must be unpredictable, because votes are anchors.
+    /// Replaces the miner's job, or stops the miner.
     Mine(Option<MiningJob>),
     /// Gossips a new, verified message. `source` is the peer that delivered it, or `None` for the node's own. A block
     /// is relayed once its header and body are valid, before its payload is checked.

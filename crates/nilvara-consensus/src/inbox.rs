@@ -43,6 +43,7 @@ fn count_items(message: &ConsensusMessage) -> usize {
                 signature_count + body.operations.iter().map(ChainOperation::count_signatures).sum::<usize>();
             body.votes.len() + body.late_votes.len() + body.uncle_headers.len() + signature_count
         }
+        ConsensusMessage::Echo(_, echo) => echo.prepares.signers.len() / 64,
         ConsensusMessage::Recovery(message) => message.count_signatures(),
         _ => 0,
     }

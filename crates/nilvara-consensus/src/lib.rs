@@ -6,6 +6,7 @@ mod certificates;
 pub mod chain;
 mod consensus;
 mod delay_monitor;
+mod echoes;
 mod engine;
 mod finality;
 mod inbox;

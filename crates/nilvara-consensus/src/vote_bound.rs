@@ -7,7 +7,10 @@ use foldhash::HashMap;
 use nilvara_risk::{MAX_WAITING_SHARE, MIN_VOTE_RISK};
 use nilvara_types::{Block, Hash, Parameters, PublicKey, Signature, SignerIndex, Work};
 
-use crate::{BlockTree, TreeBlock};
+use crate::{
+    BlockTree, TreeBlock,
+    echoes::{ECHO_RATE_FACTOR, EchoPool, MAX_HOARD_ATTEMPTS},
+};
 
 /// A value that nobody could predict before `time`.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +51,8 @@ pub(crate) struct BlockBound {
     /// The newest anchor that the block commits to, itself or through an ancestor.
     anchor: Option<Anchor>,
     pub other_vote_count: u32,
+    /// This engine's prepare on the block, and the number of other keys' votes whose echoes commit to it.
+    echoed_votes: Option<(Anchor, u32)>,
     /// The smallest bound so far, once it is at most `risk_bound`.
     pub vote_risk: Option<f64>,
     /// The strongest attacker against which the bound has been at most `risk_bound`.
@@ -58,12 +63,22 @@ impl BlockBound {
     pub fn has_anchor(&self) -> bool {
         self.anchor.is_some()
     }
+
+    /// Returns the number of other keys' votes on the block that cannot have been mined before `time`.
+    fn count_votes_since(&self, time: Duration) -> u32 {
+        match (self.anchor, self.echoed_votes) {
+            (Some(anchor), _) if anchor.time >= time => self.other_vote_count,
+            (_, Some((anchor, vote_count))) if anchor.time >= time => vote_count,
+            _ => 0,
+        }
+    }
 }
 
 pub(crate) struct VoteRiskTracker {
     key: PublicKey,
     /// This engine's votes and prepares, each with the height of its block.
     anchors: HashMap<Hash, (u64, Anchor)>,
+    pub echoes: EchoPool,
     /// When this engine last mined a vote, or started.
     pub last_vote_time: Duration,
     /// The work of the votes since `rate_time`.
@@ -83,11 +98,18 @@ pub(crate) fn extract_nonce(signature: &Signature) -> Hash {
     Hash(*signature.0.first_chunk().expect("a signature has 64 bytes"))
 }
 
+/// Returns the work, in the unit of `anchor`, of the other keys' votes on `blocks` that cannot precede it.
+fn sum_votes(blocks: &[&TreeBlock], anchor: Anchor) -> f64 {
+    let compute_value = |block: &TreeBlock| (block.block.header().vote_work as f64 / anchor.unit as f64).min(1.0);
+    blocks.iter().map(|block| compute_value(block) * f64::from(block.bound.count_votes_since(anchor.time))).sum()
+}
+
 impl VoteRiskTracker {
     pub fn new(key: PublicKey, now: Duration, hash_rate: f64) -> Self {
         Self {
             key,
             anchors: HashMap::default(),
+            echoes: EchoPool::default(),
             last_vote_time: now,
             recent_work: 0.0,
             recent_own_work: 0.0,
@@ -104,6 +126,15 @@ impl VoteRiskTracker {
         let unit = tree.stored().block.header().vote_work.max(tree.tip().block.header().vote_work);
         let unit = unit.max(self.own_vote_work as Work);
         self.anchors.insert(value, (height, Anchor { time: now, unit }));
+    }
+
+    /// Adds votes whose echoes commit to the prepare with `nonce`, if this engine has made that prepare.
+    pub fn record_echoed_votes(&self, bound: &mut BlockBound, nonce: &Hash, vote_count: u32) {
+        if let Some((_, anchor)) = self.anchors.get(nonce) {
+            // The node may have prepared the block twice, and the count belongs to one anchor.
+            let (first_anchor, total_count) = bound.echoed_votes.get_or_insert((*anchor, 0));
+            *total_count += if anchor.time >= first_anchor.time { vote_count } else { 0 };
+        }
     }
 
     /// Returns whether `tip` was prepared over `interval` after its anchor and after this engine's last vote.
@@ -145,21 +176,29 @@ impl VoteRiskTracker {
                 break;
             }
             if let Some(anchor) = block.bound.anchor {
+                let mut apply_votes = |anchor: Anchor, vote_sum: f64, hash_rate: f64| {
+                    let (age_seconds, vote_rate) = ((now - anchor.time).as_secs_f64(), hash_rate / anchor.unit as f64);
+                    risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
+                    if risk <= parameters.risk_bound {
+                        met_requirement = VoteRequirement::HiddenAttacker;
+                    } else if included_bound.is_met(vote_sum, age_seconds, vote_rate) {
+                        met_requirement = met_requirement.max(VoteRequirement::IncludedAttacker);
+                    }
+                };
                 if anchor.unit != unit {
                     (unit, summed_count, vote_sum) = (anchor.unit, 0, 0.0);
                 }
-                for descendant in &chain[summed_count..=index] {
-                    let vote_value = (descendant.block.header().vote_work as f64 / unit as f64).min(1.0);
-                    vote_sum += vote_value * f64::from(descendant.bound.other_vote_count);
-                }
+                vote_sum += sum_votes(&chain[summed_count..=index], anchor);
                 summed_count = index + 1;
-                let age_seconds = (now - anchor.time).as_secs_f64();
-                let vote_rate = reference_hash_rate / unit as f64;
-                risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
-                if risk <= parameters.risk_bound {
-                    met_requirement = VoteRequirement::HiddenAttacker;
-                } else if included_bound.is_met(vote_sum, age_seconds, vote_rate) {
-                    met_requirement = met_requirement.max(VoteRequirement::IncludedAttacker);
+                apply_votes(anchor, vote_sum, reference_hash_rate);
+                // No vote on the block precedes its anchor, which therefore bounds the attacker's hoard.
+                let hoard_attempts = reference_hash_rate * (now - anchor.time).as_secs_f64();
+                if let Some((prepare, _)) = block.bound.echoed_votes
+                    && block.bound.vote_risk.is_none()
+                    && hoard_attempts * parameters.attacker_share / (1.0 - parameters.attacker_share)
+                        <= MAX_HOARD_ATTEMPTS
+                {
+                    apply_votes(prepare, sum_votes(&chain[..=index], prepare), ECHO_RATE_FACTOR * reference_hash_rate);
                 }
             }
             if met_requirement > block.bound.met_requirement {

@@ -143,6 +143,9 @@ impl Protocol {
                     self.vote_flush_time = context.now;
                 }
             }
+            Command::Broadcast { message: ConsensusMessage::Echo(statement, echo), source } => {
+                self.signatures.publish_echo(context, statement, echo, source);
+            }
             Command::Broadcast { message, source } => {
                 // One vote in 256, the same on every node, for `scripts/block_spread.py`.
                 if let ConsensusMessage::Vote(vote) = &message
@@ -430,6 +433,7 @@ impl Protocol {
         let (ids, mut messages): (Vec<_>, Vec<_>) =
             deliveries.map(|delivery| (delivery.id, (delivery.source, delivery.item.into_message()))).unzip();
         messages.append(&mut self.blocks.deliveries);
+        messages.append(&mut self.signatures.echo_deliveries);
         if !messages.is_empty() {
             self.context.actions.push(Action::Deliver(Event::Messages(messages), Receipt::Messages(ids)));
             self.delivery_time = self.context.now + self.vote_flush_interval;

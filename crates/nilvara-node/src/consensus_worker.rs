@@ -137,7 +137,7 @@ impl ConsensusWorker {
             deadline = self.poll_engine(now)?;
             let votes = self.miner.mine_votes(now);
             if !votes.is_empty() {
-                votes.into_iter().for_each(|vote| self.core.handle_input(now, Input::VoteMined(vote)));
+                votes.into_iter().for_each(|(vote, salt)| self.core.handle_input(now, Input::VoteMined(vote, salt)));
                 deadline = self.poll_engine(now)?;
             }
             if now.monotonic >= self.next_status_time {

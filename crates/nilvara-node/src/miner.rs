@@ -27,8 +27,8 @@ impl Miner {
         Self { key, hash_rate, job: None, attempt_budget: 0.0, last_slice_time: now.monotonic }
     }
 
-    /// Makes the attempts that have become due since the last call, and returns the solutions.
-    pub fn mine_votes(&mut self, now: Now) -> Vec<Vote> {
+    /// Makes the attempts that have become due since the last call, and returns the solutions with their salts.
+    pub fn mine_votes(&mut self, now: Now) -> Vec<(Vote, u64)> {
         let elapsed = now.monotonic - std::mem::replace(&mut self.last_slice_time, now.monotonic);
         let Some(job) = self.job else { return Vec::new() };
         let hash_rate = self.hash_rate.max(if job.needs_anchor { job.work as f64 / ANCHOR_SECONDS } else { 0.0 });
@@ -36,11 +36,14 @@ impl Miner {
         self.attempt_budget = max_budget.min(self.attempt_budget + hash_rate * elapsed.as_secs_f64());
         let attempt_count = self.attempt_budget.min(MAX_SLICE_ATTEMPTS).floor();
         self.attempt_budget -= attempt_count;
-        // A vote is an anchor of the vote bound, so earlier votes must not reveal its nonce.
-        let first_nonce: u64 = rand::random();
-        let attempts = (0..attempt_count as u64)
-            .map(|index| Vote::new(job.parent, self.key, now.wall_ms, first_nonce.wrapping_add(index)));
-        attempts.filter(|vote| vote.meets_work(job.work)).collect()
+        let (mut remaining_count, mut solutions) = (attempt_count as usize, Vec::new());
+        while remaining_count > 0 {
+            let salt = rand::random();
+            let attempts = job.list_attempts(self.key, now.wall_ms, salt).take(remaining_count);
+            let vote = attempts.inspect(|_| remaining_count -= 1).find(|vote| vote.meets_work(job.work));
+            solutions.extend(vote.map(|vote| (vote, salt)));
+        }
+        solutions
     }
 
     pub fn get_next_slice_time(&self) -> Duration {
@@ -57,7 +60,7 @@ mod tests {
 
     fn count_votes(hash_rate: f64, work: u64, times_ms: impl IntoIterator<Item = u64>) -> usize {
         let mut miner = Miner::new(PublicKey::default(), hash_rate, Now::default());
-        miner.job = Some(MiningJob { parent: Hash::ZERO, work, needs_anchor: false });
+        miner.job = Some(MiningJob { parent: Hash::ZERO, work, needs_anchor: false, digest_hash: None });
         let slices = times_ms.into_iter().map(|wall_ms| Now { monotonic: Duration::from_millis(wall_ms), wall_ms });
         slices.map(|now| miner.mine_votes(now).len()).sum()
     }
@@ -76,9 +79,9 @@ mod tests {
     #[test]
     fn the_nonces_of_consecutive_slices_are_unrelated() {
         let mut miner = Miner::new(PublicKey::default(), 1.0, Now::default());
-        miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1, needs_anchor: false });
+        miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1, needs_anchor: false, digest_hash: Some(Hash::ZERO) });
         let [first, second] = [1, 2]
-            .map(|seconds| miner.mine_votes(Now { monotonic: Duration::from_secs(seconds), wall_ms: 0 })[0].nonce());
+            .map(|seconds| miner.mine_votes(Now { monotonic: Duration::from_secs(seconds), wall_ms: 0 })[0].0.nonce());
         assert!(first.abs_diff(second) > 1 << 20);
     }
 
@@ -86,7 +89,7 @@ mod tests {
     fn a_miner_without_hash_rate_mines_only_an_anchor() {
         let mut miner = Miner::new(PublicKey::default(), 0.0, Now::default());
         for (time_ms, needs_anchor) in [(250, false), (500, true), (750, false)] {
-            miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1, needs_anchor });
+            miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1, needs_anchor, digest_hash: None });
             let votes = miner.mine_votes(Now { monotonic: Duration::from_millis(time_ms), wall_ms: 0 });
             assert_eq!(votes.len(), usize::from(needs_anchor));
         }

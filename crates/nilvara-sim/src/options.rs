@@ -49,12 +49,13 @@ pub enum ConfirmationRule {
     Ak,
 }
 
-const VARIANTS: [(&str, Variant); 6] = [
+const VARIANTS: [(&str, Variant); 7] = [
     ("ticket-ranks", Variant::TicketRanks),
     ("early-mining", Variant::EarlyMining),
     ("deferred-commit", Variant::DeferredCommit),
     ("no-backoff", Variant::NoBackoff),
     ("no-vote-expiry", Variant::NoVoteExpiry),
+    ("no-echoes", Variant::NoEchoes),
     ("no-vote-bound", Variant::NoVoteBound),
 ];
 

@@ -42,6 +42,9 @@ pub enum Domain {
     OperationsBody = 26,
     ClockReading = 27,
     ParameterApproval = 28,
+    PrepareNonces = 29,
+    PrepareDigest = 30,
+    EchoTag = 31,
     RecoveryReport = 70,
     /// An approval signs this hash.
     RecoveryProposal = 71,

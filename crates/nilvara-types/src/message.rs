@@ -25,6 +25,8 @@ pub enum ConsensusMessage {
     Progress(Box<Progress>),
     /// Likewise.
     Recovery(Arc<crate::RecoveryMessage>),
+    /// With the statement of its prepares.
+    Echo(crate::Statement, Arc<crate::VoteEcho>),
 }
 
 /// The limit on [`Heartbeat::nonces`].

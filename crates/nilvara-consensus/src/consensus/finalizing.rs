@@ -37,6 +37,7 @@ impl Consensus {
     }
 
     pub(super) fn update_vote_risks(&mut self) {
+        self.verify_echoes();
         let hash_rate = self.vote_basis.hash_rate.to_attempts_per_second();
         let lowered =
             VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.genesis.parameters, hash_rate);

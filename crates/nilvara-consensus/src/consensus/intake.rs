@@ -18,6 +18,7 @@ impl Consensus {
             let Received { source, message, .. } = received;
             match message {
                 ConsensusMessage::Vote(vote) => self.receive_vote(source, vote),
+                ConsensusMessage::Echo(statement, echo) => self.receive_echo(source, statement, echo),
                 ConsensusMessage::Block(block) => self.receive_block(source, block),
                 ConsensusMessage::Certificate(certificate) => self.receive_certificate(source, certificate),
                 ConsensusMessage::Recovery(message) => self.receive_recovery_message(source, &message),
@@ -36,6 +37,7 @@ impl Consensus {
     fn is_early(&self, message: &ConsensusMessage) -> bool {
         let epoch = match message {
             ConsensusMessage::Vote(vote) => return self.tree.find_block(&vote.parent()).is_none(),
+            ConsensusMessage::Echo(statement, _) => return self.tree.find_block(&statement.block).is_none(),
             ConsensusMessage::Block(block) => block.get_epoch(self.parameters().epoch_length),
             ConsensusMessage::Attestation(Attestation { statement, .. })
             | ConsensusMessage::Certificate(Certificate { statement, .. }) => statement.epoch,

@@ -15,6 +15,7 @@
 mod admission;
 mod attesting;
 mod commit_weight;
+mod echoing;
 mod finalizing;
 mod handover;
 mod intake;
@@ -83,6 +84,7 @@ pub struct Consensus {
     /// The time of the latest request of each missing block.
     block_requests: BTreeMap<Hash, Duration>,
     mining_job: Option<MiningJob>,
+    mined_echo: Option<echoing::MinedEcho>,
     vote_expiry: VoteExpiry,
 
     pacemaker: Pacemaker,
@@ -195,6 +197,7 @@ impl Consensus {
             pool: CertificatePool::new(checkpoint, height),
             block_requests: BTreeMap::new(),
             mining_job: None,
+            mined_echo: None,
             vote_expiry: VoteExpiry::new(timing, time),
             operation_pool: operations::OperationPool::default(),
             signing,
@@ -368,8 +371,9 @@ impl Consensus {
             && !self.is_syncing
             && self.finality.conflict.is_none();
         let needs_anchor = self.needs_anchor() || self.needs_request_credit();
+        let (parent, work) = (parent.hash(), parent.block.header().vote_work);
         let job =
-            is_mining.then(|| MiningJob { parent: parent.hash(), work: parent.block.header().vote_work, needs_anchor });
+            is_mining.then(|| MiningJob { parent, work, needs_anchor, digest_hash: self.update_mined_echo(parent) });
         if std::mem::replace(&mut self.mining_job, job) != job {
             self.effects.push(Effect::Mine(job));
         }
@@ -384,7 +388,10 @@ impl Engine for Consensus {
     fn handle_input(&mut self, now: Now, input: Input) {
         self.set_time(now.monotonic);
         match input {
-            Input::VoteMined(vote) => self.record_own_vote(vote),
+            Input::VoteMined(vote, salt) => {
+                self.record_own_vote(vote);
+                self.publish_own_echo(&vote, salt);
+            }
             Input::Message { source, message } => self.queue_message(source, message),
             Input::StoredBlock(block) => self.queue_message(LOCAL_PEER, ConsensusMessage::Block(block)),
             Input::PayloadBuilt { request_id, commitment } => self.record_built_payload(request_id, commitment),

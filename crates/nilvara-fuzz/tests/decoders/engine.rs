@@ -96,7 +96,9 @@ impl Engine for MutatingSigner {
             if let ConsensusMessage::Block(block) = message {
                 self.add_rare_samples(block);
             }
-            if !matches!(message, ConsensusMessage::Vote(_)) || self.mutator.choose_index(VOTE_SAMPLING_INTERVAL) == 0 {
+            if !matches!(message, ConsensusMessage::Vote(_) | ConsensusMessage::Echo(..))
+                || self.mutator.choose_index(VOTE_SAMPLING_INTERVAL) == 0
+            {
                 self.samples.push(message.clone());
             }
         }
@@ -160,7 +162,7 @@ pub fn start_engine(genesis: Genesis, snapshot: Option<ChainSnapshot>) -> bool {
     let (keyring, now, options) = (Arc::new(InsecureKeyring::from_index(0)), Now::default(), EngineOptions::default());
     let setup = EngineSetup { snapshot, options, ..EngineSetup::new(genesis.into(), keyring, [0; 32]) };
     let Ok(mut engine) = Consensus::new(setup, now) else { return false };
-    engine.handle_input(now, Input::VoteMined(Vote::new(engine.tree().tip().hash(), PublicKey::default(), 0, 0)));
+    engine.handle_input(now, Input::VoteMined(Vote::new(engine.tree().tip().hash(), PublicKey::default(), 0, 0), 0));
     engine.poll_effects(now, &mut Vec::new());
     engine.get_status(now).withheld_reason.is_some()
 }

@@ -2,13 +2,16 @@
 //!
 //! A node asks the peers that have been fastest for a signer to push its signatures. All other peers only announce them,
 //! in one byte each, and the node requests those that no push has brought. See `journal/signature-gossip.md`.
+//! The echoes of a signer's votes follow the pushes of its prepares. They only save time, so a lost one is not requested.
 
 mod parents;
 pub mod table;
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use nilvara_types::{Attestation, MAX_SIGNERS, PeerId, Phase, Signature, SignerIndex, Statement};
+use nilvara_types::{
+    Attestation, ConsensusMessage, MAX_SIGNERS, PeerId, Phase, Signature, SignerIndex, Statement, VoteEcho,
+};
 use parents::Parents;
 use table::{TableId, Tables};
 
@@ -33,6 +36,7 @@ const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 const FILTER_INTERVAL: Duration = Duration::from_millis(250);
 /// Keeps a frame below the limit of its stream.
 const MAX_BATCH_SIGNATURES: usize = 4096;
+const MAX_BATCH_ECHOES: usize = 128;
 
 #[derive(Default)]
 struct PeerState {
@@ -46,6 +50,7 @@ struct UnsentBatch {
     signatures: Vec<(SignerIndex, Signature)>,
     announcements: Vec<SignerIndex>,
     requests: Vec<SignerIndex>,
+    echoes: Vec<Arc<VoteEcho>>,
 }
 
 pub struct SignatureGossip {
@@ -55,6 +60,9 @@ pub struct SignatureGossip {
     pulls: Pulls,
     /// The signatures that were verified since the last flush, each with whether it is the node's own.
     unsent_signers: BTreeMap<TableId, Vec<(SignerIndex, bool)>>,
+    /// With the peer that delivered each.
+    unsent_echoes: Vec<(TableId, Arc<VoteEcho>, Option<PeerId>)>,
+    pub echo_deliveries: Vec<(PeerId, ConsensusMessage)>,
     outbox: BTreeMap<(Slot, TableId), UnsentBatch>,
     filter_time: Duration,
 }
@@ -75,9 +83,19 @@ fn create_signer_list(mut signers: Vec<SignerIndex>) -> SignerList {
 
 impl SignatureGossip {
     pub fn new(parent_count: usize) -> Self {
-        let (tables, unsent_signers, outbox, filter_time) = Default::default();
+        let (tables, unsent_signers, unsent_echoes, echo_deliveries, outbox, filter_time) = Default::default();
         let (parents, pulls) = (Parents::new(parent_count), Pulls::new(PULL_TIMEOUT_MARGIN));
-        Self { tables, peers: create_slot_table(), parents, pulls, unsent_signers, outbox, filter_time }
+        Self {
+            tables,
+            peers: create_slot_table(),
+            parents,
+            pulls,
+            unsent_signers,
+            unsent_echoes,
+            echo_deliveries,
+            outbox,
+            filter_time,
+        }
     }
 
     /// Queues a verified attestation for the next flush. `source` is `None` for the node's own.
@@ -97,6 +115,19 @@ impl SignatureGossip {
         }
     }
 
+    /// Queues a new, verified echo for the next flush.
+    pub fn publish_echo(
+        &mut self,
+        context: &Context,
+        statement: Statement,
+        echo: Arc<VoteEcho>,
+        source: Option<PeerId>,
+    ) {
+        if let Some(table) = self.tables.obtain_table(context.now, statement, None) {
+            self.unsent_echoes.push((table.id, echo, source));
+        }
+    }
+
     /// Passes the unverified signatures to `messages`, which filters duplicates and delivers the rest.
     pub fn handle_batch(
         &mut self,
@@ -108,6 +139,9 @@ impl SignatureGossip {
         let Some(statement) = self.peers[slot].statements.decode_value(&batch.statement) else {
             return context.penalize_peer(slot, "a statement index is undefined");
         };
+        let peer = context.get_peer(slot).link.peer;
+        self.echo_deliveries
+            .extend(batch.echoes.into_iter().map(|echo| (peer, ConsensusMessage::Echo(statement, echo))));
         let mut table = self.tables.obtain_table(context.now, statement, Some(slot));
         for (signer, signature) in batch.signatures {
             if let Some(table) = &mut table {
@@ -179,13 +213,14 @@ impl SignatureGossip {
     }
 
     pub fn has_unsent_items(&self) -> bool {
-        !self.unsent_signers.is_empty()
+        !self.unsent_signers.is_empty() || !self.unsent_echoes.is_empty()
     }
 
     /// Sends requests, responses and filters and, if `should_flush` is set, the published signatures.
     pub fn poll(&mut self, context: &mut Context, should_flush: bool) {
         if should_flush {
             self.route_signatures(context);
+            self.route_echoes(context);
         }
         let is_missing = |id| {
             let (table, signer) = split_item_id(id);
@@ -228,6 +263,22 @@ impl SignatureGossip {
         }
     }
 
+    fn route_echoes(&mut self, context: &Context) {
+        // On a full link, the bytes of an echo cost more time than it saves.
+        for (id, echo, source) in
+            mem::take(&mut self.unsent_echoes).into_iter().filter(|_| !context.is_bandwidth_limited())
+        {
+            let Some(table) = self.tables.by_id.get(&id) else { continue };
+            let source_slot = source.and_then(|peer| context.find_slot(peer));
+            for slot in context.get_slots().iter().filter(|slot| Some(*slot) != source_slot) {
+                let filter = &self.peers[slot].received_filter;
+                if filter.epoch != table.statement.epoch || !filter.prepares.contains(echo.miner_index.into()) {
+                    self.outbox.entry((slot, id)).or_default().echoes.push(echo.clone());
+                }
+            }
+        }
+    }
+
     fn send_batch(&mut self, context: &mut Context, slot: Slot, table: TableId, mut unsent: UnsentBatch) {
         let Some(table) = self.tables.by_id.get(&table) else { return };
         unsent.signatures.sort_unstable_by_key(|&(signer, _)| signer);
@@ -237,6 +288,7 @@ impl SignatureGossip {
                 signatures: unsent.signatures.split_off(unsent.signatures.len().saturating_sub(MAX_BATCH_SIGNATURES)),
                 announcements: create_signer_list(mem::take(&mut unsent.announcements)),
                 requests: create_signer_list(mem::take(&mut unsent.requests)),
+                echoes: unsent.echoes.split_off(unsent.echoes.len().saturating_sub(MAX_BATCH_ECHOES)),
             };
             context.send_frame(slot, Frame::Control(ControlFrame::Signatures(Box::new(batch))));
         }

@@ -169,7 +169,8 @@ impl Frame {
             Self::Transactions(batch) => batch.compute_cost(),
             Self::Control(ControlFrame::Votes(groups)) => groups.iter().map(|group| 1 + group.count_votes()).sum(),
             Self::Control(ControlFrame::Signatures(batch)) => {
-                2 * batch.signatures.len() + (batch.announcements.0.len() + batch.requests.0.len()) / 4
+                2 * (batch.signatures.len() + batch.echoes.len())
+                    + (batch.announcements.0.len() + batch.requests.0.len()) / 4
             }
             Self::Block(BlockFrame::CompactBlock(block)) => block.compute_cost(),
             Self::Block(BlockFrame::Message(message)) => match &**message {

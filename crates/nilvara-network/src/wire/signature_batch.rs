@@ -55,6 +55,8 @@ pub struct SignatureBatch {
     /// Further signatures that the sender has verified since its last batch.
     pub announcements: SignerList,
     pub requests: SignerList,
+    /// Of votes on the block of a prepare statement.
+    pub echoes: Vec<std::sync::Arc<nilvara_types::VoteEcho>>,
 }
 
 fn write_signatures<W: io::Write>(signatures: &[(SignerIndex, Signature)], writer: &mut W) -> io::Result<()> {

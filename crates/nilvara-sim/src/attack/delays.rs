@@ -39,7 +39,8 @@ impl DelayChooser {
             (
                 _,
                 ConsensusMessage::Attestation(Attestation { statement, .. })
-                | ConsensusMessage::Certificate(Certificate { statement, .. }),
+                | ConsensusMessage::Certificate(Certificate { statement, .. })
+                | ConsensusMessage::Echo(statement, _),
             ) => statement.height,
             _ => return false,
         };

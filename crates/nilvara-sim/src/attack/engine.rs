@@ -248,7 +248,7 @@ impl Engine for AttackEngine {
         let participant = &mut self.participant;
         participant.now = now;
         match &input {
-            Input::VoteMined(vote) => return participant.record_vote(*vote),
+            Input::VoteMined(vote, _) => return participant.record_vote(*vote),
             Input::PayloadBuilt { request_id, commitment } => {
                 return self.proposals.sign_block(participant, *request_id, *commitment);
             }

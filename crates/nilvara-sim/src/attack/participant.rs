@@ -124,7 +124,12 @@ impl Participant {
     }
 
     pub fn mine_on(&mut self, parent: &Block) {
-        let job = MiningJob { parent: parent.hash(), work: parent.header().vote_work, needs_anchor: false };
+        let job = MiningJob {
+            parent: parent.hash(),
+            work: parent.header().vote_work,
+            needs_anchor: false,
+            digest_hash: None,
+        };
         if self.job.replace((parent.height(), job)) != Some((parent.height(), job)) {
             self.effects.push(Effect::Mine(Some(job)));
         }

@@ -34,7 +34,7 @@ fn get_message_key(message: &ConsensusMessage) -> Option<MessageKey> {
         ConsensusMessage::ReportRequest(request) => MessageKey::Signature(request.signature),
         ConsensusMessage::Heartbeat(heartbeat) => MessageKey::Signature(heartbeat.signature),
         ConsensusMessage::Certificate(certificate) => MessageKey::Certificate(certificate.statement),
-        ConsensusMessage::Progress(_) | ConsensusMessage::Recovery(_) => return None,
+        ConsensusMessage::Progress(_) | ConsensusMessage::Recovery(_) | ConsensusMessage::Echo(..) => return None,
     })
 }
 

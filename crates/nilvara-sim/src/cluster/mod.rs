@@ -290,7 +290,13 @@ impl Cluster {
             let process = self.get_process(index);
             process.poll_at = process.core.poll_outputs(now, &mut outputs);
             for output in outputs.drain(..) {
-                if !matches!(output, Output::Command(Command::Broadcast { message: ConsensusMessage::Vote(_), .. })) {
+                if !matches!(
+                    output,
+                    Output::Command(Command::Broadcast {
+                        message: ConsensusMessage::Vote(_) | ConsensusMessage::Echo(..),
+                        ..
+                    })
+                ) {
                     tracing::trace!(time = ?self.now, index, "{:.400}", format!("{output:?}"));
                 }
                 match output {

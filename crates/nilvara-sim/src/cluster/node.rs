@@ -11,7 +11,7 @@ use nilvara_core::{
     sync::{SyncEffect, SyncInput},
 };
 use nilvara_network::{Command, Frame};
-use nilvara_types::{Block, ConsensusMessage, Hash, PeerId, PublicKey, Vote};
+use nilvara_types::{Block, ConsensusMessage, Hash, PeerId, PublicKey};
 use rand::{Rng, RngExt};
 
 use super::{links::PeerStack, sync::SyncWorker};
@@ -141,9 +141,11 @@ impl Node {
         self.mining_distance -= (self.hash_rate + self.extra_hash_rate) * tick.as_secs_f64() / job.work as f64;
         while self.mining_distance < 0.0 {
             self.mining_distance += draw_exponential(random);
-            let mut attempts = std::iter::repeat_with(|| Vote::new(job.parent, self.key, now.wall_ms, random.random()));
-            let vote = attempts.find(|vote| vote.meets_work(job.work)).expect("the attempts are unlimited");
-            process.handle_input(now, Input::VoteMined(vote));
+            let input = std::iter::repeat_with(|| random.random()).find_map(|salt| {
+                let vote = job.list_attempts(self.key, now.wall_ms, salt).find(|vote| vote.meets_work(job.work));
+                Some(Input::VoteMined(vote?, salt))
+            });
+            process.handle_input(now, input.expect("the salts are unlimited"));
         }
     }
 }

@@ -89,7 +89,7 @@ pub struct Arguments {
     #[arg(long, value_parser = parse_duration)]
     tick: Option<Duration>,
     /// Changes or removes one rule at every node: ticket-ranks, early-mining, deferred-commit, no-backoff,
-    /// no-vote-expiry or no-vote-bound.
+    /// no-echoes, no-vote-expiry or no-vote-bound.
     #[arg(long, value_parser = parse_variant)]
     variant: Option<Variant>,
     /// What every node waits for: delay_bound, vote_bound or certificate.

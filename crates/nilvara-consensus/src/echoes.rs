@@ -1,0 +1,118 @@
+//! The echoes of recent votes, and which of them provably follow this node's prepare (section V).
+//!
+//! A nonce has a tag of only 56 bits, so an attacker could search for a digest that fits a vote from its hoard. One such attempt
+//! succeeds with a probability of at most `hoarded attempts / 2^56` times that of a mining attempt, and yields one vote, because
+//! each tag counts once. [`MAX_HOARD_ATTEMPTS`] keeps that gain under [`ECHO_RATE_FACTOR`].
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use foldhash::HashSet;
+use nilvara_types::{NONCES_PER_SALT, PrepareDigest, Signature, SignerIndex, Statement, Vote, VoteEcho};
+
+/// Echoes on a block count while the attacker cannot have made more attempts than this on it.
+pub(crate) const MAX_HOARD_ATTEMPTS: f64 = (1_u64 << 46) as f64;
+pub(crate) const ECHO_RATE_FACTOR: f64 = 1.001;
+
+#[derive(Default)]
+struct BlockEchoes {
+    tags: HashSet<u64>,
+    /// Those of other miners that name this node's prepare, until the node has every prepare that they name.
+    unverified: Vec<Arc<VoteEcho>>,
+}
+
+/// By the statement of the prepares.
+#[derive(Default)]
+pub(crate) struct EchoPool(BTreeMap<Statement, BlockEchoes>);
+
+impl EchoPool {
+    /// Adds the echo of the verified `vote`, and returns whether its tag is new and the block has under `max_count`.
+    pub fn insert_echo(
+        &mut self,
+        statement: Statement,
+        (vote, echo): (&Vote, &Arc<VoteEcho>),
+        own_index: Option<SignerIndex>,
+        max_count: usize,
+    ) -> bool {
+        let echoes = self.0.entry(statement).or_default();
+        let is_new = echoes.tags.len() < max_count && echoes.tags.insert(vote.nonce() / NONCES_PER_SALT);
+        if is_new && own_index.is_some_and(|index| index != echo.miner_index && echo.prepares.has_signer(index)) {
+            echoes.unverified.push(echo.clone());
+        }
+        is_new
+    }
+
+    pub fn list_unverified_statements(&self) -> Vec<Statement> {
+        self.0.iter().filter(|(_, echoes)| !echoes.unverified.is_empty()).map(|(statement, _)| *statement).collect()
+    }
+
+    /// Removes the unverified echoes that name only signers of `prepares`, and returns how many have the right digest.
+    pub fn verify_echoes(&mut self, statement: &Statement, prepares: &[(SignerIndex, Signature)]) -> u32 {
+        let Some(echoes) = self.0.get_mut(statement) else { return 0 };
+        let held_signers = PrepareDigest::new(prepares.iter().map(|(index, signature)| (*index, signature))).signers;
+        let is_complete = |echo: &mut Arc<VoteEcho>| {
+            let held_bytes = held_signers.iter().chain(std::iter::repeat(&0));
+            echo.prepares.signers.iter().zip(held_bytes).all(|(named, held)| named & !held == 0)
+        };
+        let is_valid = |echo: &Arc<VoteEcho>| {
+            let named = prepares.iter().filter(|(index, _)| echo.prepares.has_signer(*index));
+            PrepareDigest::new(named.map(|(index, signature)| (*index, signature))) == echo.prepares
+        };
+        echoes.unverified.extract_if(.., is_complete).filter(is_valid).count() as u32
+    }
+
+    /// Drops the unverified echoes on a block that no longer needs them.
+    pub fn discard_unverified(&mut self, statement: &Statement) {
+        self.0.get_mut(statement).into_iter().for_each(|echoes| echoes.unverified.clear());
+    }
+
+    pub fn prune_heights(&mut self, lowest_height: u64) {
+        self.0.retain(|statement, _| statement.height >= lowest_height);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Hash, Phase, PublicKey};
+
+    use super::*;
+
+    const STATEMENT: Statement =
+        Statement { epoch: 0, boundary: Hash::ZERO, height: 1, block: Hash::ZERO, phase: Phase::Prepare };
+    const OWN_INDEX: SignerIndex = 9;
+
+    fn create_prepares(signers: &[SignerIndex]) -> Vec<(SignerIndex, Signature)> {
+        signers.iter().map(|index| (*index, Signature([*index as u8; 64]))).collect()
+    }
+
+    fn create_echo(salt: u64, prepares: &[(SignerIndex, Signature)]) -> VoteEcho {
+        let prepares = PrepareDigest::new(prepares.iter().map(|(index, signature)| (*index, signature)));
+        VoteEcho { miner_index: 0, timestamp_ms: 0, salt, counter: 0, prepares }
+    }
+
+    fn insert_echo(pool: &mut EchoPool, echo: VoteEcho) -> bool {
+        let vote = echo.to_vote(&STATEMENT, PublicKey::default());
+        pool.insert_echo(STATEMENT, (&vote, &Arc::new(echo)), Some(OWN_INDEX), 16)
+    }
+
+    #[test]
+    fn an_echo_counts_once_and_only_when_every_named_prepare_has_arrived() {
+        let (mut pool, prepares) = (EchoPool::default(), create_prepares(&[0, OWN_INDEX, 17]));
+        assert!(insert_echo(&mut pool, create_echo(1, &prepares)));
+        assert!(!insert_echo(&mut pool, VoteEcho { counter: 1, ..create_echo(1, &prepares) }));
+        assert_eq!(pool.verify_echoes(&STATEMENT, &prepares[..2]), 0);
+        assert_eq!(pool.verify_echoes(&STATEMENT, &create_prepares(&[0, 3, OWN_INDEX, 17])), 1);
+        assert_eq!(pool.verify_echoes(&STATEMENT, &prepares), 0);
+    }
+
+    #[test]
+    fn an_echo_without_the_own_prepare_does_not_count() {
+        let (mut pool, prepares) = (EchoPool::default(), create_prepares(&[0, OWN_INDEX]));
+        let guessed_prepares = [prepares[0], (OWN_INDEX, Signature([1; 64]))];
+        let own_echo = VoteEcho { miner_index: OWN_INDEX, ..create_echo(3, &prepares) };
+        for echo in [create_echo(1, &prepares[..1]), create_echo(2, &guessed_prepares), own_echo] {
+            assert!(insert_echo(&mut pool, echo));
+        }
+        assert_eq!(pool.verify_echoes(&STATEMENT, &prepares), 0);
+        assert!(pool.list_unverified_statements().is_empty());
+    }
+}
