@@ -1,7 +1,7 @@
 //! Prepares, commits and certificates.
 
 use nilvara_network::ControlFrame;
-use nilvara_types::{Attestation, Phase};
+use nilvara_types::{Attestation, Phase, PrepareDigest, VoteEcho};
 
 use crate::*;
 
@@ -59,6 +59,22 @@ fn signatures_arrive_in_few_copies_unless_they_are_flooded() {
             let copy_count = exchange_signatures(&mut simulation, NETWORK_SIZE, 2, phase, SECOND);
             assert!(expected.contains(&copy_count), "{phase:?} has {copy_count} copies, expected {expected:?}");
         }
+    }
+}
+
+#[test]
+fn an_echo_reaches_every_node_on_the_paths_of_the_prepares_of_its_miner() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    exchange_signatures(&mut simulation, NETWORK_SIZE, 1, Phase::Prepare, SECOND);
+    let Attestation { statement, signer_index, signature } = create_attestation(1, 0);
+    let prepares = PrepareDigest::new([(signer_index, &signature)]);
+    let echo = VoteEcho { miner_index: signer_index, timestamp_ms: 1, salt: 2, counter: 3, prepares };
+    let message = ConsensusMessage::Echo(statement, Arc::new(echo));
+    broadcast_message(&mut simulation, 0, message.clone());
+    let trace = trace_run(&mut simulation, SECOND);
+    for index in 1..NETWORK_SIZE {
+        let copies = trace.list_messages(index);
+        assert!((1..=2).contains(&copies.len()) && copies[0] == message, "node {index} has {} copies", copies.len());
     }
 }
 

@@ -63,6 +63,7 @@ pub struct Node {
     travelling_frames: BTreeMap<(Duration, u64), (PeerId, Frame, usize)>,
     inbox: BTreeMap<(Duration, u64), Input>,
     certified_statements: HashSet<Statement>,
+    echo_salts: std::collections::BTreeSet<u64>,
     unverified_batches: Vec<Command>,
     verification_time: Duration,
 }
@@ -86,6 +87,7 @@ impl Node {
             travelling_frames: BTreeMap::new(),
             inbox: BTreeMap::new(),
             certified_statements: HashSet::new(),
+            echo_salts: Default::default(),
             unverified_batches: Vec::new(),
             verification_time: now,
         }
@@ -122,6 +124,7 @@ impl Node {
             Event::Messages(messages) => {
                 for (peer, message) in messages {
                     if matches!(&message, ConsensusMessage::Certificate(certificate) if !self.certified_statements.insert(certificate.statement))
+                        || matches!(&message, ConsensusMessage::Echo(_, echo) if !self.echo_salts.insert(echo.salt))
                     {
                         continue;
                     }

@@ -2,6 +2,7 @@
 
 mod ak;
 mod attacks;
+mod echoes;
 mod faults;
 mod faulty_blocks;
 mod honest_nodes;
