@@ -8,7 +8,7 @@ use nilvara_consensus::{
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, Genesis, Hash, Parameters, PayloadCommitment, PeerId,
-    Phase, Profile, PublicKey, SecretKey, Signer,
+    Phase, Profile, PublicKey, SecretKey, Signer, Vote,
 };
 
 const STEP: Duration = Duration::from_millis(125);
@@ -233,11 +233,9 @@ impl Cluster {
         if let Some(job) = node.job {
             let attempts = (0..node.votes_per_step.max(job.needs_anchor.into())).map(|_| {
                 self.nonce += 1;
-                (job.list_attempts(node.key.public_key(), now.wall_ms, self.nonce).next().unwrap(), self.nonce)
+                Vote::new(job.parent, node.key.public_key(), now.wall_ms, self.nonce)
             });
-            inputs.extend(
-                attempts.filter(|(vote, _)| vote.meets_work(job.work)).map(|(vote, salt)| Input::VoteMined(vote, salt)),
-            );
+            inputs.extend(attempts.filter(|vote| vote.meets_work(job.work)).map(|vote| Input::VoteMined(vote, 0)));
         }
         inputs.into_iter().for_each(|input| node.engine.handle_input(now, input));
         let mut effects = Vec::new();

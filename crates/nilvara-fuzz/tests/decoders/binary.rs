@@ -142,13 +142,11 @@ fn signing_records_have_one_encoding() {
         Some(5_u64),
     ));
     assert_eq!(nilvara_consensus::decode_lowered_risks(&basis), [(20, 1e-30)]);
-    // Format 7: the requirement, the accepted rate and the rate before the upgrade with their heights, an approval, one lowered risk and the level.
-    type CurrentBasis =
-        (u8, (u64, u8), (u128, u64), Option<(u128, u64)>, Option<(ParameterProposal, u64)>, Vec<(u64, f64)>, u8);
+    // Format 7: the requirement, the accepted rate with its height, an approval, one lowered risk and the level.
+    type CurrentBasis = (u8, (u64, u8), (u128, u64), Option<(ParameterProposal, u64)>, Vec<(u64, f64)>, u8);
     let proposal =
         ParameterProposal { sequence: 0, change: ParameterChange { block_version: Some(5), ..Default::default() } };
-    let current_basis =
-        encode::<CurrentBasis>(&(7, (20, 2), (512, 20), Some((640, 8)), Some((proposal, 24)), vec![(20, 1e-30)], 2));
+    let current_basis = encode::<CurrentBasis>(&(7, (20, 2), (512, 20), Some((proposal, 24)), vec![(20, 1e-30)], 2));
     assert_eq!(nilvara_consensus::decode_lowered_risks(&current_basis), [(20, 1e-30)]);
     let samples = [basis, current_basis, Vec::new()].map(|basis| [basis, sample.clone()].concat());
     fuzz_decoder("signing state", Format::Binary, &samples, |bytes| {

@@ -263,14 +263,14 @@ impl SignatureGossip {
         }
     }
 
+    /// On a full link, the bytes of an echo would cost more time than it saves.
     fn route_echoes(&mut self, context: &Context) {
-        // On a full link, the bytes of an echo cost more time than it saves.
-        for (id, echo, source) in
-            mem::take(&mut self.unsent_echoes).into_iter().filter(|_| !context.is_bandwidth_limited())
-        {
+        let has_capacity = |slot: &Slot| !context.is_bandwidth_limited() && !context.is_congested(*slot);
+        let slots = Vec::from_iter(context.get_slots().iter().filter(has_capacity));
+        for (id, echo, source) in mem::take(&mut self.unsent_echoes) {
             let Some(table) = self.tables.by_id.get(&id) else { continue };
             let source_slot = source.and_then(|peer| context.find_slot(peer));
-            for slot in context.get_slots().iter().filter(|slot| Some(*slot) != source_slot) {
+            for &slot in slots.iter().filter(|slot| Some(**slot) != source_slot) {
                 let filter = &self.peers[slot].received_filter;
                 if filter.epoch != table.statement.epoch || !filter.prepares.contains(echo.miner_index.into()) {
                     self.outbox.entry((slot, id)).or_default().echoes.push(echo.clone());

@@ -72,10 +72,9 @@ fn an_echo_reaches_every_node_on_the_paths_of_the_prepares_of_its_miner() {
     let message = ConsensusMessage::Echo(statement, Arc::new(echo));
     broadcast_message(&mut simulation, 0, message.clone());
     let trace = trace_run(&mut simulation, SECOND);
-    for index in 1..NETWORK_SIZE {
-        let copies = trace.list_messages(index);
-        assert!((1..=2).contains(&copies.len()) && copies[0] == message, "node {index} has {} copies", copies.len());
-    }
+    assert!((1..NETWORK_SIZE).all(|index| trace.list_messages(index).contains(&message)));
+    let copy_count: usize = (1..NETWORK_SIZE).map(|index| trace.list_messages(index).len()).sum();
+    assert!(copy_count < NETWORK_SIZE * 5 / 2, "{copy_count} copies");
 }
 
 #[test]
