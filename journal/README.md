@@ -21,6 +21,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Ledger time](ledger-time.md)
 - [The vote margin: count votes, not seconds](margin-rule.md)
 - [Finality after one block](one-block-finality.md)
+- [The attacker's weight while honest miners are down](outage-weight.md)
 - [Recovery from a partition](partition-recovery.md)
 - [Nodes that pause at different times](pause-agreement.md)
 - [Mining through a pause](pause-mining.md)

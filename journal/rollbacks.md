@@ -37,7 +37,7 @@ The second case is the report threshold. Restored nodes must resume while 40% of
 A certificate has over 2/3, so the two sets share only over 26.6%. If that much is faulty and reports an old height, the honest reporters are exactly
 those of an execution without the hidden blocks. The same comparison applies, and the same remedy.
 
-An independent, model-run check of this argument found no flaw. `tests/known_issues/test_rollbacks.py` keeps the executions B. They fail for a new client, and pass for the one that saw the first payment.
+An independent, model-run check of this argument found no flaw. `tests/assumptions/test_rollbacks.py` keeps the executions B. They fail for a new client, and pass for the one that saw the first payment.
 
 ## A client's last final block
 

@@ -17,7 +17,9 @@ def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None
             node.settings["hash_rate"] = hash_rate / len(nodes)
             node.start()
         wait_for_hash_rate(nodes, hash_rate)
-        assert "reference_hash_rate" not in fetch_json(nodes[0].url, "network")["parameters"]
+        parameters = fetch_json(nodes[0].url, "network")["parameters"]
+        assert parameters["reference_hash_rate"] == 4 * hash_rate
+        assert [parameters[name] for name in ("operation_fee", "vote_reward", "block_version")] == [10, 1_000, 4]
         for change, cause in [
             (f"reference_hash_rate={hash_rate / 10}", "too low"),
             (f"reference_hash_rate={hash_rate * 10}", "too high"),

@@ -30,6 +30,12 @@ def get_final_height(node: Any) -> int:
     return int(fetch_json(node["api_url"], "status").get("final_height", 0))
 
 
+@pytest.mark.parametrize("release_binary", RELEASE_BINARIES)
+def test_upgrade_scenario_of_the_fault_suite(tmp_path: Path, release_binary: str) -> None:
+    options = ["--nodes=4", "--rate=200", "--scenario=upgrade", f"--release-binary={release_binary}"]
+    subprocess.check_call([BINARY, "fault-suite", *options, "--data-directory", tmp_path])
+
+
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
 @pytest.mark.parametrize("release_binary", RELEASE_BINARIES)
 def test_upgrade_loses_nothing(tmp_path: Path, release_binary: str, stop_signal: signal.Signals) -> None:

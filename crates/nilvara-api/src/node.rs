@@ -43,12 +43,16 @@ pub struct NetworkInfo {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ParametersView {
-    /// In attempts per second. Present once the signers have approved a value, because earlier clients refuse the field.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// In attempts per second. Null until the node has a chain state of block version 3 or later. Earlier releases omit this field and the next three.
     pub reference_hash_rate: Option<f64>,
-    /// The fee in force, in minor units. Present under the same condition; until then, that of the genesis applies.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// In minor units.
     pub operation_fee: Option<u64>,
+    /// In minor units.
+    pub vote_reward: Option<u64>,
+    pub block_version: Option<u8>,
+    /// Present while a recorded block version is not in force yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_block_version: Option<ScheduledVersion>,
     /// Present while a recorded fee is not in force yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_operation_fee: Option<ScheduledFee>,
@@ -59,6 +63,12 @@ pub struct ParametersView {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScheduledFee {
     pub operation_fee: u64,
+    pub first_height: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScheduledVersion {
+    pub block_version: u8,
     pub first_height: u64,
 }
 

@@ -16,8 +16,8 @@ pub struct Risk {
     /// this node has established it; a request with `max_risk` waits for that.
     #[schema(required)]
     pub vote_risk: Option<f64>,
-    /// Bounds the probability that the attacker holds enough signer weight to contradict the block: a third, or more
-    /// if the node needed more signers.
+    /// Bounds the probability that the attacker holds enough signer weight to contradict the block, or to hide it from
+    /// restored nodes. That takes over 26.6%, or more if nodes needed more signers and reports.
     pub signer_risk: f64,
     /// The largest share of the signer weight that one key held in the block's epoch.
     pub largest_key_share: f64,

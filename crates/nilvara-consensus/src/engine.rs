@@ -271,6 +271,7 @@ pub struct PayloadRequest {
     pub request_id: u64,
     pub parent: Hash,
     pub height: u64,
+    pub version: u8,
     /// The ledger time that the block will have.
     pub timestamp_ms: u64,
     /// The `operation_fee` that the block will record.

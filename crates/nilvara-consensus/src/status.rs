@@ -31,6 +31,8 @@ pub struct ConsensusStatus {
     /// The number of parameter proposals up to the committed block.
     pub proposal_count: u64,
     pub version_schedule: VersionSchedule,
+    /// The latest version that this build has.
+    pub max_block_version: u8,
     /// Whether the current epoch has a block version that this build lacks. The driver must then stop.
     pub lacks_block_version: bool,
     /// The operator's latest approval, until it expires.

@@ -176,7 +176,11 @@ impl LedgerWorker {
     fn build_early_payload(&mut self, parent: Hash, height: u64, content: PayloadContent) {
         let min_bytes = self.context.genesis.parameters.max_payload_bytes / EARLY_PAYLOAD_DIVISOR;
         // The ledger time is not known yet. The payload is built again if a deadline lies between it and this estimate.
-        let block_context = BlockContext::new(parent, height, self.context.read_clocks().wall_ms);
+        let status = self.context.consensus_status.read();
+        let version = status.version_schedule.get_version(status.signing.epoch);
+        drop(status);
+        let block_context =
+            BlockContext { version, ..BlockContext::new(parent, height, self.context.read_clocks().wall_ms) };
         if self.context.ledger.get_executable_payload_bytes() >= min_bytes
             && let Some(built) = self.build_payload(block_context, &[], &content)
         {
@@ -186,9 +190,17 @@ impl LedgerWorker {
     }
 
     fn answer_payload_request(&mut self, request: PayloadRequest) {
-        let PayloadRequest { request_id, parent, height, timestamp_ms, proposed_fee, rewarded_miners, content } =
-            request;
-        let block_context = BlockContext { proposed_fee, ..BlockContext::new(parent, height, timestamp_ms) };
+        let PayloadRequest {
+            request_id,
+            parent,
+            height,
+            version,
+            timestamp_ms,
+            proposed_fee,
+            rewarded_miners,
+            content,
+        } = request;
+        let block_context = BlockContext { parent, height, version, timestamp_ms, proposed_fee };
         let built = (self.early_payload.take())
             .filter(|early| early.content == content && self.get_time() < early.expiry_time)
             .and_then(|early| self.ledger.add_rewards(early.built, block_context, &rewarded_miners))

@@ -38,9 +38,10 @@ fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
         check_fee_change(context.ledger.get_operation_fee(), fee)?;
     }
     if let Some(version) = change.block_version {
+        let max_version = status.max_block_version.max(BLOCK_VERSION);
         ensure!(
-            version <= BLOCK_VERSION,
-            "block_version is {version}, but this node has only the versions up to {BLOCK_VERSION}; upgrade it first"
+            version <= max_version,
+            "block_version is {version}, but this node has only the versions up to {max_version}; upgrade it first"
         );
         let min_version = status.version_schedule.get_version(status.signing.epoch);
         ensure!(
@@ -53,16 +54,16 @@ fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
 
 /// Warns once the chain has scheduled a block version that this build lacks, and fails once that version is in force.
 pub fn check_block_version(status: &ConsensusStatus, previous: &ConsensusStatus) -> Result<()> {
-    let schedule = status.version_schedule;
+    let (schedule, max_version) = (status.version_schedule, status.max_block_version.max(BLOCK_VERSION));
     let format_message = || {
         format!(
-            "the network has block version {} from epoch {} on, but this node has only the versions up to {BLOCK_VERSION}; \
+            "the network has block version {} from epoch {} on, but this node has only the versions up to {max_version}; \
              upgrade it, and start it with the same data directory",
             schedule.version, schedule.first_epoch
         )
     };
     ensure!(!status.lacks_block_version, format_message());
-    if schedule.version > BLOCK_VERSION && schedule != previous.version_schedule {
+    if schedule.version > max_version && schedule != previous.version_schedule {
         tracing::warn!("{}", format_message());
     }
     Ok(())

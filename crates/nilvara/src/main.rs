@@ -67,6 +67,9 @@ enum Command {
     /// Runs one misbehaving node of a devnet.
     #[command(hide = true)]
     Attacker(commands::attacker::Arguments),
+    /// Runs a node that also has the next block version, with unchanged rules. Only for tests of its activation.
+    #[command(hide = true)]
+    NextVersionNode(commands::node::Arguments),
     /// Starts a small devnet, shows transfers turn final with their risk, and stops.
     Demo(commands::demo::Arguments),
     /// Generates a key, prints its address, or replaces an account's key.
@@ -123,6 +126,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Node(arguments) => {
             commands::node::run(arguments, std::convert::identity, Box::new(nilvara_node::create_honest_engine), None)
         }
+        Command::NextVersionNode(arguments) => commands::node::run_with_next_version(arguments),
         Command::Attacker(arguments) => commands::attacker::run(arguments),
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Key(arguments) => commands::key::run(arguments),

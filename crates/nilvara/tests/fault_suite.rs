@@ -78,3 +78,8 @@ fn no_side_of_a_partition_recovers_without_the_confirmation() {
 fn signers_change_the_fee_under_load() {
     assert_scenario_passes("parameter-change");
 }
+
+#[test]
+fn later_block_version_activates_and_stops_a_node_that_lacks_it() {
+    assert_scenario_passes("block-version");
+}

@@ -81,6 +81,10 @@ impl BlockDraft {
         &self.body
     }
 
+    pub fn version(&self) -> u8 {
+        self.header.version
+    }
+
     pub fn timestamp_ms(&self) -> u64 {
         self.header.timestamp_ms
     }

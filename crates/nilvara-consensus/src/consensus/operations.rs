@@ -32,8 +32,11 @@ impl OperationPool {
 impl Consensus {
     /// Returns whether the current epoch has a block version that this build lacks. The node then takes no part in it.
     pub(super) fn lacks_block_version(&self) -> bool {
-        let max_version = BLOCK_VERSION + u8::from(self.options.variant == Some(Variant::NextBlockVersion));
-        self.tree.committed().state.get_version_schedule().get_version(self.epoch()) > max_version
+        self.tree.committed().state.get_version_schedule().get_version(self.epoch()) > self.get_max_block_version()
+    }
+
+    pub(super) fn get_max_block_version(&self) -> u8 {
+        BLOCK_VERSION + u8::from(self.options.variant == Some(Variant::NextBlockVersion))
     }
 
     pub(super) fn record_operation_parts(&mut self, heartbeat: &Heartbeat) {

@@ -272,6 +272,7 @@ impl Consensus {
             request_id,
             parent: self.tree.tip().hash(),
             height,
+            version: draft.version(),
             timestamp_ms: draft.timestamp_ms(),
             proposed_fee: draft.body().find_proposed_fee(),
             rewarded_miners: draft.body().list_rewarded_miners(),

@@ -43,6 +43,7 @@ impl Consensus {
             reference_hash_rate: self.tree.committed().state.get_reference_hash_rate(&self.genesis),
             proposal_count: self.tree.committed().state.get_proposal_count(),
             version_schedule: self.tree.committed().state.get_version_schedule(),
+            max_block_version: self.get_max_block_version(),
             lacks_block_version: self.lacks_block_version(),
             approval: self.build_approval_status(),
             vote_requirement: self.get_vote_requirement(),

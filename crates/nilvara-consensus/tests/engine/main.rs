@@ -1,9 +1,9 @@
 //! The engine's rules for finality and restarts, on a small cluster without I/O.
 
+mod assumptions;
 mod cluster;
 mod finality;
 mod handover;
-mod known_issues;
 mod lagging;
 mod ledger_time;
 mod parameters;

@@ -10,7 +10,7 @@ use nilvara_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, signer_bound::restore_node_after_departure};
 
 const BEGIN: RecoveryCommand = build_begin_command(false, Vec::new());
 
@@ -420,4 +420,13 @@ fn approving_a_recovery_again_succeeds_after_any_number_of_epochs() {
     assert!(cluster.get_status(0).recovery.followed_proposals.is_empty());
     assert_eq!(cluster.approve_proposal(0, hash, true), Ok(()));
     assert_eq!(cluster.approve_proposal(0, Hash::ZERO, true), Err(RecoveryRefusal::UnknownProposal(Hash::ZERO)));
+}
+
+#[test]
+fn a_recovery_resumes_a_restored_node_beside_a_key_with_a_third() {
+    let mut cluster = restore_node_after_departure([17, 16, 16], 1, true);
+    assert!(!cluster.get_status(1).signing.is_signing);
+    cluster.recover_network(&[0, 1, 2], 4);
+    let signing = cluster.get_status(1).signing;
+    assert!(signing.is_signing && signing.is_disk_trusted, "{signing:?}");
 }

@@ -506,3 +506,21 @@ fn signer_risk_is_1_until_a_started_node_knows_the_current_table() {
     cluster.run_seconds(2.0);
     assert_eq!(cluster.get_status(0).signing.signer_risk, expected_risk);
 }
+
+/// See `journal/outage-weight.md`.
+#[test]
+fn an_attacker_only_pauses_finality_while_a_third_of_the_honest_miners_is_down() {
+    let mut cluster = start_cluster();
+    cluster.nodes[6..].iter_mut().for_each(|node| node.is_paused = true);
+    run_epochs(&mut cluster, 3 * WINDOW_EPOCHS);
+    assert!(is_finalizing(&mut cluster, 2));
+    cluster.nodes[..3].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(30.0);
+    for index in [2, 3] {
+        assert!(!is_finalizing(&mut cluster, index));
+        assert_eq!(cluster.get_status(index).withheld_reason, Some(PendingReason::InsufficientSigners));
+    }
+    cluster.nodes[..3].iter_mut().for_each(|node| node.side = 0);
+    cluster.run_seconds(20.0);
+    assert!(is_finalizing(&mut cluster, 2) && is_finalizing(&mut cluster, 3));
+}

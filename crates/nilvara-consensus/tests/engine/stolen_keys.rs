@@ -1,4 +1,4 @@
-//! Open bugs with stolen keys. Each test asserts the right behaviour, and is expected to fail at that assertion.
+//! Each test violates the assumption Keys or Share of `docs/security.md`, and fails at the assertion that needs it.
 
 use nilvara_types::SecretKey;
 
@@ -8,7 +8,7 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn a_thief_that_does_not_mine_gains_no_weight_for_its_own_key() {
     let mut cluster = start_cluster();
     let (thief_key, owner) = (SecretKey::derive_insecure("thief", 0), &mut cluster.nodes[7]);
@@ -21,12 +21,12 @@ fn a_thief_that_does_not_mine_gains_no_weight_for_its_own_key() {
     cluster.connect_nodes();
     run_epochs(&mut cluster, 2);
     let index = cluster.nodes[0].engine.pool().checkpoint().table.find_index(&cluster.nodes[8].key.public_key());
-    assert_eq!(index, None, "known issue: the key alone proves ownership");
+    assert_eq!(index, None, "assumption: the key alone proves ownership");
 }
 
 /// Nodes 0 and 1 are the attacker. It joins each side in turn, which then has three quarters of the hash rate.
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn an_attacker_with_half_of_the_hash_rate_finalizes_only_one_side_of_a_partition() {
     let mut cluster = Cluster::new(4);
     cluster.run_seconds(8.0);
@@ -45,5 +45,5 @@ fn an_attacker_with_half_of_the_hash_rate_finalizes_only_one_side_of_a_partition
         let is_final = cluster.get_status(index).final_height >= height;
         is_final.then(|| cluster.nodes[index].disk.stored_blocks[height as usize - 1].0.hash())
     });
-    assert!(hashes.contains(&None) || hashes[0] == hashes[1], "known issue: each side sees an outage of a quarter");
+    assert!(hashes.contains(&None) || hashes[0] == hashes[1], "assumption: each side sees an outage of a quarter");
 }

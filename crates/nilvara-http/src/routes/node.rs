@@ -3,12 +3,13 @@
 use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use nilvara_api::{
     AwaitedVoteBound, ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, ParametersView,
-    ScheduledFee, SigningView, TentativeBlockView,
+    ScheduledFee, ScheduledVersion, SigningView, TentativeBlockView,
 };
 use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus, VoteRequirement};
 use nilvara_types::{BackfillState, PendingReason};
 
 use super::SharedContext;
+
 use crate::{
     context::Context,
     error::{HttpError, Result},
@@ -58,7 +59,14 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = NetworkInfo)))]
 pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
     let status = context.backend.get_consensus_status();
-    let reference_hash_rate = (status.proposal_count > 0).then(|| status.reference_hash_rate.to_attempts_per_second());
+    let (genesis, versions) = (context.backend.genesis(), status.version_schedule);
+    // A node has no rate before its engine has started.
+    let reference_hash_rate = Some(status.reference_hash_rate).filter(|rate| rate.0 > 0);
+    let block_version = versions.get_version(status.signing.epoch);
+    let next_block_version = (versions.version != block_version).then_some(ScheduledVersion {
+        block_version: versions.version,
+        first_height: versions.first_epoch * genesis.parameters.epoch_length + 1,
+    });
     let (schedule, operation_fee) =
         (context.backend.ledger().get_fee_schedule(), context.backend.ledger().get_operation_fee());
     let next_operation_fee = (schedule.fee != operation_fee)
@@ -68,8 +76,11 @@ pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
         software_version: env!("CARGO_PKG_VERSION").into(),
         genesis: context.backend.genesis().clone(),
         parameters: Some(ParametersView {
-            reference_hash_rate,
-            operation_fee: (status.proposal_count > 0).then_some(operation_fee),
+            reference_hash_rate: reference_hash_rate.map(|rate| rate.to_attempts_per_second()),
+            operation_fee: Some(operation_fee),
+            vote_reward: Some(genesis.vote_reward),
+            block_version: Some(block_version),
+            next_block_version,
             next_operation_fee,
             consensus: context.backend.genesis().parameters.clone(),
         }),

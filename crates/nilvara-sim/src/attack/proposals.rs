@@ -112,6 +112,7 @@ impl Proposals {
                 request_id: self.request_count,
                 parent,
                 height,
+                version: draft.version(),
                 timestamp_ms: draft.timestamp_ms(),
                 proposed_fee: draft.body().find_proposed_fee(),
                 rewarded_miners,

@@ -4,6 +4,7 @@ mod files;
 mod options;
 mod ports;
 mod process;
+mod release;
 
 use std::{
     collections::BTreeMap,
@@ -82,9 +83,7 @@ impl Devnet {
         let directory = fs::create_dir_all(&options.directory)
             .and_then(|()| options.directory.canonicalize())
             .with_context(|| format!("cannot create the directory {}", options.directory.display()))?;
-        let lock = File::create(directory.join(LOCK_FILE))
-            .with_context(|| format!("cannot write in {}", directory.display()))?;
-        lock.try_lock().with_context(|| format!("a devnet is already running in {}", directory.display()))?;
+        let lock = lock_directory(&directory)?;
         let genesis = files::prepare_genesis(options, &directory)?;
 
         // The presence of the manifest tells scripts that all nodes answer.
@@ -208,6 +207,13 @@ impl Devnet {
         let log_file = &self.manifest.nodes[index].log_file;
         bail!("node {index} {cause}; {} ends with:\n{}", log_file.display(), read_log_tail(log_file)?)
     }
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
+    let lock =
+        File::create(directory.join(LOCK_FILE)).with_context(|| format!("cannot write in {}", directory.display()))?;
+    lock.try_lock().with_context(|| format!("a devnet is already running in {}", directory.display()))?;
+    Ok(lock)
 }
 
 pub(crate) fn read_log_tail(path: &Path) -> Result<String> {

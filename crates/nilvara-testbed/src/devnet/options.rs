@@ -187,6 +187,12 @@ impl FromStr for Assignment {
     }
 }
 
+impl std::fmt::Display for Assignment {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}={}", self.name, self.value)
+    }
+}
+
 pub fn apply_assignments<T: Serialize + DeserializeOwned>(mut target: T, assignments: &[Assignment]) -> Result<T> {
     for Assignment { name, value } in assignments {
         let describe_failure = || format!("cannot set {name} to {value}");

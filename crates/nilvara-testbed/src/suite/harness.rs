@@ -1,6 +1,9 @@
 //! A devnet under test, and the expectations that scenarios place on its nodes.
 
-use std::time::{Duration, Instant};
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
@@ -23,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Harness {
     pub devnet: Devnet,
+    /// The build under test.
+    pub binary: PathBuf,
     pub random: ChaCha8Rng,
     /// For each heal or restart, the time until every node had finalized a new block.
     pub recovery_seconds: Vec<f64>,
@@ -45,12 +50,13 @@ fn describe_status(status: &NodeStatus) -> String {
 }
 
 impl Harness {
-    pub fn new(devnet: Devnet, seed: u64) -> Result<Self> {
+    pub fn new(devnet: Devnet, binary: &Path, seed: u64) -> Result<Self> {
         let nodes = devnet.manifest().nodes.iter();
         let clients = nodes.map(|node| Ok(devnet.create_client(node.index)?.with_request_timeout(STATUS_TIMEOUT)));
         Ok(Self {
             clients: clients.collect::<Result<_>>()?,
             devnet,
+            binary: binary.into(),
             random: ChaCha8Rng::seed_from_u64(seed),
             recovery_seconds: Vec::new(),
             replaced_disks: Vec::new(),

@@ -6,6 +6,7 @@ mod harness;
 mod parameters;
 mod recovery;
 mod scenarios;
+mod upgrade;
 
 use std::{
     fmt,
@@ -32,14 +33,8 @@ const MAX_LOAD_DURATION: Duration = Duration::from_secs(3 * 3_600);
 /// The backlog must be gone this long after the last submission. Finality that resumes but cannot keep up fails here.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The kinds of history evidence that every scenario must produce.
-const REQUIRED_EVIDENCE: [&str; 6] = [
-    "payment_outcomes",
-    "decided_double_spends",
-    "replayed_rejections",
-    "compared_accounts",
-    "outcomes_from_several_nodes",
-    "resends",
-];
+const REQUIRED_EVIDENCE: [&str; 5] =
+    ["decided_double_spends", "replayed_rejections", "compared_accounts", "outcomes_from_several_nodes", "resends"];
 /// The same for a load with account workers.
 const REQUIRED_ACCOUNT_EVIDENCE: [&str; 8] = [
     "expired_payments",
@@ -64,7 +59,7 @@ pub struct SuiteOptions {
     /// Determines the keys, the workload, the affected nodes and the fault times.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The scenarios to run, separated by commas. The default is all of them.
+    /// The scenarios to run, separated by commas. The default is all of them, with upgrade only if --release-binary is given.
     #[arg(long = "scenario", value_name = "NAME", value_delimiter = ',', num_args = 1..)]
     scenarios: Vec<Scenario>,
     /// Holds one subdirectory per scenario, which is kept only if the scenario fails.
@@ -73,6 +68,9 @@ pub struct SuiteOptions {
     /// Runs the nodes with another build of `nilvara`, which must have the same formats.
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
+    /// The build from which the scenario upgrade starts: a release with block version 3.
+    #[arg(long, value_name = "FILE")]
+    release_binary: Option<PathBuf>,
     /// Passes `--account-workers N` to the load. Default: 16 in the scenario account-operations, and 0 in the others.
     #[arg(long = "account-workers", value_name = "N")]
     account_worker_count: Option<usize>,
@@ -99,7 +97,13 @@ pub async fn run_fault_suite(
 ) -> Result<()> {
     ensure!(options.node_count >= 4, "--nodes is {}, expected at least 4", options.node_count);
     let (parent, binary) = (&options.data_directory, options.node_binary.as_deref().unwrap_or(binary));
-    for &scenario in if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios } {
+    let is_possible = |scenario: &&Scenario| **scenario != Scenario::Upgrade || options.release_binary.is_some();
+    ensure!(
+        options.scenarios.iter().all(|scenario| is_possible(&scenario)),
+        "the scenario upgrade needs --release-binary"
+    );
+    let scenarios = if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios };
+    for &scenario in scenarios.iter().filter(is_possible) {
         let directory = fs::create_dir_all(parent)
             .and_then(|()| tempfile::TempDir::with_prefix_in(format!("nilvara-{scenario}-"), parent))
             .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
@@ -128,6 +132,8 @@ fn build_load_options(options: &SuiteOptions, scenario: Scenario, directory: &Pa
     let rate = f64::from(options.rate);
     LoadOptions {
         seed: options.seed,
+        // A release refuses payments with ids.
+        is_plain: scenario == Scenario::Upgrade,
         conflict_share: 0.005,
         retry_share: 0.005,
         overdraft_share: 0.005,
@@ -152,8 +158,12 @@ async fn run_scenario(
     scenario: Scenario,
     directory: &Path,
 ) -> Result<ScenarioReport> {
-    let devnet = Devnet::start(binary, &build_devnet_options(options, scenario, directory)).await?;
-    let mut harness = Harness::new(devnet, options.seed)?;
+    let devnet_options = build_devnet_options(options, scenario, directory);
+    let devnet = match options.release_binary.as_deref().filter(|_| scenario == Scenario::Upgrade) {
+        Some(release_binary) => Devnet::start_release(release_binary, &devnet_options).await?,
+        None => Devnet::start(binary, &devnet_options).await?,
+    };
+    let mut harness = Harness::new(devnet, binary, options.seed)?;
     harness.random.set_stream(scenario as u64);
     let load_options = build_load_options(options, scenario, directory);
     let inject_faults = async {
@@ -206,8 +216,14 @@ fn check_outcomes(load: &LoadReport) -> Result<()> {
 
 fn check_evidence(scenario: Scenario, load: &LoadOptions, history: &nilvara_history::Report) -> Result<()> {
     ensure!(history.verdict == Verdict::Passed && history.warning_count == 0, "the history check reports:\n{history}");
+    let payment_evidence = (!load.is_plain).then_some("payment_outcomes");
     let account_evidence = REQUIRED_ACCOUNT_EVIDENCE.into_iter().filter(|_| load.account_worker_count > 0);
-    for kind in REQUIRED_EVIDENCE.into_iter().chain(account_evidence).chain(scenario.get_required_evidence()) {
+    for kind in REQUIRED_EVIDENCE
+        .into_iter()
+        .chain(payment_evidence)
+        .chain(account_evidence)
+        .chain(scenario.get_required_evidence())
+    {
         ensure!(history.count_evidence(kind) > 0, "the history has no evidence of the kind {kind}");
     }
     Ok(())

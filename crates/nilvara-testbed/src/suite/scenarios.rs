@@ -15,7 +15,7 @@ use super::{
     clock::ClockShim,
     disks,
     harness::{Harness, RECOVERY_TIMEOUT},
-    parameters, recovery,
+    parameters, recovery, upgrade,
 };
 use crate::Fault;
 
@@ -55,6 +55,8 @@ pub enum Scenario {
     RecoveryOldDisks,
     RecoveryRefused,
     ParameterChange,
+    BlockVersion,
+    Upgrade,
 }
 
 impl fmt::Display for Scenario {
@@ -78,6 +80,8 @@ impl Scenario {
                 | RecoveryInterrupted
                 | RecoveryOldDisks
                 | ParameterChange
+                | BlockVersion
+                | Upgrade
         )
     }
 
@@ -99,7 +103,9 @@ impl Scenario {
             | RecoveryRefused => Some("pending_answers"),
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
             | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations
-            | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange => Some("returns_after_outage"),
+            | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange | BlockVersion | Upgrade => {
+                Some("returns_after_outage")
+            }
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -154,6 +160,8 @@ impl Scenario {
             Self::RecoveryOldDisks => recovery::recover_from_old_disks(harness, node_count).await,
             Self::RecoveryRefused => recovery::refuse_partitioned_sides(harness, node_count).await,
             Self::ParameterChange => parameters::raise_and_lower_fee(harness).await,
+            Self::BlockVersion => upgrade::activate_block_version(harness, node_count).await,
+            Self::Upgrade => upgrade::replace_release(harness, node_count).await,
             Self::AccountOperations => {
                 for scenario in [Self::PartitionFlapping, Self::KillAll, Self::OldDisk] {
                     Box::pin(scenario.inject_faults(harness, rate)).await?;

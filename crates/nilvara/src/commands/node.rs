@@ -75,6 +75,14 @@ pub fn run(
     Ok(())
 }
 
+pub fn run_with_next_version(arguments: Arguments) -> anyhow::Result<()> {
+    let create_engine: EngineFactory = Box::new(|mut setup, now| {
+        setup.options.variant = Some(nilvara_consensus::Variant::NextBlockVersion);
+        nilvara_node::create_honest_engine(setup, now)
+    });
+    run(arguments, std::convert::identity, create_engine, None)
+}
+
 /// A node has nothing to reload, and a service manager would count its death by SIGHUP as a clean exit.
 #[tokio::main(flavor = "current_thread")]
 async fn ignore_hangup() -> std::io::Result<()> {

@@ -100,7 +100,7 @@ fn vacant_weight_keeps_the_attacker_below_a_third_and_the_honest_signers_a_quoru
 
 /// Key 1 is honest with half of the work, key 2 is the attacker's, and `key_count` honest keys divide the last quarter.
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn honest_signers_are_a_quorum_beside_a_silent_quarter_if_another_quarter_is_below_the_floor() {
     for key_count in [5_000, 12_500] {
         let small_miners = (0..key_count).map(|index| (3 + index, 100_000 / key_count as usize));
@@ -110,15 +110,15 @@ fn honest_signers_are_a_quorum_beside_a_silent_quarter_if_another_quarter_is_bel
         let total_weight = table.compute_total_weight();
         assert!(
             is_quorum(honest_weight, total_weight),
-            "known issue: honest_weight is {honest_weight} of {total_weight} with key_count {key_count}"
+            "assumption: honest_weight is {honest_weight} of {total_weight} with key_count {key_count}"
         );
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn the_table_is_updated_if_a_third_of_the_work_is_below_the_floor() {
-    assert!(build_table_with_small_keys(0.25, 34).is_some(), "known issue");
+    assert!(build_table_with_small_keys(0.25, 34).is_some(), "assumption");
 }
 
 #[test]

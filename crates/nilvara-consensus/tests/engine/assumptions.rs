@@ -1,4 +1,4 @@
-//! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
+//! What no node can prevent. Each test violates an assumption of `docs/security.md`, and fails at the assertion that needs it.
 
 use crate::{
     cluster::Cluster,
@@ -10,26 +10,26 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn an_attacker_with_a_quarter_of_the_hash_rate_stays_below_a_third_during_an_outage() {
     let mut cluster = start_cluster();
     cluster.nodes[5..].iter_mut().for_each(|node| node.votes_per_step = 0);
     run_epochs(&mut cluster, 4);
-    assert!(get_attacker_share(&cluster) < 1.0 / 3.0, "known issue: the attacker can stop finality");
+    assert!(get_attacker_share(&cluster) < 1.0 / 3.0, "assumption: the attacker can stop finality");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn signer_risk_shows_a_miner_with_a_third_of_the_hash_rate_in_two_keys() {
     let mut cluster = start_cluster();
     cluster.nodes[..2].iter_mut().for_each(|node| node.votes_per_step = 14);
     run_epochs(&mut cluster, 4);
     assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
-    assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "known issue: keys do not reveal their owner");
+    assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "assumption: keys do not reveal their owner");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn copied_keys_that_never_see_their_originals_finalize_no_second_history() {
     let mut cluster = Cluster::new(4);
     cluster.run_seconds(8.0);
@@ -42,48 +42,48 @@ fn copied_keys_that_never_see_their_originals_finalize_no_second_history() {
     cluster.run_steps(8 * 30);
     let height = [2, 3].map(|index| cluster.get_status(index).final_height).into_iter().min().unwrap() as usize;
     let [first, second] = [2, 3].map(|index| cluster.nodes[index].disk.stored_blocks[height - 1].0.hash());
-    assert_eq!(first, second, "known issue: half of the weight signs on both sides of a partition");
+    assert_eq!(first, second, "assumption: half of the weight signs on both sides of a partition");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn a_node_without_weight_waits_for_its_vote_risk() {
-    assert_eq!(run_small_node_at_low_hash_rate(0), 0, "known issue: a quarter of the reference rate finalizes");
+    assert_eq!(run_small_node_at_low_hash_rate(0), 0, "assumption: a quarter of the reference rate finalizes");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn a_restored_node_resumes_by_itself_after_a_quarter_of_the_hash_rate_has_left() {
     let cluster = restore_node_after_departure([17, 16, 16], 0, false);
-    assert!(cluster.get_status(0).signing.is_signing, "known issue: it takes an earlier proposal, or a recovery");
+    assert!(cluster.get_status(0).signing.is_signing, "assumption: it takes an earlier proposal, or a recovery");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn a_signer_finalizes_with_a_quorum_that_mines_less_than_its_weight() {
     let final_height = run_without_last_founder([1; 4], [23, 9, 9, 23], 0.2);
-    assert!(final_height > 0, "known issue: the other miners have 28% of the reference rate");
+    assert!(final_height > 0, "assumption: the other miners have 28% of the reference rate");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn a_restored_node_resumes_beside_an_honest_key_with_a_third() {
     let mut cluster = restore_node_after_departure([17, 16, 16], 1, true);
     let signing = cluster.get_status(1).signing;
-    assert!(signing.is_signing, "known issue: the other reporters have under a third of the weight");
+    assert!(signing.is_signing, "assumption: the other reporters have under a third of the weight");
     assert!(is_finalizing(&mut cluster, 1), "{:?}", cluster.get_status(1));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn two_keys_with_28_percent_hide_no_final_block_from_restored_nodes() {
     let has_resumed = resumes_on_stale_reports(&[12, 13, 10, 11, 9, 9], 2);
-    assert!(!has_resumed, "known issue: reports of 60% tolerate only 26.6% of faulty weight in several keys");
+    assert!(!has_resumed, "assumption: reports of 60% tolerate only 26.6% of faulty weight in several keys");
 }
 
 /// Node 1 is faulty. Node 2 stops in an epoch in which node 0 has 34%.
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn one_key_below_a_third_hides_no_final_block_from_a_restored_node_with_a_third() {
     let mut cluster = Cluster::with_parameters(4, create_parameters());
     cluster.nodes[3].is_paused = true;
@@ -100,12 +100,12 @@ fn one_key_below_a_third_hides_no_final_block_from_a_restored_node_with_a_third(
     }
     cluster.run_seconds(10.0);
     let signed_height = cluster.get_status(0).signing.last_signed_height;
-    assert_eq!(signed_height, None, "known issue: the honest reporter has under a third of the weight");
+    assert_eq!(signed_height, None, "assumption: the honest reporter has under a third of the weight");
 }
 
 /// The founders have 37.5%, 31.25% and 31.25%. Node 1 is faulty, and node 2 is down within epoch 0.
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "assumption")]
 fn one_key_below_a_third_hides_no_final_block_of_the_same_epoch_from_a_restored_founder() {
     let weights = [24, 20, 20];
     let mut cluster = Cluster::with_weights(&weights, create_parameters());
@@ -123,5 +123,5 @@ fn one_key_below_a_third_hides_no_final_block_of_the_same_epoch_from_a_restored_
     }
     cluster.run_seconds(10.0);
     let is_signing = cluster.get_status(0).signing.is_signing;
-    assert!(!(has_hidden_blocks && is_signing), "known issue: the honest reporter has under a third of the weight");
+    assert!(!(has_hidden_blocks && is_signing), "assumption: the honest reporter has under a third of the weight");
 }

@@ -1,0 +1,48 @@
+# The attacker's weight while honest miners are down
+
+## Problem
+
+With a third of the honest miners down, the chain has 75% of the reference hash rate, and a 25% attacker has a third of the weight after one window. The goal was
+that it can neither stop nor halt the network during three such days.
+
+## No rule prevents the stop
+
+The honest miners that remain have 50%. Compare two executions.
+
+- A quarter is down, and the attacker neither signs nor mines.
+- Nobody is faulty, and a partition divides the network 50:50.
+
+The remaining half receives the same messages in both, and so does the other half of the partition. If a rule finalizes in the first, both sides finalize in the second. Letting absent weight
+decay only sets how long the partition must last. In general, finality with a share `q` needs `2q - 1 > α`, so at most a sixth of the honest hash rate can be down beside a silent attacker.
+The same holds for miners below the weight floor, which never sign. An independent, model-run check found no flaw in this argument.
+
+## Options
+
+`cargo run -p nilvara-risk --example outage_rules` simulates expected shares per epoch, without engines. The attacker mines on a new key in each epoch. The shares are those after 72 epochs.
+The last column is for the first execution above, if epochs also ended without certificates.
+
+| The lost share goes to | Window | Attacker | Honest and online | That half has two thirds after |
+|---|---|---|---|---|
+| **The epoch's miners** (rule W) | 24 | 33.3% | 66.7% | 9 epochs |
+| The same, with slow decay | 240 | 27.5% | 55.0% | 81 epochs |
+| The previous table | 24 | 33.3% | 66.6% | 14 epochs |
+| The keys that mined less than their weight | 24 | 49.2% | 50.0% | Never |
+| Nobody: weight counts against the reference rate | 24 | 25.0% | 50.0% | Never |
+
+Every row that gives the honest half a quorum gives one to both sides of a partition. The fourth looked best on paper, because an absent key keeps its weight. But the attacker's old keys are absent too.
+
+The second and the last prevent the halt, since the attacker stays under a third. They pay with every outage, also without an attacker: a certificate needs 81% and 89% of the weight
+that is online on the third day, instead of 67% (computed). With less, no block is certified, so no table renews and no proposal is recorded. A network that prefers this can choose a longer `epoch_length`.
+
+The cheapest variant adds just enough vacant weight to keep `f` under a third. A certificate then needs `2f` of the online weight, where finality needs `1/3 + f` today: under a point more
+in this outage. It was designed, and dropped in review. At `f` = 37%, a further loss of 27% to 33% today only withholds finality until the tables have renewed. With vacant weight
+the chain would stop, and only `--confirm-lost-signers` would restart it. That needs no attacker, while a halt needs one that also divides the honest signers almost evenly.
+
+## Choice
+
+Rule W stays. The attacker can pause finality, and with control of the network halt nodes, but no rival becomes final: `signer_bound.rs` in the engine's tests has both cases.
+
+## Restored nodes on reports of 60%
+
+Recovery in place could replace that rule. But three empty disks among eight signers would then need every operator, and a region that is down plus 4% of restored disks too. The rule
+does not make `signer_risk` too low: R2 also demands over `1/3 + f`, and the attacker exceeds `f` with a probability of at most `signer_risk`. It only narrows the margin above the assumed share.
