@@ -18,7 +18,6 @@ which takes a faulty reporter. It now refuses them.
 **Cost.** A third value of one byte in the `Signing` record.
 
 **`c5a38ba`.** That release raises the `Signer` record's sequence number with a retirement only on a trusted disk, so the replay tells the two cases apart
-(`a_retirement_by_c5a38ba_on_an_untrusted_disk_gives_no_last_block`). It cannot if that release has since begun another segment, or has stored a signing state on the backup.
-Both remain open (`a_retirement_by_c5a38ba_on_a_backup_gives_no_last_block_after_it_began_another_segment` and
-`a_retirement_by_c5a38ba_after_it_stored_a_signing_state_on_a_backup_gives_no_last_block`): the last segment then has the same sequence numbers as a copy of the
-latest log, which would stay `syncing` if it counted as incomplete. Reading earlier segments, or the signing state's own trust flag, was not tried.
+(`a_retirement_by_c5a38ba_on_an_untrusted_disk_gives_no_last_block`). A retirement at the start of a segment has no previous record, and so counts as incomplete unless the directory is the original.
+A backup on which that release had stored a signing state has a new identity, and only that state's own trust flag shows the restore.
+The cost is that a copy of a complete log can stay `syncing`, where a backup used to serve old balances.

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use nilvara_config::NodeConfig;
+use nilvara_consensus::decode_signing_state;
 use nilvara_storage::{Recovered, Store, StoreOptions, StoreReader, read_optional_value_file};
 use nilvara_types::{Genesis, PublicKey};
 
@@ -29,6 +30,7 @@ pub fn open_store(
             format!("cannot create {}; set key_state_directory to a writable, persistent path", directory.display())
         })?;
     }
+    let options = StoreOptions { is_complete_state, ..options };
     let (mut store, mut recovered) =
         Store::open_with_key_state(key_state_directories, &config.data_directory, genesis, key, options)?;
     if recovered.legacy_signing_state.is_none() && has_new_key_mark(&config.data_directory, genesis, key) {
@@ -52,6 +54,11 @@ pub fn open_store(
         marker.raise_height(if recovered.signing_state.is_some() { u64::MAX } else { recovered.stored_height })?;
     }
     Ok((store, recovered))
+}
+
+/// Release c5a38ba gives a backup a new disk identity with its first signing state, so only that state shows the restore.
+fn is_complete_state(bytes: &[u8]) -> bool {
+    !matches!(decode_signing_state(Some(bytes)), Ok((Some(state), _)) if !state.is_trusted)
 }
 
 /// Returns whether release 9b2e6f3 has marked `key` as new, and has never opened the directory. A copy of that mark is

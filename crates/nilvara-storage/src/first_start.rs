@@ -85,15 +85,15 @@ pub struct SignerRecord {
     pub is_retired: bool,
     /// Empty for a key that has never signed. For a replaced key, which counts as retired, its replacement.
     pub signing_state: Vec<u8>,
-    /// Whether the key retired while the disk was untrusted. Follows from the previous record.
+    /// Whether the key may have retired while the disk was untrusted. Follows from the previous record.
     #[borsh(skip)]
     pub is_retirement_untrusted: bool,
 }
 
 impl SignerRecord {
-    /// Classifies a key's first record of a segment. Only a retirement on an untrusted disk leaves `sequence` at 0.
+    /// Classifies a key's first record of a segment. Without its predecessor, nothing shows that the disk was trusted.
     pub fn from_first_record(record: Self) -> Self {
-        Self { is_retirement_untrusted: record.is_retired && record.sequence == 0, ..record }
+        Self { is_retirement_untrusted: record.is_retired, ..record }
     }
 
     /// Release c5a38ba raises `sequence` with a retirement only on a trusted disk.
@@ -104,7 +104,8 @@ impl SignerRecord {
 
     /// Returns the records whose replay gives this one.
     pub fn list_records(&self) -> impl Iterator<Item = Self> {
-        let previous = self.is_retirement_untrusted.then(|| Self { is_retired: false, ..self.clone() });
+        let sequence = self.sequence.wrapping_sub(u64::from(!self.is_retirement_untrusted));
+        let previous = self.is_retired.then(|| Self { is_retired: false, sequence, ..self.clone() });
         previous.into_iter().chain([self.clone()])
     }
 
@@ -351,7 +352,7 @@ mod tests {
 
     /// Returns the retirement height of a backup whose last segment has `Signer` records with these values of `sequence`
     /// and `is_retired`.
-    fn read_backup_retirement_height(records: &[(u64, bool)]) -> Option<u64> {
+    fn read_backup_retirement_height(records: &[(u64, bool)], is_complete_state: fn(&[u8]) -> bool) -> Option<u64> {
         let directory = tempfile::tempdir().unwrap();
         let (root, genesis) = (directory.path(), create_genesis());
         create_original(&root.join("data"), &genesis, &KEYS[1..]);
@@ -362,22 +363,24 @@ mod tests {
         }
         log.segment.commit_group().unwrap();
         drop(log);
-        let (store, recovered) = open_network(root, "data", &genesis, &KEYS[0]);
+        let options = StoreOptions { is_complete_state, ..StoreOptions::default() };
+        let (store, recovered) =
+            Store::open_with_key_state(&[root.join("keys")], &root.join("data"), &genesis, &KEYS[0], options).unwrap();
         assert!(recovered.is_retired);
         store.get_retirement_height()
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_retirement_by_c5a38ba_after_it_stored_a_signing_state_on_a_backup_gives_no_last_block() {
-        assert_eq!(read_backup_retirement_height(&[(1, false), (2, false), (3, true)]), None, "known issue");
+        let records = [(1, false), (2, false), (3, true)];
+        assert_eq!(read_backup_retirement_height(&records, |_| false), None);
+        assert_eq!(read_backup_retirement_height(&records, |_| true), Some(0));
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_retirement_by_c5a38ba_on_a_backup_gives_no_last_block_after_it_began_another_segment() {
-        assert_eq!(read_backup_retirement_height(&[(1, false), (1, true)]), None);
-        assert_eq!(read_backup_retirement_height(&[(1, true)]), None, "known issue");
+        assert_eq!(read_backup_retirement_height(&[(1, false), (1, true)], |_| true), None);
+        assert_eq!(read_backup_retirement_height(&[(1, true)], |_| true), None);
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub struct StoreOptions {
     pub served_accounts: Option<Arc<AccountSet>>,
     /// The key whose signing state the store's key takes over.
     pub previous_key: Option<PublicKey>,
+    /// Returns false for a signing state that itself records that its disk may be a backup.
+    pub is_complete_state: fn(&[u8]) -> bool,
     /// Runs first in each background thread.
     pub initialize_thread: fn(),
 }
@@ -52,6 +54,7 @@ impl Default for StoreOptions {
             min_free_bytes: 0,
             served_accounts: None,
             previous_key: None,
+            is_complete_state: |_| true,
             initialize_thread: || (),
         }
     }

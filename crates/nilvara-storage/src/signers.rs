@@ -79,7 +79,7 @@ impl LogState {
         keys.take(self.signers.len() + 1).last().unwrap_or(key)
     }
 
-    fn convert_legacy_signers(&self, keys: &[PublicKey]) -> SigningRecord {
+    fn convert_legacy_signers(&self, keys: &[PublicKey], options: &StoreOptions) -> SigningRecord {
         let mut record = SigningRecord::default();
         let holder = keys.iter().find(|key| self.signers.contains_key(key)).map(|key| self.find_legacy_holder(*key));
         for (key, signer) in &self.signers {
@@ -87,7 +87,9 @@ impl LogState {
             let is_replaced = replacement.is_some();
             let retirement = match signer.is_retired && !is_replaced {
                 false => LoggedRetirement::None,
-                true if signer.is_retirement_untrusted => LoggedRetirement::Incomplete,
+                true if signer.is_retirement_untrusted || !(options.is_complete_state)(&signer.signing_state) => {
+                    LoggedRetirement::Incomplete
+                }
                 true => LoggedRetirement::Complete,
             };
             let key_record =
@@ -174,7 +176,7 @@ impl Signers {
         }
         let previous_key = options.previous_key.filter(|previous_key| *previous_key != key);
         let keys = Vec::from_iter([key].into_iter().chain(previous_key));
-        let mut record = log.signing.clone().unwrap_or_else(|| log.convert_legacy_signers(&keys));
+        let mut record = log.signing.clone().unwrap_or_else(|| log.convert_legacy_signers(&keys, options));
         let default_root = data_directory.join(IDENTITY_DIRECTORY);
         let open_state = |(index, key)| {
             let root = key_state_directories.get(index).unwrap_or(&default_root);

@@ -298,7 +298,9 @@ impl Store {
         let mut records = key_states.iter().filter_map(|(key, _)| record.keys.get(key));
         let is_logged = records.any(|record| record.retirement == LoggedRetirement::Complete);
         // Release c5a38ba records no last block, and `key-state` can be lost.
-        let is_latest_log = self.signers.is_trusted || (is_logged && last_block.is_none());
+        let is_complete =
+            self.signers.find_signing_state().is_none_or(|bytes| (self.reader.options.is_complete_state)(bytes));
+        let is_latest_log = (self.signers.is_trusted && is_complete) || (is_logged && last_block.is_none());
         if let Some(LastBlock::Known(height, hash)) = *last_block
             && self.log.state.evidence.is_none()
             && self.log.find_stored_hash(height).is_ok_and(|stored| stored == Some(hash))

@@ -29,6 +29,7 @@ pub const SMALL_FILES: StoreOptions = StoreOptions {
     reserved_bytes: 0,
     retained_heights: None,
     min_free_bytes: 0,
+    is_complete_state: |_| true,
     initialize_thread: || (),
 };
 

@@ -282,8 +282,17 @@ mod tests {
         heights.start - 1
     }
 
+    /// So no later release can keep every answer of that one.
     #[test]
-    #[should_panic(expected = "known issue")]
+    fn c5a38ba_closes_one_period_at_several_heights_under_wrong_clocks() {
+        let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from((870..=880).contains(&height)) * 600_000);
+        let heights =
+            (1_000..2_000).map(|final_height| find_c5a38ba_height(final_height, 900 * INTERVAL_MS, &read_timestamp));
+        assert_eq!(std::collections::BTreeSet::from_iter(heights), [869, 899].into());
+    }
+
+    #[test]
+    #[should_panic(expected = "assumption")]
     fn the_upgrade_keeps_a_boundary_that_c5a38ba_has_closed_under_wrong_clocks() {
         let (final_height, timestamp_ms) = (1_000, 900 * INTERVAL_MS);
         let find_heights = |offset_ms: u64| {
@@ -296,7 +305,7 @@ mod tests {
         };
         assert_eq!(find_heights(0), (899, 899));
         let (height, release_height) = find_heights(600_000);
-        assert_eq!(height, release_height, "known issue");
+        assert_eq!(height, release_height, "assumption: the clocks were correct under c5a38ba");
     }
 
     #[test]
