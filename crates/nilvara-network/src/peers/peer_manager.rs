@@ -9,6 +9,8 @@
 //! - The addresses that failed most recently are probed, and displace another peer once they answer, which rejoins the
 //!   sides of a partition.
 //!
+//! A small network is a full mesh, because one further hop can exceed the delay bound. See `journal/message-delay.md`.
+//!
 //! Links are anonymous, so a node with full inbound slots accepts a few more peers on trial. One that is the first to deliver
 //! a signer's message then replaces the inbound peer that has not done so for the longest time.
 
@@ -223,10 +225,22 @@ impl PeerManager {
 
     /// Others can dial a node with an address, so it gets a trial only if it returns.
     fn admit_trial(&mut self, link: &Link) -> bool {
+        self.inbound_peers.len() < self.get_inbound_limit() && (link.address.is_none() || !self.defer_dialer(link))
+    }
+
+    /// Includes the peers on trial.
+    fn get_inbound_limit(&self) -> usize {
         let NetworkConfig { max_inbound_peer_count: slot_count, outbound_peer_count, .. } = self.config;
-        let max_count = slot_count + slot_count.div_ceil(INBOUND_SLOTS_PER_TRIAL);
-        self.inbound_peers.len() < max_count.min(MAX_PEERS - outbound_peer_count)
-            && (link.address.is_none() || !self.defer_dialer(link))
+        (slot_count + slot_count.div_ceil(INBOUND_SLOTS_PER_TRIAL)).min(MAX_PEERS - outbound_peer_count)
+    }
+
+    /// Exceeds `outbound_peer_count` while a full mesh has no more links than the mean node of a large network.
+    fn get_outbound_limit(&self) -> usize {
+        let mean_peer_count = 2 * self.config.outbound_peer_count;
+        if self.book.records.len() > mean_peer_count + 1 {
+            return self.config.outbound_peer_count;
+        }
+        mean_peer_count.saturating_sub(1).min(MAX_PEERS - self.get_inbound_limit())
     }
 
     fn end_trials(&mut self, context: &mut Context) {
@@ -382,14 +396,14 @@ impl PeerManager {
                 peer.connection_time,
             )
         });
-        if let Some((&slot, _)) = evicted.filter(|_| self.outbound_peers.len() >= self.config.outbound_peer_count) {
+        if let Some((&slot, _)) = evicted.filter(|_| self.outbound_peers.len() >= self.get_outbound_limit()) {
             self.close_link(context, slot);
         }
     }
 
     /// Returns whether a newly drawn peer has a use.
     fn needs_peer(&self, now: Duration, dial_duration: Duration) -> bool {
-        self.outbound_peers.len() < self.config.outbound_peer_count
+        self.outbound_peers.len() < self.get_outbound_limit()
             || self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer))
             || self.lacks_nearby_peers() && self.is_nearby(dial_duration)
     }
@@ -464,6 +478,9 @@ impl PeerManager {
         }
         self.close_faulty_links(context);
         self.end_trials(context);
+        if self.outbound_peers.len() > self.get_outbound_limit() {
+            self.free_outbound_slot(context, None);
+        }
         if restart_if_due(&mut self.bootstrap_time, now, (now / 8).clamp(RETRY_INTERVAL, MAX_BOOTSTRAP_INTERVAL)) {
             self.redial_bootstrap_address(context);
         }
@@ -483,7 +500,7 @@ impl PeerManager {
         let used_count = self.outbound_peers.len() + self.dials.iter().filter(is_reserving).count();
         let is_redrawing = restart_if_due(&mut self.redraw_time, now, REDRAW_INTERVAL)
             && (self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer)) || self.advance_search());
-        for _ in used_count..self.config.outbound_peer_count + usize::from(is_redrawing) {
+        for _ in used_count..self.get_outbound_limit() + usize::from(is_redrawing) {
             if !self.dial_random_address(context) {
                 break;
             }

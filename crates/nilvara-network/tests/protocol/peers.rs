@@ -19,6 +19,23 @@ fn discovery_from_one_address_builds_a_connected_graph_of_bounded_degree() {
 }
 
 #[test]
+fn twelve_nodes_form_a_full_mesh_and_drop_the_further_links_when_the_network_grows() {
+    for seed in 0..5 {
+        let mut simulation = Simulation::new(NetworkConfig::default(), 12, seed);
+        trace_run(&mut simulation, 20 * SECOND);
+        let peer_counts = Vec::from_iter((0..12).map(|index| list_neighbors(&simulation, index).len()));
+        assert_eq!(peer_counts, [11; 12], "seed {seed}");
+
+        (12..24).for_each(|index| simulation.start_node(index));
+        trace_run(&mut simulation, 20 * SECOND);
+        for node in &simulation.nodes {
+            let outbound_count = node.protocol.list_peers().iter().filter(|peer| peer.is_outbound).count();
+            assert!(outbound_count <= NetworkConfig::default().outbound_peer_count, "seed {seed}: {outbound_count}");
+        }
+    }
+}
+
+#[test]
 fn a_large_network_has_even_peer_counts_and_heals_after_a_partition() {
     let node_count = 150;
     let mut simulation = connect_nodes(NetworkConfig::default(), node_count);
