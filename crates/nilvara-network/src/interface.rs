@@ -114,7 +114,6 @@ impl Command {
         matches!(
             self,
             Self::Broadcast { message: ConsensusMessage::Block(_), .. }
-                | Self::Broadcast { message: ConsensusMessage::Certificate(_), .. }
                 | Self::Broadcast { message: ConsensusMessage::Attestation(_), source: None }
                 | Self::FetchPayload { .. }
                 | Self::RequestBlock { .. }

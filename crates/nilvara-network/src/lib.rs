@@ -7,7 +7,7 @@
 //!
 //! 1. `interface`, `address_scope`, `base_delay`, `utilization`
 //! 2. `wire`, then `rate_limit`
-//! 3. `context`, then `pulls`
+//! 3. `context`, then `pulls` and `schedule`
 //! 4. `peers`, `requests`, `gossip`, then `signatures`, then `relay`
 //! 5. `protocol`
 //! 6. `transport`, then `event_loop` and `service`
@@ -24,6 +24,7 @@ mod pulls;
 mod rate_limit;
 mod relay;
 mod requests;
+mod schedule;
 mod service;
 mod signatures;
 mod transport;
@@ -33,8 +34,9 @@ mod wire;
 pub use address_scope::{AddressScope, is_valid_address};
 pub use context::{Action, Link, Receipt};
 pub use interface::*;
-pub use protocol::{POLL_INTERVAL, Protocol};
+pub use protocol::Protocol;
 pub use rate_limit::{Rate, TokenBucket};
+pub use schedule::POLL_INTERVAL;
 pub use service::*;
 pub use transport::{DelayControllerFactory, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Identity};
 pub use wire::{

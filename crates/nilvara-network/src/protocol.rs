@@ -10,7 +10,7 @@ use std::{
 
 use nilvara_config::NetworkConfig;
 use nilvara_types::{Block, ConsensusMessage, PeerId, Transaction};
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
     address_scope::AddressScope,
@@ -20,24 +20,21 @@ use crate::{
     peers::peer_manager::PeerManager,
     relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
     requests::Requests,
+    schedule::{Schedule, TRANSFER_TIME},
     signatures::SignatureGossip,
     wire::{
-        batch::Item,
+        batch::{Item, RECEIVER_TREE},
         frame::{ControlFrame, Frame, PayloadFrame, SyncFrame},
         small_message::SmallMessage,
     },
 };
 
-/// The longest time between two polls.
-const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long polls stay frequent after the start of a fetch, or a frame that advances a download.
-const TRANSFER_TIME: Duration = Duration::from_millis(50);
-/// The time between two polls during a transfer, and the time that the node gets to answer a batch of messages.
-pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Blocks this far below the final height are still served, to peers that lag too little to need sync.
 const RETAINED_FINAL_HEIGHTS: u64 = 32;
-/// This many new transactions go to the node without waiting for the timer.
+/// This many new transactions go to the node without waiting for a cycle.
 const FULL_DELIVERY_COUNT: usize = 1024;
+/// This many verified transactions fill about one packet per link, so they need not wait for a cycle either.
+const FULL_FLUSH_COUNT: usize = 96;
 const LAG_EVENT_INTERVAL: Duration = Duration::from_millis(250);
 const MESSAGE_CACHE_BYTES: usize = 32 << 20;
 
@@ -53,14 +50,10 @@ pub struct Protocol {
     requests: Requests,
     /// The peers that the node has penalized since the last poll.
     penalized_slots: SlotSet,
-    vote_flush_interval: Duration,
-    transaction_flush_interval: Duration,
+    schedule: Schedule,
     poll_time: Duration,
-    transfer_end_time: Duration,
-    delivery_time: Duration,
-    vote_flush_time: Duration,
-    transaction_delivery_time: Duration,
-    transaction_flush_time: Duration,
+    /// Whether the node's own signature waits, which needs no cycle.
+    has_own_attestation: bool,
     lag_event_time: Duration,
 }
 
@@ -69,11 +62,12 @@ impl Protocol {
     pub fn new(config: &NetworkConfig, max_payload_bytes: u64, node_key: NodeKey, seed: u64) -> Self {
         let mut context = Context::new(StdRng::seed_from_u64(seed));
         let NetworkConfig { vote_gossip, transaction_gossip, transaction_cache_bytes, .. } = *config;
+        let own_tree = context.rng.random_range(1..RECEIVER_TREE);
         Self {
             peer_manager: PeerManager::new(config.clone(), node_key),
-            messages: Gossip::new(&mut context, vote_gossip, MESSAGE_CACHE_BYTES, Context::send_messages),
+            messages: Gossip::new(own_tree, vote_gossip, MESSAGE_CACHE_BYTES, Context::send_messages),
             transactions: Gossip::new(
-                &mut context,
+                own_tree,
                 transaction_gossip,
                 transaction_cache_bytes,
                 Context::send_transactions,
@@ -83,14 +77,9 @@ impl Protocol {
             payloads: PayloadRelay::new(config.payload_encoding, max_payload_bytes),
             requests: Requests::default(),
             penalized_slots: SlotSet::default(),
-            vote_flush_interval: config.vote_flush_interval,
-            transaction_flush_interval: config.transaction_flush_interval,
+            schedule: Schedule::new(config),
             poll_time: Duration::ZERO,
-            transfer_end_time: Duration::ZERO,
-            delivery_time: Duration::ZERO,
-            vote_flush_time: Duration::ZERO,
-            transaction_delivery_time: Duration::ZERO,
-            transaction_flush_time: Duration::ZERO,
+            has_own_attestation: false,
             lag_event_time: Duration::ZERO,
             context,
         }
@@ -139,9 +128,7 @@ impl Protocol {
         match command {
             Command::Broadcast { message: ConsensusMessage::Attestation(attestation), source } => {
                 self.signatures.publish_attestation(context, &attestation, source);
-                if source.is_none() {
-                    self.vote_flush_time = context.now;
-                }
+                self.has_own_attestation |= source.is_none();
             }
             Command::Broadcast { message: ConsensusMessage::Echo(statement, echo), source } => {
                 self.signatures.publish_echo(context, statement, echo, source);
@@ -154,7 +141,14 @@ impl Protocol {
                     tracing::debug!(hash = %vote.hash(), "validated vote");
                 }
                 if let Some(small_message) = SmallMessage::from_message(&message) {
-                    return self.messages.publish_item(context, &small_message, source.is_none());
+                    self.messages.publish_item(context, &small_message, source.is_none());
+                    // An origin's heartbeats prepare the tree of its transactions, so that the first ones are pushed too.
+                    if let ConsensusMessage::Heartbeat(_) = message
+                        && let Some((tree, parent)) = self.messages.find_parent(&small_message)
+                    {
+                        self.transactions.trees.set_idle_parent(context.now, tree, parent);
+                    }
+                    return;
                 }
                 if let ConsensusMessage::Block(block) = &message {
                     self.payloads.announce_block(context, block);
@@ -170,7 +164,7 @@ impl Protocol {
             Command::Send { peer, message } => self.send_frame(peer, Frame::from_message(message)),
             Command::RequestBlock { hash, peer } => self.blocks.request_block(context, hash, peer),
             Command::FetchPayload { block, source } => {
-                self.transfer_end_time = context.now + TRANSFER_TIME;
+                self.schedule.record_transfer(context.now);
                 self.payloads.fetch_payload(context, &block, source);
             }
             Command::PublishPayload { block, payload } => self.payloads.publish_payload(context, &block, payload),
@@ -293,7 +287,7 @@ impl Protocol {
         }
         // Behind a full downlink, frequent polls would gain little.
         if advances_download(&frame) && context.compute_deferral(Duration::ZERO) < TRANSFER_TIME {
-            self.transfer_end_time = now + TRANSFER_TIME;
+            self.schedule.record_transfer(now);
         }
         match frame {
             Frame::Control(frame) => self.handle_control_frame(slot, frame),
@@ -354,9 +348,6 @@ impl Protocol {
     }
 
     /// Runs the timers and flushes what is due.
-    ///
-    /// New votes go to the node once per `vote_flush_interval`, and the first relays after that leave at once. So a
-    /// vote waits for one timer per hop, and the node verifies signatures in batches.
     pub fn poll(&mut self) {
         self.peer_manager.poll(&mut self.context);
         self.clear_freed_slots();
@@ -369,26 +360,19 @@ impl Protocol {
         }
 
         // A compact block or certificate must follow the votes and attestations to which it refers.
-        let flushes_votes = self.blocks.has_unsent_messages()
-            || (self.messages.has_unsent_items() || self.signatures.has_unsent_items()) && now >= self.vote_flush_time;
-        if flushes_votes {
-            self.vote_flush_time = now + self.vote_flush_interval;
-        }
-        // A write costs more than its bytes, so everything that can wait shares the writes of the votes.
-        let has_idle_votes = now >= self.vote_flush_time.max(self.delivery_time) + POLL_INTERVAL;
-        let is_writing = flushes_votes || has_idle_votes;
-        self.messages.poll(context, flushes_votes, is_writing);
-        self.signatures.poll(context, flushes_votes);
-        self.blocks.poll(context, GossipView { now, messages: &self.messages, tables: &self.signatures.tables });
+        let cycle_flush = self.schedule.take_flush(now);
+        let is_flushing =
+            cycle_flush.is_some() | self.blocks.has_unsent_blocks() | mem::take(&mut self.has_own_attestation);
+        self.messages.poll(context, is_flushing, is_flushing);
+        self.signatures.poll(context, is_flushing);
+        let gossip = GossipView { now, messages: &self.messages, tables: &self.signatures.tables };
+        self.blocks.poll(context, gossip, is_flushing);
 
         let has_pending_work = self.payloads.poll(context, &mut self.transactions);
-        let flushes_transactions =
-            is_writing && self.transactions.has_unsent_items() && now >= self.transaction_flush_time;
-        if flushes_transactions {
-            self.transaction_flush_time = now + self.transaction_flush_interval;
-        }
+        let has_full_packets = self.transactions.count_unsent_items() >= FULL_FLUSH_COUNT;
+        let flushes_transactions = cycle_flush == Some(true) || has_full_packets && !context.is_bandwidth_limited();
         self.transactions.yields_to_payload = self.payloads.is_downloading();
-        self.transactions.poll(context, flushes_transactions, is_writing);
+        self.transactions.poll(context, flushes_transactions, is_flushing);
         if self.transactions.is_congested(context) {
             context.record_congestion();
         }
@@ -397,30 +381,33 @@ impl Protocol {
             self.lag_event_time = now + LAG_EVENT_INTERVAL;
             context.deliver_event(Event::Lagging);
         }
-        context.poll_windows(flushes_votes, is_lagging);
+        context.poll_windows(is_flushing, is_lagging);
         self.requests.poll(context);
 
-        let has_urgent_message = self
-            .blocks
-            .deliveries
-            .iter()
-            .any(|(_, message)| matches!(message, ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_)));
-        let previous_delivery_time = self.delivery_time;
-        if has_urgent_message || now >= self.delivery_time {
+        let starts_cycle = self.schedule.is_cycle_due(now) && self.has_gossip();
+        let includes_transactions = starts_cycle && self.schedule.start_cycle(&self.context);
+        let is_urgent = |(_, message): &(PeerId, ConsensusMessage)| {
+            matches!(message, ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_))
+        };
+        if starts_cycle || self.blocks.deliveries.iter().any(is_urgent) {
             self.deliver_messages();
         }
-        self.deliver_transactions(self.delivery_time <= now + IDLE_POLL_INTERVAL);
+        if includes_transactions || self.transactions.deliveries.len() >= FULL_DELIVERY_COUNT {
+            self.deliver_transactions();
+        }
+        self.poll_time = if has_pending_work { now } else { self.schedule.compute_poll_time(&self.context) };
+    }
 
-        let is_transferring = now < self.transfer_end_time;
-        self.poll_time = if has_pending_work {
-            now
-        } else if is_transferring || self.delivery_time != previous_delivery_time {
-            now + POLL_INTERVAL
-        } else if self.delivery_time > now {
-            self.delivery_time.min(now + IDLE_POLL_INTERVAL)
-        } else {
-            now + IDLE_POLL_INTERVAL
-        };
+    /// Returns whether anything waits for a delivery or a flush.
+    fn has_gossip(&self) -> bool {
+        !self.messages.deliveries.is_empty()
+            || !self.transactions.deliveries.is_empty()
+            || !self.blocks.deliveries.is_empty()
+            || !self.signatures.echo_deliveries.is_empty()
+            || self.messages.has_unsent_items()
+            || self.transactions.has_unsent_items()
+            || self.signatures.has_unsent_items()
+            || self.blocks.certificates.has_unsent_announcements()
     }
 
     /// Returns when the driver should next read its sockets and poll.
@@ -436,20 +423,10 @@ impl Protocol {
         messages.append(&mut self.signatures.echo_deliveries);
         if !messages.is_empty() {
             self.context.actions.push(Action::Deliver(Event::Messages(messages), Receipt::Messages(ids)));
-            self.delivery_time = self.context.now + self.vote_flush_interval;
-            self.vote_flush_time = self.vote_flush_time.min(self.context.now + POLL_INTERVAL / 2);
         }
     }
 
-    /// Delivers once per `transaction_flush_interval`, and moves the flush to when the node has verified that batch.
-    fn deliver_transactions(&mut self, is_before_vote_flush: bool) {
-        let (now, delivery_count) = (self.context.now, self.transactions.deliveries.len());
-        if delivery_count > 0 && now >= self.transaction_delivery_time && is_before_vote_flush {
-            self.transaction_delivery_time = now + self.transaction_flush_interval;
-            self.transaction_flush_time = now + self.transaction_flush_interval / 5;
-        } else if delivery_count < FULL_DELIVERY_COUNT {
-            return;
-        }
+    fn deliver_transactions(&mut self) {
         let mut batches: BTreeMap<PeerId, (Vec<_>, Vec<_>)> = BTreeMap::new();
         for delivery in self.transactions.deliveries.drain(..) {
             batches.entry(delivery.source).or_default().extend([(delivery.id, delivery.item)]);

@@ -39,7 +39,7 @@ pub struct Pull {
     pub announcers: SlotSet,
     pub requested_slots: SlotSet,
     pub creation_time: Duration,
-    first_announcer: Slot,
+    pub first_announcer: Slot,
     first_request_time: Option<Duration>,
     state: State,
     /// When the deferral or the request ends.

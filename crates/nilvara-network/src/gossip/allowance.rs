@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-/// One flush releases this much even if all peers lag.
+/// All amounts are per this time. A flush gets its share, and at most that of one such period.
+const PERIOD: Duration = Duration::from_millis(80);
+/// Released even if all peers lag.
 const MIN_BYTES: f64 = 16.0;
 const MAX_BYTES: f64 = 64e6;
 /// The share of the limit that is released during congestion.
@@ -18,8 +20,8 @@ const GROWTH_PER_SECOND: f64 = 0.03;
 const ACCELERATION_TIME: Duration = Duration::from_secs(5);
 /// Congestion after a longer pause lowers the limit to the recent rate.
 const EPISODE_GAP: Duration = Duration::from_secs(2);
-/// It does not lower it so far that the queue would need more flushes than this, because an idle node has no recent rate.
-const MAX_DRAIN_FLUSHES: f64 = 64.0;
+/// It does not lower it so far that the queue would need more periods than this, because an idle node has no recent rate.
+const MAX_DRAIN_PERIODS: f64 = 64.0;
 /// The averaging time of the rate of all nodes' transactions.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// Between episodes, the limit grows faster the further that rate is below this share of its peak. A node that was idle when
@@ -28,10 +30,12 @@ const UNDERUSED_SHARE: f64 = 0.5;
 const MAX_UNDERUSED_GROWTH_PER_SECOND: f64 = 2.0;
 
 pub struct Allowance {
-    /// Per flush, without congestion.
+    /// Without congestion.
     limit_bytes: f64,
     /// A moving average over the flushes that had items.
     mean_released_bytes: f64,
+    /// The share of a period that the last grant has covered.
+    period_share: f64,
     update_time: Duration,
     congestion_time: Duration,
     /// `None` without congestion.
@@ -50,6 +54,7 @@ impl Default for Allowance {
         Self {
             limit_bytes: MAX_BYTES,
             mean_released_bytes,
+            period_share: 1.0,
             update_time,
             congestion_time,
             decay_end_time: None,
@@ -70,7 +75,7 @@ impl Allowance {
         let exponent = if is_congested {
             if uncongested_time > EPISODE_GAP {
                 self.limit_bytes =
-                    self.limit_bytes.min(self.mean_released_bytes.max(queued_bytes as f64 / MAX_DRAIN_FLUSHES));
+                    self.limit_bytes.min(self.mean_released_bytes.max(queued_bytes as f64 / MAX_DRAIN_PERIODS));
                 self.peak_item_rate /= 2.0;
             }
             self.congestion_time = now;
@@ -83,7 +88,9 @@ impl Allowance {
             (growth + extra_growth) * elapsed_seconds
         };
         self.limit_bytes = (self.limit_bytes * exponent.exp()).clamp(MIN_BYTES, MAX_BYTES);
-        (self.limit_bytes * if is_congested { CONGESTED_SHARE } else { 1.0 }).max(MIN_BYTES) as usize
+        self.period_share = (elapsed_seconds / PERIOD.as_secs_f64()).min(1.0);
+        ((self.limit_bytes * if is_congested { CONGESTED_SHARE } else { 1.0 }).max(MIN_BYTES) * self.period_share)
+            as usize
     }
 
     fn update_item_rate(&mut self, elapsed_seconds: f64, item_count: u64) {
@@ -100,7 +107,7 @@ impl Allowance {
     }
 
     pub fn record_release(&mut self, byte_count: usize) {
-        self.mean_released_bytes += (byte_count as f64 - self.mean_released_bytes) / 8.0;
+        self.mean_released_bytes += (byte_count as f64 - self.mean_released_bytes * self.period_share) / 8.0;
     }
 }
 

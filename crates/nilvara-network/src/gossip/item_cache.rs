@@ -44,7 +44,7 @@ pub struct Entry<T> {
     pub arrival: Arrival,
     /// The peers that have sent or announced the item, or have received it on request.
     pub holders: SlotSet,
-    /// The peer whose response was outstanding when the parent pushed the item.
+    /// The peer whose response was outstanding when another pushed the item.
     pub requested_slot: Option<u8>,
     /// Whether the node has got the item from gossip, or has supplied it.
     pub is_delivered: bool,

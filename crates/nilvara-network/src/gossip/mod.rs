@@ -1,9 +1,9 @@
 //! Spreads items by flooding, by announce-and-pull, or along one spanning tree per origin.
 //!
-//! Trees are built by their receivers. An item without a tree spreads by announce-and-pull, and each node subscribes to
-//! the origin's later items at the peer from which it pulled. A pushed item is also announced to a few random peers.
-//! A node whose parent has not pushed an announced item within [`REPAIR_DELAY`] pulls it and changes its parent.
-//! On a long link the push can still precede the response. A tree of small messages then moves if that response is timely.
+//! An origin pushes to all its peers. Beyond them, trees are built by their receivers. An item without a tree spreads by
+//! announce-and-pull, and each node subscribes to the origin's later items at the peer from which it pulled. A pushed item is
+//! also announced to a few random peers. A node whose parent has not pushed an announced item within [`REPAIR_DELAY`] pulls
+//! it and changes its parent. A shorter lead of the announcer gives it a trial.
 //!
 //! A transaction is pushed only into an open send window, and is otherwise announced. So a congested link carries only
 //! what its receiver requests. Local transactions wait in a queue until some window is open.
@@ -36,6 +36,8 @@ use crate::{
 const REPAIR_DELAY: Duration = Duration::from_millis(150);
 /// The same while bandwidth is limited, when a missing push is usually in a queue.
 const LIMITED_REPAIR_DELAY: Duration = Duration::from_millis(450);
+/// A smaller lead of an announcement over the push may come from the phases of the flushes on both paths.
+const MIN_TRIAL_LEAD: Duration = Duration::from_millis(25);
 /// How many peers outside the tree get the announcement of a pushed transaction that probes the tree. One peer gets that
 /// of any other pushed transaction.
 const PROBE_FANOUT: usize = 4;
@@ -68,7 +70,9 @@ pub struct Gossip<T> {
     /// While this is set and requests are slow, few are sent, which leaves the capacity to the download of a payload.
     pub yields_to_payload: bool,
     own_tree: TreeId,
-    trees: TreeTable,
+    /// The peers that have been added to the own tree.
+    known_slots: SlotSet,
+    pub trees: TreeTable,
     /// The peers that have subscribed since the last poll.
     new_children: HashMap<TreeId, SlotSet>,
     pulls: Pulls,
@@ -81,12 +85,8 @@ pub struct Gossip<T> {
 }
 
 impl<T: Item> Gossip<T> {
-    pub fn new(
-        context: &mut Context,
-        strategy: GossipStrategy,
-        cache_bytes: usize,
-        send_batch: SendFunction<T>,
-    ) -> Self {
+    /// `own_tree` is in `1..RECEIVER_TREE`.
+    pub fn new(own_tree: TreeId, strategy: GossipStrategy, cache_bytes: usize, send_batch: SendFunction<T>) -> Self {
         Self {
             cache: ItemCache::new(cache_bytes),
             deliveries: Vec::new(),
@@ -94,7 +94,8 @@ impl<T: Item> Gossip<T> {
             distinct_count: 0,
             strategy,
             yields_to_payload: false,
-            own_tree: context.rng.random_range(1..RECEIVER_TREE),
+            own_tree,
+            known_slots: SlotSet::default(),
             trees: TreeTable::default(),
             new_children: HashMap::default(),
             pulls: Pulls::new(PULL_TIMEOUT_MARGIN),
@@ -107,7 +108,7 @@ impl<T: Item> Gossip<T> {
     }
 
     /// Queues a verified item for the next flush. Only a local item is sent a second time.
-    pub fn publish_item(&mut self, context: &mut Context, item: &T, is_local: bool) {
+    pub fn publish_item(&mut self, context: &Context, item: &T, is_local: bool) {
         let (entry, _) = self.cache.get_or_insert(context.now, item);
         if entry.is_published && (!is_local || entry.arrival == Arrival::Queued) {
             return;
@@ -136,22 +137,19 @@ impl<T: Item> Gossip<T> {
             return self.local_queue.push_item(context.now, id, item.get_wire_bytes());
         }
         self.unsent_ids.push(id);
-        if let Arrival::Pulled { slot } = entry.arrival
+        if let Arrival::Pulled { slot } | Arrival::Pushed { slot } = entry.arrival
             && uses_trees
+            && entry.tree != self.own_tree
+            && context.get_slots().contains(slot.into())
         {
-            let tree = entry.tree;
-            self.change_parent(context, tree, slot.into());
+            self.trees.record_source(context, entry.tree, slot.into(), entry.arrival == Arrival::Pulled { slot });
         }
     }
 
-    fn change_parent(&mut self, context: &mut Context, tree: TreeId, slot: Slot) {
-        let former_parent = self.trees.get_parent(tree);
-        if context.get_slots().contains(slot) && self.trees.change_parent(context, tree, slot) {
-            self.outbox.add_subscription(context, slot, tree, true);
-            if let Some(former_parent) = former_parent.filter(|&parent| parent != slot) {
-                self.outbox.add_subscription(context, former_parent, tree, false);
-            }
-        }
+    /// Returns the tree of a cached item, and this node's parent in it.
+    pub fn find_parent(&self, item: &T) -> Option<(TreeId, Slot)> {
+        let tree = self.cache.get(item.compute_item_id())?.tree;
+        Some((tree, self.trees.get_parent(tree)?))
     }
 
     pub fn handle_batch(&mut self, context: &mut Context, slot: Slot, batch: Batch<T>) {
@@ -182,9 +180,11 @@ impl<T: Item> Gossip<T> {
                 (entry.holders, wait) = (entry.holders.union(pull.announcers), context.now - pull.creation_time);
                 if pull.requested_slots.contains(slot) {
                     entry.arrival = Arrival::Pulled { slot: slot as u8 };
-                } else if !T::IS_BULK && self.trees.get_parent(tree) == Some(slot) {
-                    // Transactions are announced to few peers, so a change of parent could lose those in transit.
+                } else {
                     entry.requested_slot = pull.get_requested_slot().map(|slot| slot as u8);
+                    if wait >= MIN_TRIAL_LEAD && pull.announcers.contains(pull.first_announcer) {
+                        self.trees.record_late_push(context, tree, slot, pull.first_announcer);
+                    }
                 }
             }
             // A long path is no lack of capacity.
@@ -199,24 +199,11 @@ impl<T: Item> Gossip<T> {
             }
             entry.mark_handled(context.now);
             self.unsent_ids.push(entry.fingerprint as ItemId);
-        } else if entry.requested_slot.take_if(|requested_slot| Slot::from(*requested_slot) == slot).is_some()
-            && entry.is_published
-            && entry.get_age(context.now) < context.get_round_trip(slot)
-        {
-            // A push from `slot` saves the round trip and the repair delay, so it would have preceded the parent's.
-            let tree = entry.tree;
-            self.change_parent(context, tree, slot);
         } else if let Arrival::Pushed { slot: first_slot } = entry.arrival
-            && let Some(parent) = self.trees.get_parent(tree)
+            && tree != 0
+            && entry.requested_slot.take_if(|requested_slot| Slot::from(*requested_slot) == slot).is_none()
         {
-            // Batches can overtake each other, so a former parent may have missed the end of its subscription.
-            let senders = [Slot::from(first_slot), slot];
-            if senders.contains(&parent)
-                && let Some(&other) = senders.iter().find(|&&sender| sender != parent)
-                && context.get_slots().contains(other)
-            {
-                self.outbox.add_subscription(context, other, tree, false);
-            }
+            self.trees.record_duplicate(context, tree, first_slot.into(), slot);
         }
     }
 
@@ -271,12 +258,18 @@ impl<T: Item> Gossip<T> {
         self.redeliver_items(context, slot);
         self.outbox.take_batch(slot);
         self.trees.remove_peer(slot);
+        self.known_slots.remove(slot);
         self.pulls.remove_peer(slot);
         self.requested_ids[slot].clear();
     }
 
     pub fn has_unsent_items(&self) -> bool {
-        !self.unsent_ids.is_empty() || !self.local_queue.is_idle()
+        !self.unsent_ids.is_empty() || !self.local_queue.is_idle() || !self.outbox.is_empty()
+    }
+
+    /// Counts the published items of other origins.
+    pub fn count_unsent_items(&self) -> usize {
+        self.unsent_ids.len()
     }
 
     /// Returns how long the oldest local item has waited for a send window.
@@ -307,6 +300,14 @@ impl<T: Item> Gossip<T> {
     /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.
     /// Small batches wait for a flush, or until `is_writing` says that the links are written anyway.
     pub fn poll(&mut self, context: &mut Context, should_flush: bool, is_writing: bool) {
+        for slot in context.get_slots().difference(mem::replace(&mut self.known_slots, context.get_slots())).iter() {
+            self.trees.add_own_child(context.now, self.own_tree, slot);
+        }
+        for (slot, tree, is_subscribed) in self.trees.subscriptions.drain(..) {
+            if context.get_slots().contains(slot) {
+                self.outbox.add_subscription(context, slot, tree, is_subscribed);
+            }
+        }
         if !self.new_children.is_empty() {
             self.announce_recent_items(context);
         }

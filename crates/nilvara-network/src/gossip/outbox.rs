@@ -57,6 +57,10 @@ impl<T: Item> Outbox<T> {
         &mut self.batches[slot].0
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.nonempty_slots.is_empty()
+    }
+
     pub fn take_batch(&mut self, slot: Slot) -> Batch<T> {
         self.nonempty_slots.remove(slot);
         let (mut batch, _) = mem::take(&mut self.batches[slot]);

@@ -1,6 +1,10 @@
 //! This node's parent and children in the spanning tree of each origin.
+//!
+//! A tree changes without a gap: for a trial, the node subscribes at a second peer, and then keeps the one that has pushed
+//! more items first. So a peer that only announces early never becomes the parent, and one lost packet does not move a tree
+//! to a slower path. See `journal/message-delay.md`.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use foldhash::HashMap;
 
@@ -10,24 +14,73 @@ use crate::{
 };
 
 const MAX_TREES: usize = 16_384;
-/// Items pulled within this time of a change of parent were announced before the subscription took effect.
+/// Items pulled within this time of a change of parent were announced before the subscription took effect. A trial
+/// lasts as long.
 const PARENT_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Early announcements give a peer one trial per tree in this time, which bounds the duplicates.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(120);
 /// The shortest time between two widely announced items of one tree.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A tree without an item for this long may have missed changes of the network.
+const IDLE_TIME: Duration = Duration::from_secs(10);
+
+/// `true` subscribes this node to a tree at a peer, and `false` unsubscribes it.
+pub type Subscription = (Slot, TreeId, bool);
 
 #[derive(Default)]
 struct Tree {
     parent: Option<Slot>,
+    /// The second subscription during a trial.
+    rival: Option<Slot>,
+    /// The items of the trial that the rival has pushed first, minus those of the parent.
+    rival_score: i32,
+    tried_slots: SlotSet,
+    /// When `tried_slots` is cleared.
+    retry_time: Duration,
     children: SlotSet,
     next_change_time: Duration,
     next_probe_time: Duration,
     last_use_time: Duration,
+    /// When the tree becomes idle.
+    idle_time: Duration,
+}
+
+impl Tree {
+    /// Appends the subscriptions that differ from the previous ones.
+    fn set_sources(&mut self, id: TreeId, parent: Slot, rival: Option<Slot>, subscriptions: &mut Vec<Subscription>) {
+        let previous = [self.parent.replace(parent), mem::replace(&mut self.rival, rival)];
+        let [previous, current] =
+            [previous, [self.parent, rival]].map(|slots| SlotSet::from_iter(slots.into_iter().flatten()));
+        subscriptions.extend(current.difference(previous).iter().map(|slot| (slot, id, true)));
+        subscriptions.extend(previous.difference(current).iter().map(|slot| (slot, id, false)));
+        self.rival_score = 0;
+    }
+
+    /// Returns whether `slot` may have a trial now, and if so records it.
+    fn admit_trial(&mut self, context: &Context, slot: Slot) -> bool {
+        if context.now >= self.retry_time {
+            (self.tried_slots, self.retry_time) = (SlotSet::default(), context.now + TRIAL_INTERVAL);
+        }
+        let is_admitted =
+            context.now >= self.next_change_time && !self.tried_slots.contains(slot) && !context.is_bandwidth_limited();
+        if is_admitted {
+            self.tried_slots.insert(slot);
+            self.next_change_time = compute_next_change_time(context);
+        }
+        is_admitted
+    }
+}
+
+fn compute_next_change_time(context: &Context) -> Duration {
+    context.now + PARENT_CHANGE_INTERVAL + 2 * context.get_path_excess()
 }
 
 /// Only a verified item creates a tree. Tree id 0 marks items of a node that builds no trees.
 #[derive(Default)]
 pub struct TreeTable {
     trees: HashMap<TreeId, Tree>,
+    /// The caller sends and clears them.
+    pub subscriptions: Vec<Subscription>,
 }
 
 impl TreeTable {
@@ -37,12 +90,14 @@ impl TreeTable {
 
     /// Returns the children, and protects the tree from eviction.
     pub fn use_tree(&mut self, now: Duration, id: TreeId) -> SlotSet {
-        self.get_or_insert(now, id).children
+        let tree = get_or_insert(&mut self.trees, now, id);
+        tree.idle_time = now + IDLE_TIME;
+        tree.children
     }
 
     /// Returns `true` at most once per [`PROBE_INTERVAL`] for a tree, and always for id 0.
     pub fn take_probe(&mut self, now: Duration, id: TreeId) -> bool {
-        let tree = self.get_or_insert(now, id);
+        let tree = get_or_insert(&mut self.trees, now, id);
         let is_due = id == 0 || now >= tree.next_probe_time;
         if is_due {
             tree.next_probe_time = now + PROBE_INTERVAL;
@@ -50,15 +105,60 @@ impl TreeTable {
         is_due
     }
 
-    /// Returns whether `slot` has become the parent, and needs a subscription.
-    pub fn change_parent(&mut self, context: &Context, id: TreeId, slot: Slot) -> bool {
-        let (now, interval) = (context.now, PARENT_CHANGE_INTERVAL + 2 * context.get_path_excess());
-        let tree = self.get_or_insert(now, id);
-        let is_allowed = id != 0 && (tree.parent.is_none() || now >= tree.next_change_time);
-        if is_allowed {
-            (tree.parent, tree.next_change_time) = (Some(slot), now + interval);
+    /// Records the peer from which a verified item came first. A peer that has answered a request replaces the parent,
+    /// which stays on trial unless bandwidth is limited.
+    pub fn record_source(&mut self, context: &Context, id: TreeId, slot: Slot, is_pulled: bool) {
+        let tree = get_or_insert(&mut self.trees, context.now, id);
+        if id == 0 || tree.parent.is_some() && (!is_pulled || context.now < tree.next_change_time) {
+            return;
         }
-        is_allowed
+        // Batches can overtake each other, so the peer may take a current subscription for ended.
+        if tree.parent == Some(slot) || tree.rival == Some(slot) {
+            self.subscriptions.push((slot, id, true));
+        }
+        let rival = if tree.parent == Some(slot) { tree.rival } else { tree.parent };
+        tree.set_sources(id, slot, rival.filter(|_| !context.is_bandwidth_limited()), &mut self.subscriptions);
+        tree.next_change_time = compute_next_change_time(context);
+    }
+
+    /// Starts a trial of `announcer`, if `sender` is the parent and has pushed an item well after that announcement.
+    pub fn record_late_push(&mut self, context: &Context, id: TreeId, sender: Slot, announcer: Slot) {
+        let Some(tree) = self.trees.get_mut(&id).filter(|tree| tree.parent == Some(sender)) else { return };
+        if announcer != sender && tree.admit_trial(context, announcer) {
+            tree.set_sources(id, sender, Some(announcer), &mut self.subscriptions);
+        }
+    }
+
+    /// Records that `first_slot` and then `second_slot` have pushed one item.
+    pub fn record_duplicate(&mut self, context: &Context, id: TreeId, first_slot: Slot, second_slot: Slot) {
+        let Some(tree) = self.trees.get_mut(&id) else { return };
+        let senders = [first_slot, second_slot];
+        let Some(parent) = tree.parent.filter(|parent| senders.contains(parent)) else { return };
+        let other = if first_slot == parent { second_slot } else { first_slot };
+        if tree.rival == Some(other) {
+            tree.rival_score += if first_slot == other { 1 } else { -1 };
+            if context.now >= tree.next_change_time || context.is_bandwidth_limited() {
+                tree.set_sources(id, if tree.rival_score > 0 { other } else { parent }, None, &mut self.subscriptions);
+            }
+        } else if first_slot != parent && context.get_slots().contains(other) && tree.admit_trial(context, other) {
+            tree.set_sources(id, parent, Some(other), &mut self.subscriptions);
+        } else if other != parent && self.subscriptions.last() != Some(&(other, id, false)) {
+            // The origin pushes without a subscription, and a former parent may have missed the end of its own.
+            self.subscriptions.push((other, id, false));
+        }
+    }
+
+    /// Sets the parent of a tree that has carried no item recently.
+    pub fn set_idle_parent(&mut self, now: Duration, id: TreeId, slot: Slot) {
+        let tree = get_or_insert(&mut self.trees, now, id);
+        if now >= tree.idle_time {
+            tree.set_sources(id, slot, None, &mut self.subscriptions);
+        }
+    }
+
+    /// Makes a new peer a child in this node's own tree, because a direct link is nearly always the shortest path.
+    pub fn add_own_child(&mut self, now: Duration, id: TreeId, slot: Slot) {
+        get_or_insert(&mut self.trees, now, id).children.insert(slot);
     }
 
     /// Returns whether `slot` is now a child.
@@ -73,20 +173,25 @@ impl TreeTable {
     }
 
     pub fn remove_peer(&mut self, slot: Slot) {
+        self.subscriptions.retain(|subscription| subscription.0 != slot);
         for tree in self.trees.values_mut() {
             tree.children.remove(slot);
-            tree.parent.take_if(|parent| *parent == slot);
+            tree.tried_slots.remove(slot);
+            tree.rival.take_if(|rival| *rival == slot);
+            if tree.parent == Some(slot) {
+                tree.parent = tree.rival.take();
+            }
         }
     }
+}
 
-    fn get_or_insert(&mut self, now: Duration, id: TreeId) -> &mut Tree {
-        if self.trees.len() >= MAX_TREES {
-            let mut use_times: Vec<_> = self.trees.values().map(|tree| tree.last_use_time).collect();
-            let median_time = *use_times.select_nth_unstable(MAX_TREES / 2).1;
-            self.trees.retain(|_, tree| tree.last_use_time > median_time);
-        }
-        let tree = self.trees.entry(id).or_default();
-        tree.last_use_time = now;
-        tree
+fn get_or_insert(trees: &mut HashMap<TreeId, Tree>, now: Duration, id: TreeId) -> &mut Tree {
+    if trees.len() >= MAX_TREES {
+        let mut use_times: Vec<_> = trees.values().map(|tree| tree.last_use_time).collect();
+        let median_time = *use_times.select_nth_unstable(MAX_TREES / 2).1;
+        trees.retain(|_, tree| tree.last_use_time > median_time);
     }
+    let tree = trees.entry(id).or_default();
+    tree.last_use_time = now;
+    tree
 }

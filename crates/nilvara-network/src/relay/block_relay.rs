@@ -97,8 +97,8 @@ impl BlockRelay {
         }
     }
 
-    pub fn has_unsent_messages(&self) -> bool {
-        !self.unsent_blocks.is_empty() || self.certificates.has_unsent_announcements()
+    pub fn has_unsent_blocks(&self) -> bool {
+        !self.unsent_blocks.is_empty()
     }
 
     pub fn request_block(&mut self, context: &Context, hash: Hash, peer: Option<PeerId>) {
@@ -210,9 +210,12 @@ impl BlockRelay {
         }
     }
 
-    /// Sends the queued broadcasts and the due requests. The caller has flushed the gossip if a broadcast is queued.
-    pub fn poll(&mut self, context: &mut Context, gossip: GossipView) {
-        self.certificates.poll(context, gossip);
+    /// Sends the queued broadcasts and the due requests. The caller has flushed the gossip if a block is queued.
+    pub fn poll(&mut self, context: &mut Context, gossip: GossipView, has_flushed: bool) {
+        if has_flushed {
+            self.certificates.announce_certificates(context, gossip);
+        }
+        self.certificates.send_requests(context, gossip);
         for (block, source) in mem::take(&mut self.unsent_blocks) {
             self.send_block(context, gossip, &block, source);
         }

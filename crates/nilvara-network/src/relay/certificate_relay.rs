@@ -143,7 +143,7 @@ impl CertificateRelay {
         self.fetches.retain(|fetch| !fetch.untried_slots.union(fetch.requested_slots).is_empty());
     }
 
-    pub fn poll(&mut self, context: &mut Context, gossip: GossipView) {
+    pub fn announce_certificates(&mut self, context: &mut Context, gossip: GossipView) {
         for (statement, holders) in mem::take(&mut self.unsent_statements) {
             let Some((certificate, _)) = self.certificates.iter().find(|entry| entry.0.statement == statement) else {
                 continue;
@@ -159,6 +159,9 @@ impl CertificateRelay {
                 }
             }
         }
+    }
+
+    pub fn send_requests(&mut self, context: &mut Context, gossip: GossipView) {
         let now = context.now;
         for fetch in self.fetches.iter_mut().filter(|fetch| now >= fetch.request_time) {
             let Some(slot) = fetch.untried_slots.iter().min_by_key(|&slot| context.estimate_response_time(slot)) else {

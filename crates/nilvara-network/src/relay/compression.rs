@@ -168,14 +168,12 @@ impl<'a> GossipView<'a> {
 #[cfg(test)]
 mod tests {
     use nilvara_types::{Attestation, BLOCK_VERSION, BlockHeader, Phase, PublicKey, Signature};
-    use rand::{SeedableRng, rngs::StdRng};
 
     use super::*;
     use crate::context::Context;
 
     fn create_gossip() -> Gossip<SmallMessage> {
-        let mut context = Context::new(StdRng::seed_from_u64(0));
-        Gossip::new(&mut context, GossipStrategy::Flood, usize::MAX, Context::send_messages)
+        Gossip::new(1, GossipStrategy::Flood, usize::MAX, Context::send_messages)
     }
 
     fn cache_vote(messages: &mut Gossip<SmallMessage>, nonce: u64) -> Vote {

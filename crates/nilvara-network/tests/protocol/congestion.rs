@@ -45,7 +45,7 @@ fn a_burst_queues_at_its_origin_and_does_not_delay_votes() {
 
 #[test]
 fn the_backlog_is_full_only_if_sending_it_takes_several_seconds() {
-    for (burst_count, expected) in [(16_000, false), (100_000, true)] {
+    for (burst_count, expected) in [(26_000, false), (100_000, true)] {
         let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
         simulation.nodes.iter_mut().for_each(|node| node.megabits = 15.0);
         for rate in [100, 100, 100, burst_count, 0] {
