@@ -38,14 +38,16 @@ class Row:
     delay: str | None = None
     attack: str | None = None
     kills_region: bool = False
+    # Outlasts the heights that the change of the delay affects.
+    settle_seconds: int = 5
 
 
 ROWS = {
     "regions": Row(),
     "region-killed": Row(kills_region=True),
     **{attack: Row(attack=attack) for attack in ATTACKS},
-    "slow-links": Row(12, 4_000, None, "1.8s"),
-    "slow-links-withhold": Row(12, 4_000, None, "1.8s", "withhold"),
+    "slow-links": Row(12, 4_000, None, "1.8s", settle_seconds=60),
+    "slow-links-withhold": Row(12, 4_000, None, "1.8s", "withhold", settle_seconds=60),
 }
 
 
@@ -115,9 +117,7 @@ def run_load(options: argparse.Namespace, load_options: list[str], row: Row, dir
         faults |= {name: value for name in ("loss", "bandwidth") if (value := getattr(options, name))}
         for fault in faults.items():
             subprocess.run([options.binary, "fault", "--devnet", directory, *fault], check=True, stdout=sys.stderr)
-        # The load measures steady links, so it starts after the heights that the change of the delay has affected.
-        settled_height = read_final_height(api_url) + options.settle_heights
-        wait_until(lambda: read_final_height(api_url) >= settled_height, devnet, f"final height {settled_height}")
+        time.sleep(row.settle_seconds if options.settle_seconds is None else options.settle_seconds)
 
         with run_process([*build_load_command(options, row, directory), *load_options], stdout=subprocess.PIPE) as load:
             if row.kills_region:
@@ -177,7 +177,7 @@ def main() -> int:
     parser.add_argument("--loss", help="such as 0.5%%")
     parser.add_argument("--bandwidth", help="per node, such as 25Mbit")
     parser.add_argument("--region", type=int, choices=range(REGION_COUNT), default=0, help="the region to kill")
-    parser.add_argument("--settle-heights", type=int, default=5, help="final heights between the faults and the load")
+    parser.add_argument("--settle-seconds", type=int, help="between the faults and the load; 0 is a sudden delay")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of every node")
     parser.add_argument("--parameter", action="append", default=[], metavar="NAME=VALUE", help="a genesis parameter")
     parser.add_argument("--no-history", action="store_true", help="saves 1 KB of disk per transfer, and the check")
