@@ -10,7 +10,7 @@ from devnet import create_address, wait_until
 from nilvara import Client, SecretKey, Transfer, Wallet
 
 
-def test_outcome_survives_pruning_and_a_kill_and_is_unknown_without_the_index(tmp_path: Path) -> None:
+def test_outcome_survives_pruning_and_a_kill_and_comes_from_any_peer_that_has_it(tmp_path: Path) -> None:
     with ExitStack() as stack:
         nodes = found_network(
             stack, tmp_path, [1] * 4, "--parameter=epoch_length=16", "--parameter=snapshot_interval=16"
@@ -19,8 +19,9 @@ def test_outcome_survives_pruning_and_a_kill_and_is_unknown_without_the_index(tm
             node.settings |= {"storage.retained_heights": 8, "storage.segment_bytes": 32_768}
             node.start()
         wait_until(lambda: all(is_ready(node.url) for node in nodes))
-        node, wallet = nodes[0], Wallet(Client([nodes[1].url]), SecretKey.from_file(tmp_path / "payer.key"))
-        outcome = wallet.send_transfer(Transfer(create_address(), "NIL", "1"), idempotency_key="a")
+        key, transfer = SecretKey.from_file(tmp_path / "payer.key"), Transfer(create_address(), "NIL", "1")
+        node, wallet = nodes[0], Wallet(Client([nodes[1].url]), key)
+        outcome = wallet.send_transfer(transfer, idempotency_key="a")
 
         def read_states(address: str = wallet.address) -> list[object]:
             paths = [f"accounts/{address}/payments/{payment_id}" for payment_id in (outcome.payment_id, "0" * 32)]
@@ -35,6 +36,16 @@ def test_outcome_survives_pruning_and_a_kill_and_is_unknown_without_the_index(tm
         node.start()
         wait_until(lambda: read_states() == ["final", "not_found"])
 
+        # A joiner is in the same state: it has a snapshot and the later blocks.
+        node.process.kill()
+        node.process.wait()
         shutil.rmtree(node.directory / "data/payment-index")
+        node.start()
+        wait_until(lambda: read_states() == ["final", "not_found"])
+        repeated = Wallet(Client([node.url]), key).send_transfer(transfer, idempotency_key="a")
+        assert (repeated.transaction_id, repeated.position[:2]) == (outcome.transaction_id, outcome.position[:2])
+
+        for peer in nodes:
+            shutil.rmtree(peer.directory / "data/payment-index")
         wait_until(lambda: read_states() == ["history_unavailable"] * 2)
         wait_until(lambda: read_states(create_address()) == ["not_found"] * 2)

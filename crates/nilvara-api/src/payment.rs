@@ -143,6 +143,7 @@ pub struct PaymentList {
     pub results: Vec<PaymentStatus>,
 }
 
+#[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReferenceQuery {
@@ -153,6 +154,11 @@ pub struct ReferenceQuery {
     /// Compared without regard to letter case, spacing, typographic variants, quotation marks and leading zeros. A
     /// transfer without a reference is found only if an earlier release has signed it with a guard.
     pub reference: String,
+    /// In minor units. Selects `unstable_transfers`, and does not affect the matches.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Amount>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -172,6 +178,8 @@ pub struct ReferenceMatch {
     /// Null for a plain transaction.
     #[schema(value_type = Option<String>)]
     pub payment_id: Option<PaymentId>,
+    #[schema(value_type = Option<String>)]
+    pub secondary_id: Option<PaymentId>,
     #[schema(value_type = String)]
     pub transaction_id: TransactionId,
     /// In minor units.
@@ -182,8 +190,24 @@ pub struct ReferenceMatch {
     pub position: Option<Position>,
 }
 
+/// A settled transfer before block version 4, with a reference that a spreadsheet or a text encoding may rewrite.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnstableTransfer {
+    #[schema(value_type = String)]
+    pub transaction_id: TransactionId,
+    #[schema(value_type = String)]
+    pub recipient: PublicKey,
+    /// As in the query.
+    pub asset: String,
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    pub reference: String,
+}
+
 /// A node whose index of the account is incomplete answers with the error `history_unavailable` instead.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct ReferenceList {
     /// The final height at which all `results` hold.
     pub checked_height: u64,
@@ -194,6 +218,8 @@ pub struct ReferenceList {
     /// For each query, the settled transfers whose reference becomes the query's if its non-ASCII characters are dropped or
     /// replaced by `?`. They may be other payments.
     pub lossy_results: Vec<Vec<ReferenceMatch>>,
+    /// Those with the recipient, asset and `amount` of any query.
+    pub unstable_transfers: Vec<UnstableTransfer>,
     /// The retired lanes in which a release before block version 4 has cancelled a payment of the account, ascending.
     #[serde(default)]
     pub cancelled_lanes: Vec<u16>,

@@ -113,8 +113,9 @@ impl fmt::Display for Reason {
 pub struct Position {
     pub height: u64,
     pub index: u32,
-    #[schema(value_type = String)]
-    pub block_hash: Hash,
+    /// Null only in a look-up by payment id or by reference, if a peer has supplied the outcome of a block that the node lacks.
+    #[schema(value_type = Option<String>)]
+    pub block_hash: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -13,8 +13,8 @@ const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// The prices and allowances of `docs/ledger.md`.
 const BYTES_PER_FEE: usize = 96;
 const PREPAID_CELL_COUNT: usize = 8;
-/// A payment's id, and the tags of its deadline and its action.
-const PAYMENT_OVERHEAD_BYTES: usize = size_of::<PaymentId>() + 2;
+/// A payment's two ids, its flags and the tag of its action.
+const PAYMENT_OVERHEAD_BYTES: usize = 2 * size_of::<PaymentId>() + 2;
 
 pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&PaymentRow]) -> Result<()> {
     let (genesis, mut totals) = (client.genesis(), sum_amounts(rows.iter().copied()));

@@ -1,20 +1,18 @@
 //! Bulk payments from CSV, and account statements.
 
-mod calendar_names;
 mod funds_check;
 mod payment_file;
 mod payment_results;
 mod payment_run;
 mod reconciliation;
 mod row_identity;
-mod stable_cell;
 mod statement;
 mod truncation;
 
+pub use nilvara_spreadsheet::ReferenceFormat;
 pub use payment_file::*;
 pub use payment_results::*;
 pub use payment_run::*;
 pub use reconciliation::RowErrors;
 pub use row_identity::compute_row_id;
-pub use stable_cell::ReferenceFormat;
 pub use statement::*;

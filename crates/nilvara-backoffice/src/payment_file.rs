@@ -7,11 +7,12 @@ use foldhash::HashMap;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use nilvara_api::unquote_reference;
 use nilvara_config::{TableFormat, TableRow, TextEncoding, parse_written_amount};
+use nilvara_spreadsheet::check_stability;
 use nilvara_types::{
     Amount, Asset, Genesis, MAX_REFERENCE_BYTES, PaymentId, PublicKey, TransactionFormatError, Transfer,
 };
 
-use crate::{RowResult, RowStatus, compute_row_id, stable_cell::check_stability, truncation::find_truncation};
+use crate::{RowResult, RowStatus, compute_row_id, truncation::find_truncation};
 
 const MAX_ROW_COUNT: usize = 2_000_000;
 const COLUMN_ALIASES: [(&str, &str); 4] =
@@ -62,6 +63,10 @@ pub struct PaymentRow {
     /// `id`, or that of another transfer that has paid the row. A plain transaction has none.
     pub reported_id: Option<PaymentId>,
     pub(crate) has_key: bool,
+    /// The row's `id` without a key.
+    pub(crate) keyless_id: PaymentId,
+    /// Set by the look-up by reference.
+    pub(crate) secondary_id: Option<PaymentId>,
     /// The start of the row's latest value date.
     pub(crate) value_time: Option<Timestamp>,
     /// Why the row must not be sent. It is no error once the row has settled, as it may have under an earlier release.
@@ -197,6 +202,8 @@ impl RowParser<'_> {
             result,
             reported_id: Some(id),
             has_key,
+            keyless_id,
+            secondary_id: None,
             value_time,
             defect,
         });

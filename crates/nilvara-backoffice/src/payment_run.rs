@@ -6,8 +6,9 @@ use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use jiff::Timestamp;
-use nilvara_api::{Account, PaymentState};
+use nilvara_api::{Account, PaymentState, Reason};
 use nilvara_client::{Client, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet};
+use nilvara_spreadsheet::is_formatted_letter_amount;
 use nilvara_types::{Action, Payment, SecretKey};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -124,7 +125,7 @@ impl PaymentRun {
         }
     }
 
-    /// Ids do not exclude a transfer with another id. So this waits for the delay bound, after which a connected node holds
+    /// Only a run of `pay` has the secondary ids, so they do not exclude other transfers. So this waits for the delay bound, after which a connected node holds
     /// every earlier transfer, and then for a new final block, which shows that it is connected. Returns that block's height.
     async fn wait_for_propagation(&self) -> Result<u64> {
         sleep_until(self.start_time + Duration::from_millis(self.client.genesis().parameters.delay_bound_ms)).await;
@@ -154,6 +155,14 @@ impl PaymentRun {
         if let Some(time) = row.value_time.filter(is_future) {
             return Some(format!("its value date starts at {time}, after the ledger's time; pay the row then"));
         }
+        if row.has_key
+            && !self.options.allows_repeated_references
+            && is_formatted_letter_amount(&row.transfer.reference)
+        {
+            let cause =
+                "may be a spreadsheet's rewrite of one such as r-1; restore it, or pass --allow-repeated-references";
+            return Some(format!("reference {:?} {cause}", row.transfer.reference));
+        }
         let may_be_cancelled = !(self.options.ignores_cancellations || cancelled_lanes.is_empty())
             && list_retired_lanes(&row.transfer, row.has_key.then_some(row.id))
                 .any(|lane| cancelled_lanes.contains(&lane));
@@ -162,12 +171,12 @@ impl PaymentRun {
         row.defect.clone().or(may_be_cancelled.then(|| cause.into()))
     }
 
-    /// Leaves a row unpaid if its look-up has become too old to sign.
+    /// Leaves a row unpaid if its look-up has become too old to sign, or a concurrent run may have paid it.
     async fn send_rows(&mut self, wallet: &Wallet, report_progress: &mut impl FnMut(usize)) -> Result<()> {
         let indexes = self.file.list_indexes(RowStatus::Unpaid);
         let payments = indexes.iter().map(|&index| &self.file.rows[index]).map(|row| Payment {
             id: row.id,
-            secondary_id: None,
+            secondary_id: row.secondary_id,
             deadline_ms: None,
             action: Action::Transfer(row.transfer.clone()),
         });
@@ -181,6 +190,8 @@ impl PaymentRun {
         while let Some((payment_index, result)) = results.next().await {
             let row = &mut self.file.rows[indexes[payment_index]];
             match result {
+                // The next look-up shows the payment that has taken the secondary id.
+                Ok(outcome) if outcome.reason == Some(Reason::Conflict) => {}
                 Ok(outcome) => {
                     (row.result, outcome_count) = (convert_outcome(&outcome), outcome_count + 1);
                     report_progress(outcome_count);

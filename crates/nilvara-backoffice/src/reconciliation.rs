@@ -3,13 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use foldhash::HashSet;
-use nilvara_api::{PaymentList, PaymentState, PaymentStatus, ReferenceMatch, ReferenceQuery};
+use foldhash::{HashMap, HashSet};
+use nilvara_api::{PaymentList, PaymentState, PaymentStatus, ReferenceMatch, ReferenceQuery, UnstableTransfer};
 use nilvara_client::Client;
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
-use nilvara_types::{Action, PublicKey, TransactionId};
+use nilvara_spreadsheet::may_rewrite;
+use nilvara_types::{Action, Amount, Asset, PublicKey, TransactionId, Transfer};
 
-use crate::{PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions};
+use crate::{
+    PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions, compute_row_id, row_identity::list_secondary_ids,
+};
+
+/// The references and transactions of [`UnstableTransfer`]s, by recipient, asset and amount.
+type UnstableTransfers = HashMap<(PublicKey, Asset, Amount), Vec<(String, TransactionId)>>;
 
 /// The rows that cannot be paid safely, with the cause of each, by row number.
 #[derive(Debug, Default)]
@@ -97,7 +103,8 @@ impl PaymentFile {
     ) -> Result<Reconciliation> {
         // A request needs a query, also if it only reads the cancelled lanes.
         let indexes = open_rows.iter().map(|(index, _)| *index).chain(open_rows.is_empty().then_some(0));
-        let queries = Vec::from_iter(indexes.map(|index| self.rows[index].to_query(client)));
+        let mut queries = Vec::from_iter(indexes.map(|index| self.rows[index].to_query(client)));
+        queries[0].amount.take_if(|_| open_rows.is_empty());
         let references =
             client.look_up_references(sender, &queries, options.from_height).await.context(LOOKUP_CONTEXT)?;
         let (checked_height, withheld_reason) = (
@@ -118,15 +125,29 @@ impl PaymentFile {
             uncertainty: withheld_reason.map(|reason| format!("finality is withheld ({reason})")),
             cancelled_lanes: references.cancelled_lanes.into_iter().collect(),
         };
+        let unstable_transfers = self.group_unstable_transfers(client, references.unstable_transfers)?;
+        let mut secondary_ids = HashMap::default();
         let results = references.results.into_iter().zip(references.lossy_results);
         for ((index, status), (mut matches, mut lossy_matches)) in open_rows.into_iter().zip(results) {
+            let row = &mut self.rows[index];
+            if !matches!(status.status, PaymentState::Final | PaymentState::Cancelled) {
+                let settled = matches.iter().filter(|transfer| transfer.position.is_some());
+                let list_unused_ids = || {
+                    let used_ids = HashSet::from_iter(settled.filter_map(|transfer| transfer.secondary_id));
+                    list_secondary_ids(row.keyless_id, row.transfer.amount).filter(move |id| !used_ids.contains(id))
+                };
+                row.secondary_id =
+                    secondary_ids.entry((row.keyless_id, row.transfer.amount)).or_insert_with(list_unused_ids).next();
+            }
             let result = if status.status == PaymentState::Final {
                 self.rows[index].record_respelled_payment(&status, &matches)
             } else {
                 matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
                 lossy_matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
                 if matches.is_empty() && self.rows[index].defect.is_none() {
-                    self.rows[index].check_lossy_matches(&lossy_matches)
+                    let row = &self.rows[index];
+                    row.check_lossy_matches(&lossy_matches)
+                        .and_then(|()| row.check_unstable_transfers(&unstable_transfers))
                 } else {
                     self.rows[index].record_other_transfers(&matches)
                 }
@@ -148,6 +169,23 @@ impl PaymentFile {
         Ok(reconciliation)
     }
 
+    /// Omits the transfers whose reference a row still has.
+    fn group_unstable_transfers(&self, client: &Client, transfers: Vec<UnstableTransfer>) -> Result<UnstableTransfers> {
+        let rows = self.rows.iter().filter(|_| !transfers.is_empty());
+        let (mut known_ids, mut groups) =
+            (HashSet::from_iter(rows.map(|row| (row.keyless_id, row.transfer.amount))), UnstableTransfers::default());
+        for UnstableTransfer { transaction_id, recipient, asset, amount, reference } in transfers {
+            let transfer = Transfer { recipient, asset: client.genesis().parse_asset(&asset)?, amount, reference };
+            if known_ids.insert((compute_row_id(&transfer), amount)) {
+                groups
+                    .entry((recipient, transfer.asset, amount))
+                    .or_default()
+                    .push((transfer.reference, transaction_id));
+            }
+        }
+        Ok(groups)
+    }
+
     /// Returns whether `transfer` has the id of a row. An earlier release's keyed payment has a transaction of its own.
     fn contains_transfer(&self, transfer: &ReferenceMatch, keyed_transaction_ids: &HashSet<TransactionId>) -> bool {
         match transfer.payment_id {
@@ -160,7 +198,8 @@ impl PaymentFile {
 impl PaymentRow {
     fn to_query(&self, client: &Client) -> ReferenceQuery {
         let asset = client.genesis().get_currency(&self.transfer.asset).code.clone();
-        ReferenceQuery { recipient: self.transfer.recipient, asset, reference: self.transfer.reference.clone() }
+        let Transfer { recipient, amount, ref reference, .. } = self.transfer;
+        ReferenceQuery { recipient, asset, reference: reference.clone(), amount: Some(amount) }
     }
 
     /// Returns whether `status` decides the row.
@@ -222,6 +261,20 @@ impl PaymentRow {
             "reference {:?} may have lost non-ASCII characters, since transaction {} has paid this recipient and amount with \
              them; restore the reference, or give the row an idempotency_key and pass --allow-repeated-references",
             self.transfer.reference, transfer.transaction_id
+        ))
+    }
+
+    /// Refuses a row that may be a spreadsheet's copy of one that an earlier release has paid.
+    fn check_unstable_transfers(&self, transfers: &UnstableTransfers) -> Result<(), String> {
+        let Transfer { recipient, asset, amount, reference } = &self.transfer;
+        let mut candidates = transfers.get(&(*recipient, asset.clone(), *amount)).into_iter().flatten();
+        let Some((original, transaction_id)) = candidates.find(|(original, _)| may_rewrite(original, reference)) else {
+            return Ok(());
+        };
+        Err(format!(
+            "reference {reference:?} may be a rewritten {original:?}, with which an earlier release has paid this recipient and \
+             amount in transaction {transaction_id}; restore the reference, or give the row an idempotency_key and pass \
+             --allow-repeated-references"
         ))
     }
 

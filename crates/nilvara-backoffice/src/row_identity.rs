@@ -1,7 +1,7 @@
 //! The payment id of a row. The ledger stores it, so its derivation never changes.
 
 use nilvara_api::{is_number, normalize_reference, unquote_reference};
-use nilvara_types::{Domain, Hash, PaymentId, RETIRED_LANES, Transfer};
+use nilvara_types::{Amount, Domain, Hash, PaymentId, RETIRED_LANES, Transfer};
 
 /// Earlier releases replaced the later digits of a number with zeros before they selected its lane.
 const LANE_DIGIT_COUNT: usize = 15;
@@ -10,6 +10,12 @@ const LANE_DIGIT_COUNT: usize = 15;
 pub fn compute_row_id(transfer: &Transfer) -> PaymentId {
     let Transfer { recipient, asset, reference, .. } = transfer;
     Hash::compute(Domain::PaymentRow, &(recipient, asset, unquote_reference(reference))).into()
+}
+
+/// Yields the secondary ids of the payments with `amount` and the [`compute_row_id`] `row_id`. Every run takes the
+/// first ones that no settled transfer has, so concurrent runs with other keys conflict.
+pub(crate) fn list_secondary_ids(row_id: PaymentId, amount: Amount) -> impl Iterator<Item = PaymentId> {
+    (0_u32..).map(move |ordinal| Hash::compute(Domain::SecondaryRowId, &(row_id, amount, ordinal)).into())
 }
 
 /// Yields the lanes in which the releases `c5a38ba` and `9d47542` signed the row, with or without the key of `key_id`. Their

@@ -66,6 +66,7 @@ impl Client {
             merged.withheld_reason = merged.withheld_reason.or(list.withheld_reason);
             merged.results.extend(list.results);
             merged.lossy_results.extend(list.lossy_results);
+            merged.unstable_transfers.extend(list.unstable_transfers);
             merged
         });
         Ok(merged.expect("there is at least one request"))

@@ -353,7 +353,9 @@ impl Group {
         }
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
         for (checked_height, payment, indexes) in payments {
-            let sole_id = matches!(payment.action, Action::SetPolicy(_)).then_some(payment.id);
+            // The ids and secondary ids of a batch must differ.
+            let is_repeated = payment.secondary_id.is_some_and(|id| positions.insert(id, 0).is_some());
+            let sole_id = (is_repeated || matches!(payment.action, Action::SetPolicy(_))).then_some(payment.id);
             partitions.entry((checked_height, sole_id)).or_default().push((payment, indexes));
         }
         for ((checked_height, _), partition) in partitions {

@@ -100,6 +100,9 @@ impl PaymentQueue {
     /// Keeps one caller's mistake from invalidating a shared transaction.
     fn check_payment(&self, payment: &Payment) -> Result<(), String> {
         payment.action.check_format().map_err(|error| error.to_string())?;
+        if payment.secondary_id == Some(payment.id) {
+            return Err("secondary_id equals id".into());
+        }
         match &payment.action {
             Action::Transfer(transfer) if !self.valid_recipients.lock().contains(&transfer.recipient) => {
                 transfer.recipient.check_validity().map_err(|error| error.to_string())?;

@@ -198,7 +198,12 @@ impl Client {
             return Ok(None);
         };
         let asset = self.genesis().get_currency(&transfer.asset).code.clone();
-        let query = ReferenceQuery { recipient: transfer.recipient, asset, reference: transfer.reference.clone() };
+        let query = ReferenceQuery {
+            recipient: transfer.recipient,
+            asset,
+            reference: transfer.reference.clone(),
+            amount: None,
+        };
         let list = self.look_up_references(&body.sender, &[query], Some(guard.read_height + 1)).await?;
         let is_retired =
             |id: &TransactionId| RETIRED_LANES.clone().any(|lane| LaneKey::new(&body.sender, lane) == id.lane_key);

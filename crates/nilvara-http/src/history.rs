@@ -183,7 +183,7 @@ impl PageBuilder {
         risk: &Risk,
     ) -> Result<Option<Event>> {
         let (block, index) = (payload.summary, self.cursor.index);
-        let position = Position { height: block.height, index, block_hash: block.hash };
+        let position = Position { height: block.height, index, block_hash: Some(block.hash) };
         Ok(self.filter.build_event(context, payload.read_transaction(index)?, position, block.timestamp_ms, risk))
     }
 

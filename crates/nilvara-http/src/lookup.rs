@@ -70,7 +70,7 @@ impl Record {
                 id,
                 status: Status::from_rejection(rejection),
                 reason: rejection.map(Reason::from),
-                position: Some(Position { height: block.height, index, block_hash: block.hash }),
+                position: Some(Position { height: block.height, index, block_hash: Some(block.hash) }),
                 conflicting_id,
                 payments,
                 risk: Some(context.compute_risk(block.height, block.risk)),

@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use nilvara_api::{Cursor, PeerView};
 use nilvara_config::{ApiConfig, FileError};
 use nilvara_consensus::ConsensusStatus;
-use nilvara_index::{IndexOptions, PaymentIndex};
+use nilvara_index::{IndexOptions, PaymentIndex, Peers};
 use nilvara_ledger::{
     Admission, BlockContext, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter,
 };
@@ -57,6 +57,39 @@ pub fn create_transfer(recipient_index: u64, amount: Amount) -> Transfer {
 /// Replaces the admission of a transaction by returning `Some`. `Some(Ok(()))` loses the transaction.
 type SubmitHook = Box<dyn FnMut(&Transaction) -> Option<Result<(), SubmitError>> + Send>;
 
+/// Returns the response to a request of the payment index.
+type TestPeer = Arc<dyn Fn(&[u8]) -> Option<Vec<u8>> + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub struct TestPeers(Arc<Mutex<Vec<TestPeer>>>);
+
+impl TestPeers {
+    pub fn add_peer(&self, answer_request: impl Fn(&[u8]) -> Option<Vec<u8>> + Send + Sync + 'static) {
+        self.0.lock().push(Arc::new(answer_request));
+    }
+
+    /// `edit_response` gets each response of `node`.
+    pub fn add_node(&self, node: &TestNode, edit_response: impl Fn(&mut Vec<u8>) + Send + Sync + 'static) {
+        let backend = node.backend.clone();
+        self.add_peer(move |body| {
+            let mut response = backend.payment_index.answer_request(body)?.ok()?;
+            edit_response(&mut response);
+            Some(response)
+        });
+    }
+}
+
+impl Peers for TestPeers {
+    fn list_peers(&self) -> Vec<PeerId> {
+        (0..).map(PeerId).take(self.0.lock().len()).collect()
+    }
+
+    fn send_request(&self, peer: PeerId, body: Vec<u8>, _timeout: Duration) -> Option<Vec<u8>> {
+        let answer_request = self.0.lock()[peer.0 as usize].clone();
+        answer_request(&body)
+    }
+}
+
 struct TestBackend {
     genesis: Arc<Genesis>,
     opening_balances: Vec<OpeningBalance>,
@@ -65,6 +98,7 @@ struct TestBackend {
     ledger: LedgerReader,
     store: StoreReader,
     payment_index: PaymentIndex,
+    index_peers: TestPeers,
     finality: watch::Sender<FinalityState>,
     consensus: Mutex<Arc<ConsensusStatus>>,
     tentative_block: Mutex<Option<Arc<Block>>>,
@@ -146,9 +180,17 @@ impl TestNode {
         let directory = TempDir::new().unwrap();
         let (store, _) =
             Store::open(directory.path(), &genesis, &PublicKey::default(), StoreOptions::default()).unwrap();
-        let index_options = IndexOptions::new(directory.path(), 0, || ());
+        let (index_options, index_peers) =
+            (IndexOptions::new(directory.path(), &StoreOptions::default()), TestPeers::default());
         let backend = Arc::new(TestBackend {
-            payment_index: PaymentIndex::start(store.create_reader(), index_options).unwrap(),
+            payment_index: PaymentIndex::start(
+                index_options,
+                store.create_reader(),
+                ledger.reader(),
+                Box::new(index_peers.clone()),
+            )
+            .unwrap(),
+            index_peers,
             network_id: genesis.compute_network_id(),
             genesis,
             opening_balances: balances,
@@ -197,6 +239,10 @@ impl TestNode {
 
     pub fn ledger(&self) -> &LedgerReader {
         &self.backend.ledger
+    }
+
+    pub fn index_peers(&self) -> &TestPeers {
+        &self.backend.index_peers
     }
 
     /// Returns a cursor as this node issues it.

@@ -1,15 +1,11 @@
 //! Measures the index's CPU time and bytes per payment, and its look-up rates. See `journal/payment-index.md`.
 
-use std::{
-    fs,
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{fs, path::PathBuf, time::Duration};
 
 use clap::Parser;
 use nilvara_api::TransactionResult;
-use nilvara_index::{BlockWriter, IndexDatabase, ReferenceKey};
-use nilvara_storage::BlockSummary;
+use nilvara_index::{IndexDatabase, IndexOptions, Location, Result, TransferKey};
+use nilvara_storage::{BlockSummary, StoreOptions};
 use nilvara_types::*;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -31,26 +27,35 @@ struct Options {
     sender_count: u64,
     #[arg(long)]
     without_references: bool,
+    /// Copies the transactions, as a node that prunes does. The look-ups need that.
+    #[arg(long)]
+    stores_bodies: bool,
+    /// Adds the ids to the index of this stopped test node, to time a client with a long history. They point to the transaction
+    /// at `--height` and index 0, which must exist, so every look-up of them is a hash collision.
+    #[arg(long, requires_all = ["sender", "height"])]
+    data_directory: Option<PathBuf>,
+    #[arg(long)]
+    sender: Option<PublicKey>,
+    #[arg(long)]
+    height: Option<u64>,
 }
 
 fn derive_hash(number: u64) -> Hash {
     Hash::compute(Domain::KeyDerivation, &number)
 }
 
-fn read_cpu_time(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("a CPU time is not negative")
-}
-
-fn measure_directory(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| measure_directory(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
-    }
+/// Adds the CPU time of `work` to `total`.
+fn measure_time<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let read_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("a CPU time is not negative");
+    let (start_time, result) = (read_time(), work());
+    *total += read_time() - start_time;
+    result
 }
 
 impl Options {
     fn derive_sender(&self, number: u64) -> PublicKey {
-        PublicKey(derive_hash(derive_hash(number / self.batch_length.max(1)).get_prefix() % self.sender_count).0)
+        let index = derive_hash(number / self.batch_length.max(1)).get_prefix() % self.sender_count;
+        self.sender.unwrap_or_else(|| PublicKey(derive_hash(index).0))
     }
 
     fn build_transfer(&self, number: u64) -> Transfer {
@@ -59,21 +64,17 @@ impl Options {
         Transfer { recipient, asset: Asset::NATIVE, amount: number + 1, reference }
     }
 
-    /// The index verifies no signature, so all transactions share `approvals`.
-    fn build_transaction(&self, first_number: u64, approvals: &ApprovalList) -> Transaction {
-        let sender = self.derive_sender(first_number);
+    /// The index verifies no signature.
+    fn build_transaction(&self, first_number: u64) -> Transaction {
+        let (sender, signature) = (self.derive_sender(first_number), Signature::ZERO);
         if self.batch_length == 0 {
             let (operations, sequence) = (vec![Operation::Transfer(self.build_transfer(first_number))], first_number);
             let body =
                 TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee: 10, operations, nonce: None };
-            return Transaction::new(body, Signature([0; 64])).unwrap();
+            return Transaction::new(body, signature).unwrap();
         }
-        let build_payment = |number| Payment {
-            id: derive_hash(number).into(),
-            secondary_id: None,
-            deadline_ms: None,
-            action: Action::Transfer(self.build_transfer(number)),
-        };
+        let build_payment =
+            |number| Payment::new(derive_hash(number).into(), None, Action::Transfer(self.build_transfer(number)));
         let batch = Batch {
             sender,
             fee_payer: None,
@@ -84,78 +85,85 @@ impl Options {
             is_long_lived: false,
             payments: (first_number..first_number + self.batch_length).map(build_payment).collect(),
         };
-        Transaction::from_batch(SignedBatch { sender_approvals: approvals.clone(), ..batch.into() }).unwrap()
+        let sender_approvals = ApprovalList(vec![Approval { key: sender, signature }]);
+        Transaction::from_batch(SignedBatch { sender_approvals, ..batch.into() }).unwrap()
     }
 
-    fn write_blocks(&self, database: &mut IndexDatabase) -> nilvara_index::Result<()> {
-        let mut approvals = ApprovalList::default();
-        approvals.add_signature(&SecretKey::derive_insecure("benchmark", 0), &Hash::ZERO);
-        let (mut index_time, mut commit_times) = (Duration::ZERO, Vec::new());
-        for height in 1..=self.payment_count.div_ceil(PAYMENTS_PER_BLOCK) {
-            let numbers = (height - 1) * PAYMENTS_PER_BLOCK..height * PAYMENTS_PER_BLOCK;
+    fn write_blocks(&self, database: &IndexDatabase) -> Result<()> {
+        let (mut index_time, mut merge_time) = Default::default();
+        for number in 0..self.payment_count.div_ceil(PAYMENTS_PER_BLOCK) {
+            let numbers = number * PAYMENTS_PER_BLOCK..(number + 1) * PAYMENTS_PER_BLOCK;
             let first_numbers = numbers.step_by(self.batch_length.max(1) as usize);
-            let transactions = Vec::from_iter(first_numbers.map(|number| self.build_transaction(number, &approvals)));
+            let transactions = Vec::from_iter(first_numbers.map(|number| self.build_transaction(number)));
+            let height = self.height.unwrap_or(number + 1);
             let block = BlockSummary {
                 height,
                 hash: derive_hash(height),
                 timestamp_ms: height,
-                transaction_count: transactions.len() as u32,
+                transaction_count: self.height.map_or(transactions.len() as u32, |_| 0),
                 encoded_length: None,
                 risk: BlockRisk { vote_risk: None, signer_risk: 0.0 },
                 ends_finalization: true,
             };
-            let (start_cpu_time, start_time) = (read_cpu_time(ClockId::ThreadCPUTime), Instant::now());
-            let mut writer = BlockWriter::new(database.create_view(), block);
-            for transaction in &transactions {
-                writer.add_transaction(TransactionResult { transaction, rejections: &[] })?;
+            measure_time(&mut index_time, || {
+                let mut builder = database.create_builder();
+                for (index, transaction) in (0..).zip(&transactions) {
+                    let location = Location { height, transaction_index: self.height.map_or(index, |_| 0) };
+                    builder.add_transaction(
+                        location,
+                        TransactionResult { transaction, rejections: &[] },
+                        false,
+                        self.stores_bodies,
+                    );
+                }
+                database.add_block(&block, Some(builder))
+            })?;
+            if database.is_flush_due() {
+                measure_time(&mut merge_time, || database.flush_tables(0..0).and_then(|()| database.merge_tables()))?;
             }
-            database.commit_block(writer)?;
-            index_time += read_cpu_time(ClockId::ThreadCPUTime) - start_cpu_time;
-            commit_times.push(start_time.elapsed());
         }
-        let background_time = read_cpu_time(ClockId::ProcessCPUTime) - read_cpu_time(ClockId::ThreadCPUTime);
-        let [index_time, background_time] = [index_time, background_time].map(|time| time / self.payment_count as u32);
-        println!("CPU per payment: {index_time:?} in the index thread, {background_time:?} in flushes and compactions");
-        commit_times.sort_unstable();
-        let [median, p99, maximum] =
-            [50, 99, 100].map(|percent| commit_times[(commit_times.len() - 1) * percent / 100]);
-        println!("time per block of {PAYMENTS_PER_BLOCK}: median {median:?}, p99 {p99:?}, maximum {maximum:?}");
-        Ok(())
+        let [index_time, merge_time] = [index_time, merge_time].map(|time| time / self.payment_count as u32);
+        println!("CPU per payment: {index_time:?} in the index thread, {merge_time:?} in flushes and merges");
+        database.flush_tables(0..0)
     }
 
     /// `is_found` looks one payment up by its number.
     fn measure_lookups(&self, name: &str, is_found: impl Fn(u64) -> bool) {
         for (kind, first_number) in [("present", 0), ("absent", 2 * self.payment_count + PAYMENTS_PER_BLOCK)] {
-            let start_time = read_cpu_time(ClockId::ThreadCPUTime);
             let numbers =
                 (0..LOOKUP_COUNT).map(|index| first_number + derive_hash(index).get_prefix() % self.payment_count);
-            let found_count = numbers.filter(|&number| is_found(number)).count() as u64;
+            let mut time = Duration::ZERO;
+            let found_count = measure_time(&mut time, || numbers.filter(|&number| is_found(number)).count() as u64);
             assert_eq!(found_count, if first_number == 0 { LOOKUP_COUNT } else { 0 });
-            let time = (read_cpu_time(ClockId::ThreadCPUTime) - start_time) / LOOKUP_COUNT as u32;
-            println!("CPU per look-up of a random {kind} {name}: {time:?}");
+            println!("CPU per look-up of a random {kind} {name}: {:?}", time / LOOKUP_COUNT as u32);
         }
     }
 }
 
-fn main() -> nilvara_index::Result<()> {
+fn main() -> Result<()> {
     let (options, directory) = (Options::parse(), tempfile::tempdir()?);
-    let mut database = IndexDatabase::open(directory.path())?;
-    options.write_blocks(&mut database)?;
-    println!("bytes per payment: {}", measure_directory(&directory.path().join("keyspaces")) / options.payment_count);
-    let view = database.create_view();
-    if options.batch_length > 0 {
+    let index_options =
+        IndexOptions::new(options.data_directory.as_deref().unwrap_or(directory.path()), &StoreOptions::default());
+    let database = IndexDatabase::open(index_options.clone())?;
+    options.write_blocks(&database)?;
+    let sizes =
+        fs::read_dir(index_options.directory)?.map(|entry| Ok(entry?.metadata()?.len())).collect::<Result<Vec<_>>>()?;
+    println!("{} tables, {} bytes per payment", sizes.len() - 1, sizes.iter().sum::<u64>() / options.payment_count);
+    if options.stores_bodies && options.batch_length > 0 {
         options.measure_lookups("id", |number| {
-            let entry = view.find_outcome(&options.derive_sender(number), &derive_hash(number).into()).unwrap();
-            entry.is_some_and(|entry| view.read_transaction(entry.location).is_ok())
+            let view = database.create_view(options.derive_sender(number));
+            view.create_reader(None, u64::MAX).find_outcomes(&[derive_hash(number).into()]).unwrap()[0].is_some()
         });
     }
-    if options.without_references {
-        return Ok(());
+    if options.stores_bodies && !options.without_references {
+        options.measure_lookups("reference", |number| {
+            let Transfer { recipient, asset, reference, .. } = options.build_transfer(number);
+            let (view, keys) = (
+                database.create_view(options.derive_sender(number)),
+                [TransferKey::from_reference(recipient, &asset, &reference)],
+            );
+            !view.create_reader(None, u64::MAX).list_transfers(&keys, 0, usize::MAX).unwrap().unwrap()[0].is_empty()
+        });
     }
-    options.measure_lookups("reference", |number| {
-        let Transfer { recipient, asset, reference, .. } = options.build_transfer(number);
-        let key = ReferenceKey::new(&options.derive_sender(number), &recipient, &asset, &reference);
-        !view.list_transfers(key, 0, usize::MAX).unwrap().is_empty()
-    });
     Ok(())
 }

@@ -1,271 +1,365 @@
-//! The embedded store. All entries share one keyspace, because only then does a crash leave a prefix of the write batches.
+//! The tables and their coverage. A new table stays in memory until a flush, so a crash loses the last blocks' entries together
+//! with their coverage, and the index derives them again.
 
-use std::{fs, panic, path::Path, sync::Arc};
-
-use fjall::{
-    CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, Readable,
-    compaction::Leveled,
-    config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
+use std::{
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
-use nilvara_storage::BlockSummary;
-use nilvara_types::encode;
-use rangemap::RangeSet;
+
+use foldhash::HashSet;
+use itertools::Itertools;
+use nilvara_storage::{AccountSet, BlockSummary, read_available_bytes};
+use nilvara_types::PublicKey;
+use parking_lot::Mutex;
 
 use crate::{
-    IndexError, IndexView, Result,
-    block_writer::BlockWriter,
-    entries::{Coverage, decode_value},
-    keys::{COMMIT_PREFIX, COVERAGE_KEY, build_commit_key},
-    manifest::verify_manifests,
+    AccountView, Result, TableBuilder,
+    keys::{AccountHash, Key, KeyHasher},
+    manifest::{AccountMark, Coverage, Manifest, remove_other_files},
+    table::{Table, TableWriter, scan_tables},
 };
 
-const CACHE_BYTES: u64 = 32 << 20;
-const MEMTABLE_BYTES: u64 = 32 << 20;
-/// Small enough that level 1 is no larger than the level 0 that each compaction merges into it.
-const TABLE_BYTES: u64 = 16 << 20;
-const LEVEL_RATIO: f32 = 6.0;
-/// The smallest value that the library accepts.
-const JOURNAL_BYTES: u64 = 64 << 20;
-const MAX_OPEN_ATTEMPTS: u64 = 3;
-/// More than the blocks with transactions that two memtables can hold.
-const COMMIT_SLOT_COUNT: u64 = 1 << 18;
-const MAX_OPEN_FILE_COUNT: usize = 64;
+const MIN_FREE_BYTES: u64 = 8 << 20;
+pub(crate) const FLUSH_BYTES: u64 = 8 << 20;
+/// Also the limit on the heights between two flushes, for which pruning waits.
+const FLUSH_TABLE_COUNT: usize = 32;
+/// The number of tables of one size class that are merged, and the ratio of two classes.
+const MERGE_FACTOR: usize = 6;
+/// The limit of the smallest size class.
+const SMALL_TABLE_BYTES: u64 = 64 << 10;
+/// Entries between two checks of a merge's free space.
+const SPACE_CHECK_INTERVAL: u64 = 1 << 15;
+const MAX_MARK_COUNT: usize = 1 << 14;
+/// An account that is not served is retained for this many heights after its last look-up, which is several days.
+const MARK_LIFETIME_HEIGHTS: u64 = 1 << 21;
 
-/// The only writer of an index.
+#[derive(Clone)]
+pub struct IndexOptions {
+    pub directory: PathBuf,
+    /// The index writes nothing that leaves less free space, so that it never takes the log's last bytes.
+    pub min_free_bytes: u64,
+    /// Whether the store may delete blocks, so that the index must copy the transactions.
+    pub stores_bodies: bool,
+    /// If this is not empty, the index drops the other accounts' old entries.
+    pub served_accounts: Arc<AccountSet>,
+    /// Runs first in each of the index's threads.
+    pub initialize_thread: fn(),
+}
+
+impl IndexOptions {
+    pub fn new(data_directory: &Path, store_options: &nilvara_storage::StoreOptions) -> Self {
+        Self {
+            directory: data_directory.join("payment-index"),
+            min_free_bytes: (store_options.min_free_bytes / 2).max(MIN_FREE_BYTES),
+            stores_bodies: store_options.min_free_bytes > 0 || store_options.retained_heights.is_some(),
+            served_accounts: store_options.served_accounts.clone().unwrap_or_default(),
+            initialize_thread: store_options.initialize_thread,
+        }
+    }
+}
+
+struct State {
+    coverage: Coverage,
+    tables: Arc<Vec<Arc<Table>>>,
+    /// The coverage in the manifest.
+    stored_coverage: Coverage,
+    discard_count: u64,
+}
+
 pub struct IndexDatabase {
-    database: Database,
-    keyspace: Keyspace,
-    pub(crate) coverage: Coverage,
+    pub(crate) options: IndexOptions,
+    hasher: KeyHasher,
+    served_hash: u64,
+    state: Mutex<State>,
+    /// Held during a write. A reader never waits for it.
+    manifest_lock: Mutex<()>,
+    /// Ends the merges and the fetches.
+    pub(crate) is_closed: AtomicBool,
+}
+
+/// The inputs of a merge, and the accounts that it retains at `dropped_heights`.
+pub(crate) struct Merge {
+    pub tables: Vec<Arc<Table>>,
+    dropped_heights: Range<u64>,
+    retained_accounts: HashSet<AccountHash>,
+}
+
+impl Merge {
+    pub fn new(tables: Vec<Arc<Table>>) -> Self {
+        Self { tables, dropped_heights: 0..0, retained_accounts: HashSet::default() }
+    }
+}
+
+/// Returns the smallest tables of which there are enough of one size class.
+pub(crate) fn select_similar_tables<'a>(tables: impl Iterator<Item = &'a Arc<Table>>) -> Option<Vec<Arc<Table>>> {
+    let get_class = |table: &Arc<Table>| (table.byte_count / SMALL_TABLE_BYTES).checked_ilog(MERGE_FACTOR as u64);
+    let classes = tables.cloned().into_group_map_by(get_class).into_iter();
+    classes.filter(|class| class.1.len() >= MERGE_FACTOR).min_by_key(|class| class.0).map(|class| class.1)
 }
 
 impl IndexDatabase {
-    /// `directory` must exist.
-    ///
-    /// A panic of the library on unforeseen damage aborts a release build. A file therefore counts the attempts
-    /// that have not returned, and this reports damage before the node can fail for good.
-    pub fn open(directory: &Path) -> Result<Self> {
-        let (is_new, attempts_path) = (fs::read_dir(directory)?.next().is_none(), directory.join("open-attempts"));
-        let attempt_count = fs::metadata(&attempts_path).map_or(0, |metadata| metadata.len());
-        if attempt_count >= MAX_OPEN_ATTEMPTS {
-            return Err(IndexError::Inconsistent(format!(
-                "the process has ended in {attempt_count} attempts to open it"
-            )));
-        }
-        fs::File::create(&attempts_path)?.set_len(attempt_count + 1)?;
-        let result = panic::catch_unwind(|| {
-            verify_manifests(directory)?;
-            // A new journal is a sparse file of 64 MiB, which a copy of the directory would fill. Opening it again truncates it.
-            if is_new {
-                Self::open_once(directory)?;
+    pub fn open(options: IndexOptions) -> Result<Self> {
+        fs::create_dir_all(&options.directory)?;
+        let manifest = Manifest::read(&options.directory)?;
+        let manifest = manifest.filter(|manifest| manifest.stores_bodies || !options.stores_bodies);
+        remove_other_files(&options.directory, manifest.as_ref())?;
+        let hasher = manifest.as_ref().map_or_else(|| KeyHasher(rand::random()), |manifest| manifest.hasher);
+        let served_hash = options.served_accounts.iter().fold(0, |hash, account| hash ^ hasher.hash_value(account));
+        let (mut coverage, mut tables) = (Coverage::default(), Vec::new());
+        if let Some(manifest) = manifest {
+            let open_table = |info| Table::open(&options.directory, info).map(Arc::new);
+            (coverage, tables) = (manifest.coverage, manifest.tables.into_iter().map(open_table).try_collect()?);
+            if manifest.served_hash != served_hash {
+                coverage.forget_dropped_heights();
             }
-            Self::open_once(directory)
-        });
-        fs::remove_file(attempts_path)?;
-        result.unwrap_or_else(|_| Err(IndexError::Inconsistent("the database has panicked".into())))
-    }
-
-    fn open_once(directory: &Path) -> Result<Self> {
-        let database = Database::builder(directory)
-            .cache_size(CACHE_BYTES)
-            .max_journaling_size(JOURNAL_BYTES)
-            .max_cached_files(Some(MAX_OPEN_FILE_COUNT))
-            .journal_compression(CompressionType::None)
-            .worker_threads(2)
-            .open()?;
-        // Partitions keep the memory bounded: a look-up that misses the cache reads 4 KiB of a filter instead of all of it.
-        let build_options = || {
-            let strategy =
-                Leveled::default().with_table_target_size(TABLE_BYTES).with_level_ratio_policy(vec![LEVEL_RATIO]);
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(MEMTABLE_BYTES)
-                .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
-                .compaction_strategy(Arc::new(strategy))
-                .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-                .index_block_pinning_policy(PinningPolicy::new([true, false]))
-                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        };
-        let keyspace = database.keyspace("entries", build_options)?;
-        let coverage = keyspace.get(COVERAGE_KEY)?;
-        // Without its journal the library restarts the sequence numbers, and snapshots then lack the stored entries.
-        if database.snapshot().get(&keyspace, COVERAGE_KEY)? != coverage {
-            return Err(IndexError::Inconsistent("the journal is missing".into()));
         }
-        let coverage = coverage.map(|bytes| decode_value(&bytes)).transpose()?.unwrap_or_default();
-        let database = Self { database, keyspace, coverage };
-        database.check_commits()?;
-        Ok(database)
+        let state = State { stored_coverage: coverage.clone(), coverage, tables: tables.into(), discard_count: 0 };
+        Ok(Self {
+            options,
+            hasher,
+            served_hash,
+            state: state.into(),
+            manifest_lock: ().into(),
+            is_closed: false.into(),
+        })
     }
 
-    /// No checksum covers the sequence number of a batch in the journal, so damage to it can drop or reorder one batch. Each block
-    /// with transactions therefore writes its number into a ring of slots.
-    fn check_commits(&self) -> Result<()> {
-        let commit_count = self.coverage.commit_count;
-        let (expected_numbers, mut slot_count) = (commit_count.saturating_sub(COMMIT_SLOT_COUNT)..commit_count, 0);
-        let create_error =
-            || IndexError::Inconsistent(format!("the journal does not match its {commit_count} commits"));
-        for guard in self.keyspace.prefix(COMMIT_PREFIX) {
-            if !expected_numbers.contains(&decode_value(&guard.value()?)?) {
-                return Err(create_error());
-            }
-            slot_count += 1;
+    pub(crate) fn read_coverage<T>(&self, read: impl FnOnce(&Coverage) -> T) -> T {
+        read(&self.state.lock().coverage)
+    }
+
+    pub(crate) fn read_stored_coverage<T>(&self, read: impl FnOnce(&Coverage) -> T) -> T {
+        read(&self.state.lock().stored_coverage)
+    }
+
+    fn is_retained(&self, account: &PublicKey) -> bool {
+        self.options.served_accounts.is_empty() || self.options.served_accounts.contains(account)
+    }
+
+    pub fn create_view(&self, account: PublicKey) -> AccountView {
+        let (state, is_retained) = (self.state.lock(), self.is_retained(&account));
+        let mark = state.coverage.marks.get(&account).copied();
+        let first_retained_height =
+            if is_retained { 0 } else { mark.map_or(u64::MAX, |mark| mark.first_retained_height) };
+        AccountView {
+            account,
+            hasher: self.hasher,
+            tables: state.tables.clone(),
+            height: state.coverage.height,
+            covered_heights: state.coverage.list_covered_heights(first_retained_height),
+            mark: mark.unwrap_or_default(),
+            is_retained,
+            discard_count: state.discard_count,
         }
-        if slot_count == commit_count.min(COMMIT_SLOT_COUNT) { Ok(()) } else { Err(create_error()) }
     }
 
-    pub fn create_view(&self) -> IndexView {
-        IndexView::new(self.database.snapshot(), self.keyspace.clone(), self.coverage.clone())
+    /// Keeps `account`, which has sent about `transaction_count` payments and plain transactions, from being dropped.
+    pub fn record_use(&self, account: PublicKey, transaction_count: u64) {
+        if transaction_count > 0 && !self.options.served_accounts.is_empty() {
+            self.update_mark(
+                &mut self.state.lock().coverage,
+                account,
+                AccountMark { transaction_count, ..AccountMark::default() },
+            );
+        }
     }
 
-    /// Adds a block at any height, once `writer` has all its transactions. Does not wait for an fsync.
-    pub fn commit_block(&mut self, writer: BlockWriter) -> Result<()> {
-        let (block, mut batch) = (writer.block, self.database.batch());
-        writer.into_entries()?.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
-        let mut ranges = RangeSet::from_iter(self.coverage.ranges.iter().cloned());
-        ranges.insert(block.height..block.height + 1);
-        let mut coverage = Coverage { ranges: ranges.into_iter().collect(), ..self.coverage };
+    fn update_mark(&self, coverage: &mut Coverage, account: PublicKey, new: AccountMark) {
+        let first_retained_height = if self.is_retained(&account) { 0 } else { coverage.dropped_heights.end };
+        let mark = coverage.marks.entry(account).or_insert(AccountMark { first_retained_height, ..new });
+        mark.batch_height = mark.batch_height.max(new.batch_height);
+        mark.plain_height = mark.plain_height.max(new.plain_height);
+        mark.transaction_count = mark.transaction_count.max(new.transaction_count);
+        mark.use_height = coverage.height;
+    }
+
+    pub fn create_builder(&self) -> TableBuilder {
+        TableBuilder::new(self.hasher)
+    }
+
+    /// Adds a block at any height. Without `transactions`, the index advances to it but does not cover it.
+    pub fn add_block(&self, block: &BlockSummary, transactions: Option<TableBuilder>) -> Result<()> {
+        let (is_covered, mut builder) = (transactions.is_some(), transactions.unwrap_or_else(|| self.create_builder()));
         if block.transaction_count > 0 {
-            let number = coverage.commit_count;
-            batch.insert(&self.keyspace, build_commit_key(number % COMMIT_SLOT_COUNT), encode(&number));
-            coverage.commit_count += 1;
+            builder.add_summary(block);
         }
-        self.commit_batch(batch, &block, coverage)
-    }
-
-    /// Advances the index to `block` without covering it.
-    pub(crate) fn skip_to_block(&mut self, block: &BlockSummary) -> Result<()> {
-        self.commit_batch(self.database.batch(), block, self.coverage.clone())
-    }
-
-    fn commit_batch(
-        &mut self,
-        mut batch: OwnedWriteBatch,
-        summary: &BlockSummary,
-        mut coverage: Coverage,
-    ) -> Result<()> {
-        if summary.height > coverage.height {
-            let BlockSummary { height, hash, timestamp_ms, .. } = *summary;
-            coverage = Coverage { height, hash, timestamp_ms, ..coverage };
+        let table = builder.take_table(TableWriter::create(None, 0)?)?;
+        let State { coverage, tables, .. } = &mut *self.state.lock();
+        Arc::make_mut(tables).extend(table);
+        let mut heights = coverage.list_indexed_heights();
+        heights.extend(is_covered.then_some(block.height..block.height + 1));
+        coverage.ranges = heights.into_iter().collect();
+        if block.height > coverage.height {
+            (coverage.height, coverage.hash) = (block.height, block.hash);
         }
-        batch.insert(&self.keyspace, COVERAGE_KEY, encode(&coverage));
-        batch.commit()?;
-        self.coverage = coverage;
         Ok(())
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use std::path::PathBuf;
-
-    use nilvara_api::TransactionResult;
-    use nilvara_types::*;
-
-    use super::*;
-
-    const BLOCK_COUNT: u64 = 6;
-
-    fn derive_id(height: u64) -> PaymentId {
-        Hash::compute(Domain::KeyDerivation, &height).into()
+    /// Adds `tables`, with which those of `view` have everything that `mark` states. Returns whether that still holds.
+    pub(crate) fn add_account(&self, view: &AccountView, tables: Vec<Arc<Table>>, mark: AccountMark) -> bool {
+        let mut state = self.state.lock();
+        if state.discard_count != view.discard_count {
+            return false;
+        }
+        Arc::make_mut(&mut state.tables).extend(tables);
+        self.update_mark(&mut state.coverage, view.account, mark);
+        true
     }
 
-    /// Cancels one id per block. The first two thirds of the blocks are in tables, and the others in the journal.
-    fn create_database(directory: &Path, key: &SecretKey) {
-        let mut database = IndexDatabase::open(directory).unwrap();
-        for height in 1..=BLOCK_COUNT {
-            let batch = Batch {
-                sender: key.public_key(),
-                fee_payer: None,
-                checked_height: 0,
-                fee: 0,
-                nonce: 0,
-                is_atomic: false,
-                is_long_lived: false,
-                payments: vec![Payment::new(derive_id(height), None, Action::Cancel)],
-            };
-            let block = BlockSummary {
-                height,
-                hash: Hash::ZERO,
-                timestamp_ms: 0,
-                transaction_count: 1,
-                encoded_length: None,
-                risk: BlockRisk { vote_risk: None, signer_risk: 0.0 },
-                ends_finalization: true,
-            };
-            let (mut writer, transaction) =
-                (BlockWriter::new(database.create_view(), block), batch.sign(&Hash::ZERO, key));
-            writer.add_transaction(TransactionResult { transaction: &transaction.unwrap(), rejections: &[] }).unwrap();
-            database.commit_block(writer).unwrap();
-            if [2, 4].contains(&height) {
-                database.keyspace.rotate_memtable_and_wait().unwrap();
-            }
+    pub(crate) fn count_memory_bytes(&self) -> u64 {
+        self.state.lock().tables.iter().filter(|table| table.is_in_memory()).map(|table| table.byte_count).sum()
+    }
+
+    /// Returns to the manifest's tables and coverage, at the current height.
+    pub(crate) fn discard_unstored_tables(&self) {
+        let (_guard, state) = (self.manifest_lock.lock(), &mut *self.state.lock());
+        Arc::make_mut(&mut state.tables).retain(|table| table.is_listed());
+        let Coverage { height, hash, .. } = state.coverage;
+        state.coverage = Coverage { height, hash, ..state.stored_coverage.clone() };
+        state.discard_count += 1;
+    }
+
+    pub fn is_flush_due(&self) -> bool {
+        self.count_memory_bytes() >= FLUSH_BYTES || {
+            let state = self.state.lock();
+            state.tables.iter().filter(|table| !table.is_listed()).count() >= FLUSH_TABLE_COUNT
+                || state.coverage.height >= state.stored_coverage.height + FLUSH_TABLE_COUNT as u64
         }
     }
 
-    /// Returns the directories and files under `directory`, parents first, with the content of each file.
-    fn read_tree(directory: &Path) -> Vec<(PathBuf, Option<Vec<u8>>)> {
-        let read_entry = |path: PathBuf| match fs::read(&path) {
-            Ok(content) => vec![(path, Some(content))],
-            Err(_) => [vec![(path.clone(), None)], read_tree(&path)].concat(),
+    pub(crate) fn has_unstored_changes(&self) -> bool {
+        let state = self.state.lock();
+        state.coverage != state.stored_coverage
+    }
+
+    /// Stores all tables and their coverage. Later merges drop the accounts that are neither served nor marked at `old_heights`.
+    pub fn flush_tables(&self, old_heights: Range<u64>) -> Result<()> {
+        let _guard = self.manifest_lock.lock();
+        let (coverage, tables) = {
+            let mut state = self.state.lock();
+            self.update_retention(&mut state.coverage, old_heights);
+            (state.coverage.clone(), state.tables.clone())
         };
-        fs::read_dir(directory).unwrap().flat_map(|entry| read_entry(entry.unwrap().path())).collect()
+        let (inputs, mut files): (Vec<_>, Vec<_>) = tables.iter().cloned().partition(|table| table.is_in_memory());
+        self.check_free_space(inputs.iter().map(|table| table.byte_count).sum())?;
+        let merge = Merge::new(inputs);
+        let output = (!merge.tables.is_empty()).then(|| self.write_table(&merge)).transpose()?;
+        files.extend(output.clone());
+        self.write_manifest(coverage, &files, &merge.tables, output)
     }
 
-    fn check_database(directory: &Path, account: &PublicKey, context: &str) -> Result<()> {
-        let view = IndexDatabase::open(directory)?.create_view();
-        for height in 1..=BLOCK_COUNT {
-            let is_found = view.find_outcome(account, &derive_id(height))?.is_some();
-            assert_eq!(is_found, view.covers_heights(height..=height), "height {height}, {context}");
+    /// Evicts the marks that are worth least, and extends the dropped heights.
+    fn update_retention(&self, coverage: &mut Coverage, old_heights: Range<u64>) {
+        let is_used = |mark: &AccountMark| mark.use_height + MARK_LIFETIME_HEIGHTS >= coverage.height;
+        coverage.marks.retain(|account, mark| self.is_retained(account) || is_used(mark));
+        let excess_count = coverage.marks.len().saturating_sub(MAX_MARK_COUNT);
+        let ranks = coverage.marks.iter().map(|(account, mark)| (mark.transaction_count, *account));
+        ranks.k_smallest(excess_count).for_each(|(_, account)| _ = coverage.marks.remove(&account));
+        let end = old_heights.end.min(coverage.height + 1).max(coverage.dropped_heights.end);
+        if !old_heights.is_empty() && old_heights.start < end {
+            coverage.dropped_heights = old_heights.start..end;
         }
-        assert_eq!(view.read_account_counts(account)?.outcome_count, view.height(), "{context}");
+    }
+
+    /// `files` are the tables of the new manifest, in which `output` replaces `inputs`. The caller holds `manifest_lock`.
+    fn write_manifest(
+        &self,
+        coverage: Coverage,
+        files: &[Arc<Table>],
+        inputs: &[Arc<Table>],
+        output: Option<Arc<Table>>,
+    ) -> Result<()> {
+        let (hasher, served_hash, stores_bodies) = (self.hasher, self.served_hash, self.options.stores_bodies);
+        let tables = files.iter().map(|table| table.info).collect();
+        let manifest = Manifest { hasher, stores_bodies, served_hash, coverage, tables };
+        manifest.write(&self.options.directory)?;
+        let mut state = self.state.lock();
+        files.iter().for_each(|table| table.set_listed(true));
+        inputs.iter().for_each(|table| table.set_listed(false));
+        let tables = Arc::make_mut(&mut state.tables);
+        tables.retain(|table| !inputs.iter().any(|input| Arc::ptr_eq(input, table)));
+        tables.extend(output);
+        state.stored_coverage = manifest.coverage;
         Ok(())
     }
 
-    #[test]
-    fn an_interrupted_creation_and_repeated_aborts_count_as_damage() {
-        for (name, length, expected_damage) in
-            [("0.jnl", 0, true), ("open-attempts", 2, false), ("open-attempts", 3, true)]
-        {
-            let directory = tempfile::tempdir().unwrap();
-            fs::write(directory.path().join(name), vec![0; length]).unwrap();
-            let error = IndexDatabase::open(directory.path()).err();
-            assert_eq!(error.map(|error| error.is_damage()), expected_damage.then_some(true), "{name}");
-        }
+    /// Returns a merge of stored tables that are not `busy_numbers`, or the rewrite of one whose heights are all dropped. No
+    /// flush may be running, because its marks could be in neither coverage.
+    pub(crate) fn select_merge(&self, busy_numbers: &HashSet<u64>) -> Option<Merge> {
+        let state = self.state.lock();
+        let dropped_heights = state.stored_coverage.dropped_heights.clone();
+        let tables =
+            state.tables.iter().filter(|table| table.is_listed() && !busy_numbers.contains(&table.info.number));
+        let is_droppable = |table: &&Arc<Table>| {
+            dropped_heights.contains(&table.info.last_height)
+                && table.info.first_unfiltered_height <= table.info.last_height
+        };
+        let droppable = || tables.clone().find(is_droppable).map(|table| vec![table.clone()]);
+        let tables = select_similar_tables(tables.clone()).or_else(droppable)?;
+        let marked_accounts =
+            Vec::from_iter(state.coverage.marks.keys().chain(state.stored_coverage.marks.keys()).copied());
+        drop(state);
+        let accounts = marked_accounts.iter().chain(self.options.served_accounts.iter());
+        let hashes = accounts.map(|account| self.hasher.hash_account(account)).chain([AccountHash::BLOCKS]);
+        Some(Merge { tables, dropped_heights, retained_accounts: hashes.collect() })
     }
 
-    #[test]
-    fn damage_to_any_file_is_reported_or_leaves_entries_that_match_the_coverage() {
-        let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::derive_insecure("test", 0));
-        create_database(directory.path(), &key);
-        let tree = read_tree(directory.path());
-        for (damaged_path, content) in tree.iter().filter_map(|(path, content)| Some((path, content.as_ref()?))) {
-            let flip_bit = |index: usize| {
-                let mut content = content.clone();
-                content.get_mut(index).into_iter().for_each(|byte| *byte ^= 0x10);
-                Some(content)
-            };
-            let flipped = (0..content.len()).step_by(content.len() / 40 + 1).map(flip_bit);
-            let variants =
-                [None, Some(Vec::new()), Some(content[..content.len() / 2].to_vec())].into_iter().chain(flipped);
-            for (index, variant) in variants.enumerate() {
-                let copy = tempfile::tempdir().unwrap();
-                for (path, content) in &tree {
-                    let target = copy.path().join(path.strip_prefix(directory.path()).unwrap());
-                    match (content, &variant) {
-                        (None, _) => fs::create_dir(target).unwrap(),
-                        (Some(content), _) if path != damaged_path => fs::write(target, content).unwrap(),
-                        (_, Some(content)) => fs::write(target, content).unwrap(),
-                        (_, None) => {}
-                    }
-                }
-                let context = format!("{} variant {index}", damaged_path.display());
-                if let Err(error) = check_database(copy.path(), &key.public_key(), &context) {
-                    assert!(error.is_damage(), "{context}: {error}");
-                    // A panic aborts a release build. Those of the journal are debug assertions.
-                    let is_journal = damaged_path.extension().is_some_and(|extension| extension == "jnl");
-                    assert!(is_journal || !error.to_string().contains("panicked"), "{context}: {error}");
-                }
+    pub(crate) fn run_merge(&self, merge: &Merge) -> Result<()> {
+        if merge.tables.len() > 1 {
+            self.check_free_space(merge.tables.iter().map(|table| table.byte_count).sum())?;
+        }
+        let output = self.write_table(merge)?;
+        let _guard = self.manifest_lock.lock();
+        let state = self.state.lock();
+        let is_kept =
+            |table: &&Arc<Table>| table.is_listed() && !merge.tables.iter().any(|input| Arc::ptr_eq(input, table));
+        let files = Vec::from_iter(state.tables.iter().filter(is_kept).chain([&output]).cloned());
+        let coverage = state.stored_coverage.clone();
+        drop(state);
+        self.write_manifest(coverage, &files, &merge.tables, Some(output))
+    }
+
+    /// Runs every merge that is due in the calling thread.
+    pub fn merge_tables(&self) -> Result<()> {
+        std::iter::from_fn(|| self.select_merge(&HashSet::default())).try_for_each(|merge| self.run_merge(&merge))
+    }
+
+    pub(crate) fn write_table(&self, merge: &Merge) -> Result<Arc<Table>> {
+        let Merge { tables, dropped_heights, retained_accounts } = merge;
+        let mut writer = TableWriter::create(Some(&self.options.directory), dropped_heights.end)?;
+        let mut entry_count = 0;
+        scan_tables(tables, Key(0), |key, value| {
+            entry_count += 1;
+            if entry_count % SPACE_CHECK_INTERVAL == 0 && !tables[0].is_in_memory() {
+                self.check_open()?;
+                self.check_free_space(0)?;
             }
+            if !dropped_heights.contains(&key.location().height) || retained_accounts.contains(&key.prefix().account())
+            {
+                writer.append_entry(key, value)?;
+            }
+            Ok(true)
+        })?;
+        writer.finish_table()
+    }
+
+    pub(crate) fn check_open(&self) -> io::Result<()> {
+        if self.is_closed.load(Ordering::SeqCst) { Err(io::Error::other("it is closed")) } else { Ok(()) }
+    }
+
+    pub(crate) fn check_free_space(&self, byte_count: u64) -> io::Result<()> {
+        let required_bytes = self.options.min_free_bytes.saturating_add(byte_count);
+        match read_available_bytes(&self.options.directory) {
+            Ok(available_bytes) if available_bytes < required_bytes => {
+                let message = format!("{available_bytes} bytes are free, expected at least {required_bytes}");
+                Err(io::Error::new(io::ErrorKind::StorageFull, message))
+            }
+            _ => Ok(()),
         }
     }
 }

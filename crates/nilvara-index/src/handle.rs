@@ -1,9 +1,7 @@
 //! The index as the other threads see it.
 
 use std::{
-    collections::VecDeque,
     io,
-    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -11,70 +9,64 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+use nilvara_ledger::LedgerReader;
 use nilvara_storage::StoreReader;
+use nilvara_types::PublicKey;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{IndexError, IndexView, indexer::Indexer};
+use crate::{FetchState, IndexDatabase, IndexError, IndexOptions, Peers, fetcher::FetchQueue, peer_protocol};
 
-const MIN_FREE_BYTES: u64 = 8 << 20;
-
-pub struct IndexOptions {
-    pub(crate) directory: PathBuf,
-    /// The index pauses while the file system has less free space, so that it never takes the log's last bytes.
-    pub(crate) min_free_bytes: u64,
-    /// Runs first in the index's thread.
-    pub(crate) initialize_thread: fn(),
-}
-
-impl IndexOptions {
-    /// `log_min_free_bytes` is the free space below which the store prunes blocks.
-    pub fn new(data_directory: &Path, log_min_free_bytes: u64, initialize_thread: fn()) -> Self {
-        let min_free_bytes = (log_min_free_bytes / 2).max(MIN_FREE_BYTES);
-        Self { directory: data_directory.join("payment-index"), min_free_bytes, initialize_thread }
-    }
-}
-
-/// What the index's thread publishes after each block.
+/// Changes after each block, and after each fetch of an account.
 #[derive(Clone, Default)]
 pub struct IndexState {
-    /// The views at the latest heights, ascending. Empty while the database is closed.
-    pub(crate) views: VecDeque<Arc<IndexView>>,
+    /// `None` while it is closed, or ahead of the node's final height.
+    pub database: Option<Arc<IndexDatabase>>,
+    pub height: u64,
     /// Whether the store holds blocks that the index is about to add below its height.
     pub is_filling_gaps: bool,
 }
 
-impl IndexState {
-    pub fn get_latest_view(&self) -> Option<Arc<IndexView>> {
-        self.views.back().cloned()
-    }
-
-    /// Returns the view at exactly `height`, if that is recent.
-    pub fn find_view(&self, height: u64) -> Option<Arc<IndexView>> {
-        self.views.iter().rfind(|view| view.height() == height).cloned()
-    }
-}
-
-#[derive(Default)]
 pub(crate) struct SharedState {
+    pub options: IndexOptions,
+    pub store: StoreReader,
+    pub ledger: LedgerReader,
+    pub peers: Box<dyn Peers>,
     pub state: watch::Sender<IndexState>,
+    pub fetch_queue: Mutex<FetchQueue>,
     pub final_height: AtomicU64,
     pub is_damaged: AtomicBool,
     pub is_stopping: AtomicBool,
 }
 
-/// Owns the thread that maintains the index. Only [`Self::stop_thread`] and the destructor block.
+impl SharedState {
+    pub fn report_error(&self, error: &IndexError) {
+        self.is_damaged.fetch_or(matches!(error, IndexError::Damaged(_)), Ordering::SeqCst);
+    }
+}
+
+/// Owns the threads that maintain the index.
 pub struct PaymentIndex {
     shared: Arc<SharedState>,
     thread: thread::Thread,
-    join_handle: std::sync::Mutex<Option<JoinHandle<()>>>,
+    join_handle: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl PaymentIndex {
-    pub fn start(store: StoreReader, options: IndexOptions) -> io::Result<Self> {
+    pub fn start(
+        options: IndexOptions,
+        store: StoreReader,
+        ledger: LedgerReader,
+        peers: Box<dyn Peers>,
+    ) -> io::Result<Self> {
         store.set_pruning_limit(Some(0));
-        let shared = Arc::new(SharedState::default());
-        let indexer = Indexer { shared: shared.clone(), store, options };
-        let thread = thread::Builder::new().name("payment-index".into()).spawn(move || indexer.run_until_stopped())?;
+        let (state, fetch_queue, final_height, is_damaged, is_stopping) = Default::default();
+        let shared =
+            SharedState { options, store, ledger, peers, state, fetch_queue, final_height, is_damaged, is_stopping };
+        let shared = Arc::new(shared);
+        let thread_state = shared.clone();
+        let thread =
+            thread::Builder::new().name("payment-index".into()).spawn(move || thread_state.run_until_stopped())?;
         Ok(Self { shared, thread: thread.thread().clone(), join_handle: Some(thread).into() })
     }
 
@@ -88,19 +80,29 @@ impl PaymentIndex {
         self.shared.state.subscribe()
     }
 
-    /// Starts a rebuild if `error`, from a read of an [`IndexView`], shows damage.
-    pub fn report_error(&self, error: &IndexError) {
-        if error.is_damage() {
-            self.shared.is_damaged.store(true, Ordering::SeqCst);
-            self.thread.unpark();
-        }
+    /// Starts to complete the index for `account` from the peers and the store: its batches, and if `needs_plain` its plain
+    /// transactions.
+    pub fn request_account(&self, account: PublicKey, needs_plain: bool) -> FetchState {
+        self.shared.request_account(account, needs_plain)
     }
 
-    /// Returns once the thread has completed its current step and closed the database.
+    /// Blocks. Returns the response to a peer, or `None` if `body` is of another protocol.
+    pub fn answer_request(&self, body: &[u8]) -> Option<io::Result<Vec<u8>>> {
+        let database = self.shared.state.borrow().database.clone();
+        peer_protocol::answer_request(database.as_deref(), &self.shared.store, body)
+    }
+
+    /// Starts a rebuild if `error`, from an [`AccountReader`](crate::AccountReader), shows damage.
+    pub fn report_error(&self, error: &IndexError) {
+        self.shared.report_error(error);
+        self.thread.unpark();
+    }
+
+    /// Returns once the index has stored its tables.
     pub fn stop_thread(&self) {
         self.shared.is_stopping.store(true, Ordering::SeqCst);
         self.thread.unpark();
-        self.join_handle.lock().expect("no holder of the lock panics").take().map(JoinHandle::join);
+        self.join_handle.lock().take().map(JoinHandle::join);
     }
 }
 

@@ -1,57 +1,171 @@
-//! The keys of the database. Each starts with a [`Tag`], and its numbers are big-endian, so keys sort by them.
+//! The keys of the tables. They are hashes, so a reader checks every match against its transaction.
+//!
+//! | Bits | Field |
+//! |---|---|
+//! | 32 | The hash of the sender, so that an account's entries share pages. 0 for the summary of a block |
+//! | 35 | The hash of an [`Item`]. 0 for a record, the only kind of entry with a value |
+//! | 1 | Set if the entry is a rejection |
+//! | 36, 24 | The transaction's height and index |
 
+use std::{hash::Hasher, io, ops::RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_api::{Leg, TransferKind, unquote_reference};
-use nilvara_types::{Asset, PaymentId, PublicKey, RETIRED_LANES, Transaction, encode};
-use sha2::{Digest, Sha256};
+use nilvara_types::{Amount, Asset, PaymentId, PublicKey, RETIRED_LANES, Transaction};
+use siphasher::sip::SipHasher13;
 
-use crate::Location;
+const INDEX_BITS: u32 = 24;
+const LOCATION_BITS: u32 = 60;
+const PREFIX_SHIFT: u32 = LOCATION_BITS + 1;
+const ITEM_BITS: u32 = 35;
 
-#[derive(Clone, Copy)]
-enum Tag {
-    Coverage = 0,
-    Block = 1,
-    Transaction = 2,
-    Account = 3,
-    Lane = 4,
-    LegacyPayment = 5,
-    Payment = 6,
-    Reference = 7,
-    Commit = 8,
+/// One transaction in the final history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    pub height: u64,
+    pub transaction_index: u32,
 }
 
-pub const COVERAGE_KEY: [u8; 1] = [Tag::Coverage as u8];
+impl Location {
+    const MAX_HEIGHT: u64 = (1 << (LOCATION_BITS - INDEX_BITS)) - 1;
+    const MAX_INDEX: u32 = (1 << INDEX_BITS) - 1;
 
-fn build_key(tag: Tag, parts: &[&[u8]]) -> Vec<u8> {
-    let mut key = Vec::with_capacity(64);
-    key.push(tag as u8);
-    parts.iter().for_each(|part| key.extend_from_slice(part));
-    key
+    pub(crate) fn first_at(height: u64) -> Self {
+        Self { height, transaction_index: 0 }
+    }
+
+    pub(crate) fn last_at(height: u64) -> Self {
+        Self { height, transaction_index: Self::MAX_INDEX }
+    }
 }
 
-pub const COMMIT_PREFIX: [u8; 1] = [Tag::Commit as u8];
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key(pub u128);
 
-pub fn build_commit_key(slot: u64) -> Vec<u8> {
-    build_key(Tag::Commit, &[&slot.to_be_bytes()])
+impl Key {
+    pub fn prefix(self) -> Prefix {
+        Prefix(self.0 >> PREFIX_SHIFT)
+    }
+
+    pub fn is_rejection(self) -> bool {
+        self.0 >> LOCATION_BITS & 1 == 1
+    }
+
+    pub fn location(self) -> Location {
+        let height = (self.0 >> INDEX_BITS) as u64 & Location::MAX_HEIGHT;
+        Location { height, transaction_index: self.0 as u32 & Location::MAX_INDEX }
+    }
 }
 
-pub fn build_block_key(height: u64) -> Vec<u8> {
-    build_key(Tag::Block, &[&height.to_be_bytes()])
+/// The part of a key that a look-up knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Prefix(pub u128);
+
+impl Prefix {
+    pub fn account(self) -> AccountHash {
+        AccountHash((self.0 >> ITEM_BITS) as u32)
+    }
+
+    pub fn is_record(self) -> bool {
+        self == self.account().get_record_prefix()
+    }
+
+    /// Clamps the fields of `location`, which a peer's request may have chosen.
+    pub fn build_key(self, is_rejection: bool, location: Location) -> Key {
+        let height = u128::from(location.height.min(Location::MAX_HEIGHT));
+        let index = u128::from(location.transaction_index.min(Location::MAX_INDEX));
+        Key(self.0 << PREFIX_SHIFT | u128::from(is_rejection) << LOCATION_BITS | height << INDEX_BITS | index)
+    }
+
+    pub fn to_range(self) -> RangeInclusive<Key> {
+        self.build_key(false, Location::default())..=self.build_key(true, Location::last_at(u64::MAX))
+    }
 }
 
-pub fn build_transaction_key(location: Location) -> Vec<u8> {
-    build_key(Tag::Transaction, &[&location.height.to_be_bytes(), &location.transaction_index.to_be_bytes()])
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct AccountHash(u32);
+
+impl AccountHash {
+    pub const BLOCKS: Self = Self(0);
+
+    pub fn get_record_prefix(self) -> Prefix {
+        Prefix(u128::from(self.0) << ITEM_BITS)
+    }
 }
 
-pub fn build_account_key(account: &PublicKey) -> Vec<u8> {
-    build_key(Tag::Account, &[&account.0])
+/// What finds a transaction of an account.
+#[derive(PartialEq, BorshSerialize)]
+pub(crate) enum Item<'a> {
+    Payment(&'a PaymentId),
+    /// The settlement of an idempotency key before block version 4.
+    LegacyPayment {
+        lane: u16,
+        nonce: u64,
+    },
+    /// A settled transaction without a transfer in a retired lane, which is how those releases cancelled a payment.
+    LegacyCancellation,
+    Transfer(&'a TransferKey),
 }
 
-pub fn build_lane_prefix(account: &PublicKey) -> Vec<u8> {
-    build_key(Tag::Lane, &[&account.0])
+impl Item<'_> {
+    pub fn from_legacy_id(id: &PaymentId) -> Self {
+        let nonce = u64::from_be_bytes(*id.0.first_chunk().expect("an id has 16 bytes"));
+        Self::LegacyPayment { lane: select_retired_lane(id), nonce }
+    }
 }
 
-pub fn build_lane_key(account: &PublicKey, lane: u16) -> Vec<u8> {
-    build_key(Tag::Lane, &[&account.0, &lane.to_be_bytes()])
+/// What finds a settled transfer of an account.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
+pub enum TransferKey {
+    /// `reference` is normalized.
+    Reference { recipient: PublicKey, asset: Asset, reference: String },
+    /// Only for a transfer before block version 4 whose reference a spreadsheet may rewrite.
+    Amount { recipient: PublicKey, asset: Asset, amount: Amount },
+}
+
+impl TransferKey {
+    pub fn from_reference(recipient: PublicKey, asset: &Asset, reference: &str) -> Self {
+        Self::Reference { recipient, asset: asset.clone(), reference: unquote_reference(reference) }
+    }
+}
+
+/// The hash key is random, because senders choose their ids and addresses freely.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeyHasher(pub [u8; 16]);
+
+struct HashWriter(SipHasher13);
+
+impl io::Write for HashWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl KeyHasher {
+    pub fn hash_value(&self, value: &impl BorshSerialize) -> u64 {
+        let mut writer = HashWriter(SipHasher13::new_with_key(&self.0));
+        value.serialize(&mut writer).expect("the writer does not fail");
+        writer.0.finish()
+    }
+
+    pub fn hash_account(&self, account: &PublicKey) -> AccountHash {
+        AccountHash((self.hash_value(account) as u32).max(1))
+    }
+
+    /// Returns the bits of the account's hash that [`Self::hash_account`] omits.
+    pub fn hash_sender(&self, account: &PublicKey) -> u32 {
+        (self.hash_value(account) >> u32::BITS) as u32
+    }
+
+    pub fn build_prefix(&self, account: AccountHash, item: &Item) -> Prefix {
+        let item_hash = (self.hash_value(item) >> (u64::BITS - ITEM_BITS)).max(1);
+        Prefix(account.get_record_prefix().0 | u128::from(item_hash))
+    }
 }
 
 /// Returns the lane in which the releases before block version 4 signed the idempotency key behind `id`.
@@ -59,47 +173,9 @@ pub fn select_retired_lane(id: &PaymentId) -> u16 {
     RETIRED_LANES.start + u16::from_be_bytes([id.0[14], id.0[15]]) % RETIRED_LANES.len() as u16
 }
 
-pub fn build_legacy_payment_key(account: &PublicKey, lane: u16, nonce: u64) -> Vec<u8> {
-    build_key(Tag::LegacyPayment, &[&account.0, &lane.to_be_bytes(), &nonce.to_be_bytes()])
-}
-
-pub fn build_payment_key(account: &PublicKey, id: &PaymentId) -> Vec<u8> {
-    build_key(Tag::Payment, &[&account.0, &id.0])
-}
-
-/// Extends `key`, so that its entries sort by their location.
-pub fn append_location(mut key: Vec<u8>, location: Location) -> Vec<u8> {
-    key.extend(location.height.to_be_bytes());
-    key.extend(location.transaction_index.to_be_bytes());
-    key.push(location.operation_index);
-    key
-}
-
-pub fn parse_location(key: &[u8]) -> Option<Location> {
-    let (rest, &[operation_index]) = key.split_last_chunk()?;
-    let (rest, &transaction_index) = rest.split_last_chunk()?;
-    let (height, transaction_index) = (u64::from_be_bytes(*rest.last_chunk()?), u32::from_be_bytes(transaction_index));
-    Some(Location { height, transaction_index, operation_index })
-}
-
 /// Returns whether a look-up by reference finds `leg` of `transaction`. An empty reference identifies no payment, and its
 /// entry would double the cost. The exception lets a client find the successor of a transaction that its guard has rejected.
 pub fn has_reference_key(transaction: &Transaction, leg: &Leg) -> bool {
     let has_guard = || transaction.as_plain().is_some_and(|plain| plain.body.find_guard().is_some());
     leg.kind == TransferKind::Transfer && (!leg.reference.is_empty() || has_guard())
-}
-
-/// The hash of a transfer's sender, recipient, asset and normalized reference.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ReferenceKey([u8; 16]);
-
-impl ReferenceKey {
-    pub fn new(sender: &PublicKey, recipient: &PublicKey, asset: &Asset, reference: &str) -> Self {
-        let hash = Sha256::digest(encode(&(sender, recipient, asset, unquote_reference(reference))));
-        Self(*hash.first_chunk().expect("a hash has 32 bytes"))
-    }
-
-    pub(crate) fn build_prefix(self) -> Vec<u8> {
-        build_key(Tag::Reference, &[&self.0])
-    }
 }

@@ -1,47 +1,45 @@
-//! The index from an account's payment ids and references to their outcomes. `docs/storage.md` describes the format.
+//! The index from an account's payment ids and references to their transactions. `docs/storage.md` states its rules.
 //!
-//! One background thread derives it from the store's final blocks. Readers get an immutable [`IndexView`] at one height.
+//! It is a set of immutable sorted tables of hashes. One thread derives a table from each final block, others store and merge
+//! the tables, and further ones fetch the accounts that the index lacks. Readers get an immutable [`AccountView`].
 
-mod block_writer;
 mod database;
-mod entries;
+mod fetcher;
 mod handle;
 mod indexer;
 mod keys;
+mod maintenance;
 mod manifest;
+mod peer_protocol;
+mod record;
+mod table;
+mod table_builder;
+#[cfg(test)]
+mod tests;
 mod view;
 
-pub use block_writer::BlockWriter;
-pub use database::IndexDatabase;
-pub use entries::{AccountCounts, LaneEntry, Location, OutcomeEntry, TransferEntry};
-pub use handle::{IndexOptions, IndexState, PaymentIndex};
-pub use keys::{ReferenceKey, has_reference_key, select_retired_lane};
-use rustix::io::Errno;
-pub use view::IndexView;
+use std::io;
+
+pub use database::{IndexDatabase, IndexOptions};
+pub use fetcher::{AccountCounts, FetchState};
+pub use handle::{IndexState, PaymentIndex};
+pub use keys::{Location, TransferKey, has_reference_key, select_retired_lane};
+use nilvara_storage::StorageError;
+pub use peer_protocol::Peers;
+pub use table_builder::TableBuilder;
+pub use view::{AccountReader, AccountView, OutcomeEntry, TransferEntry};
 
 pub type Result<T> = std::result::Result<T, IndexError>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
-    #[error("the payment index's database has failed: {0}")]
-    Database(#[from] fjall::Error),
-    #[error("cannot access the payment index's directory: {0}")]
-    Directory(#[from] std::io::Error),
-    #[error("the payment index is inconsistent: {0}")]
-    Inconsistent(String),
-}
-
-impl IndexError {
-    /// Returns false if the cause is a lack of resources or permissions, which leaves the stored data valid.
-    fn is_damage(&self) -> bool {
-        match self {
-            Self::Database(fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))) => {
-                let errors =
-                    [Errno::NOSPC, Errno::DQUOT, Errno::NOMEM, Errno::MFILE, Errno::NFILE, Errno::ACCESS, Errno::ROFS];
-                Errno::from_io_error(error).is_none_or(|number| !errors.contains(&number))
-            }
-            Self::Database(fjall::Error::Poisoned | fjall::Error::Locked) | Self::Directory(_) => false,
-            Self::Database(_) | Self::Inconsistent(_) => true,
-        }
-    }
+    #[error("cannot access the payment index: {0}")]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Store(#[from] StorageError),
+    #[error("the payment index refers to the block at height {0}, which the store lacks")]
+    MissingBlock(u64),
+    /// Starts a rebuild.
+    #[error("the payment index is damaged: {0}")]
+    Damaged(String),
 }

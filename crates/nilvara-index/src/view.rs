@@ -1,98 +1,332 @@
-//! Reads of the index at one height.
+//! Reads of one account.
 
-use std::ops::RangeInclusive;
+use std::{cell::OnceCell, num::NonZeroUsize, ops::RangeInclusive, rc::Rc, sync::Arc};
 
-use borsh::BorshDeserialize;
-use fjall::{Keyspace, Readable, Snapshot};
-use nilvara_storage::BlockSummary;
-use nilvara_types::{PaymentId, PublicKey, TransactionId};
+use foldhash::HashMap;
+use lru::LruCache;
+use nilvara_api::ActionKind;
+use nilvara_storage::{BlockSummary, StoreReader};
+use nilvara_types::{Action, Amount, ContentHash, Outcome, PaymentId, PublicKey, TransactionId};
+use rangemap::RangeSet;
 
 use crate::{
-    AccountCounts, IndexError, LaneEntry, Location, OutcomeEntry, ReferenceKey, Result, TransferEntry,
-    entries::{Coverage, decode_value},
-    keys,
+    IndexError, Location, Result, TransferKey,
+    keys::{AccountHash, Item, Key, KeyHasher},
+    manifest::AccountMark,
+    record::{Record, StoredRecord, find_legacy_item, list_transfer_keys},
+    table::{Table, scan_tables},
 };
 
-/// An immutable state of the index, which has nothing above [`Self::height`]. The methods that return a `Result` block.
-pub struct IndexView {
-    snapshot: Snapshot,
-    keyspace: Keyspace,
-    coverage: Coverage,
+/// The payments of a request usually share a few transactions.
+const CACHED_RECORD_COUNT: NonZeroUsize = NonZeroUsize::new(64).expect("64 is not zero");
+
+/// One outcome of a payment id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutcomeEntry {
+    pub location: Location,
+    pub transaction_id: TransactionId,
+    pub payment_index: u8,
+    pub outcome: Outcome,
+    pub action: ActionKind,
+    pub content_hash: ContentHash,
 }
 
-impl IndexView {
-    pub(crate) fn new(snapshot: Snapshot, keyspace: Keyspace, coverage: Coverage) -> Self {
-        Self { snapshot, keyspace, coverage }
-    }
+/// A settled transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransferEntry {
+    pub location: Location,
+    pub transaction_id: TransactionId,
+    pub payment_id: Option<PaymentId>,
+    pub secondary_id: Option<PaymentId>,
+    pub amount: Amount,
+    pub reference: String,
+    /// Whether the key is that of `reference` without its non-ASCII characters.
+    pub is_lossy: bool,
+}
 
+/// An immutable state of the index, as it concerns one account.
+#[derive(Clone)]
+pub struct AccountView {
+    pub(crate) account: PublicKey,
+    pub(crate) hasher: KeyHasher,
+    pub(crate) tables: Arc<Vec<Arc<Table>>>,
+    pub(crate) height: u64,
+    pub(crate) covered_heights: RangeSet<u64>,
+    pub(crate) mark: AccountMark,
+    /// Whether the index never drops the account.
+    pub(crate) is_retained: bool,
+    pub(crate) discard_count: u64,
+}
+
+impl AccountView {
     pub fn height(&self) -> u64 {
-        self.coverage.height
+        self.height
     }
 
-    /// The timestamp of the block at [`Self::height`].
-    pub fn timestamp_ms(&self) -> u64 {
-        self.coverage.timestamp_ms
+    /// Returns the highest of `heights` at which the view may lack a batch of the account.
+    pub fn find_batch_gap(&self, heights: RangeInclusive<u64>) -> Option<u64> {
+        self.find_gap(heights, self.mark.batch_height)
     }
 
-    /// Returns whether every block of `heights` is indexed.
-    pub fn covers_heights(&self, heights: RangeInclusive<u64>) -> bool {
-        let mut ranges = self.coverage.ranges.iter();
-        heights.is_empty() || ranges.any(|range| range.contains(heights.start()) && range.contains(heights.end()))
+    /// Like [`Self::find_batch_gap`], for its plain transactions.
+    pub fn find_plain_gap(&self, heights: RangeInclusive<u64>) -> Option<u64> {
+        self.find_gap(heights, self.mark.plain_height)
     }
 
-    pub(crate) fn read_value<T: BorshDeserialize>(&self, key: &[u8]) -> Result<Option<T>> {
-        self.snapshot.get(&self.keyspace, key)?.map(|bytes| decode_value(&bytes)).transpose()
+    fn find_gap(&self, heights: RangeInclusive<u64>, marked_height: u64) -> Option<u64> {
+        let heights = (marked_height + 1).max(*heights.start())..heights.end() + 1;
+        (!heights.is_empty()).then(|| self.covered_heights.gaps(&heights).last()).flatten().map(|gap| gap.end - 1)
     }
 
-    pub fn read_account_counts(&self, account: &PublicKey) -> Result<AccountCounts> {
-        Ok(self.read_value(&keys::build_account_key(account))?.unwrap_or_default())
+    /// The reader sees nothing above `last_height`. Without a `store`, it fails for a transaction that the index has not copied.
+    pub fn create_reader<'a>(&'a self, store: Option<&'a StoreReader>, last_height: u64) -> AccountReader<'a> {
+        let (account_hash, records) = (self.hasher.hash_account(&self.account), LruCache::new(CACHED_RECORD_COUNT));
+        AccountReader { view: self, store, account_hash, last_height, records, summaries: HashMap::default() }
     }
 
-    pub fn read_retired_lane(&self, account: &PublicKey, lane: u16) -> Result<LaneEntry> {
-        Ok(self.read_value(&keys::build_lane_key(account, lane))?.unwrap_or_default())
+    /// Returns the value of the entry with `key`.
+    fn read_value(&self, key: Key) -> Result<Option<Vec<u8>>> {
+        let height = key.location().height;
+        let mut value: Option<Vec<u8>> = None;
+        for table in
+            self.tables.iter().filter(|table| (table.info.first_height..=table.info.last_height).contains(&height))
+        {
+            let mut cursor = table.create_cursor();
+            cursor.seek_key(key)?;
+            if cursor.key == Some(key) && value.as_ref().is_none_or(|value| value.len() < cursor.value().len()) {
+                value = Some(cursor.value().into());
+            }
+        }
+        Ok(value)
+    }
+}
+
+struct CachedRecord {
+    record: Record,
+    transfers: OnceCell<HashMap<TransferKey, Vec<TransferEntry>>>,
+}
+
+/// Its methods block.
+pub struct AccountReader<'a> {
+    view: &'a AccountView,
+    store: Option<&'a StoreReader>,
+    account_hash: AccountHash,
+    last_height: u64,
+    /// `None` for a transaction of another account with the same hash.
+    records: LruCache<Location, Option<Rc<CachedRecord>>>,
+    summaries: HashMap<u64, Option<BlockSummary>>,
+}
+
+impl AccountReader<'_> {
+    /// Returns the candidates for each of `items`, ascending.
+    fn find_keys<'i>(&self, items: impl Iterator<Item = Item<'i>>) -> Result<Vec<Vec<Key>>> {
+        let prefixes = items.map(|item| self.view.hasher.build_prefix(self.account_hash, &item));
+        let mut prefixes = Vec::from_iter(prefixes.zip(0..));
+        prefixes.sort_unstable();
+        let mut lists = vec![Vec::new(); prefixes.len()];
+        for table in self.view.tables.iter() {
+            let mut cursor = table.create_cursor();
+            prefixes
+                .iter()
+                .try_for_each(|&(prefix, index): &(_, usize)| cursor.collect_keys(prefix, &mut lists[index]))?;
+        }
+        for keys in &mut lists {
+            keys.retain(|key| key.location().height <= self.last_height);
+            keys.sort_unstable();
+            keys.dedup();
+        }
+        Ok(lists)
     }
 
-    /// Returns the retired lanes in which `account` has a transaction, ascending.
-    pub fn list_retired_lanes(&self, account: &PublicKey) -> Result<Vec<(u16, LaneEntry)>> {
-        let decode_entry = |guard: fjall::Guard| {
-            let (key, value) = guard.into_inner()?;
-            Ok((u16::from_be_bytes(*key.last_chunk().expect("the key ends in a lane")), decode_value(&value)?))
+    /// Returns `None` if the transaction is of another account.
+    fn decode_record(&self, location: Location, value: &[u8]) -> Result<Option<Record>> {
+        let create_error = || IndexError::Damaged(format!("the transaction at {location:?} is missing or malformed"));
+        let record = match borsh::from_slice(value).map_err(|_| create_error())? {
+            StoredRecord::BatchPointer | StoredRecord::PlainPointer(_) => {
+                let Location { height, transaction_index: index } = location;
+                let lookup = self.store.map(|store| store.read_transactions(height, index..index + 1)).transpose()?;
+                let mut found =
+                    lookup.and_then(|lookup| lookup.into_option()).ok_or(IndexError::MissingBlock(height))?;
+                found.pop().map(|(transaction, rejections)| Record { location, transaction, rejections })
+            }
+            stored => Record::from_stored(location, stored),
         };
-        self.snapshot.prefix(&self.keyspace, keys::build_lane_prefix(account)).map(decode_entry).collect()
+        Ok(Some(record.ok_or_else(create_error)?).filter(|record| *record.transaction.sender() == self.view.account))
     }
 
-    /// Returns the first settlement or cancellation of `id` in a batch, and otherwise its latest outcome.
-    pub fn find_outcome(&self, account: &PublicKey, id: &PaymentId) -> Result<Option<OutcomeEntry>> {
-        self.read_value(&keys::build_payment_key(account, id))
+    fn read_record(&mut self, location: Location) -> Result<Option<Rc<CachedRecord>>> {
+        if let Some(cached) = self.records.get(&location) {
+            return Ok(cached.clone());
+        }
+        let value = self.view.read_value(self.account_hash.get_record_prefix().build_key(false, location))?;
+        let record = self.decode_record(location, &value.unwrap_or_default())?;
+        let cached = record.map(|record| Rc::new(CachedRecord { record, transfers: OnceCell::new() }));
+        self.records.put(location, cached.clone());
+        Ok(cached)
     }
 
-    /// Returns the settlement of a plain transaction with the idempotency key behind `id`.
-    pub fn find_legacy_outcome(&self, account: &PublicKey, id: &PaymentId) -> Result<Option<OutcomeEntry>> {
-        let nonce = u64::from_be_bytes(*id.0.first_chunk().expect("an id has 16 bytes"));
-        self.read_value(&keys::build_legacy_payment_key(account, keys::select_retired_lane(id), nonce))
+    /// Returns what `select_entry` finds in the first possible transaction of `keys`.
+    fn find_entry<'k>(
+        &mut self,
+        keys: impl Iterator<Item = &'k Key>,
+        select_entry: impl Fn(&Record) -> Option<OutcomeEntry>,
+    ) -> Result<Option<OutcomeEntry>> {
+        for key in keys {
+            let entry = self.read_record(key.location())?.and_then(|cached| select_entry(&cached.record));
+            if entry.is_some_and(|entry| entry.outcome.is_terminal() != key.is_rejection()) {
+                return Ok(entry);
+            }
+        }
+        Ok(None)
     }
 
-    /// Returns the first `max_count` settled transfers with `key` from `first_height` on, oldest first.
+    /// Returns for each of `ids` its first settlement or cancellation in a batch, and otherwise its latest outcome.
+    pub fn find_outcomes(&mut self, ids: &[PaymentId]) -> Result<Vec<Option<OutcomeEntry>>> {
+        let lists = self.find_keys(ids.iter().map(Item::Payment))?;
+        let find_outcome = |(id, keys): (&PaymentId, Vec<Key>)| {
+            let (terminal_keys, rejection_keys) = keys.split_at(keys.partition_point(|key| !key.is_rejection()));
+            self.find_entry(terminal_keys.iter().chain(rejection_keys.iter().rev()), |record| {
+                let payments = &record.transaction.as_batch()?.payments;
+                let payment_index = payments.iter().position(|payment| payment.id == *id)?;
+                let rejection =
+                    record.rejections.iter().find(|entry| usize::from(entry.payment_index) == payment_index);
+                let action = &payments[payment_index].action;
+                let outcome = Outcome::from_result(action, rejection.map(|rejection| rejection.reason))?;
+                Some(create_outcome(record, payment_index as u8, outcome, action))
+            })
+        };
+        ids.iter().zip(lists).map(find_outcome).collect()
+    }
+
+    /// Returns for each of `ids` the settlement of a plain transaction with the idempotency key behind it.
+    pub fn find_legacy_outcomes(&mut self, ids: &[PaymentId]) -> Result<Vec<Option<OutcomeEntry>>> {
+        let lists = self.find_keys(ids.iter().map(Item::from_legacy_id))?;
+        let find_outcome = |(id, keys): (&PaymentId, Vec<Key>)| {
+            self.find_entry(keys.iter(), |record| {
+                let (_, transfer) =
+                    find_legacy_item(record.get_result()).filter(|found| found.0 == Item::from_legacy_id(id))?;
+                Some(create_outcome(record, 0, Outcome::Settled, &Action::Transfer(transfer?.clone())))
+            })
+        };
+        ids.iter().zip(lists).map(find_outcome).collect()
+    }
+
+    /// Returns the settled transfers with each of `keys` from `first_height` on, oldest first. Returns `None` if there are
+    /// over `max_count` in all.
     pub fn list_transfers(
-        &self,
-        key: ReferenceKey,
+        &mut self,
+        keys: &[TransferKey],
         first_height: u64,
-        max_count: usize,
-    ) -> Result<Vec<(Location, TransferEntry)>> {
-        let [start, end] = [first_height, u64::MAX].map(|height| {
-            keys::append_location(key.build_prefix(), Location { height, transaction_index: 0, operation_index: 0 })
-        });
-        let decode_entry = |guard: fjall::Guard| {
-            let (key, value) = guard.into_inner()?;
-            Ok((keys::parse_location(&key).expect("a key in the range ends in a location"), decode_value(&value)?))
-        };
-        self.snapshot.range(&self.keyspace, start..=end).take(max_count).map(decode_entry).collect()
+        mut max_count: usize,
+    ) -> Result<Option<Vec<Vec<TransferEntry>>>> {
+        let mut lists = Vec::with_capacity(keys.len());
+        for (transfer_key, candidates) in keys.iter().zip(self.find_keys(keys.iter().map(Item::Transfer))?) {
+            let mut entries = Vec::new();
+            for location in candidates.into_iter().map(Key::location).filter(|location| location.height >= first_height)
+            {
+                let Some(cached) = self.read_record(location)? else { continue };
+                let transfers = cached.transfers.get_or_init(|| collect_transfers(&cached.record));
+                entries.extend(transfers.get(transfer_key).into_iter().flatten().cloned());
+                if entries.len() > max_count {
+                    return Ok(None);
+                }
+            }
+            max_count -= entries.len();
+            lists.push(entries);
+        }
+        Ok(Some(lists))
     }
 
-    /// Returns the block and the transaction of an entry, also after the store has pruned them.
-    pub fn read_transaction(&self, location: Location) -> Result<(BlockSummary, TransactionId)> {
-        let block = self.read_value(&keys::build_block_key(location.height))?;
-        let found = block.zip(self.read_value(&keys::build_transaction_key(location))?);
-        found.ok_or_else(|| IndexError::Inconsistent(format!("the transaction at {location:?} is missing")))
+    /// Returns the lanes in which an earlier release has cancelled a payment from `first_height` on, ascending.
+    pub fn list_cancelled_lanes(&mut self, first_height: u64) -> Result<Vec<u16>> {
+        let (keys, mut lanes) = (self.find_keys([Item::LegacyCancellation].into_iter())?.remove(0), Vec::new());
+        for location in keys.into_iter().map(Key::location).filter(|location| location.height >= first_height) {
+            let Some(cached) = self.read_record(location)? else { continue };
+            if let Some((Item::LegacyCancellation, _)) = find_legacy_item(cached.record.get_result()) {
+                lanes.extend(cached.record.transaction.as_plain().map(|plain| plain.body.lane));
+            }
+        }
+        lanes.sort_unstable();
+        lanes.dedup();
+        Ok(lanes)
     }
+
+    /// Returns `None` if a peer has supplied the transactions at `height`, and the store lacks the block.
+    pub fn read_summary(&mut self, height: u64) -> Result<Option<BlockSummary>> {
+        if let Some(summary) = self.summaries.get(&height) {
+            return Ok(*summary);
+        }
+        let key = AccountHash::BLOCKS.get_record_prefix().build_key(false, Location::first_at(height));
+        let summary = match (self.view.read_value(key)?, self.store) {
+            (Some(value), _) => Some(borsh::from_slice(&value)?),
+            (None, Some(store)) => store.read_summary(height)?.into_option(),
+            (None, None) => None,
+        };
+        Ok(*self.summaries.entry(height).or_insert(summary))
+    }
+
+    /// Calls `visit_batch` with the account's batches from `first` on until it returns `false`.
+    pub(crate) fn scan_batches(
+        &self,
+        first: Location,
+        mut visit_batch: impl FnMut(Record) -> Result<bool>,
+    ) -> Result<()> {
+        self.scan_records(first, |location, value| match StoredRecord::is_plain(value) {
+            true => Ok(true),
+            false => self.decode_record(location, value)?.map_or(Ok(true), &mut visit_batch),
+        })
+    }
+
+    /// Returns the number of the account's plain transactions from `first_height` on.
+    pub(crate) fn count_plain_transactions(&self, first_height: u64) -> Result<u64> {
+        let (mut count, expected_value) = (0, self.view.hasher.hash_sender(&self.view.account).to_le_bytes());
+        self.scan_records(Location::first_at(first_height), |location, value| {
+            count += u64::from(match value {
+                [1, sender_hash @ ..] => *sender_hash == expected_value,
+                _ => StoredRecord::is_plain(value) && self.decode_record(location, value)?.is_some(),
+            });
+            Ok(true)
+        })?;
+        Ok(count)
+    }
+
+    fn scan_records(
+        &self,
+        first: Location,
+        mut visit_record: impl FnMut(Location, &[u8]) -> Result<bool>,
+    ) -> Result<()> {
+        let prefix = self.account_hash.get_record_prefix();
+        let last_key = prefix.build_key(false, Location::last_at(self.last_height));
+        scan_tables(&self.view.tables, prefix.build_key(false, first), |key, value| {
+            Ok(key <= last_key && visit_record(key.location(), value)?)
+        })
+    }
+}
+
+fn create_outcome(record: &Record, payment_index: u8, outcome: Outcome, action: &Action) -> OutcomeEntry {
+    let (transaction_id, content_hash) = (*record.transaction.id(), action.compute_content_hash());
+    OutcomeEntry {
+        location: record.location,
+        transaction_id,
+        payment_index,
+        outcome,
+        action: action.into(),
+        content_hash,
+    }
+}
+
+fn collect_transfers(record: &Record) -> HashMap<TransferKey, Vec<TransferEntry>> {
+    let (mut transfers, batch) = (HashMap::<_, Vec<_>>::default(), record.transaction.as_batch());
+    for (key, leg, is_lossy) in list_transfer_keys(record.get_result(), batch.is_none()) {
+        transfers.entry(key).or_default().push(TransferEntry {
+            location: record.location,
+            transaction_id: *record.transaction.id(),
+            payment_id: leg.payment_id,
+            secondary_id: batch.and_then(|batch| batch.payments[leg.operation_index].secondary_id),
+            amount: leg.amount,
+            reference: leg.reference.into(),
+            is_lossy,
+        });
+    }
+    transfers
 }

@@ -31,7 +31,7 @@ const RECHECK_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct NodeBackend {
     pub context: Arc<Context>,
     pub network: Network,
-    pub payment_index: PaymentIndex,
+    pub payment_index: Arc<PaymentIndex>,
     pub dropped_id_file: DroppedIdFile,
     /// Whether the key has retired, and this data directory reports every block that its node has reported final.
     pub is_retired: bool,

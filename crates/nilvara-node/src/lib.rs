@@ -8,6 +8,7 @@ mod control;
 mod disk_monitor;
 mod dropped_id_file;
 mod engine_launcher;
+mod index_peers;
 mod key_state;
 mod ledger_worker;
 mod metrics;

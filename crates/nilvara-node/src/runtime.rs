@@ -28,6 +28,7 @@ use crate::{
     disk_monitor::monitor_disk_space,
     dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
+    index_peers::IndexPeers,
     key_state::list_key_state_directories,
     ledger_worker::LedgerWorker,
     run_token::{RunToken, TOKEN_DIRECTORY},
@@ -141,7 +142,8 @@ pub fn run_node(
     let served_accounts = config.storage.served_accounts_file.as_deref().map(read_served_accounts).transpose()?;
     let served_accounts = served_accounts.map(|accounts| Arc::new(accounts.into_iter().collect()));
     let store_options = StoreOptions { served_accounts, ..build_store_options(&config, previous_key.as_ref()) };
-    let min_free_bytes = store_options.min_free_bytes;
+    let (min_free_bytes, index_options) =
+        (store_options.min_free_bytes, IndexOptions::new(&config.data_directory, &store_options));
     let key_state_directories = list_key_state_directories(&config)?;
     let (store, recovered) = open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options)?;
     let has_retired_log = has_retired_log(&store, &recovered);
@@ -218,8 +220,6 @@ pub fn run_node(
     let launcher = EngineLauncher { create_engine, setup, conflict };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
     let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);
-    let index_options = IndexOptions::new(&config.data_directory, min_free_bytes, lower_thread_priority);
-    let payment_index = PaymentIndex::start(context.store.clone(), index_options)?;
     let storage = StorageWorker::new(context.clone(), network.clone(), store);
 
     let (failures, failure_receiver) = mpsc::unbounded_channel();
@@ -257,8 +257,13 @@ pub fn run_node(
         let (network, runtime) = (network.clone(), runtime.handle().clone());
         spawn_worker("upgrade", &failures, move || upgrade.run_upgrade(&network, &runtime))?;
     }
-    let answer_upgrade_request = move |body: &[u8]| upgrade_items.answer_request(body);
-    runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver, answer_upgrade_request));
+    let index_peers = Box::new(IndexPeers { network: network.clone(), runtime: runtime.handle().clone() });
+    let payment_index =
+        Arc::new(PaymentIndex::start(index_options, context.store.clone(), context.ledger.clone(), index_peers)?);
+    let served_index = payment_index.clone();
+    let answer_other_request =
+        move |body: &[u8]| upgrade_items.answer_request(body).or_else(|| served_index.answer_request(body));
+    runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver, answer_other_request));
     runtime.spawn(runtime.block_on(start_control_server(context.clone()))?);
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
     let dropped_id_file =

@@ -68,6 +68,7 @@ pub enum Domain {
     /// The id of a row of a payment file that has no idempotency key.
     PaymentRow = 65,
     BatchTaker = 66,
+    SecondaryRowId = 67,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

@@ -165,13 +165,39 @@ async fn concurrent_runs_with_one_identity_pay_it_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn concurrent_runs_with_different_keys_pay_a_row_once() {
-    let node = start_node();
-    let mut run = prepare_run(&node, "@,USD,1,INV-1,a\n").await.unwrap();
-    assert_eq!(pay_rows(&node, "@,USD,1,INV-1,b\n").await, [1, 0, 0]);
-    node.finalize_until(run.settle_rows(|_| {})).await.ok();
-    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 100, "known issue");
+    for [first_key, second_key] in [["a", "b"], ["a", ""], ["", "b"]] {
+        let node = start_node();
+        let mut run = prepare_run(&node, &format!("@,USD,1,INV-1,{second_key}\n")).await.unwrap();
+        assert_eq!(pay_rows(&node, &format!("@,USD,1,inv-1,{first_key}\n")).await, [1, 0, 0]);
+        let result = node.finalize_until(run.settle_rows(|_| {})).await;
+        assert_eq!(result.err().map(|error| error.is::<RowErrors>()), (!second_key.is_empty()).then_some(true));
+        assert_eq!(run.file().count_rows(RowStatus::AlreadyPaid), usize::from(second_key.is_empty()));
+        assert_paid_once(&node, 1).await;
+    }
+}
+
+/// Each payment of the killed runs arrives alone, at any later time.
+#[tokio::test]
+async fn runs_with_changing_keys_pay_no_more_equal_rows_than_one_file_has() {
+    for seed in 0..12 {
+        let (node, mut random, mut signed) = (start_node(), ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        let mut keys = ["a", "b", "c", "d"];
+        for _ in 0..12 {
+            keys.shuffle(&mut random);
+            let rows = String::from_iter(keys[..3].iter().map(|key| format!("@,USD,1,rent,{key}\n")));
+            if let Ok(run) = prepare_run(&node, &rows).await {
+                for batch in kill_run(&node, run).await.iter().filter_map(Transaction::as_batch) {
+                    let payments = batch.payments.iter().cloned();
+                    signed.extend(payments.map(|payment| node.sign_batch(0, batch.checked_height, vec![payment])));
+                }
+            }
+            signed.shuffle(&mut random);
+            node.finalize_transactions(&signed[..1]);
+        }
+        node.finalize_transactions(&signed);
+        assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 300, "seed {seed}");
+    }
 }
 
 #[tokio::test]

@@ -147,14 +147,40 @@ async fn unstable_reference_that_a_transfer_has_paid_is_recognized_or_refused() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn unstable_reference_of_an_earlier_release_is_not_paid_again_in_a_stable_form() {
-    let mut refusal_count = 0;
-    for [paid, saved] in [["Oktober 2027", "46661"], ["12345 678", "12345678"]] {
-        refusal_count +=
-            usize::from(prepare_run(&start_node_with_transfer(paid), &format!("@,USD,1.00,{saved}\n")).await.is_err());
+async fn unstable_reference_of_an_earlier_release_is_not_paid_again_in_another_form() {
+    for [paid, saved] in [
+        ["Oktober 2027", "46661"],
+        ["Oktober 2027", "Okt 27,key-1"],
+        ["12345 678", "12345678"],
+        ["Gebühr 7", "GebÃ¼hr 7,key-1"],
+        ["Gebühr 7", "Gebuhr 7"],
+        ["kr 5", "5.00 kr,key-1"],
+    ] {
+        let node = TestNode::start();
+        node.set_block_version(3);
+        let transfer = Transfer { reference: paid.into(), ..create_transfer(RECIPIENT, 100) };
+        node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
+        node.set_block_version(BLOCK_VERSION);
+        node.finalize_mempool();
+        assert_refused(prepare_run(&node, &format!("@,USD,1.00,{saved}\n")).await, "may be a rewritten");
+        for rows in
+            [format!("@,USD,2.00,{saved}\n@,USD,1.00,INV-8\n"), format!("@,USD,1.00,{saved}\n@,USD,1.00,{paid}\n")]
+        {
+            assert!(prepare_run(&node, &rows).await.is_ok(), "{rows}");
+        }
+        let options = RunOptions { allows_repeated_references: true, ..create_options() };
+        let row = format!("@,USD,1.00,{},key-1\n", saved.trim_end_matches(",key-1"));
+        assert_eq!(settle_run(&node, &mut prepare_run_with(&[&node], &row, options).await.unwrap()).await, [1, 0, 0]);
     }
-    assert_eq!(refusal_count, 2, "known issue");
+}
+
+#[tokio::test]
+async fn reference_that_a_spreadsheet_formats_as_an_amount_is_not_paid_again() {
+    let node = start_node();
+    assert_refused(prepare_run(&node, "@,USD,1.00,kr 5\n").await, "add the column idempotency_key");
+    assert_eq!(pay_rows(&node, "@,USD,1.00,r-1\n").await, [1, 0, 0]);
+    assert_refused(prepare_run(&node, "@,USD,1.00,-R 1.00\n").await, "cannot identify the payment");
+    assert_refused(prepare_run(&node, "@,USD,1.00,-R 1.00,key-1\n").await, "rewrite of one such as r-1");
 }
 
 #[tokio::test]

@@ -1,21 +1,24 @@
 //! Determines the status of an account's payment ids, and waits for their outcomes.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use nilvara_api::{PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Position, Reason, WaitQuery};
-use nilvara_index::{IndexView, OutcomeEntry, select_retired_lane};
+use nilvara_api::{PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, WaitQuery};
+use nilvara_index::{AccountReader, OutcomeEntry, select_retired_lane};
 use nilvara_ledger::PendingTransaction;
 use nilvara_storage::BlockSummary;
-use nilvara_types::{Action, Payment, PaymentId, PublicKey, TransactionId};
+use nilvara_types::{Action, BlockRisk, Payment, PaymentId, PublicKey};
 use tokio::time::{Instant, sleep_until};
 
-use super::{completeness::AccountIndex, convert_index_error};
+use super::{completeness::AccountIndex, convert_index_error, create_position};
 use crate::{
     context::{Context, Pool},
     error::Result,
     lookup::{compute_pending_reason, validate_wait},
 };
+
+/// The stored risk of a block that the node lacks. The epoch's proof and the later blocks supply its bounds.
+const MISSING_BLOCK_RISK: BlockRisk = BlockRisk { vote_risk: None, signer_risk: 0.0 };
 
 /// What this node knows about one id.
 #[derive(Clone)]
@@ -23,7 +26,7 @@ enum Record {
     Unknown(Reason),
     NotFound,
     Pending(PendingTransaction),
-    Outcome { entry: OutcomeEntry, block: BlockSummary, transaction_id: TransactionId },
+    Outcome { entry: OutcomeEntry, block: Option<BlockSummary> },
 }
 
 impl Record {
@@ -36,7 +39,7 @@ impl Record {
         match self {
             Self::Unknown(reason) => *reason == Reason::Syncing,
             Self::NotFound | Self::Pending(_) => true,
-            Self::Outcome { block, .. } => !self.is_terminal() && block.height <= after_height.unwrap_or(0),
+            Self::Outcome { entry, .. } => !self.is_terminal() && entry.location.height <= after_height.unwrap_or(0),
         }
     }
 }
@@ -70,7 +73,7 @@ pub async fn wait_for_payments(
         }
         let is_waiting = |record: &Record| {
             record.is_open(request.after_height)
-                || matches!(record, Record::Outcome { block, .. } if finality.borrow().is_awaiting_votes(block, max_risk))
+                || matches!(record, Record::Outcome { block: Some(block), .. } if finality.borrow().is_awaiting_votes(block, max_risk))
         };
         if is_expired || !answer.records.iter().any(is_waiting) {
             return Ok(build_list(context, &request.ids, answer, query.max_risk));
@@ -106,87 +109,65 @@ async fn read_answer(
     let (open_ids, after_height) = (Vec::from_iter(open_ids.map(|entry| *entry.0)), request.after_height);
     let ledger = context.backend.ledger();
     let attempts = ledger.list_pending_attempts(&account, &open_ids);
-    let index = AccountIndex::open(context, account, ledger.get_outcome_state(&account), request.from_height).await;
+    let mut index = AccountIndex::open(context, account, ledger.get_outcome_state(&account), request.from_height).await;
+    let lacks_lane =
+        |index: &AccountIndex| open_ids.iter().any(|id| !index.has_retired_lane(context, select_retired_lane(id)));
+    index.complete_account(context, lacks_lane).await;
     let read_records = move |context: &Context| {
-        let convert_error = |error| convert_index_error(context, error);
-        let mut reader = RecordReader::new(context, &index).map_err(convert_error)?;
-        let open_records = records.iter_mut().filter(|record| !record.is_terminal());
-        for ((record, id), attempts) in open_records.zip(&open_ids).zip(attempts) {
-            *record = reader.read_record(id, attempts, after_height).map_err(convert_error)?;
-        }
-        let ledger_time_ms = match &index.view {
-            Some(view) if view.height() == index.checked_height && view.height() > 0 => view.timestamp_ms(),
-            // 0 lets no deadline pass.
-            _ => context.read_timestamp_ms(index.checked_height).unwrap_or(0),
-        };
+        let open_records = read_records(context, &index, &open_ids, attempts, after_height);
+        let open_records = open_records.map_err(|error| convert_index_error(context, error))?;
+        records.iter_mut().filter(|record| !record.is_terminal()).zip(open_records).for_each(|(old, new)| *old = new);
+        // 0 lets no deadline pass.
+        let ledger_time_ms = context.read_timestamp_ms(index.checked_height).unwrap_or(0);
         let (checked_height, outcome_count) = (index.checked_height, index.ledger.chain.count);
         Ok(Answer { records, checked_height, ledger_time_ms, outcome_count })
     };
     context.run_blocking(Pool::PointReads, read_records).await
 }
 
-struct RecordReader<'a> {
-    context: &'a Context,
-    index: &'a AccountIndex,
-    /// Set if the index cannot show for any id that it has not settled.
-    unknown_reason: Option<Reason>,
-    /// By height and index. The payments of a request usually share a few transactions.
-    transactions: HashMap<(u64, u32), (BlockSummary, TransactionId)>,
-}
-
-impl<'a> RecordReader<'a> {
-    fn new(context: &'a Context, index: &'a AccountIndex) -> nilvara_index::Result<Self> {
-        let unknown_reason = match (&index.view, index.unknown_reason) {
-            (Some(view), None) => (!index.has_all_outcomes(view)?).then_some(index.incomplete_reason),
-            (_, reason) => reason,
-        };
-        Ok(Self { context, index, unknown_reason, transactions: HashMap::default() })
+/// `attempts` has the pending attempts of each of `ids`.
+fn read_records(
+    context: &Context,
+    index: &AccountIndex,
+    ids: &[PaymentId],
+    attempts: Vec<Vec<PendingTransaction>>,
+    after_height: Option<u64>,
+) -> nilvara_index::Result<Vec<Record>> {
+    let Some(view) = &index.view else {
+        return Ok(vec![Record::Unknown(index.unknown_reason.unwrap_or(Reason::Syncing)); ids.len()]);
+    };
+    let mut reader = view.create_reader(Some(context.backend.store()), index.checked_height);
+    let mut entries = reader.find_outcomes(ids)?;
+    if index.ledger.last_legacy_height != Some(0) {
+        entries = reader
+            .find_legacy_outcomes(ids)?
+            .into_iter()
+            .zip(entries)
+            .map(|(legacy, entry)| legacy.or(entry))
+            .collect();
     }
-
-    fn read_record(
-        &mut self,
-        id: &PaymentId,
-        attempts: Vec<PendingTransaction>,
-        after_height: Option<u64>,
-    ) -> nilvara_index::Result<Record> {
-        let index = self.index;
-        let Some(view) = &index.view else {
-            return Ok(Record::Unknown(self.unknown_reason.unwrap_or(Reason::Syncing)));
-        };
-        let mut entry = None;
-        if index.ledger.last_legacy_height != Some(0) {
-            entry = view.find_legacy_outcome(&index.account, id)?;
-        }
-        if entry.is_none() {
-            entry = view.find_outcome(&index.account, id)?;
-        }
-        let entry = entry.filter(|entry| entry.location.height <= index.checked_height);
+    let unknown_reason = index.unknown_reason.or((!index.has_all_batches()).then_some(index.incomplete_reason));
+    let read_record = |((id, attempts), entry): ((_, _), Option<OutcomeEntry>)| {
         if let Some(entry) = entry.filter(|entry| entry.outcome.is_terminal()) {
-            return self.read_outcome(view, entry);
+            return read_outcome(&mut reader, entry);
         }
-        if let Some(reason) = self.unknown_reason {
+        let lacks_lane = || !index.has_retired_lane(context, select_retired_lane(id));
+        if let Some(reason) = unknown_reason.or_else(|| lacks_lane().then_some(index.incomplete_reason)) {
             return Ok(Record::Unknown(reason));
-        }
-        if !index.has_retired_lane(self.context, view, select_retired_lane(id))? {
-            return Ok(Record::Unknown(index.incomplete_reason));
         }
         let outcome_height = entry.map_or(0, |entry| entry.location.height);
         let is_awaited = after_height.is_some_and(|height| outcome_height > height);
         match (select_attempt(id, attempts, outcome_height).filter(|_| !is_awaited), entry) {
             (Some(attempt), _) => Ok(Record::Pending(attempt)),
-            (None, Some(entry)) => self.read_outcome(view, entry),
+            (None, Some(entry)) => read_outcome(&mut reader, entry),
             (None, None) => Ok(Record::NotFound),
         }
-    }
+    };
+    ids.iter().zip(attempts).zip(entries).map(read_record).collect()
+}
 
-    fn read_outcome(&mut self, view: &IndexView, entry: OutcomeEntry) -> nilvara_index::Result<Record> {
-        let (block, transaction_id) =
-            match self.transactions.entry((entry.location.height, entry.location.transaction_index)) {
-                Entry::Occupied(cached) => *cached.get(),
-                Entry::Vacant(vacant) => *vacant.insert(view.read_transaction(entry.location)?),
-            };
-        Ok(Record::Outcome { entry, block, transaction_id })
-    }
+fn read_outcome(reader: &mut AccountReader, entry: OutcomeEntry) -> nilvara_index::Result<Record> {
+    Ok(Record::Outcome { entry, block: reader.read_summary(entry.location.height)? })
 }
 
 /// Returns the oldest attempt that an outcome at `outcome_height` has not voided, and prefers one that may settle.
@@ -239,18 +220,19 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     ..not_found
                 }
             }
-            Record::Outcome { entry, block, transaction_id } => {
-                let risk = risks.entry(block.height).or_insert_with(|| context.compute_risk(block.height, block.risk));
-                let (height, index) = (block.height, entry.location.transaction_index);
+            Record::Outcome { entry, block } => {
+                let (height, stored_risk) =
+                    (entry.location.height, block.map_or(MISSING_BLOCK_RISK, |block| block.risk));
+                let risk = risks.entry(height).or_insert_with(|| context.compute_risk(height, stored_risk));
                 PaymentStatus {
                     payment_id,
                     status: entry.outcome.into(),
                     reason: Reason::from_outcome(entry.outcome),
-                    transaction_id: Some(transaction_id),
+                    transaction_id: Some(entry.transaction_id),
                     content_hash: Some(entry.content_hash),
                     action: Some(entry.action),
-                    position: Some(Position { height, index, block_hash: block.hash }),
-                    payment_index: Some(entry.location.operation_index),
+                    position: Some(create_position(entry.location, block)),
+                    payment_index: Some(entry.payment_index),
                     meets_max_risk: max_risk.map(|max_risk| risk.is_within(max_risk)),
                     risk: Some(risk.clone()),
                 }

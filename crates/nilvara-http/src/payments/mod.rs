@@ -7,7 +7,9 @@ mod references;
 use std::sync::Arc;
 
 pub use ids::wait_for_payments;
-use nilvara_index::IndexError;
+use nilvara_api::Position;
+use nilvara_index::{IndexError, Location};
+use nilvara_storage::BlockSummary;
 pub use references::find_references;
 
 use crate::{context::Context, error::HttpError};
@@ -26,5 +28,13 @@ pub async fn forward_final_heights(context: Arc<Context>) {
 
 fn convert_index_error(context: &Context, error: IndexError) -> HttpError {
     context.backend.payment_index().report_error(&error);
-    HttpError::from_internal(error)
+    match error {
+        IndexError::MissingBlock(height) => context.create_history_error(&format!("the block at height {height}")),
+        IndexError::Store(error) => error.into(),
+        error => HttpError::from_internal(error),
+    }
+}
+
+fn create_position(location: Location, block: Option<BlockSummary>) -> Position {
+    Position { height: location.height, index: location.transaction_index, block_hash: block.map(|block| block.hash) }
 }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{
-    ErrorCode, MAX_REFERENCE_MATCHES, Position, Reason, ReferenceList, ReferenceLookupRequest, ReferenceMatch,
-    list_legs, strip_placeholders,
+    ErrorCode, MAX_REFERENCE_MATCHES, Reason, ReferenceList, ReferenceLookupRequest, ReferenceMatch, ReferenceQuery,
+    UnstableTransfer, list_legs, strip_placeholders,
 };
-use nilvara_index::{IndexView, LaneEntry, ReferenceKey, has_reference_key};
-use nilvara_ledger::{OutcomeState, PendingTransaction};
+use nilvara_index::{AccountCounts, AccountReader, TransferEntry, TransferKey, has_reference_key};
+use nilvara_ledger::PendingTransaction;
 use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey};
 
 use super::{
     completeness::{AccountIndex, create_unknown_error},
-    convert_index_error,
+    convert_index_error, create_position,
 };
 use crate::{
     context::{Context, Pool},
@@ -24,7 +24,48 @@ use crate::{
 const MAX_QUERY_REFERENCE_BYTES: usize = 8 * MAX_REFERENCE_BYTES;
 
 /// The pending transfers with one key, each with the `checked_height` of its batch.
-type PendingMatches = HashMap<ReferenceKey, Vec<(ReferenceMatch, u64)>>;
+type PendingMatches = HashMap<TransferKey, Vec<(ReferenceMatch, u64)>>;
+
+/// The distinct keys of a request, and for each query the indexes of its own.
+#[derive(Default)]
+struct QueryKeys {
+    keys: Vec<TransferKey>,
+    /// The key of the reference, and that of the reference without its placeholders.
+    reference_indexes: Vec<[usize; 2]>,
+    /// Each distinct key of an amount, and a query with it.
+    amount_indexes: Vec<(usize, ReferenceQuery)>,
+}
+
+impl QueryKeys {
+    fn new(context: &Context, queries: &[ReferenceQuery]) -> Result<Self> {
+        let (mut result, mut indexes) = (Self::default(), HashMap::default());
+        for (index, query) in queries.iter().enumerate() {
+            let create_error = |cause: String| HttpError::from_malformed(format!("queries[{index}]: {cause}"));
+            if query.reference.len() > MAX_QUERY_REFERENCE_BYTES {
+                return Err(create_error(format!("reference has over {MAX_QUERY_REFERENCE_BYTES} bytes")));
+            }
+            let asset = context.backend.genesis().parse_asset(&query.asset);
+            let (recipient, asset) = (query.recipient, asset.map_err(|error| create_error(error.to_string()))?);
+            let mut add_key = |key: TransferKey| {
+                let next_index = result.keys.len();
+                let index = *indexes.entry(key.clone()).or_insert(next_index);
+                result.keys.extend((index == next_index).then_some(key));
+                (index, index == next_index)
+            };
+            let mut add_reference =
+                |reference: &str| add_key(TransferKey::from_reference(recipient, &asset, reference)).0;
+            let exact_index = add_reference(&query.reference);
+            let lossy_index = strip_placeholders(&query.reference).map_or(exact_index, |text| add_reference(&text));
+            result.reference_indexes.push([exact_index, lossy_index]);
+            if let Some((index, true)) =
+                query.amount.map(|amount| add_key(TransferKey::Amount { recipient, asset, amount }))
+            {
+                result.amount_indexes.push((index, query.clone()));
+            }
+        }
+        Ok(result)
+    }
+}
 
 pub async fn find_references(
     context: &Arc<Context>,
@@ -33,133 +74,113 @@ pub async fn find_references(
 ) -> Result<ReferenceList> {
     let ReferenceLookupRequest { queries, from_height } = request;
     let read_mempool = move |context: &Context| {
-        let mut keys = Vec::with_capacity(queries.len());
-        for (index, query) in queries.iter().enumerate() {
-            let create_error = |cause: String| HttpError::from_malformed(format!("queries[{index}]: {cause}"));
-            if query.reference.len() > MAX_QUERY_REFERENCE_BYTES {
-                return Err(create_error(format!("reference has over {MAX_QUERY_REFERENCE_BYTES} bytes")));
-            }
-            let asset = context.backend.genesis().parse_asset(&query.asset);
-            let asset = asset.map_err(|error| create_error(error.to_string()))?;
-            let create_key = |reference: &str| ReferenceKey::new(&account, &query.recipient, &asset, reference);
-            keys.push((
-                create_key(&query.reference),
-                strip_placeholders(&query.reference).map(|text| create_key(&text)),
-            ));
-        }
-        let recipients = queries.iter().map(|query| query.recipient).collect();
-        let pending = collect_pending(&context.backend.ledger().list_pending_of_sender(&account), &recipients);
-        Ok((keys, pending, read_ledger_counts(context, &account)))
+        let (ledger, recipients) = (context.backend.ledger(), queries.iter().map(|query| query.recipient).collect());
+        let keys = QueryKeys::new(context, &queries)?;
+        let pending = collect_pending(&ledger.list_pending_of_sender(&account), &recipients);
+        Ok((Arc::new((keys, pending)), AccountCounts::read(ledger, &account)))
     };
-    let (keys, pending, (ledger, plain_count)) = context.run_blocking(Pool::Scans, read_mempool).await?;
-    let index = AccountIndex::open(context, account, ledger, from_height).await;
+    let (inputs, AccountCounts { outcomes, plain_count }) = context.run_job(Pool::Scans, read_mempool).await?;
+    let mut index = AccountIndex::open(context, account, outcomes, from_height).await;
+    index.complete_account(context, |index| !index.has_plain_transactions(plain_count)).await;
     let read_matches = move |context: &Context| {
-        let convert_error = |error| convert_index_error(context, error);
         let (Some(view), None) = (&index.view, index.unknown_reason) else {
             return Err(create_unknown_error(context, index.unknown_reason.unwrap_or(Reason::Syncing)));
         };
-        let has_plain_transactions = index.has_plain_transactions(view, plain_count).map_err(convert_error)?;
-        if !(has_plain_transactions && index.has_all_outcomes(view).map_err(convert_error)?) {
+        if !(index.has_plain_transactions(plain_count) && index.has_all_batches()) {
             return Err(create_unknown_error(context, index.incomplete_reason));
         }
-        let (mut results, mut remaining_count) = (Vec::with_capacity(keys.len()), MAX_REFERENCE_MATCHES);
-        let mut lossy_results = Vec::with_capacity(keys.len());
-        for (key, stripped_key) in keys {
-            let mut read_settled = |key| {
-                let [exact, lossy] =
-                    list_settled(view, key, from_height.unwrap_or(0), remaining_count + 1).map_err(convert_error)?;
-                remaining_count =
-                    remaining_count.checked_sub(exact.len() + lossy.len()).ok_or_else(create_limit_error)?;
-                Ok::<_, HttpError>((exact, lossy))
-            };
-            let (settled, lossy) = read_settled(key)?;
-            lossy_results.push(stripped_key.map(read_settled).transpose()?.map_or(lossy, |found| found.1));
-            let settled_count = settled.len();
-            let matches = append_pending(view, &account, settled, pending.get(&key)).map_err(convert_error)?;
-            remaining_count =
-                remaining_count.checked_sub(matches.len() - settled_count).ok_or_else(create_limit_error)?;
-            results.push(matches);
-        }
-        let lanes = view.list_retired_lanes(&account).map_err(convert_error)?.into_iter();
-        let is_cancelled = |entry: &LaneEntry| entry.cancellation_height >= Some(from_height.unwrap_or(0));
-        let cancelled_lanes = lanes.filter(|(_, entry)| is_cancelled(entry)).map(|(lane, _)| lane).collect();
+        let mut reader = view.create_reader(Some(context.backend.store()), index.checked_height);
+        let list = build_list(&mut reader, &inputs.0, &inputs.1, from_height.unwrap_or(0));
+        let list = list.map_err(|error| convert_index_error(context, error))?.ok_or_else(create_limit_error)?;
         context.check_not_withdrawn(index.checked_height)?;
-        let withheld_reason = context.get_withheld_reason();
         Ok(ReferenceList {
             checked_height: index.checked_height,
-            withheld_reason,
-            results,
-            lossy_results,
-            cancelled_lanes,
+            withheld_reason: context.get_withheld_reason(),
+            ..list
         })
     };
     context.run_blocking(Pool::Scans, read_matches).await
 }
 
-/// Returns the account's outcome state and its number of plain transactions, at one height.
-fn read_ledger_counts(context: &Context, account: &PublicKey) -> (OutcomeState, u64) {
-    loop {
-        let ledger = context.backend.ledger();
-        let (state, outcomes) = (ledger.get_account(account), ledger.get_outcome_state(account));
-        if state.final_height == outcomes.final_height {
-            return (outcomes, state.next_sequences.iter().map(|lane| lane.1).sum());
+/// Returns `None` if there are too many matches.
+fn build_list(
+    reader: &mut AccountReader,
+    QueryKeys { keys, reference_indexes, amount_indexes }: &QueryKeys,
+    pending: &PendingMatches,
+    first_height: u64,
+) -> nilvara_index::Result<Option<ReferenceList>> {
+    let Some(entries) = reader.list_transfers(keys, first_height, MAX_REFERENCE_MATCHES)? else { return Ok(None) };
+    let pending = remove_decided(reader, keys, &entries, pending)?;
+    let mut list = ReferenceList { cancelled_lanes: reader.list_cancelled_lanes(first_height)?, ..Default::default() };
+    let mut match_count = 0;
+    for &[exact_index, lossy_index] in reference_indexes {
+        let mut list_settled = |index: usize, is_lossy: bool| {
+            let entries = entries[index].iter().filter(|entry| entry.is_lossy == is_lossy);
+            let convert_entry =
+                |&TransferEntry { location, transaction_id, payment_id, secondary_id, amount, .. }| {
+                    let position = Some(create_position(location, reader.read_summary(location.height)?));
+                    Ok(ReferenceMatch { payment_id, secondary_id, transaction_id, amount, position })
+                };
+            entries.map(convert_entry).collect::<nilvara_index::Result<Vec<_>>>()
+        };
+        let (mut matches, lossy_matches) = (list_settled(exact_index, false)?, list_settled(lossy_index, true)?);
+        matches.extend_from_slice(&pending[exact_index]);
+        match_count += matches.len() + lossy_matches.len();
+        if match_count > MAX_REFERENCE_MATCHES {
+            return Ok(None);
         }
+        list.results.push(matches);
+        list.lossy_results.push(lossy_matches);
     }
+    for (index, query) in amount_indexes {
+        list.unstable_transfers.extend(entries[*index].iter().map(|entry| UnstableTransfer {
+            transaction_id: entry.transaction_id,
+            recipient: query.recipient,
+            asset: query.asset.clone(),
+            amount: entry.amount,
+            reference: entry.reference.clone(),
+        }));
+    }
+    Ok(Some(list))
 }
 
 fn collect_pending(transactions: &[PendingTransaction], recipients: &HashSet<PublicKey>) -> PendingMatches {
     let mut matches = PendingMatches::default();
     for PendingTransaction { transaction, .. } in transactions {
-        let checked_height = transaction.as_batch().map_or(0, |batch| batch.checked_height);
+        let batch = transaction.as_batch();
         let transfers = list_legs(transaction).filter(|leg| has_reference_key(transaction, leg));
         for leg in transfers.filter(|leg| recipients.contains(&leg.recipient)) {
-            let key = ReferenceKey::new(&leg.sender, &leg.recipient, leg.asset, leg.reference);
+            let key = TransferKey::from_reference(leg.recipient, leg.asset, leg.reference);
             let (payment_id, transaction_id) = (leg.payment_id, *transaction.id());
-            let found = ReferenceMatch { payment_id, transaction_id, amount: leg.amount, position: None };
-            matches.entry(key).or_default().push((found, checked_height));
+            let secondary_id = batch.and_then(|batch| batch.payments[leg.operation_index].secondary_id);
+            let found = ReferenceMatch { payment_id, secondary_id, transaction_id, amount: leg.amount, position: None };
+            matches.entry(key).or_default().push((found, batch.map_or(0, |batch| batch.checked_height)));
         }
     }
     matches
 }
 
-/// Returns the exact matches and the lossy ones.
-fn list_settled(
-    view: &IndexView,
-    key: ReferenceKey,
-    first_height: u64,
-    max_count: usize,
-) -> nilvara_index::Result<[Vec<ReferenceMatch>; 2]> {
-    let mut matches = [Vec::new(), Vec::new()];
-    for (location, entry) in view.list_transfers(key, first_height, max_count)? {
-        let (block, transaction_id) = view.read_transaction(location)?;
-        let position =
-            Some(Position { height: block.height, index: location.transaction_index, block_hash: block.hash });
-        matches[usize::from(entry.is_lossy)].push(ReferenceMatch {
-            payment_id: entry.payment_id,
-            transaction_id,
-            amount: entry.amount,
-            position,
-        });
-    }
-    Ok(matches)
-}
-
-/// Omits the transfers that have settled since the mempool was read, and the payments that a block would skip.
-fn append_pending(
-    view: &IndexView,
-    account: &PublicKey,
-    mut matches: Vec<ReferenceMatch>,
-    pending: Option<&Vec<(ReferenceMatch, u64)>>,
-) -> nilvara_index::Result<Vec<ReferenceMatch>> {
-    let Some(pending) = pending else { return Ok(matches) };
-    let settled_ids = HashSet::from_iter(matches.iter().map(|found| found.transaction_id));
-    for (found, checked_height) in pending.iter().filter(|entry| !settled_ids.contains(&entry.0.transaction_id)) {
-        let outcome = found.payment_id.map(|id| view.find_outcome(account, &id)).transpose()?.flatten();
-        if outcome.is_none_or(|entry| entry.location.height <= *checked_height) {
-            matches.push(found.clone());
-        }
-    }
-    Ok(matches)
+/// Returns the pending matches of each of `keys`, without the transfers that have settled since the mempool was read, and
+/// without the payments that a block would skip.
+fn remove_decided(
+    reader: &mut AccountReader,
+    keys: &[TransferKey],
+    settled: &[Vec<TransferEntry>],
+    pending: &PendingMatches,
+) -> nilvara_index::Result<Vec<Vec<ReferenceMatch>>> {
+    let list_pending = |key| pending.get(key).into_iter().flatten();
+    let ids = Vec::from_iter(keys.iter().flat_map(list_pending).filter_map(|(found, _)| found.payment_id));
+    let outcomes = HashMap::from_iter(ids.iter().zip(reader.find_outcomes(&ids)?));
+    let list_open = |(key, settled): (_, &Vec<TransferEntry>)| {
+        let settled_ids = HashSet::from_iter(settled.iter().map(|entry| entry.transaction_id));
+        let is_open = |(found, checked_height): &&(ReferenceMatch, u64)| {
+            let outcome = found.payment_id.and_then(|id| outcomes[&id]);
+            !settled_ids.contains(&found.transaction_id)
+                && outcome.is_none_or(|entry| entry.location.height <= *checked_height)
+        };
+        list_pending(key).filter(is_open).map(|(found, _)| found.clone()).collect()
+    };
+    Ok(keys.iter().zip(settled).map(list_open).collect())
 }
 
 fn create_limit_error() -> HttpError {

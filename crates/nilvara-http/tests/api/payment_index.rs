@@ -1,117 +1,173 @@
-//! The payment index's thread, on the store of a [`TestNode`].
+//! The payment index's threads, on the store of a [`TestNode`].
 
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use nilvara_http::test_node::*;
-use nilvara_index::{IndexOptions, IndexState, IndexView, PaymentIndex};
-use nilvara_types::Action;
+use nilvara_index::{AccountView, IndexOptions, IndexState, PaymentIndex};
+use nilvara_storage::StoreOptions;
+use nilvara_types::{Action, Outcome};
 use tempfile::TempDir;
 
-use crate::payments::{create_payment, pay};
+use crate::payments::{create_payment, derive_id, pay};
 
-fn start_index(node: &TestNode, directory: &Path) -> PaymentIndex {
-    let index = PaymentIndex::start(node.store().clone(), IndexOptions::new(directory, 0, || ())).unwrap();
-    index.set_final_height(node.store().get_stored_height());
-    index
+const CLOSED_ID: u64 = 1 << 20;
+
+fn create_options(directory: &TempDir) -> IndexOptions {
+    IndexOptions::new(directory.path(), &StoreOptions::default())
 }
 
-/// Finalizes `block_count` blocks. Their outcomes repeat ids, within a block and across blocks.
+fn start_index(node: &TestNode, options: IndexOptions) -> PaymentIndex {
+    let index =
+        PaymentIndex::start(options, node.store().clone(), node.ledger().clone(), Box::new(node.index_peers().clone()));
+    index.inspect(|index| index.set_final_height(node.store().get_stored_height())).unwrap()
+}
+
+/// Finalizes `block_count` blocks. Three in turn have one id, which the second settles and the others reject.
 fn finalize_outcomes(node: &TestNode, block_count: u64) {
     for _ in 0..block_count {
         let height = node.store().get_stored_height();
-        let payments = vec![
-            pay(height / 3, u64::MAX - u64::from(height % 3 == 1) * (u64::MAX - 1)),
-            create_payment(1 << 20, Action::Close),
-        ];
+        let payments =
+            vec![pay(height / 3, if height % 3 == 1 { 1 } else { u64::MAX }), create_payment(CLOSED_ID, Action::Close)];
         node.finalize_transactions(&[node.sign_batch(0, height, payments)]);
     }
 }
 
-/// Waits until the index has every block, and checks it against the ledger's hash chain.
-async fn check_index(node: &TestNode, index: &PaymentIndex) -> Arc<IndexView> {
-    let (mut states, account, state) =
-        (index.watch_state(), derive_address(0), node.ledger().get_outcome_state(&derive_address(0)));
-    let is_complete = |index_state: &IndexState| {
-        index_state.get_latest_view().is_some_and(|view| view.covers_heights(1..=state.final_height))
+/// Waits until the index has every block for account 0.
+async fn wait_for_view(node: &TestNode, index: &PaymentIndex) -> AccountView {
+    let create_view = |state: &IndexState| {
+        let view = state.database.as_ref()?.create_view(derive_address(0));
+        view.find_batch_gap(1..=node.store().get_stored_height()).is_none().then_some(view)
     };
-    let view = tokio::time::timeout(Duration::from_secs(50), states.wait_for(is_complete)).await;
-    let view = view.unwrap().unwrap().get_latest_view().unwrap();
-    assert_eq!(view.read_account_counts(&account).unwrap().outcome_count, state.chain.count);
-    view
+    let mut states = index.watch_state();
+    let state =
+        tokio::time::timeout(Duration::from_secs(50), states.wait_for(|state| create_view(state).is_some())).await;
+    create_view(&state.unwrap().unwrap()).unwrap()
 }
 
-fn find_journal(directory: &Path) -> std::path::PathBuf {
-    let database = fs::read_dir(directory.join("payment-index")).unwrap().next().unwrap().unwrap().path();
-    database.join("0.jnl")
+/// Checks the outcomes of [`finalize_outcomes`]. Unless `uses_store`, the index must have copied the transactions.
+fn check_outcomes(node: &TestNode, view: &AccountView, uses_store: bool) {
+    let height = node.store().get_stored_height();
+    let ids = Vec::from_iter((0..height / 3).chain([CLOSED_ID, CLOSED_ID + 1]).map(derive_id));
+    let entries = view.create_reader(uses_store.then(|| node.store()), height).find_outcomes(&ids).unwrap();
+    let found =
+        entries.into_iter().map(|entry| entry.map(|entry| (entry.location.height, entry.outcome == Outcome::Settled)));
+    let expected = (0..height / 3).map(|index| Some((3 * index + 2, true))).chain([Some((height, false)), None]);
+    assert_eq!(Vec::from_iter(found), Vec::from_iter(expected));
+}
+
+async fn check_index(node: &TestNode, options: IndexOptions) {
+    let uses_store = !options.stores_bodies;
+    check_outcomes(node, &wait_for_view(node, &start_index(node, options)).await, uses_store);
+}
+
+fn list_files(directory: &TempDir) -> Vec<PathBuf> {
+    fs::read_dir(directory.path().join("payment-index")).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
 #[tokio::test]
-async fn an_index_that_starts_late_fills_its_gap_and_equals_the_hash_chain() {
+async fn an_index_that_starts_late_fills_its_gap_and_copies_the_transactions_once_the_node_prunes() {
     let (node, directory) = (TestNode::start(), TempDir::new().unwrap());
     finalize_outcomes(&node, 300);
-    check_index(&node, &start_index(&node, directory.path())).await;
+    check_index(&node, create_options(&directory)).await;
+    check_index(&node, IndexOptions { stores_bodies: true, ..create_options(&directory) }).await;
 }
 
 #[tokio::test]
-async fn the_index_catches_up_after_losing_any_suffix_of_its_journal() {
+async fn the_index_catches_up_from_an_earlier_manifest() {
     let (node, directory) = (TestNode::start(), TempDir::new().unwrap());
-    finalize_outcomes(&node, 12);
-    check_index(&node, &start_index(&node, directory.path())).await;
-    assert!(fs::metadata(find_journal(directory.path())).unwrap().len() < 20_000);
-    for length in [5_000, 2_500, 1_001, 10] {
-        fs::File::options().write(true).open(find_journal(directory.path())).unwrap().set_len(length).unwrap();
-        finalize_outcomes(&node, 1);
-        check_index(&node, &start_index(&node, directory.path())).await;
-    }
+    finalize_outcomes(&node, 6);
+    check_index(&node, create_options(&directory)).await;
+    let files = Vec::from_iter(list_files(&directory).into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+    finalize_outcomes(&node, 6);
+    check_index(&node, create_options(&directory)).await;
+    files.iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    check_index(&node, create_options(&directory)).await;
+    assert_eq!(list_files(&directory).len(), 3);
 }
 
 #[tokio::test]
 async fn a_damaged_deleted_or_foreign_index_is_rebuilt() {
     let (node, other_node, directory) = (TestNode::start(), TestNode::start(), TempDir::new().unwrap());
     finalize_outcomes(&node, 6);
-    check_index(&node, &start_index(&node, directory.path())).await;
-    fs::write(find_journal(directory.path()).with_file_name("version"), "damaged").unwrap();
-    let index = start_index(&node, directory.path());
-    check_index(&node, &index).await;
+    check_index(&node, create_options(&directory)).await;
+    for is_table in [false, true] {
+        let damage_functions: [fn(&Path); 3] = [
+            |path| fs::remove_file(path).unwrap(),
+            |path| fs::write(path, "").unwrap(),
+            |path| fs::write(path, Vec::from_iter(fs::read(path).unwrap().into_iter().rev())).unwrap(),
+        ];
+        for damage_file in damage_functions {
+            damage_file(list_files(&directory).iter().find(|path| path.extension().is_some() == is_table).unwrap());
+            check_index(&node, create_options(&directory)).await;
+        }
+    }
 
+    let index = start_index(&node, create_options(&directory));
+    wait_for_view(&node, &index).await;
     fs::remove_dir_all(directory.path().join("payment-index")).unwrap();
     while !directory.path().join("payment-index").exists() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    check_index(&node, &index).await;
+    check_outcomes(&node, &wait_for_view(&node, &index).await, true);
     drop(index);
 
-    other_node.finalize_mempool();
+    other_node.finalize_transactions(&[other_node.sign_batch(0, 0, vec![pay(0, u64::MAX)])]);
     finalize_outcomes(&other_node, 5);
-    check_index(&other_node, &start_index(&other_node, directory.path())).await;
+    check_index(&other_node, create_options(&directory)).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn an_index_that_lacks_space_to_grow_answers_for_the_blocks_that_it_has() {
+async fn an_index_that_lacks_space_to_grow_answers_for_old_and_new_blocks() {
     let (node, directory) = (TestNode::start(), TempDir::new().unwrap());
     finalize_outcomes(&node, 3);
-    check_index(&node, &start_index(&node, directory.path())).await;
-    let index =
-        PaymentIndex::start(node.store().clone(), IndexOptions::new(directory.path(), u64::MAX, || ())).unwrap();
-    index.set_final_height(3);
-    let mut states = index.watch_state();
-    let first_view = states.wait_for(|state| state.get_latest_view().is_some());
-    assert!(tokio::time::timeout(Duration::from_secs(2), first_view).await.is_ok(), "known issue: the index closes");
+    check_index(&node, create_options(&directory)).await;
+    finalize_outcomes(&node, 60);
+    check_index(&node, IndexOptions { min_free_bytes: u64::MAX, ..create_options(&directory) }).await;
+    assert_eq!(list_files(&directory).len(), 2);
 }
 
 #[tokio::test]
 async fn an_index_that_is_ahead_of_the_store_answers_once_the_store_has_its_block() {
     let (node, restored_node, directory) = (TestNode::start(), TestNode::start(), TempDir::new().unwrap());
     finalize_outcomes(&node, 3);
-    check_index(&node, &start_index(&node, directory.path())).await;
+    check_index(&node, create_options(&directory)).await;
     finalize_outcomes(&restored_node, 2);
-    let (journal, index) = (find_journal(directory.path()), start_index(&restored_node, directory.path()));
+    let (files, index) = (list_files(&directory), start_index(&restored_node, create_options(&directory)));
     let mut states = index.watch_state();
-    let first_view = states.wait_for(|state| state.get_latest_view().is_some());
-    assert!(tokio::time::timeout(Duration::from_secs(1), first_view).await.is_err());
+    assert!(
+        tokio::time::timeout(Duration::from_secs(1), states.wait_for(|state| state.database.is_some())).await.is_err()
+    );
     finalize_outcomes(&restored_node, 1);
     index.set_final_height(3);
-    check_index(&restored_node, &index).await;
-    assert!(journal.exists());
+    check_outcomes(&restored_node, &wait_for_view(&restored_node, &index).await, true);
+    assert_eq!(list_files(&directory), files);
+}
+
+#[tokio::test]
+async fn an_account_comes_from_a_peer_at_once_if_it_is_served_and_otherwise_from_the_store_on_request() {
+    let (source, node) = (TestNode::start(), TestNode::start());
+    // An index that is this far behind skips the old blocks.
+    finalize_outcomes(&source, 66 * EPOCH_LENGTH);
+    node.install_snapshot(&source);
+    let create_serving_options = |directory, account_index| IndexOptions {
+        served_accounts: Arc::new([derive_address(account_index)].into_iter().collect()),
+        ..create_options(directory)
+    };
+    let [directory, other_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let index = start_index(&node, create_serving_options(&directory, 0));
+    node.index_peers().add_node(&source, |_| {});
+    check_outcomes(&node, &wait_for_view(&node, &index).await, false);
+
+    node.backfill_history(&source);
+    let options = create_serving_options(&other_directory, 1);
+    let index =
+        PaymentIndex::start(options, node.store().clone(), node.ledger().clone(), Box::<TestPeers>::default()).unwrap();
+    index.set_final_height(66 * EPOCH_LENGTH);
+    index.request_account(derive_address(0), false);
+    check_outcomes(&node, &wait_for_view(&node, &index).await, true);
 }

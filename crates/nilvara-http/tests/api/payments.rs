@@ -67,6 +67,7 @@ async fn find_references(
         recipient: derive_address(1),
         asset: "usd".into(),
         reference: (*reference).into(),
+        amount: None,
     };
     let request = ReferenceLookupRequest { queries: references.iter().map(build_query).collect(), from_height };
     client.look_up_references(&derive_address(0), &request).await.map_err(|error| error.get_code().unwrap())
@@ -123,7 +124,7 @@ async fn an_id_reports_its_first_terminal_outcome_or_else_its_latest() {
     assert_eq!(settled.content_hash, Some(pay(0, 5).action.compute_content_hash()));
     assert_eq!(
         (settled.transaction_id, settled.position.unwrap().block_hash),
-        (Some(*first.id()), executed.block.hash())
+        (Some(*first.id()), Some(executed.block.hash()))
     );
     assert_eq!((cancelled.action, cancelled.payment_index), (Some(ActionKind::Cancel), Some(2)));
     assert_eq!((retried.transaction_id, retried.position.unwrap().index), (Some(*retry.id()), 1));
@@ -230,6 +231,69 @@ async fn an_incomplete_index_says_unknown_until_the_blocks_arrive() {
     assert_eq!(find_references(&client, &[&reference], None).await.unwrap().results[0].len(), 2);
 }
 
+/// Returns a node that has joined after the payments of account 0, and its source. Id 0 has settled, and id 1 is rejected.
+async fn start_joined_node() -> (TestNode, TestNode, NodeClient) {
+    let ((source, source_client), (node, client)) = (start_node(), start_node());
+    source.finalize_mempool();
+    // These fill several pages of a response.
+    let build_batch =
+        |index: u64| source.sign_batch(0, 1, (0..256).map(|offset| pay(256 * index + offset, 1)).collect());
+    let first_batch = source.sign_batch(0, 1, vec![pay(0, 5), pay(1, u64::MAX)]);
+    source.finalize_transactions(&Vec::from_iter([first_batch].into_iter().chain((1..32).map(build_batch))));
+    finalize_until_height(&source, EPOCH_LENGTH);
+    node.install_snapshot(&source);
+    node.finalize_block(&source.finalize_transactions(&[source.sign_batch(0, 4, vec![pay(2, 5)])]));
+    look_up(&source_client, 0, &build_lookup(&[3])).await;
+    (source, node, client)
+}
+
+#[tokio::test]
+async fn a_joined_node_answers_from_the_batches_of_a_peer() {
+    let (source, node, client) = start_joined_node().await;
+    node.index_peers().add_peer(|_| None);
+    node.index_peers().add_node(&source, |response| response.truncate(response.len() / 2));
+    node.index_peers().add_node(&source, |_| {});
+    let request = build_lookup(&[0, 1, 2, 3, 8_191]);
+    let list = look_up(&client, 0, &request).await;
+    assert_eq!(describe_states(&list), ["final", "rejected insufficient_funds", "final", "not_found", "final"]);
+    let mut expected = look_up(&NodeClient::new(&source.url()).unwrap(), 0, &request).await.results;
+    for index in [0, 1, 4] {
+        expected[index].position.as_mut().unwrap().block_hash = None;
+        expected[index].risk = list.results[index].risk.clone().filter(|risk| risk.vote_risk.is_none());
+    }
+    assert_eq!(list.results, expected);
+    let reference = create_transfer(1, 1).reference;
+    assert_eq!(find_references(&client, &[&reference], None).await.unwrap().results[0].len(), 31 * 256 + 2);
+}
+
+#[tokio::test]
+async fn a_peer_that_alters_or_omits_batches_changes_no_answer() {
+    let (source, node, client) = start_joined_node().await;
+    let first_length = |response: &[u8]| 4 + u32::from_le_bytes(*response[17..].first_chunk().unwrap()) as usize;
+    // The first page has the tag, the count and the location of the first batch, and then that batch, which ends in its reason.
+    let is_first_page = |response: &[u8]| response[13] == 0;
+    for offset in [5, 13, 60, 90] {
+        node.index_peers().add_node(&source, move |response| response[offset] ^= u8::from(is_first_page(response)));
+    }
+    node.index_peers().add_node(&source, move |response| {
+        let index = 16 + first_length(response);
+        response[index] ^= u8::from(is_first_page(response));
+    });
+    node.index_peers().add_node(&source, move |response| {
+        if is_first_page(response) {
+            response.drain(5..17 + first_length(response));
+            response[1] -= 1;
+        }
+    });
+    node.index_peers().add_peer(|_| Some(vec![1, 0, 0, 0, 0, 0]));
+    let unknown = "unknown history_unavailable";
+    assert_eq!(read_states(&client, 0, &[0, 1, 2, 3]).await, [unknown, unknown, "final", unknown]);
+
+    node.index_peers().add_node(&source, |_| {});
+    let is_fetched = async { while read_states(&client, 0, &[0, 3]).await != ["final", "not_found"] {} };
+    tokio::time::timeout(Duration::from_secs(100), is_fetched).await.unwrap();
+}
+
 #[tokio::test]
 async fn the_keyed_payments_of_earlier_releases_are_found_by_id() {
     let ((source, source_client), (node, client)) = (start_node(), start_node());
@@ -255,6 +319,7 @@ async fn the_keyed_payments_of_earlier_releases_are_found_by_id() {
 
     // The account has no outcomes, so only the counts of its lanes show what is missing.
     node.install_snapshot(&source);
+    node.index_peers().add_node(&source, |_| {});
     assert_eq!(read_states(&client, 0, &[0, 3]).await, ["unknown history_unavailable", "not_found"]);
     assert_eq!(find_references(&client, &["7"], None).await.err(), Some(ErrorCode::HistoryUnavailable));
 }

@@ -312,8 +312,12 @@ async fn check_payment_index(directory: &Path) {
     let ids = payments.iter().map(|payment| PaymentId::from_idempotency_key(payment.0).unwrap()).collect();
     let request = PaymentLookupRequest { ids, ..Default::default() };
     let references = ["row-9b2e6f3", "row-c5a38ba", "row-9d47542", "1", "2", "transfer-9d47542", "unpaid"];
-    let queries =
-        references.map(|reference| ReferenceQuery { recipient, asset: "USD".into(), reference: reference.into() });
+    let queries = references.map(|reference| ReferenceQuery {
+        recipient,
+        asset: "USD".into(),
+        reference: reference.into(),
+        amount: None,
+    });
     let reference_request = ReferenceLookupRequest { queries: queries.into(), from_height: None };
 
     for (_, url, _) in &start_nodes(directory, directory, 4).await {

@@ -47,7 +47,8 @@ class Risk(NamedTuple):
 class Position(NamedTuple):
     height: int
     transaction_index: int
-    block_hash: str
+    # None if the node has the outcome of a payment from a peer, and lacks the block.
+    block_hash: str | None
 
     @classmethod
     def from_json(cls, view: Json) -> Self:

@@ -3,7 +3,11 @@
 //! A spreadsheet rewrites a cell only if the whole cell parses as a value, and values contain few words. So a cell is stable
 //! if it is a short integer, or ASCII text with a word that no value contains.
 
-use std::borrow::Cow;
+mod calendar_names;
+
+use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
+
+use iso_currency::{Currency, IntoEnumIterator};
 
 use crate::calendar_names::{is_day_period_name, is_month_name, is_weekday_name, list_words};
 
@@ -22,8 +26,45 @@ const ROMAN_MONTHS: [&str; 12] = ["i", "ii", "iii", "iv", "v", "vi", "vii", "vii
 const BOOLEANS: &str = "true false wahr falsch vrai faux verdadero verdadeiro vero falso waar onwaar sant sann sand falsk \
                         falskt usann tosi prawda pravda nepravda igaz hamis cert fals benar salah";
 
+/// The ISO codes and the letters of the symbols of all currencies, in lower case.
+static CURRENCY_WORDS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+    let names = Currency::iter().flat_map(|currency| [currency.code().into(), currency.symbol().symbol]);
+    names
+        .filter(|name| name.is_ascii())
+        .filter_map(|name| <[_; 1]>::try_from(list_words(&name)).ok())
+        .flatten()
+        .collect()
+});
+
+/// Returns whether a spreadsheet or another text encoding may have turned `original`, which is unstable, into `cell`.
+///
+/// A value can become any other value, and a formula also an error code. Text keeps its ASCII letters and digits in their order,
+/// except that a multibyte encoding can consume some.
+pub fn may_rewrite(original: &str, cell: &str) -> bool {
+    let is_value =
+        |text: &str| find_value_kind(text.trim_start_matches(|first: char| !first.is_alphanumeric())).is_some();
+    let list_ascii = |text: &str| Vec::from_iter(text.to_ascii_lowercase().bytes().filter(u8::is_ascii_alphanumeric));
+    let keeps_ascii = |text: &str, other: &str| {
+        let mut remainder = list_ascii(other).into_iter();
+        list_ascii(text).into_iter().all(|byte| remainder.any(|other_byte| other_byte == byte))
+    };
+    let is_output = is_digits(cell) || check_stability(cell).is_err();
+    (is_value(original) && is_value(cell))
+        || (original.starts_with(['=', '+', '-', '@']) && is_output)
+        || (keeps_ascii(original, cell) && (is_output || cell.len() <= original.len()))
+        || (!original.is_ascii() && is_output && keeps_ascii(cell, original))
+}
+
+/// Returns whether `cell` is what a spreadsheet saves for a cell such as `r-1`, if that letter is its currency symbol.
+/// [`check_stability`] accepts a lower-case letter, because keys such as `k-1` are common.
+pub fn is_formatted_letter_amount(cell: &str) -> bool {
+    let is_symbol = |word: &String| word.len() == 1 && CURRENCY_WORDS.contains(word);
+    [".00", ",00"].iter().any(|decimals| cell.contains(decimals))
+        && matches!(&list_words(cell)[..], [word] if is_symbol(word))
+}
+
 /// Returns the cause for which a spreadsheet may save `cell` differently.
-pub(crate) fn check_stability(cell: &str) -> Result<(), &'static str> {
+pub fn check_stability(cell: &str) -> Result<(), &'static str> {
     if !cell.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
         return Err("is not ASCII, so another text encoding changes it");
     }
@@ -74,7 +115,10 @@ fn may_be_number(text: &str, words: &[String], numbers: &[&str]) -> bool {
     let [word] = words else { return words.is_empty() };
     let has_exponent = word == "e" && text.starts_with(numbers[0]);
     let has_cents = numbers.last().is_some_and(|last| last.len() == 2 && text.contains(&format!(".{last}")));
-    has_exponent || (word.len() <= MAX_CURRENCY_SYMBOL_LENGTH && has_cents && !text.contains('-'))
+    let is_lower_case_letter = word.len() == 1 && text.contains(word.as_str());
+    let is_amount =
+        (numbers.len() == 1 || !text.contains('-')) && CURRENCY_WORDS.contains(word) && !is_lower_case_letter;
+    has_exponent || is_amount || (word.len() <= MAX_CURRENCY_SYMBOL_LENGTH && has_cents && !text.contains('-'))
 }
 
 fn may_be_date(text: &str, words: &[String], numbers: &[&str]) -> bool {
@@ -111,7 +155,7 @@ pub enum ReferenceFormat {
 }
 
 impl ReferenceFormat {
-    pub(crate) fn format_reference(self, reference: &str) -> Cow<'_, str> {
+    pub fn format_reference(self, reference: &str) -> Cow<'_, str> {
         let is_text = || {
             reference.chars().next().is_none_or(char::is_alphabetic) && find_value_kind(reference.trim_end()).is_none()
         };
@@ -175,9 +219,28 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn amount_with_a_local_currency_symbol_and_no_decimals_is_unstable() {
-        assert!(["Rp 5", "R-1", "CHF 5"].iter().all(|cell| check_stability(cell).is_err()), "known issue");
+        assert!(
+            ["Rp 5", "R-1", "CHF 5", "kr 5", "5 kr.", "KR5", "R$ 5"].iter().all(|cell| check_stability(cell).is_err())
+        );
+    }
+
+    #[test]
+    fn rewrites_of_an_unstable_cell_are_told_from_other_cells() {
+        for (original, rewrites, others) in [
+            ("Oktober 2027", "46661|Okt 27|01.10.2027|10/1/2027", "INV-7|Miete Oktober 2027"),
+            ("12345 678", "12345678|1.23E+7", "INV-12345678"),
+            ("kr 5", "5|kr 5,00|5,00 kr", "INV 5"),
+            ("Gebühr 7", "GebÃ¼hr 7|Geb├╝hr 7|Geb?hr 7|Gebuhr 7|Gebuehr 7", "Gebühr 8|INV-7|1001"),
+            ("Miete März", "Miete M„rz", "Miete April"),
+            ("Аренда 5", "Àðåíäà 5|?????? 5|5", "Аренда 6|INV-6"),
+            ("INV-1;", "INV-1|INV-1;;", "INV-2"),
+            ("=1+1", "2|#NAME?", "INV-2"),
+        ] {
+            assert!(check_stability(original).is_err(), "{original}");
+            assert_eq!(Vec::from_iter(rewrites.split('|').filter(|cell| !may_rewrite(original, cell))), [""; 0]);
+            assert_eq!(Vec::from_iter(others.split('|').filter(|cell| may_rewrite(original, cell))), [""; 0]);
+        }
     }
 
     #[test]

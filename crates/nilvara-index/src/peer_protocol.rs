@@ -1,0 +1,105 @@
+//! The request for an account's batches, on the network's request channel. The wire version of the link covers it.
+//!
+//! A request is [`REQUEST_TAG`] and a [`Request`], and a response an `Option<Page>`, in Borsh. A peer sends what it has, and only
+//! the account's outcome chain shows whether that is everything.
+
+use std::{
+    io,
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_storage::StoreReader;
+use nilvara_types::{PeerId, PublicKey, encode};
+
+use crate::{
+    IndexDatabase, Location, Result,
+    record::{Record, StoredRecord, borrow_record},
+};
+
+/// No request of the sync protocol or of the upgrade starts with this byte.
+const REQUEST_TAG: u8 = 254;
+const PAGE_BYTES: usize = 256 << 10;
+/// A page ends early if the reads take this long, as they do from an archive.
+const PAGE_TIME: Duration = Duration::from_millis(200);
+/// A page and its last batch.
+const MAX_RESPONSE_BYTES: usize = 2 * PAGE_BYTES;
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub trait Peers: Send + Sync {
+    fn list_peers(&self) -> Vec<PeerId>;
+
+    /// Blocks. Returns `None` if `peer` does not respond within `timeout`.
+    fn send_request(&self, peer: PeerId, body: Vec<u8>, timeout: Duration) -> Option<Vec<u8>>;
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Request {
+    account: PublicKey,
+    first: Location,
+    last_height: u64,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Page {
+    /// Each batch's location and encoded [`StoredRecord`], ascending.
+    records: Vec<(Location, Vec<u8>)>,
+    /// The `first` of the next request.
+    next: Option<Location>,
+}
+
+/// Returns `None` if `body` is of another protocol, and an error if it is malformed.
+pub(crate) fn answer_request(
+    database: Option<&IndexDatabase>,
+    store: &StoreReader,
+    body: &[u8],
+) -> Option<io::Result<Vec<u8>>> {
+    let read_page = |Request { account, first, last_height }| {
+        let view = database?.create_view(account);
+        (view.height() >= last_height).then_some(())?;
+        let (mut page, mut byte_count, start_time) = (Page::default(), 0, Instant::now());
+        let add_batch = |record: Record| {
+            if byte_count >= PAGE_BYTES || (byte_count > 0 && start_time.elapsed() >= PAGE_TIME) {
+                page.next = Some(record.location);
+                return Ok(false);
+            }
+            let value = encode(&borrow_record(record.get_result()));
+            byte_count += size_of::<Location>() + value.len();
+            page.records.push((record.location, value));
+            Ok(true)
+        };
+        view.create_reader(Some(store), last_height).scan_batches(first, add_batch).ok()?;
+        Some(page)
+    };
+    Some(borsh::from_slice(body.strip_prefix(&[REQUEST_TAG])?).map(|request| encode(&read_page(request))))
+}
+
+/// Calls `visit_batch` with what `peer` sends as the batches of `account` at `heights`, until it returns `false`.
+/// Returns whether the peer has sent its last page.
+pub(crate) fn request_batches(
+    (peers, peer): (&dyn Peers, PeerId),
+    account: PublicKey,
+    heights: RangeInclusive<u64>,
+    mut visit_batch: impl FnMut(Record) -> Result<bool>,
+) -> Result<bool> {
+    let (mut next, last_height) = (Some(Location::first_at(*heights.start())), *heights.end());
+    while let Some(first) = next {
+        let request = encode(&(REQUEST_TAG, Request { account, first, last_height }));
+        let response =
+            peers.send_request(peer, request, RESPONSE_TIMEOUT).filter(|body| body.len() <= MAX_RESPONSE_BYTES);
+        let page = response.and_then(|body| borsh::from_slice::<Option<Page>>(&body).ok()?);
+        let Some(page) = page.filter(|page| page.next.is_none() || !page.records.is_empty()) else { return Ok(false) };
+        for (location, value) in page.records {
+            let record =
+                borsh::from_slice::<StoredRecord>(&value).ok().and_then(|stored| Record::from_stored(location, stored));
+            let record =
+                record.filter(|record| record.transaction.as_batch().is_some() && heights.contains(&location.height));
+            if !record.map_or(Ok(false), &mut visit_batch)? {
+                return Ok(false);
+            }
+        }
+        next = page.next;
+    }
+    Ok(true)
+}
