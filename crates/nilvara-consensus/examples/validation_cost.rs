@@ -27,11 +27,13 @@ fn main() {
         recent.drain(..recent.len().saturating_sub(parameters.late_vote_heights as usize));
         recent.push_back((parent, votes));
         let mut sources: Vec<_> = recent.iter().map(|(block, votes)| VoteSource { block, votes }).collect();
-        let newest = sources.last_mut().unwrap();
-        newest.votes = &newest.votes[..150];
+        let quorum_block = state.get_quorum_block(&parameters);
+        let quorum = sources.iter_mut().find(|source| source.block.hash() == quorum_block.hash).unwrap();
+        quorum.votes = &quorum.votes[..quorum_block.required_count + 22];
+        let quorum_votes = quorum.votes;
 
         let start = Instant::now();
-        let draft = BlockDraft::assemble(&genesis, &state, &sources, certificate);
+        let draft = BlockDraft::assemble(&genesis, &state, quorum_votes, &sources, certificate);
         times[0].push(start.elapsed());
         let state_root = parameters.is_snapshot_height(height + 1).then_some(Hash::ZERO);
         parent = draft.sign_block(&miners[0], PayloadCommitment { state_root, ..PayloadCommitment::default() });

@@ -314,7 +314,7 @@ pub enum Effect {
         hash: Hash,
         peer: Option<PeerId>,
     },
-    /// A hint that [`Effect::BuildPayload`] will probably follow with these values, once `parent` has its votes.
+    /// A hint that [`Effect::BuildPayload`] will probably follow with these values, once the height above `parent` starts.
     ExpectProposal {
         parent: Hash,
         height: u64,

@@ -15,7 +15,7 @@ pub(crate) struct Timing {
     pub backoff_step: Duration,
     /// The age of the committed block at which backoff starts.
     pub backoff_timeout: Duration,
-    /// A longer height counts toward backoff.
+    /// A longer height counts toward backoff. A height has three message delays, or two with pipelined votes.
     pub slow_height_duration: Duration,
     /// How long a block whose payload is being fetched delays worse ranks.
     pub payload_timeout: Duration,
@@ -60,7 +60,8 @@ impl Timing {
             rank_step: delay_bound / 4,
             backoff_step: delay_bound * 5 / 2,
             backoff_timeout,
-            slow_height_duration: 2 * (delay_bound + block_interval),
+            slow_height_duration: delay_bound * (4 - u32::from(parameters.has_pipelined_votes())) / 2
+                + 2 * block_interval,
             payload_timeout: delay_bound.max(block_interval) / 4,
             vote_omission_timeout: backoff_timeout,
             vote_expiry_timeout: backoff_timeout + 2 * delay_bound,

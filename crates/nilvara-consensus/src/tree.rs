@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, iter, ops::RangeBounds, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
-use nilvara_types::{Block, Hash, PeerId, Vote};
+use nilvara_types::{Block, Hash, LEDGER_TIME_BLOCK_VERSION, Parameters, PeerId, Vote, Work};
 
 use crate::{chain::ChainState, vote_bound::BlockBound};
 
@@ -18,6 +18,37 @@ pub enum Stage {
     Validated,
     /// The block was validated and had a certificate at this time.
     Prepared(Duration),
+}
+
+/// The verified votes on one block.
+pub(crate) struct VoteSet {
+    pub height: u64,
+    pub work: Work,
+    /// How many of them the quorums of descendants need (rule C1).
+    pub quorum_count: usize,
+    /// In the order of their arrival.
+    votes: Vec<Vote>,
+    fingerprints: HashSet<u64>,
+}
+
+impl VoteSet {
+    fn new(height: u64, work: Work, quorum_count: usize) -> Self {
+        Self { height, work, quorum_count, votes: Vec::new(), fingerprints: HashSet::default() }
+    }
+
+    pub fn votes(&self) -> &[Vote] {
+        &self.votes
+    }
+
+    pub fn contains_vote(&self, vote: &Vote) -> bool {
+        self.fingerprints.contains(&vote.get_fingerprint())
+    }
+
+    fn insert_vote(&mut self, vote: Vote) -> bool {
+        let is_new = self.fingerprints.insert(vote.get_fingerprint());
+        self.votes.extend(is_new.then_some(vote));
+        is_new
+    }
 }
 
 pub struct TreeBlock {
@@ -38,13 +69,22 @@ pub struct TreeBlock {
     pub(crate) expired_time: Option<Duration>,
     /// When this node first saw that the ledger time of the block lags (rule T3).
     pub(crate) stale_time: Option<Duration>,
-    votes: Vec<Vote>,
-    fingerprints: HashSet<u64>,
+    votes: VoteSet,
 }
 
 impl TreeBlock {
-    pub(crate) fn new(block: Arc<Block>, epoch: u64, state: ChainState, source: PeerId, bound: BlockBound) -> Self {
+    pub(crate) fn new(
+        parameters: &Parameters,
+        block: Arc<Block>,
+        epoch: u64,
+        state: ChainState,
+        source: PeerId,
+        bound: BlockBound,
+    ) -> Self {
+        let has_two_quorums = parameters.has_pipelined_votes() && block.header().version < LEDGER_TIME_BLOCK_VERSION;
+        let quorum_count = parameters.votes_per_block as usize * (1 + usize::from(has_two_quorums));
         Self {
+            votes: VoteSet::new(block.height(), block.header().vote_work, quorum_count),
             block,
             epoch,
             state,
@@ -57,8 +97,6 @@ impl TreeBlock {
             bound,
             expired_time: None,
             stale_time: None,
-            votes: Vec::new(),
-            fingerprints: HashSet::default(),
         }
     }
 
@@ -72,11 +110,7 @@ impl TreeBlock {
 
     /// Returns the verified votes on this block, in the order of their arrival.
     pub fn votes(&self) -> &[Vote] {
-        &self.votes
-    }
-
-    pub(crate) fn has_vote(&self, vote: &Vote) -> bool {
-        self.fingerprints.contains(&vote.get_fingerprint())
+        self.votes.votes()
     }
 
     pub fn has_transactions(&self) -> bool {
@@ -90,16 +124,6 @@ impl TreeBlock {
     pub fn get_prepare_time(&self) -> Option<Duration> {
         if let Stage::Prepared(time) = self.stage { Some(time) } else { None }
     }
-
-    /// Adds a verified vote, and returns whether it is new.
-    pub(crate) fn insert_vote(&mut self, vote: Vote, is_own: bool) -> bool {
-        let is_new = self.fingerprints.insert(vote.get_fingerprint());
-        if is_new {
-            self.votes.push(vote);
-            self.bound.other_vote_count += u32::from(!is_own);
-        }
-        is_new
-    }
 }
 
 /// `stored` is an ancestor of `committed`, and `committed` of `tip`. They may be equal.
@@ -107,17 +131,23 @@ pub struct BlockTree {
     blocks: HashMap<Hash, TreeBlock>,
     /// In the order of arrival.
     hashes_by_height: BTreeMap<u64, Vec<Hash>>,
+    /// The hash of the parent of the first block and the votes on it, while a child of that block can need them. The tree
+    /// starts at a snapshot, which lacks that parent.
+    root_parent: Option<(Hash, VoteSet)>,
     stored: Hash,
     committed: Hash,
     tip: Hash,
 }
 
 impl BlockTree {
-    pub(crate) fn new(first_block: TreeBlock) -> Self {
-        let hash = first_block.hash();
+    pub(crate) fn new(parameters: &Parameters, first_block: TreeBlock) -> Self {
+        let (hash, quorum) = (first_block.hash(), first_block.state.get_quorum_block(parameters));
+        let root_parent = (quorum.hash != hash)
+            .then(|| (quorum.hash, VoteSet::new(quorum.height, quorum.vote_work, quorum.required_count)));
         let mut tree = Self {
             blocks: HashMap::default(),
             hashes_by_height: BTreeMap::new(),
+            root_parent,
             stored: hash,
             committed: hash,
             tip: hash,
@@ -151,6 +181,28 @@ impl BlockTree {
     /// Like [`Self::find_block_mut`], for a hash that the caller has just read from the tree.
     pub(crate) fn get_block_mut(&mut self, hash: &Hash) -> &mut TreeBlock {
         self.blocks.get_mut(hash).expect("the tree holds the block")
+    }
+
+    /// Returns the votes on the block `hash`, if this node accepts any.
+    pub(crate) fn find_votes(&self, hash: &Hash) -> Option<&VoteSet> {
+        let find_root_parent = || self.root_parent.as_ref().filter(|entry| entry.0 == *hash).map(|entry| &entry.1);
+        self.blocks.get(hash).map(|block| &block.votes).or_else(find_root_parent)
+    }
+
+    /// Returns the verified votes on the block `hash`, in the order of their arrival.
+    pub fn list_votes(&self, hash: &Hash) -> &[Vote] {
+        self.find_votes(hash).map_or(&[], VoteSet::votes)
+    }
+
+    /// Adds a verified vote, and returns whether it is new and has a known parent.
+    pub(crate) fn insert_vote(&mut self, vote: Vote, is_own: bool) -> bool {
+        let Some(parent) = self.blocks.get_mut(&vote.parent()) else {
+            let root_parent = self.root_parent.as_mut().filter(|entry| entry.0 == vote.parent());
+            return root_parent.is_some_and(|entry| entry.1.insert_vote(vote));
+        };
+        let is_new = parent.votes.insert_vote(vote);
+        parent.bound.other_vote_count += u32::from(is_new && !is_own);
+        is_new
     }
 
     /// Returns the blocks at `heights`, by ascending height.
@@ -200,7 +252,7 @@ impl BlockTree {
 
     /// Moves `stored` to the committed block `hash`, and removes the blocks over `retained_heights` below it.
     pub(crate) fn set_stored(&mut self, hash: Hash, retained_heights: u64) {
-        self.stored = hash;
+        (self.stored, self.root_parent) = (hash, None);
         let retained = self.hashes_by_height.split_off(&self.stored().height().saturating_sub(retained_heights));
         for hash in std::mem::replace(&mut self.hashes_by_height, retained).values().flatten() {
             self.blocks.remove(hash);
@@ -218,7 +270,7 @@ impl BlockTree {
             .list_blocks(committed.height() + 1..)
             .filter(|block| block.epoch == epoch && block.get_prepare_time().is_some());
         let mut candidates: Vec<_> = prepared.collect();
-        candidates.sort_unstable_by_key(|block| (block.height(), block.votes.len(), Reverse(block.hash())));
+        candidates.sort_unstable_by_key(|block| (block.height(), block.votes().len(), Reverse(block.hash())));
         let mut hashes = candidates.iter().rev().map(|block| block.hash());
         self.tip = hashes.find(|hash| self.is_descendant(*hash, committed)).unwrap_or(self.committed);
     }

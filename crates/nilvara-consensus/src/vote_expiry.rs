@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use nilvara_types::{Block, BlockHeader, Hash, Parameters};
 
-use crate::{BlockTree, TreeBlock, chain::compute_median, timing::Timing};
+use crate::{BlockTree, TreeBlock, chain::compute_median, timing::Timing, tree::VoteSet};
 
 /// The tip of a stall and the candidates above it.
 const EXPIRED_HEIGHT_COUNT: u64 = 2;
@@ -91,9 +91,9 @@ impl VoteExpiry {
         block.expired_time.filter(|_| self.first_valid_height > 0)
     }
 
-    /// Returns whether further votes on `block` are useless: they have expired, and it has those that a child needs.
-    pub fn is_closed(&self, parameters: &Parameters, block: &TreeBlock) -> bool {
-        block.height() < self.first_valid_height && block.votes().len() >= parameters.votes_per_block as usize
+    /// Returns whether further `votes` are useless: they have expired, and their block has those that quorums need.
+    pub fn is_closed(&self, votes: &VoteSet) -> bool {
+        votes.height < self.first_valid_height && votes.votes().len() >= votes.quorum_count
     }
 
     /// Returns the blocks whose votes this node's child of `parent` includes as late votes.
@@ -115,7 +115,7 @@ impl VoteExpiry {
             return expired.next().is_some();
         }
         let unknown =
-            expired.filter(|vote| tree.find_block(&vote.parent()).is_none_or(|parent| !parent.has_vote(vote)));
+            expired.filter(|vote| tree.find_votes(&vote.parent()).is_none_or(|votes| !votes.contains_vote(vote)));
         unknown.count() > parameters.get_vote_limit() / UNKNOWN_VOTE_DIVISOR
     }
 }

@@ -56,7 +56,8 @@ impl BlockHeader {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockBody {
-    /// The `k` quorum votes on the parent, by ascending hash.
+    /// The `k` quorum votes, by ascending hash. They are on the grandparent or the parent, as
+    /// [`crate::Parameters::has_pipelined_votes`] says.
     pub votes: Vec<Vote>,
     /// Recent votes that no ancestor included, by ascending hash.
     pub late_votes: Vec<Vote>,

@@ -95,7 +95,8 @@ pub struct Progress {
     pub committed_hash: Hash,
     pub tip_height: u64,
     pub tip_hash: Hash,
-    pub tip_vote_count: u32,
+    /// Whether the sender has the votes that a child of the tip needs.
+    pub has_quorum_votes: bool,
     /// The best validated block above the tip.
     pub candidate: Option<Hash>,
     /// Bit `i % 8` of byte `i / 8` is set if the sender holds the prepare of signer `i` on `candidate`.

@@ -54,6 +54,13 @@ impl Parameters {
         (quorum_size * 16_000 / self.block_interval_ms.clamp(1, 2_000)).min(MAX_VOTE_LIMIT) as usize
     }
 
+    /// Returns whether blocks of version 4 carry the `k` votes on their grandparent instead of their parent (rule C1). That
+    /// saves a message delay per height, but a block waits for its parent's votes first, which costs up to `T`. See
+    /// `journal/pipelined-votes.md`.
+    pub fn has_pipelined_votes(&self) -> bool {
+        2 * self.block_interval_ms <= self.delay_bound_ms && self.late_vote_heights > 1
+    }
+
     pub fn is_snapshot_height(&self, height: u64) -> bool {
         height > 0 && height.is_multiple_of(self.snapshot_interval)
     }

@@ -21,29 +21,39 @@ pub struct BlockDraft {
 }
 
 impl BlockDraft {
-    /// Takes the first `k` votes on the parent as the quorum, and every other vote that is valid as a late vote, oldest
-    /// first, up to the limits. `sources` are by ascending height.
+    /// Takes the first `k` of `quorum_votes` that the chain lacks as the quorum, and every other vote of `sources` that is
+    /// valid as a late vote, oldest first, up to the limits. `sources` are by ascending height.
     ///
     /// # Panics
     ///
-    /// If `sources` lack the parent with `k` distinct votes that meet its work.
+    /// If `quorum_votes` are not on [`ChainState::get_quorum_block`], or fewer than its `required_count` distinct ones.
     pub fn assemble(
         genesis: &Genesis,
         parent: &ChainState,
+        quorum_votes: &[Vote],
         sources: &[VoteSource],
         certificate: Option<Certificate>,
     ) -> Self {
         let body = BlockBody { certificates: Vec::from_iter(certificate), ..BlockBody::default() };
-        Self::complete_body(genesis, parent, sources, body)
+        Self::complete_body(genesis, parent, quorum_votes, sources, body)
     }
 
     /// Like [`Self::assemble`], with the certificate, the handover and the valid operations of `body`.
-    pub fn complete_body(genesis: &Genesis, parent: &ChainState, sources: &[VoteSource], body: BlockBody) -> Self {
-        let source = sources.iter().find(|source| source.block.hash() == parent.block_hash());
-        let votes =
-            source.expect("sources contain the parent").votes[..genesis.parameters.votes_per_block as usize].into();
+    pub fn complete_body(
+        genesis: &Genesis,
+        parent: &ChainState,
+        quorum_votes: &[Vote],
+        sources: &[VoteSource],
+        body: BlockBody,
+    ) -> Self {
+        let parameters = &genesis.parameters;
+        let heights = parent.get_vote_heights(parameters, parent.get_child_version(parameters, &body));
+        let quorum_block = parent.recent_votes.find_ancestor(heights.quorum_height).expect("the height is recent");
+        let new_votes = quorum_votes.iter().filter(|vote| quorum_block.check_vote(vote).is_ok());
+        let votes = new_votes.take(parameters.votes_per_block as usize).copied().collect();
         let mut body = BlockBody { votes, ..body };
-        add_late_votes(&mut body, parent, sources, genesis.parameters.get_vote_limit());
+        let sources = &sources[..sources.partition_point(|source| source.block.height() < heights.late_end_height)];
+        add_late_votes(&mut body, parent, quorum_block, sources, parameters.get_vote_limit());
         for votes in [&mut body.votes, &mut body.late_votes] {
             votes.sort_by_cached_key(|vote| (vote.hash().get_prefix(), vote.hash()));
         }
@@ -96,11 +106,18 @@ impl BlockDraft {
     }
 }
 
-/// Adds late votes to `body`, which has its quorum, and the uncle headers that they need.
-fn add_late_votes(body: &mut BlockBody, parent: &ChainState, sources: &[VoteSource], vote_limit: usize) {
+/// Adds late votes to `body`, which has its quorum on `quorum_block`, and the uncle headers that they need.
+fn add_late_votes(
+    body: &mut BlockBody,
+    parent: &ChainState,
+    quorum_block: &Ancestor,
+    sources: &[VoteSource],
+    vote_limit: usize,
+) {
     let recent = &parent.recent_votes;
     let mut selected: HashSet<u64> = body.votes.iter().map(Vote::get_fingerprint).collect();
-    let mut counts_by_height = HashMap::from_iter([(parent.height(), body.votes.len())]);
+    let mut counts_by_height =
+        HashMap::from_iter([(quorum_block.height, quorum_block.fingerprints.len() + body.votes.len())]);
     // The uncles that descend from a recent ancestor, and whether `body` has their header.
     let mut uncles: HashMap<Hash, (&Block, bool)> = HashMap::default();
     for &VoteSource { block, votes } in sources {

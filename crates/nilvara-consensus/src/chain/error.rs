@@ -25,7 +25,7 @@ pub enum BlockError {
     StateRootPresence,
     #[error("the block's votes are not strictly ascending by hash")]
     VoteOrder,
-    #[error("quorum vote {0} is not on the block's parent")]
+    #[error("quorum vote {0} is not on the quorum block")]
     QuorumVoteParent(Hash),
     #[error("a block above the boundary of its epoch has {0} transactions, expected 0")]
     ExtensionPayload(u32),
@@ -58,6 +58,8 @@ pub enum BlockError {
     DuplicateUncle(Hash),
     #[error("late vote {0} is on neither a recent ancestor nor an uncle")]
     LateVoteParent(Hash),
+    #[error("late vote {0} is on the parent's height, whose votes the next block's quorum needs")]
+    ReservedVote(Hash),
     #[error("vote {vote} does not meet work {work}")]
     InsufficientWork { vote: Hash, work: Work },
     #[error("late vote {0} is already included")]

@@ -25,6 +25,7 @@ pub use error::BlockError;
 pub(crate) use leader_draw::DRAW_COUNT;
 pub use leader_draw::LeaderDraw;
 pub use operations::list_operation_claims;
+pub use recent_votes::QuorumBlock;
 pub use recovery::RecoveryLog;
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};

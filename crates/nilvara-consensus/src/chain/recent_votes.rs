@@ -1,4 +1,4 @@
-//! Rule C3: which late votes a block may include.
+//! Rules C1 and C3: which votes a block may include.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -41,6 +41,24 @@ impl Ancestor {
         self.fingerprints = Arc::new(fingerprints);
         Ok(VoteGroup { height, vote_work: self.vote_work, votes })
     }
+}
+
+/// The block on which a child of some block has its quorum of `k` votes (rule C1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QuorumBlock {
+    pub height: u64,
+    pub hash: Hash,
+    pub vote_work: Work,
+    /// Among this many votes on the block, the chain lacks at least `k`.
+    pub required_count: usize,
+}
+
+/// The heights whose votes a child may include.
+#[derive(Clone, Copy)]
+pub(super) struct VoteHeights {
+    pub quorum_height: u64,
+    /// Late votes are below this height.
+    pub late_end_height: u64,
 }
 
 /// Votes of one body on blocks of one height.
@@ -89,16 +107,23 @@ impl RecentVotes {
     pub fn add_votes<'a>(
         &mut self,
         parameters: &Parameters,
+        VoteHeights { quorum_height, late_end_height }: VoteHeights,
         body: &'a BlockBody,
     ) -> Result<Vec<VoteGroup<'a>>, BlockError> {
         let heights = self.resolve_vote_parents(&body.uncle_headers)?;
         let mut late_votes = vec![Vec::new(); self.0.len()];
         for vote in &body.late_votes {
             let height = heights.get(&vote.parent()).ok_or(BlockError::LateVoteParent(vote.hash()))?;
+            ensure!(*height < late_end_height, BlockError::ReservedVote(vote.hash()));
             late_votes[(height - self.0[0].height) as usize].push(vote);
         }
         let limit = parameters.get_vote_limit();
-        let mut groups = vec![self.tip_mut().add_votes(body.votes.iter().collect(), limit)?];
+        let quorum_index = (quorum_height - self.0[0].height) as usize;
+        let quorum_block = &mut self.0[quorum_index];
+        for vote in &body.votes {
+            ensure!(vote.parent() == quorum_block.hash, BlockError::QuorumVoteParent(vote.hash()));
+        }
+        let mut groups = vec![quorum_block.add_votes(body.votes.iter().collect(), limit)?];
         for (ancestor, votes) in self.0.iter_mut().zip(late_votes).filter(|(_, votes)| !votes.is_empty()) {
             groups.push(ancestor.add_votes(votes, limit)?);
         }

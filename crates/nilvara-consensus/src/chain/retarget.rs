@@ -41,11 +41,11 @@ impl Retarget {
         Self { vote_work, samples: VecDeque::new() }
     }
 
-    /// Records the votes of a child of `parent_height`, and takes one step. Returns the estimate of the ideal vote work.
-    pub fn add_votes(&mut self, parameters: &Parameters, parent_height: u64, groups: &[VoteGroup]) -> u128 {
+    /// Records the votes of a block whose quorum is on `quorum_height`, and takes one step. Returns the estimate of the ideal vote work.
+    pub fn add_votes(&mut self, parameters: &Parameters, quorum_height: u64, groups: &[VoteGroup]) -> u128 {
         push_bounded(&mut self.samples, HeightSample::default(), (INTERVAL_COUNT + SETTLING_BLOCK_COUNT) as u64);
         for group in groups {
-            let age = (parent_height - group.height) as usize;
+            let age = (quorum_height - group.height) as usize;
             // Older votes count for the newest height, or a backlog of them would keep the work low for good.
             let index = self.samples.len().checked_sub(age + 1).unwrap_or(self.samples.len() - 1);
             let sample = &mut self.samples[index];

@@ -15,7 +15,7 @@ use super::{
     leader_draw::LeaderDraw,
     ledger_time::{LedgerTime, check_clock_proof},
     lost_work::{EpochSummary, LostWork},
-    recent_votes::RecentVotes,
+    recent_votes::{QuorumBlock, RecentVotes, VoteHeights},
     retarget::Retarget,
     version_schedule::VersionSchedule,
     weights::WeightWindow,
@@ -120,7 +120,12 @@ impl ChainState {
                 .ok(),
             false => borsh::from_slice::<Self>(bytes).ok(),
         });
-        let mut state = state.filter(|state| state.recent_votes.find_ancestor(height).is_some()).ok_or(format_error)?;
+        let has_ancestors = |state: &Self| {
+            let find_ancestor = |height| state.recent_votes.find_ancestor(height);
+            let get_heights = || state.get_vote_heights(&genesis.parameters, block.header().version);
+            find_ancestor(height).and_then(|_| find_ancestor(get_heights().quorum_height)).is_some()
+        };
+        let mut state = state.filter(has_ancestors).ok_or(format_error)?;
         state.set_block_hash(&genesis.parameters, block.hash());
         Ok(state)
     }
@@ -243,6 +248,24 @@ impl ChainState {
         self.recent_votes.tip().hash
     }
 
+    /// Returns the heights of the votes of a child with `version`. The first block of version 4 has no grandparent, or
+    /// one whose quorum the chain already has, so the first two both have theirs on the block before them.
+    pub(super) fn get_vote_heights(&self, parameters: &Parameters, version: u8) -> VoteHeights {
+        let is_pipelined = version >= LEDGER_TIME_BLOCK_VERSION && parameters.has_pipelined_votes();
+        VoteHeights {
+            quorum_height: self.height().saturating_sub((is_pipelined && self.extension.is_some()).into()),
+            late_end_height: self.height().saturating_add((!is_pipelined).into()),
+        }
+    }
+
+    /// Returns the block whose votes a child needs.
+    pub fn get_quorum_block(&self, parameters: &Parameters) -> QuorumBlock {
+        let height = self.get_vote_heights(parameters, LEDGER_TIME_BLOCK_VERSION).quorum_height;
+        let ancestor = self.recent_votes.find_ancestor(height).expect("recent_votes has the quorum height");
+        let required_count = ancestor.fingerprints.len() + parameters.votes_per_block as usize;
+        QuorumBlock { height, hash: ancestor.hash, vote_work: ancestor.vote_work, required_count }
+    }
+
     /// Returns the `timestamp_ms` of the block, which has `body`.
     pub(super) fn get_timestamp_ms(&self, body: &BlockBody) -> u64 {
         self.extension.as_ref().map_or_else(|| body.compute_vote_time_ms(), |extension| extension.ledger_time.time_ms)
@@ -327,11 +350,13 @@ impl ChainState {
         let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);
         ensure!(count == expected, BlockError::QuorumSize { count, expected });
         let (mut state, height, epoch) = (self.clone(), self.height() + 1, self.height() / parameters.epoch_length);
-        let groups = state.recent_votes.add_votes(parameters, body)?;
+        let vote_heights @ VoteHeights { quorum_height, .. } = self.get_vote_heights(parameters, version);
+        let groups = state.recent_votes.add_votes(parameters, vote_heights, body)?;
         state.recent_votes.add_block(parameters, height, Hash::ZERO, self.get_child_vote_work());
         state.block_epoch = Some(self.get_child_epoch(parameters, body));
-        state.work_estimates.add_estimate(state.retarget.add_votes(parameters, self.height(), &groups));
-        groups.iter().for_each(|group| state.weights.add_votes(epoch * parameters.epoch_length, group));
+        state.work_estimates.add_estimate(state.retarget.add_votes(parameters, quorum_height, &groups));
+        let first_vote_height = (epoch * parameters.epoch_length).saturating_sub(self.height() - quorum_height);
+        groups.iter().for_each(|group| state.weights.add_votes(first_vote_height, group));
         // Ignoring keys without weight bounds the number of handovers.
         if let Some(handover) = body.handover.filter(|handover| self.table.find_index(&handover.previous_key).is_some())
         {

@@ -39,9 +39,6 @@ pub fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Bloc
     for votes in [&body.votes, &body.late_votes] {
         ensure!(votes.is_sorted_by(Vote::is_smaller_than), BlockError::VoteOrder);
     }
-    for vote in &body.votes {
-        ensure!(vote.parent() == header.parent, BlockError::QuorumVoteParent(vote.hash()));
-    }
     ensure!(body.handover.is_none_or(|handover| handover.previous_key == header.leader), BlockError::HandoverKey);
     ensure!(keyring.verify_claims(&[block.to_signature_claim()]), BlockError::LeaderSignature);
     Ok(())

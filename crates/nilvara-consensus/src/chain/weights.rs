@@ -129,10 +129,10 @@ impl WeightWindow {
         }
     }
 
-    /// A vote belongs to the epoch of its parent's children, so withholding cannot move it into a later window. The
-    /// current epoch starts above `boundary_height`.
-    pub fn add_votes(&mut self, boundary_height: u64, group: &VoteGroup) {
-        let previous = self.previous.as_mut().filter(|_| group.height < boundary_height);
+    /// A vote belongs to the epoch of the block with the quorum on its parent, so withholding cannot move it into a later
+    /// window. The current epoch has the votes from `first_vote_height` on.
+    pub fn add_votes(&mut self, first_vote_height: u64, group: &VoteGroup) {
+        let previous = self.previous.as_mut().filter(|_| group.height < first_vote_height);
         previous.unwrap_or(&mut self.current).add_votes(group);
     }
 

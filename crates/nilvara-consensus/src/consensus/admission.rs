@@ -92,7 +92,7 @@ impl Consensus {
         let state = check_transition(&self.genesis, &parent.state, block)?;
         let bound = self.vote_bound.create_bound(block, &parent.bound, self.find_signer_index());
         let epoch = block.get_epoch(self.parameters().epoch_length);
-        let mut entry = TreeBlock::new(block.clone(), epoch, state, source, bound);
+        let mut entry = TreeBlock::new(self.parameters(), block.clone(), epoch, state, source, bound);
         let is_expired =
             source != LOCAL_PEER && self.vote_expiry.has_expired_votes(self.parameters(), &self.tree, block);
         entry.expired_time = is_expired.then_some(self.now.monotonic);
@@ -100,13 +100,9 @@ impl Consensus {
         self.mark_stale_blocks(u64::MAX);
         for &vote in block.body().votes.iter().chain(&block.body().late_votes) {
             // A vote on an uncle is valid at the work of the ancestor of its height, which may be lower.
-            match self
-                .tree
-                .find_block_mut(&vote.parent())
-                .filter(|parent| vote.meets_work(parent.block.header().vote_work))
-            {
+            match self.tree.find_votes(&vote.parent()).filter(|votes| vote.meets_work(votes.work)) {
                 Some(_) if relays_votes => self.receive_vote(source, vote),
-                Some(parent) => drop(parent.insert_vote(vote, vote.miner() == self.miner)),
+                Some(_) => drop(self.tree.insert_vote(vote, vote.miner() == self.miner)),
                 None => {}
             }
         }

@@ -36,7 +36,7 @@ impl Consensus {
     /// Returns whether `message` can be verified only after a further block or in the next epoch.
     fn is_early(&self, message: &ConsensusMessage) -> bool {
         let epoch = match message {
-            ConsensusMessage::Vote(vote) => return self.tree.find_block(&vote.parent()).is_none(),
+            ConsensusMessage::Vote(vote) => return self.tree.find_votes(&vote.parent()).is_none(),
             ConsensusMessage::Echo(statement, _) => return self.tree.find_block(&statement.block).is_none(),
             ConsensusMessage::Block(block) => block.get_epoch(self.parameters().epoch_length),
             ConsensusMessage::Attestation(Attestation { statement, .. })
@@ -71,10 +71,10 @@ impl Consensus {
     }
 
     pub(super) fn record_own_vote(&mut self, vote: Vote) {
-        if let Some(parent) = self.tree.find_block(&vote.parent()) {
-            self.vote_bound.record_anchor(self.now.monotonic, &self.tree, parent.height(), vote.hash());
+        if let Some(votes) = self.tree.find_votes(&vote.parent()) {
+            self.vote_bound.record_anchor(self.now.monotonic, &self.tree, votes.height, vote.hash());
             self.vote_bound.last_vote_time = self.now.monotonic;
-            self.vote_bound.recent_mined_work += parent.block.header().vote_work as f64;
+            self.vote_bound.recent_mined_work += votes.work as f64;
             self.receive_vote(LOCAL_PEER, vote);
         }
     }
@@ -82,13 +82,13 @@ impl Consensus {
     pub(super) fn receive_vote(&mut self, source: PeerId, vote: Vote) {
         // Honest miners stop at the limit (rule C4), apart from the votes in transit.
         let max_count = 2 * self.parameters().get_vote_limit();
-        let Some(parent) = self.tree.find_block_mut(&vote.parent()) else { return };
-        let work = parent.block.header().vote_work;
+        let Some(votes) = self.tree.find_votes(&vote.parent()) else { return };
+        let work = votes.work;
         if !vote.meets_work(work) {
             self.penalize_peer(source, format!("vote {} does not meet work {work}", vote.hash()));
-        } else if parent.votes().len() < max_count
-            && !self.vote_expiry.is_closed(&self.genesis.parameters, parent)
-            && parent.insert_vote(vote, vote.miner() == self.miner)
+        } else if votes.votes().len() < max_count
+            && !self.vote_expiry.is_closed(votes)
+            && self.tree.insert_vote(vote, vote.miner() == self.miner)
         {
             self.vote_bound.record_work(work, vote.miner() == self.miner);
             if vote.meets_work(compute_credit_work(self.parameters(), work)) {

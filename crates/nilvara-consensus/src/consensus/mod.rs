@@ -10,6 +10,7 @@
 //!        finalize                        finalizing.rs   F, V
 //!                                        commit_weight.rs  F1, W
 //!        ask a peer for missing items    repair.rs       L6
+//!        select the mining job           voting.rs       C2, C4
 //! ```
 
 mod admission;
@@ -29,6 +30,7 @@ mod reports;
 mod stale_blocks;
 mod status;
 mod vote_basis;
+mod voting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -161,12 +163,15 @@ impl Consensus {
         let (epoch, height) = (block.height().saturating_sub(1) / checkpoint.epoch_length, block.height());
         let vote_bound =
             VoteRiskTracker::new(key, time, state.get_reference_hash_rate(&genesis).to_attempts_per_second());
-        let mut first_block = TreeBlock::new(block, epoch, state, LOCAL_PEER, BlockBound::default());
+        let mut first_block =
+            TreeBlock::new(&genesis.parameters, block, epoch, state, LOCAL_PEER, BlockBound::default());
         (first_block.stage, first_block.is_persisted) = (Stage::Prepared(time), true);
         let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
         let ambiguous_boundaries =
             skipped_boundaries.unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length));
         let mut consensus = Self {
+            pacemaker: Pacemaker::new(first_block.state.leader_draw().clone()),
+            tree: BlockTree::new(&genesis.parameters, first_block),
             finality: Finality::new(timing, time, final_block),
             table_bounds: BTreeMap::new(),
             ambiguous_boundaries,
@@ -192,8 +197,6 @@ impl Consensus {
             is_syncing: false,
             inbox: Inbox::default(),
             orphans: Orphans::default(),
-            pacemaker: Pacemaker::new(first_block.state.leader_draw().clone()),
-            tree: BlockTree::new(first_block),
             pool: CertificatePool::new(checkpoint, height),
             block_requests: BTreeMap::new(),
             mining_job: None,
@@ -360,23 +363,6 @@ impl Consensus {
         self.prune_state();
         self.request_reports();
         self.run_recovery_tasks();
-    }
-
-    /// Rules C2, C4 and C7.
-    fn update_mining_job(&mut self) {
-        let early_parent = self.pacemaker.candidate.filter(|_| self.options.variant == Some(Variant::EarlyMining));
-        let parent = early_parent.and_then(|hash| self.tree.find_block(&hash)).unwrap_or(self.tree.tip());
-        let is_mining = parent.votes().len() < self.parameters().get_vote_limit()
-            && !self.vote_expiry.is_closed(self.parameters(), parent)
-            && !self.is_syncing
-            && self.finality.conflict.is_none();
-        let needs_anchor = self.needs_anchor() || self.needs_request_credit();
-        let (parent, work) = (parent.hash(), parent.block.header().vote_work);
-        let job =
-            is_mining.then(|| MiningJob { parent, work, needs_anchor, digest_hash: self.update_mined_echo(parent) });
-        if std::mem::replace(&mut self.mining_job, job) != job {
-            self.effects.push(Effect::Mine(job));
-        }
     }
 }
 

@@ -1,14 +1,13 @@
 //! Runs the round of the height above the tip: starts it, relays and fetches the blocks that are due, and proposes.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use foldhash::HashSet;
-use nilvara_types::{BlockBody, ConsensusMessage, Hash, PayloadCommitment, PendingReason, Phase, PublicKey, is_quorum};
+use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, PublicKey, is_quorum};
 
 use super::Consensus;
 use crate::{
     Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock, Variant,
-    chain::{BlockDraft, DRAW_COUNT, VoteSource},
+    chain::DRAW_COUNT,
     pacemaker::{Context, Pacemaker, Proposal, append_undrawn_signers, list_ticket_order},
 };
 
@@ -38,7 +37,7 @@ impl Consensus {
     pub(super) fn run_round(&mut self) {
         self.pacemaker.candidate = None;
         self.update_round();
-        let Some(round) = self.pacemaker.round.take() else { return self.predict_proposal() };
+        let Some(round) = self.pacemaker.round.take() else { return self.predict_proposal(self.tree.tip().hash()) };
         self.check_expiry_support();
         let (mut is_payload_pending, mut disqualified_count) = (false, 0);
         let (mut has_validated_block, mut fallback_count) = (false, self.pacemaker.backoff.count_fallback_blocks());
@@ -74,6 +73,10 @@ impl Consensus {
         // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
         self.pacemaker.proposal.take_if(|proposal| proposal.commitment.is_some());
         self.pacemaker.round = Some(round);
+        let candidate = self.pacemaker.candidate.and_then(|hash| self.tree.find_block(&hash));
+        if let Some(candidate) = candidate.filter(|candidate| self.has_quorum_votes(candidate)) {
+            self.predict_proposal(candidate.hash());
+        }
     }
 
     /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.
@@ -84,9 +87,10 @@ impl Consensus {
         }
     }
 
-    /// While the tip lacks votes, tells the driver once if this node is the best leader that signs.
-    fn predict_proposal(&mut self) {
-        let (parent, height) = (self.tree.tip().hash(), self.tree.tip().height() + 1);
+    /// While a child of `parent` lacks only its votes or its certificate, tells the driver once if this node is its best
+    /// leader that signs.
+    fn predict_proposal(&mut self, parent: Hash) {
+        let height = self.tree.find_block(&parent).expect("the tree holds the parent").height() + 1;
         if std::mem::replace(&mut self.pacemaker.predicted_parent, parent) != parent
             && self.can_sign()
             && self
@@ -110,11 +114,6 @@ impl Consensus {
             true => self.pacemaker.limit_content(&self.timing, self.parameters()),
             false => PayloadContent::Given(Arc::default()),
         }
-    }
-
-    /// Returns the tip if it has `k` votes.
-    fn find_parent(&self) -> Option<&TreeBlock> {
-        Some(self.tree.tip()).filter(|tip| tip.votes().len() >= self.parameters().votes_per_block as usize)
     }
 
     fn count_uncommitted_heights(&self) -> u64 {
@@ -146,7 +145,7 @@ impl Consensus {
             if uses_tickets {
                 round.set_order(&list_order());
             }
-        } else if self.find_parent().is_some() {
+        } else if self.has_quorum_votes(self.tree.tip()) {
             // After a restart, the first commit leaves two heights above the limit of rule R2.
             let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS
                 && position.1 > self.signing.state().commit_limit.max(self.restart_height + 2) + 2;
@@ -217,36 +216,6 @@ impl Consensus {
         self.tree.find_block(&hash)
     }
 
-    /// Returns the blocks whose votes this node's child of `parent` includes as late votes (rule C7).
-    pub fn collect_vote_parents(&self, parent: &TreeBlock) -> HashSet<Hash> {
-        self.vote_expiry.collect_vote_parents(&self.tree, parent)
-    }
-
-    /// Returns a block on `parent`, which has `k` votes, with every vote and prepare that it can include. `None` if this
-    /// node lacks the prepare certificate of `parent`, or a required operation.
-    pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
-        let is_first = self.pool.has_boundary(self.epoch(), parent.hash())
-            || parent.block.header().version < nilvara_types::MIN_ENGINE_BLOCK_VERSION;
-        let statement = self.pool.build_statement(self.epoch(), parent.height(), parent.hash(), Phase::Prepare);
-        let certificate = if is_first { None } else { Some(self.pool.build_full_certificate(statement)?) };
-        let vote_parents = self.collect_vote_parents(parent);
-        let blocks = self.tree.list_blocks(..=parent.height()).filter(|block| vote_parents.contains(&block.hash()));
-        let mut sources: Vec<_> =
-            blocks.map(|block| VoteSource { block: &block.block, votes: block.votes() }).collect();
-        if sources.is_empty() {
-            let votes = &parent.votes()[..self.parameters().votes_per_block as usize];
-            sources.push(VoteSource { block: &parent.block, votes });
-        }
-        sources.sort_by_key(|source| (source.block.height(), Reverse(source.votes.len())));
-        let body = BlockBody {
-            certificates: Vec::from_iter(certificate),
-            handover: self.find_handover(&parent.state),
-            operations: self.list_operations(parent)?,
-            ..BlockBody::default()
-        };
-        Some(BlockDraft::complete_body(&self.genesis, &parent.state, &sources, body))
-    }
-
     /// Rule L3. Requests the payload, and publishes the block once that is built.
     fn propose_block(&mut self, rank: usize) {
         // A block of this key from before a restart counts as its proposal.
@@ -265,7 +234,7 @@ impl Consensus {
         if self.pacemaker.proposal.is_some() {
             return;
         }
-        let Some(draft) = self.find_parent().and_then(|parent| self.assemble_draft(parent)) else { return };
+        let Some(draft) = self.assemble_draft(self.tree.tip()) else { return };
         let height = self.tree.tip().height() + 1;
         let request_id = self.draw_entropy().get_prefix();
         self.effects.push(Effect::BuildPayload(PayloadRequest {

@@ -119,7 +119,7 @@ impl Consensus {
             committed_hash: committed.hash(),
             tip_height: tip.height(),
             tip_hash: tip.hash(),
-            tip_vote_count: tip.votes().len() as u32,
+            has_quorum_votes: self.has_quorum_votes(tip),
             candidate: self.pacemaker.candidate,
             candidate_signers,
         };
@@ -162,10 +162,12 @@ impl Consensus {
 
     /// Returns what a peer with this node's tip height needs to start the round, and to prepare the same block.
     fn list_missing_round_messages(&self, progress: &Progress) -> Vec<ConsensusMessage> {
-        let (height, quorum_size) = (progress.tip_height + 1, self.parameters().votes_per_block as usize);
+        let height = progress.tip_height + 1;
         let mut messages = Vec::new();
-        if (progress.tip_vote_count as usize) < quorum_size {
-            messages.extend(self.tree.tip().votes().iter().take(quorum_size).copied().map(ConsensusMessage::Vote));
+        if !progress.has_quorum_votes {
+            let quorum_block = self.tree.tip().state.get_quorum_block(self.parameters());
+            let votes = self.tree.list_votes(&quorum_block.hash).iter().take(quorum_block.required_count);
+            messages.extend(votes.copied().map(ConsensusMessage::Vote));
         }
         if let Some(round) = &self.pacemaker.round {
             // The best relayed block that outranks the peer's candidate, or the proof that its leader equivocates.

@@ -249,7 +249,7 @@ fn the_reference_rate_of_a_node_without_hash_rate_falls_like_that_of_the_miners(
     cluster.connect_nodes();
     cluster.nodes.iter_mut().zip([12, 12, 12, 12, 0]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
     // The observer mines an anchor once the chain's rate has fallen by the headroom of the vote bound.
-    cluster.run_seconds(520.0);
+    cluster.wait_until(520, |cluster| cluster.nodes[0].engine.pool().checkpoint().epoch >= 29);
     let [miner, observer] = [0, 4].map(|index| cluster.get_status(index));
     assert_eq!(miner.reference_hash_rate, observer.reference_hash_rate);
     assert!((440.0..505.0).contains(&miner.reference_vote_rate), "{miner:?}");
@@ -395,6 +395,9 @@ fn a_joiner_finalizes_no_history_that_the_attacker_can_mine() {
     for _ in 0..2 {
         let status = cluster.get_status(4);
         assert!(status.final_height == 0 && status.committed_height > 20 && status.is_hash_rate_low, "{status:?}");
+        // Sync delivers the blocks that the peers' engines no longer hold.
+        cluster.nodes[4].disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+        cluster.nodes[4].disk.certificate = cluster.nodes[0].disk.certificate.clone();
         cluster.restart_node(4, None);
         cluster.nodes[4].votes_per_step = 0;
         cluster.run_seconds(40.0);
@@ -444,7 +447,7 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         ..Profile::Fast.to_parameters()
     };
     let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.run_seconds(1_000.0);
+    cluster.wait_until(1_000, |cluster| cluster.nodes[0].engine.pool().checkpoint().epoch >= 46);
     assert_eq!(join_from_snapshot(&mut cluster), 0);
     assert!(cluster.get_status(4).is_hash_rate_low);
     let last_epoch = *cluster.nodes[0].disk.epoch_proofs.keys().next_back().unwrap();

@@ -86,8 +86,9 @@ fn measure_lag_after_faulty_block(is_restarted: bool, transaction_count: u32, ch
     let (height, time_ms) = (tip.height() + 1, tip.block.header().timestamp_ms);
     let leader = tip.state.leader_draw().list_leaders(height)[0];
     let leader_index = cluster.nodes.iter().position(|node| node.key.public_key() == leader).unwrap();
-    let attempts = (0..).map(|nonce| Vote::new(tip.hash(), leader, time_ms, nonce));
-    let mut votes = Vec::from_iter(attempts.filter(|vote| vote.meets_work(tip.block.header().vote_work)).take(128));
+    let quorum_block = tip.state.get_quorum_block(&cluster.genesis.parameters);
+    let attempts = (0..).map(|nonce| Vote::new(quorum_block.hash, leader, time_ms, nonce));
+    let mut votes = Vec::from_iter(attempts.filter(|vote| vote.meets_work(quorum_block.vote_work)).take(128));
     votes.sort_by_key(Vote::hash);
     let certificates = vec![cluster.forge_certificate(tip.height(), tip.hash(), Phase::Prepare)];
     let body = BlockBody { votes, certificates, ..BlockBody::default() };
@@ -165,9 +166,7 @@ fn a_clock_proof_with_forged_signatures_is_refused() {
     for is_forged in [false, true] {
         let mut cluster = Cluster::new(4);
         cluster.run_seconds(8.0);
-        while cluster.nodes[0].engine.tree().tip().votes().len() < 128 {
-            cluster.run_steps(1);
-        }
+        cluster.wait_until(1, |cluster| cluster.nodes[0].engine.round().is_some());
         let (engine, network_id) = (&cluster.nodes[0].engine, cluster.genesis.compute_network_id());
         let (tip, timestamp_ms) = (engine.tree().tip(), cluster.read_clocks(YEAR_MS).wall_ms);
         let mut readings = Vec::from_iter(cluster.nodes.iter().map(|node| {

@@ -2,7 +2,13 @@ use crate::cluster::Cluster;
 
 #[test]
 fn only_the_leader_of_the_next_block_expects_a_proposal_and_only_once() {
+    // The next block waits for its votes, or for its parent's certificate.
+    [8, 32].into_iter().for_each(check_expected_proposals);
+}
+
+fn check_expected_proposals(votes_per_step: usize) {
     let mut cluster = Cluster::new(4);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = votes_per_step);
     cluster.nodes[3].is_lagging = true;
     cluster.run_seconds(20.0);
     let blocks = &cluster.nodes[0].disk.stored_blocks;

@@ -31,7 +31,7 @@ impl Cluster {
 
     /// Steps without comparing the chains of the nodes.
     #[track_caller]
-    fn wait_until(&mut self, max_seconds: usize, condition: impl Fn(&Self) -> bool) {
+    pub fn wait_until(&mut self, max_seconds: usize, condition: impl Fn(&Self) -> bool) {
         for _ in 0..8 * max_seconds {
             if condition(self) {
                 return;
@@ -140,8 +140,8 @@ fn the_survivors_recover_at_every_offset_from_a_boundary() {
 
         let confirmed = [proposal.compute_hash()].into();
         let table = cluster.verify_epoch_proofs(0, &confirmed).unwrap().table;
-        // The lost keys earn weight only for the late votes that the first new blocks include.
-        assert!(table.sum_weight(|key| proposal.reporters.contains_key(key)) * 100 > table.compute_total_weight() * 99);
+        // The lost keys earn weight only for their votes in the first new blocks: at most 2/5 of one epoch of 24.
+        assert!(table.sum_weight(|key| proposal.reporters.contains_key(key)) * 60 >= table.compute_total_weight() * 59);
         let result = cluster.verify_epoch_proofs(0, &ConfirmedRecoveries::new());
         assert!(matches!(result, Err(ProofError::Recovery(RecoveryError::Unconfirmed(_)))), "{result:?}");
     }

@@ -130,7 +130,7 @@ fn a_node_fetches_all_committed_blocks_that_its_peers_have_not_stored() {
     let mut cluster = Cluster::new(12);
     cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 2);
     cluster.nodes[0].is_paused = true;
-    cluster.run_seconds(160.0);
+    cluster.wait_until(160, |cluster| cluster.get_status(1).committed_height >= 120);
     let status = cluster.get_status(1);
     assert!(status.final_height == 0 && status.committed_height > 100, "committed_height {}", status.committed_height);
     cluster.restart_node(0, None);

@@ -87,8 +87,11 @@ fn an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_part
 fn finality_waits_for_more_signers_while_the_attacker_may_hold_a_third() {
     let mut cluster = start_cluster_with_outage();
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
-    cluster.run_seconds(12.0);
+    let tip_height = cluster.get_status(2).tip_height;
+    // The reason appears 6.75 s after the last block from before the partition has met the vote bound.
+    cluster.run_seconds(14.0);
     let status = cluster.get_status(2);
+    assert!(status.final_height <= tip_height);
     assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
     assert!(status.committed_height > status.final_height + 8);
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);

@@ -9,20 +9,22 @@ use crate::cluster::Cluster;
 
 #[derive(Clone, Copy, Debug)]
 enum VoteParent {
-    Tip,
+    QuorumBlock,
     Ancestor,
     ForgedUncle,
 }
 
-/// Isolates every node for `seconds`, from before the start of a height. Returns a node that does not lead that height.
+/// Isolates every node before the start of a height, until the tip is `seconds` old. Returns a node that does not lead that height.
 fn stall_cluster(seconds: f64) -> (Cluster, usize) {
     let mut cluster = Cluster::new(4);
     cluster.run_seconds(15.0);
-    while cluster.nodes.iter().any(|node| node.engine.round().is_some()) {
-        cluster.run_seconds(0.125);
-    }
-    cluster.nodes.iter_mut().enumerate().for_each(|(index, node)| node.side = index);
-    cluster.run_seconds(seconds);
+    // Without new votes, the chain stops at a tip whose child lacks its quorum.
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 0);
+    cluster.run_seconds(1.0);
+    assert!(cluster.nodes.iter().all(|node| node.engine.round().is_none()));
+    cluster.nodes.iter_mut().enumerate().for_each(|(index, node)| (node.side, node.votes_per_step) = (index, 16));
+    let tip_age = cluster.read_clocks(0).monotonic - cluster.nodes[0].engine.tree().tip().get_prepare_time().unwrap();
+    cluster.run_seconds(seconds - tip_age.as_secs_f64());
     let index = (find_leader_index(&cluster, 0) + 1) % cluster.nodes.len();
     (cluster, index)
 }
@@ -38,11 +40,12 @@ fn inject_block(cluster: &mut Cluster, index: usize, vote_parent: VoteParent, vo
     let (engine, key) = (&cluster.nodes[index].engine, &cluster.nodes[find_leader_index(cluster, index)].key);
     let tip = engine.tree().tip();
     let mut body = engine.assemble_draft(tip).unwrap().body().clone();
+    let quorum_block = &engine.tree().find_block(&tip.block.parent()).unwrap().block;
     let parent = match vote_parent {
-        VoteParent::Tip => tip.hash(),
-        VoteParent::Ancestor => tip.block.parent(),
+        VoteParent::QuorumBlock => quorum_block.hash(),
+        VoteParent::Ancestor => quorum_block.parent(),
         VoteParent::ForgedUncle => {
-            body.uncle_headers = vec![BlockHeader { timestamp_ms: 1, ..tip.block.header().clone() }];
+            body.uncle_headers = vec![BlockHeader { timestamp_ms: 1, ..quorum_block.header().clone() }];
             body.uncle_headers[0].compute_hash()
         }
     };
@@ -63,7 +66,7 @@ fn is_accepted(cluster: &mut Cluster, index: usize, vote_parent: VoteParent, vot
 
 #[test]
 fn only_a_block_with_many_unknown_votes_from_a_long_stall_is_delayed() {
-    for vote_parent in [VoteParent::Tip, VoteParent::Ancestor, VoteParent::ForgedUncle] {
+    for vote_parent in [VoteParent::QuorumBlock, VoteParent::Ancestor, VoteParent::ForgedUncle] {
         for (seconds, vote_count, expected) in [(15.0, 3_000, true), (30.0, 2_000, true), (30.0, 3_000, false)] {
             let (mut cluster, index) = stall_cluster(seconds);
             let actual = is_accepted(&mut cluster, index, vote_parent, vote_count);
@@ -76,7 +79,7 @@ fn only_a_block_with_many_unknown_votes_from_a_long_stall_is_delayed() {
 fn a_delayed_block_is_prepared_after_its_delay_or_once_a_third_has_prepared_it() {
     for (signer_count, is_delayed) in [(1, true), (2, false)] {
         let (mut cluster, index) = stall_cluster(15.0);
-        let block = inject_block(&mut cluster, index, VoteParent::Tip, 3_000);
+        let block = inject_block(&mut cluster, index, VoteParent::QuorumBlock, 3_000);
         cluster.inject_message((index + signer_count - 1) % 4, ConsensusMessage::Block(block.clone()));
         let leader_index = find_leader_index(&cluster, index);
         cluster.nodes[leader_index].is_paused = true;
@@ -93,7 +96,11 @@ fn a_delayed_block_is_prepared_after_its_delay_or_once_a_third_has_prepared_it()
 #[test]
 fn a_leader_omits_late_votes_before_a_signer_would_delay_them() {
     for (seconds, has_late_votes) in [(19.0, true), (21.0, false)] {
-        let (cluster, index) = stall_cluster(seconds);
+        let (mut cluster, index) = stall_cluster(seconds);
+        let engine = &cluster.nodes[index].engine;
+        let vote = Vote::new(engine.tree().tip().block.parent(), cluster.nodes[index].key.public_key(), 0, 0);
+        cluster.inject_message(index, ConsensusMessage::Vote(vote));
+        cluster.run_steps(1);
         let engine = &cluster.nodes[index].engine;
         let draft = engine.assemble_draft(engine.tree().tip()).unwrap();
         assert_eq!(!draft.body().late_votes.is_empty(), has_late_votes, "after {seconds} s");

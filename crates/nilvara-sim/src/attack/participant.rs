@@ -247,26 +247,26 @@ impl Participant {
 
     /// Returns a child of `parent` with every own vote, and only those honest votes and prepares that make it valid.
     pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
-        let (pool, quorum_size) = (self.consensus.pool(), self.parameters().votes_per_block as usize);
+        let (pool, quorum_block) = (self.consensus.pool(), parent.state.get_quorum_block(self.parameters()));
         let find_public = || pool.find_certificate(&self.build_statement(&parent.block, Phase::Prepare)).cloned();
         let certificate = match parent.hash() == pool.checkpoint().boundary {
             true => None,
             false => Some(self.complete_certificate(&parent.block).or_else(find_public)?),
         };
-        let mut votes = self.list_own_votes(&parent.block).to_vec();
-        let honest_votes = parent.votes().iter().filter(|vote| !self.keyrings.contains_key(&vote.miner()));
-        votes.extend(honest_votes.take(quorum_size.saturating_sub(votes.len())));
+        let own_votes = self.own_votes.get(&(quorum_block.height, quorum_block.hash));
+        let mut votes = own_votes.map_or(Vec::new(), |own| own.votes.clone());
+        let public_votes = self.tree().list_votes(&quorum_block.hash).iter();
+        votes.extend(public_votes.filter(|vote| !self.keyrings.contains_key(&vote.miner())));
         let vote_parents = self.consensus.collect_vote_parents(parent);
-        let is_included = |block: &Block| self.includes_expired_votes || vote_parents.contains(&block.hash());
-        if !is_included(&parent.block) {
-            votes.truncate(quorum_size);
-        }
-        let ancestors =
-            self.tree().list_blocks(..parent.height()).map(|entry| &*entry.block).filter(|block| is_included(block));
-        let mut sources =
-            Vec::from_iter(ancestors.map(|block| VoteSource { block, votes: self.list_own_votes(block) }));
-        sources.push(VoteSource { block: &parent.block, votes: &votes });
-        (votes.len() >= quorum_size)
-            .then(|| BlockDraft::assemble(self.consensus.genesis(), &parent.state, &sources, certificate))
+        let is_included = |block: &&Block| self.includes_expired_votes || vote_parents.contains(&block.hash());
+        let blocks = self.tree().list_blocks(..=parent.height()).map(|entry| &*entry.block).filter(is_included);
+        let sources = Vec::from_iter(blocks.map(|block| VoteSource { block, votes: self.list_own_votes(block) }));
+        (votes.len() >= quorum_block.required_count)
+            .then(|| BlockDraft::assemble(self.consensus.genesis(), &parent.state, &votes, &sources, certificate))
+    }
+
+    /// Returns the block whose votes a child of the tip needs.
+    pub fn find_quorum_block(&self) -> Option<&TreeBlock> {
+        self.tree().find_block(&self.tree().tip().state.get_quorum_block(self.parameters()).hash)
     }
 }

@@ -55,11 +55,15 @@ struct BranchBlock {
     state: ChainState,
     honest_votes: Vec<Vote>,
     victim_prepare: Option<(SignerIndex, Signature)>,
+    /// The parent and the honest votes on it.
+    parent: Option<(Arc<Block>, Vec<Vote>)>,
 }
 
 impl BranchBlock {
-    fn from_tree(entry: &TreeBlock) -> Self {
+    fn from_tree(participant: &Participant, entry: &TreeBlock) -> Self {
+        let parent = participant.tree().find_block(&entry.block.parent());
         Self {
+            parent: parent.map(|parent| (parent.block.clone(), parent.votes().to_vec())),
             block: entry.block.clone(),
             state: entry.state.clone(),
             honest_votes: entry.votes().to_vec(),
@@ -67,9 +71,22 @@ impl BranchBlock {
         }
     }
 
-    fn has_quorum(&self, participant: &Participant) -> bool {
-        self.honest_votes.len() + participant.list_own_votes(&self.block).len()
-            >= participant.parameters().votes_per_block as usize
+    /// Returns the parent and the block, each with all votes on it.
+    fn list_votes(&self, participant: &Participant) -> Vec<(&Arc<Block>, Vec<Vote>)> {
+        let parent = self.parent.iter().map(|(block, votes)| (block, votes));
+        let blocks = parent.chain([(&self.block, &self.honest_votes)]);
+        blocks.map(|(block, votes)| (block, [votes, participant.list_own_votes(block)].concat())).collect()
+    }
+
+    /// Returns the block that lacks the votes for a child, or else this block if it has too few to become final.
+    fn find_unfilled_block(&self, participant: &Participant) -> Option<Arc<Block>> {
+        let quorum_block = self.state.get_quorum_block(participant.parameters());
+        let get_required_count = |block: &Block| match block.hash() == quorum_block.hash {
+            true => quorum_block.required_count,
+            false => participant.parameters().votes_per_block as usize * usize::from(block.hash() == self.block.hash()),
+        };
+        let mut blocks = self.list_votes(participant).into_iter();
+        blocks.find(|(block, votes)| votes.len() < get_required_count(block)).map(|(block, _)| block.clone())
     }
 
     fn forge_certificate(&self, participant: &Participant, phase: Phase) -> Certificate {
@@ -82,16 +99,13 @@ impl BranchBlock {
 
     /// Returns an empty child whose leader is the stolen key at `key_index`. It holds the victim's newest anchors.
     fn forge_child(&self, participant: &Participant, key_index: usize) -> Self {
-        let (genesis, votes) =
-            (participant.consensus.genesis(), [&self.honest_votes, participant.list_own_votes(&self.block)].concat());
+        let (genesis, votes) = (participant.consensus.genesis(), self.list_votes(participant));
+        let sources = Vec::from_iter(votes.iter().map(|(block, votes)| VoteSource { block, votes }));
+        let quorum_hash = self.state.get_quorum_block(&genesis.parameters).hash;
+        let quorum = sources.iter().find(|source| source.block.hash() == quorum_hash).expect("the parent is known");
         let is_first = self.block.hash() == participant.consensus.pool().checkpoint().boundary;
         let certificate = (!is_first).then(|| self.forge_certificate(participant, Phase::Prepare));
-        let draft = BlockDraft::assemble(
-            genesis,
-            &self.state,
-            &[VoteSource { block: &self.block, votes: &votes }],
-            certificate,
-        );
+        let draft = BlockDraft::assemble(genesis, &self.state, quorum.votes, &sources, certificate);
         let state_root =
             genesis.parameters.is_snapshot_height(self.block.height() + 1).then(|| LEDGER_MANIFEST.compute_root());
         let payload = PayloadCommitment {
@@ -102,7 +116,8 @@ impl BranchBlock {
         };
         let block = Arc::new(draft.sign_block(&InsecureKeyring::from_index(1 + key_index), payload));
         let state = check_transition(genesis, &self.state, &block).expect("an assembled block is valid");
-        Self { block, state, honest_votes: Vec::new(), victim_prepare: None }
+        let parent = Some((self.block.clone(), self.honest_votes.clone()));
+        Self { block, state, honest_votes: Vec::new(), victim_prepare: None, parent }
     }
 
     /// Returns the block, its prepare certificate, and the attacker's votes on it.
@@ -154,13 +169,13 @@ impl Strategy for RivalHistories {
             return None;
         }
         if self.branches.is_empty() {
-            let parent =
-                Some(participant.tree().tip()).filter(|tip| tip.height() >= FORK_HEIGHT).map(BranchBlock::from_tree);
-            let parent = parent.filter(|parent| parent.has_quorum(participant))?;
+            let is_ready =
+                |tip: &&TreeBlock| tip.height() >= FORK_HEIGHT && participant.consensus.has_quorum_votes(tip);
+            let parent = BranchBlock::from_tree(participant, Some(participant.tree().tip()).filter(is_ready)?);
             self.branches = [0, 1].map(|key_index| vec![parent.forge_child(participant, key_index)]).into();
         }
-        if let Some(entry) = self.branches.iter().flatten().find(|entry| !entry.has_quorum(participant)) {
-            return Some(entry.block.clone());
+        if let Some(block) = self.branches.iter().flatten().find_map(|entry| entry.find_unfilled_block(participant)) {
+            return Some(block);
         }
         if self.branches[0].len() == 1 && participant.random.random() {
             let child = self.branches[0][0].forge_child(participant, 0);
@@ -217,19 +232,22 @@ impl Strategy for SecretHistory {
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
         // A public certificate that is still in transit would halt the victim.
         if self.tip.is_none() && participant.now.monotonic >= self.cut_time? + participant.delay_bound() {
-            self.tip = participant.tree().find_block(participant.peer_tips.get(&VICTIM)?).map(BranchBlock::from_tree);
+            let tip = participant.tree().find_block(participant.peer_tips.get(&VICTIM)?);
+            self.tip = tip.map(|tip| BranchBlock::from_tree(participant, tip));
         }
         let tip = self.tip.as_mut()?;
         let mut messages = participant.take_votes(usize::MAX, |_, hash| *hash == tip.block.hash());
         // The forged certificates are of the public chain's epoch.
         let checkpoint = participant.consensus.pool().checkpoint();
-        if tip.has_quorum(participant) && tip.block.height() / checkpoint.epoch_length == checkpoint.epoch {
+        if tip.find_unfilled_block(participant).is_none()
+            && tip.block.height() / checkpoint.epoch_length == checkpoint.epoch
+        {
             *tip = tip.forge_child(participant, 0);
             messages.extend(tip.list_messages(participant));
             messages.push(ConsensusMessage::Certificate(tip.forge_certificate(participant, Phase::Commit)));
             participant.add_count("secret_blocks", 1);
         }
         messages.into_iter().for_each(|message| participant.send_message(&Audience::Peer(VICTIM), message));
-        Some(tip.block.clone())
+        tip.find_unfilled_block(participant).or_else(|| Some(tip.block.clone()))
     }
 }

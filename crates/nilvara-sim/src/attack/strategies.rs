@@ -103,7 +103,10 @@ impl Strategy for Withhold {
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
         let (tip_height, now) = (participant.tree().tip().height(), participant.now.monotonic);
-        if participant.consensus.round().is_some_and(|round| now > round.start_time + 8 * participant.delay_bound()) {
+        let tip_time = participant.tree().tip().get_prepare_time().expect("the tip is prepared");
+        let start_time = participant.consensus.round().map_or(tip_time, |round| round.start_time);
+        let block_interval = Duration::from_millis(participant.parameters().block_interval_ms);
+        if now > (start_time + 8 * participant.delay_bound()).max(tip_time + 2 * block_interval) {
             (self.release_height, participant.includes_expired_votes) = (0, true);
             let tree = participant.tree();
             let has_room = |entry: &&TreeBlock| {

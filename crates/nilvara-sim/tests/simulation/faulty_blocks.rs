@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use nilvara_consensus::{
     Consensus, Engine, EngineSetup, Input, InsecureKeyring, Keyring, Now,
-    chain::{BlockDraft, ChainState, VoteSource, check_transition},
+    chain::{BlockDraft, ChainState, check_transition},
 };
 use nilvara_types::*;
 
@@ -35,9 +35,11 @@ fn build_chain(genesis: &Genesis, height: u64, handover: Option<KeyHandover>) ->
             .map(|signer| InsecureKeyring(signer.key).sign(&statement.compute_signing_hash()));
         let certificate = (parent_height > 0)
             .then(|| Certificate { statement, signatures: Arc::new((0..).zip(signatures).collect()) });
-        let nonces = 0..u64::from(genesis.parameters.votes_per_block);
-        let votes = Vec::from_iter(nonces.map(|nonce| Vote::new(block.hash(), leader.0, 250 * parent_height, nonce)));
-        let draft = BlockDraft::assemble(genesis, &state, &[VoteSource { block: &block, votes: &votes }], certificate);
+        let quorum_block = state.get_quorum_block(&genesis.parameters);
+        let nonces = 0..quorum_block.required_count as u64;
+        let votes =
+            Vec::from_iter(nonces.map(|nonce| Vote::new(quorum_block.hash, leader.0, 250 * parent_height, nonce)));
+        let draft = BlockDraft::assemble(genesis, &state, &votes, &[], certificate);
         let body = BlockBody { handover: handover.filter(|_| parent_height + 1 == height), ..draft.body().clone() };
         block = BlockDraft::from_body(genesis, &state, body).unwrap().sign_block(&leader, PayloadCommitment::default());
         state = check_transition(genesis, &state, &block).unwrap();

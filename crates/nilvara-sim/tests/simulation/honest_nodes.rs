@@ -111,7 +111,9 @@ fn an_even_partition_withholds_finality_until_it_heals() {
         let before = list_statuses(&cluster);
         cluster.run_for(Duration::from_secs(partition_seconds));
         for (status, before) in list_statuses(&cluster).iter().zip(before) {
-            assert_eq!(status.final_height, before.final_height);
+            // A block that both sides have committed can still meet the vote bound.
+            assert_eq!(status.committed_height, before.committed_height);
+            assert!(status.final_height <= before.committed_height);
             assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
         }
         cluster.apply_fault(&Fault::Heal);

@@ -55,10 +55,18 @@ impl Tip {
         draft.sign_block(&LEADER, PayloadCommitment { state_root, ..PayloadCommitment::default() })
     }
 
+    /// Returns the votes of `miner` that a child needs. They repeat the sequence of [`Self::mine_votes`].
+    fn mine_quorum(&self, miner: u32) -> Vec<Vote> {
+        let QuorumBlock { height, hash, vote_work, required_count } =
+            self.state.get_quorum_block(&self.genesis.parameters);
+        let timestamp_ms = height * self.genesis.parameters.block_interval_ms;
+        let attempts = (0..).map(|nonce| Vote::new(hash, create_key(miner), timestamp_ms, nonce));
+        attempts.filter(|vote| vote.meets_work(vote_work)).take(required_count).collect()
+    }
+
     /// Returns a child with a quorum of `miner`, and late votes from `late_sources`.
     fn assemble_child(&self, miner: u32, late_sources: &[VoteSource]) -> Block {
-        let votes = self.mine_votes(miner, self.genesis.parameters.votes_per_block as usize);
-        let mut sources = [&[VoteSource { block: &self.block, votes: &votes }], late_sources].concat();
+        let (votes, mut sources) = (self.mine_quorum(miner), late_sources.to_vec());
         sources.sort_by_key(|source| source.block.height());
         let is_first =
             self.block.header().version < MIN_ENGINE_BLOCK_VERSION || self.block.header().next_table_hash.is_some();
@@ -71,7 +79,7 @@ impl Tip {
         let (certificates, operations) =
             (Vec::from_iter(certificate), Vec::from_iter(proof.map(ChainOperation::ClockProof)));
         let body = BlockBody { certificates, operations, ..BlockBody::default() };
-        self.sign_draft(&BlockDraft::complete_body(&self.genesis, &self.state, &sources, body))
+        self.sign_draft(&BlockDraft::complete_body(&self.genesis, &self.state, &votes, &sources, body))
     }
 
     fn apply_block(&self, block: Block) -> Result<Self, BlockError> {

@@ -56,7 +56,7 @@ fn each_vote_is_recent_new_and_sufficient() {
     assert_refused(tip, "3 quorum votes", |_, body| body.votes.truncate(3));
     assert_refused(tip, "ascending", |_, body| body.votes[1] = body.votes[0]);
     assert_refused(tip, "ascending", |_, body| body.late_votes = tip.mine_votes(2, 1).repeat(2));
-    assert_refused(tip, "not on the block's parent", |_, body| body.votes = sort_votes(oldest.mine_votes(2, 4)));
+    assert_refused(tip, "not on the quorum block", |_, body| body.votes = sort_votes(oldest.mine_votes(2, 4)));
     assert_refused(tip, "meet work", |_, body| body.votes = sort_votes([&body.votes[1..], &[weak_vote]].concat()));
     for (expected, votes) in [
         ("meet work", vec![weak_vote]),
@@ -116,8 +116,8 @@ fn the_extension_of_a_boundary_has_no_transactions_and_starts_no_epoch() {
         assert_refused(&tip, "1 transactions", |header, body| {
             (header.payload.transaction_count, body.certificates) = (1, vec![tip.create_certificate()]);
         });
-        let sources = [VoteSource { block: &tip.block, votes: &tip.mine_votes(1, 4) }];
-        let draft = BlockDraft::assemble(&tip.genesis, &tip.state, &sources, Some(tip.create_certificate()));
+        let draft =
+            BlockDraft::assemble(&tip.genesis, &tip.state, &tip.mine_quorum(1), &[], Some(tip.create_certificate()));
         tip = tip.apply_block(tip.sign_draft(&draft)).unwrap();
     }
     assert_refused(&tip, "lacks", |_, _| ());

@@ -120,18 +120,18 @@ pub struct FutureTimestamps {
 
 impl FutureTimestamps {
     fn propose_block(&mut self, participant: &mut Participant) -> Option<()> {
-        let tip = participant.tree().tip().block.clone();
+        let (tip_height, block) = (participant.tree().tip().height(), participant.find_quorum_block()?.block.clone());
         let sets_median =
-            2 * participant.list_own_votes(&tip).len() > participant.parameters().votes_per_block as usize;
-        let (_, key) = self.leading_key.take_if(|(height, _)| sets_median && *height == tip.height())?;
+            2 * participant.list_own_votes(&block).len() > participant.parameters().votes_per_block as usize;
+        let (_, key) = self.leading_key.take_if(|(height, _)| sets_median && *height == tip_height)?;
         self.block_count += 1;
         let offset = 2 * get_omission_timeout(participant) * (1 + self.block_count % FUTURE_TIMESTAMP_COUNT);
         let timestamp_ms = participant.now.wall_ms + offset.as_millis() as u64;
         // The driver mines with the true time, so each hidden vote is replaced by one with `timestamp_ms`.
-        for vote in &mut participant.own_votes.get_mut(&(tip.height(), tip.hash()))?.votes {
+        for vote in &mut participant.own_votes.get_mut(&(block.height(), block.hash()))?.votes {
             let (first_nonce, miner) = (vote.get_fingerprint() / 2, vote.miner());
-            let mut attempts = (first_nonce..).map(|nonce| Vote::new(tip.hash(), miner, timestamp_ms, nonce));
-            *vote = attempts.find(|attempt| attempt.meets_work(tip.header().vote_work))?;
+            let mut attempts = (first_nonce..).map(|nonce| Vote::new(block.hash(), miner, timestamp_ms, nonce));
+            *vote = attempts.find(|attempt| attempt.meets_work(block.header().vote_work))?;
         }
         let body = participant.assemble_draft(participant.tree().tip())?.body().clone();
         publish_block(participant, "future_blocks", sign_empty_block(participant, key, body));
