@@ -14,7 +14,6 @@ tests:
       - {series: 'nilvara_key_duplicated', values: 0x10 1x20}
       - {series: 'nilvara_signing', values: 1x10 0x20}
       - {series: 'nilvara_peers', values: 2x10 1x20}
-      - {series: 'nilvara_state_usage_ratio', values: 0.5x10 0.9x20}
       # Busy senders are refused from 0.5 on, and with a nearly empty mempool if blocks, the CPU or the link are full.
       - {series: 'nilvara_mempool_usage_ratio', values: 0.3x10 0.5x20}
       - {series: 'nilvara_congested{instance="slow"}', values: 0x10 1x20}
@@ -48,7 +47,6 @@ tests:
           - {labels: '{alertname="NilvaraNotSigning"}', value: 1}
           - {labels: '{alertname="NilvaraSlowBlocks"}', value: 1}
           - {labels: '{alertname="NilvaraFewPeers"}', value: 1}
-          - {labels: '{alertname="NilvaraStateNearlyFull"}', value: 1}
           - {labels: '{alertname="NilvaraMempoolNearlyFull"}', value: 2}
           - {labels: '{alertname="NilvaraLowDiskSpace"}', value: 1}
           - {labels: '{alertname="NilvaraDiskFilling"}', value: 1}

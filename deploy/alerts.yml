@@ -62,11 +62,6 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Busy clients get HTTP 429, or are about to"}
-      - alert: NilvaraStateNearlyFull
-        expr: nilvara_state_usage_ratio > 0.75
-        for: 2m
-        labels: {severity: warning}
-        annotations: {summary: "New accounts, balances or lanes cost at least 16 times their base price"}
       - alert: NilvaraLowDiskSpace
         expr: nilvara_disk_available_bytes < 50e9
         for: 5m

@@ -1,4 +1,4 @@
-"""The `degradation` schedule: slow links, restored, empty and damaged disks, compacted history and a full state."""
+"""The `degradation` schedule: slow links, restored, empty and damaged disks, compacted history and a large state."""
 
 import csv
 import hashlib
@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 from dataclasses import asdict
+from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
@@ -59,7 +60,7 @@ def degrade_network(network: Network, recorder: Recorder) -> None:
         shutil.rmtree(directories[node_index])
     for node_index in RESTORED_NODES:
         shutil.move(network.directory / f"backup-{node_index}", directories[node_index])
-    for pattern in ["log/*.log", "snapshots/*.snapshot", "index/*.run"]:
+    for pattern in ["log/*.log", "snapshots/*.snapshot", "state/snapshot-*/tables/*", "index/*.run"]:
         for path in sorted(directories[DAMAGED_NODE].glob(pattern))[:1]:
             _damage_file(path)
     network.restart_nodes(stopped_nodes)
@@ -69,7 +70,7 @@ def degrade_network(network: Network, recorder: Recorder) -> None:
 
 
 def probe_capacity(brokers: Brokers) -> None:
-    """Fills the accounts. One node then takes the full state from a snapshot."""
+    """Exceeds the `account_capacity` of the genesis. One node then takes the state from a snapshot."""
     network, wallet = brokers.network, brokers.create_wallet(brokers.keys["sdk"], 0, 30_001)
 
     def record_probe(name: str, expected: object, actual: object) -> None:
@@ -81,14 +82,14 @@ def probe_capacity(brokers: Brokers) -> None:
     recipients = [SecretKey(os.urandom(32)).address for _ in range(free_count + 10)]
     transfers = [Transfer(address, "USD", "0.01") for address in [*recipients, brokers.addresses[1]]]
     results = [outcome.reason for outcome in wallet.settle_transactions(wallet.sign_transfers(transfers))]
-    record_probe("new accounts", [free_count, 10], [results[:-1].count(None), results.count("state_full")])
+    record_probe("new accounts", [free_count + 10, 0], [results[:-1].count(None), results.count("state_full")])
     record_probe("an existing recipient", None, results[-1])
     network.stop_node(EMPTY_NODE)
     shutil.rmtree(network.nodes[EMPTY_NODE]["data_directory"])
     network.restart_nodes([EMPTY_NODE])
     network.record_recovery(brokers.recorder)
     expected = asdict(brokers.create_client(0).get_prices())
-    expected["accounts"] = {"count": ACCOUNT_CAPACITY, "capacity": ACCOUNT_CAPACITY, "reserve": None}
+    expected["accounts"] = {"count": ACCOUNT_CAPACITY + 10, "capacity": 2**53 - 1, "reserve": Decimal("0.004")}
     for url in network.urls:
         record_probe(f"prices at {url}", expected, asdict(Client(url, network.genesis).get_prices()))
 

@@ -48,7 +48,7 @@ pub struct Account {
     /// The lowest `checked_height` of the account's batches that are pending on this node. Null without any.
     #[serde(default)]
     pub oldest_pending_checked_height: Option<u64>,
-    /// Whether the ledger is so full that a new lane is impossible, or would lock over half of the unreserved native balance.
+    /// Always false. In earlier releases, whether the ledger was too full for a new lane.
     pub should_reuse_lanes: bool,
     /// The lane whose `next_sequence` a policy change takes, so that concurrent changes conflict.
     #[serde(default = "get_default_policy_lane")]
@@ -128,14 +128,19 @@ pub struct Prices {
     pub currency_reserve: Amount,
 }
 
-/// The price and the capacity of one kind of state.
+/// The count and the price of one kind of state.
 #[serde_as]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PoolUsage {
     pub count: u64,
+    /// 2^53 - 1, because no kind of state has a capacity. Earlier releases had one.
     pub capacity: u64,
-    /// Added to the sender's reserve for each one that it creates. Null once `count` has reached `capacity`.
+    /// Added to the sender's reserve for each one that it creates. Null only from an earlier release.
     #[serde_as(as = "Option<DisplayFromStr>")]
     #[schema(value_type = Option<String>, required)]
     pub reserve: Option<Amount>,
+}
+
+impl PoolUsage {
+    pub const UNLIMITED_CAPACITY: u64 = (1 << 53) - 1;
 }

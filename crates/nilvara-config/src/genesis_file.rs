@@ -2,16 +2,60 @@
 
 use std::{
     fs,
+    io::{self, BufRead, BufReader, Read},
     path::{Path, PathBuf},
 };
 
-use nilvara_types::{Genesis, OpeningBalance, compute_opening_balances_hash, encode};
+use borsh::BorshDeserialize;
+use nilvara_types::{Genesis, OpeningBalance, OpeningBalances, compute_opening_balances_hash, encode};
 
 use crate::{FileError, access_file, strip_byte_order_mark};
 
 /// Returns `genesis_path` with the extension `balances`.
 pub fn get_balances_path(genesis_path: &Path) -> PathBuf {
     genesis_path.with_extension("balances")
+}
+
+/// The opening balances beside a genesis file, which are read in parts.
+pub struct BalancesFile(PathBuf);
+
+impl BalancesFile {
+    const ENTRY_BYTES: usize = 42;
+    const PART_ENTRY_COUNT: usize = 1 << 12;
+
+    pub fn new(genesis_path: &Path) -> Self {
+        Self(get_balances_path(genesis_path))
+    }
+
+    /// Passes the entry count and the rest of the file to `read`.
+    fn read_file<T>(&self, read: impl FnOnce(u32, BufReader<fs::File>) -> io::Result<T>) -> io::Result<T> {
+        let result = fs::File::open(&self.0)
+            .map(BufReader::new)
+            .and_then(|mut file| read(u32::deserialize_reader(&mut file)?, file));
+        result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.0.display())))
+    }
+}
+
+impl OpeningBalances for BalancesFile {
+    fn count_entries(&self) -> io::Result<u32> {
+        self.read_file(|entry_count, _| Ok(entry_count))
+    }
+
+    fn visit_entries(&self, visit: &mut dyn FnMut(&[OpeningBalance]) -> io::Result<()>) -> io::Result<()> {
+        self.read_file(|entry_count, mut file| {
+            let mut bytes = Vec::new();
+            for first_index in (0..entry_count as usize).step_by(Self::PART_ENTRY_COUNT) {
+                bytes.resize(Self::ENTRY_BYTES * Self::PART_ENTRY_COUNT.min(entry_count as usize - first_index), 0);
+                file.read_exact(&mut bytes)?;
+                visit(&bytes.chunks(Self::ENTRY_BYTES).map(borsh::from_slice).collect::<io::Result<Vec<_>>>()?)?;
+            }
+            if file.fill_buf()?.is_empty() {
+                Ok(())
+            } else {
+                Err(io::Error::other("the length exceeds the entry count"))
+            }
+        })
+    }
 }
 
 pub fn write_genesis(path: &Path, genesis: &Genesis, balances: &[OpeningBalance]) -> Result<(), FileError> {

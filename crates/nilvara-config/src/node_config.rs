@@ -89,6 +89,8 @@ fn require_false<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Er
 pub struct LedgerConfig {
     /// The limit on the memory of the transactions that no validated block contains yet, about 850 bytes each.
     pub max_mempool_bytes: usize,
+    /// The limit on the memory for the state on disk: recently used accounts, filters and index blocks.
+    pub state_cache_bytes: usize,
     /// `None` uses one thread per core, up to 8.
     pub verifier_thread_count: Option<std::num::NonZeroUsize>,
     /// How long a client's transaction waits for others to share its verification batch. Trades latency for CPU time.
@@ -103,6 +105,7 @@ impl Default for LedgerConfig {
     fn default() -> Self {
         Self {
             max_mempool_bytes: 256 << 20,
+            state_cache_bytes: 1 << 30,
             verifier_thread_count: None,
             verification_delay: Duration::from_millis(25),
             min_transaction_age: Duration::ZERO,

@@ -8,21 +8,22 @@ use std::{
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
-use nilvara_config::FileError;
 use nilvara_consensus::ConsensusStatus;
 use nilvara_index::PaymentIndex;
 use nilvara_ledger::{AdmissionError, LedgerReader};
 use nilvara_storage::{BlockSummary, StoreReader};
 use nilvara_types::{
-    BackfillState, Block, BlockRisk, FinalityProof, Genesis, Hash, OpeningBalance, Parameters, PublicKey, Transaction,
+    BackfillState, Block, BlockRisk, FinalityProof, Genesis, Hash, OpeningBalances, Parameters, PublicKey, Transaction,
 };
 use tokio::sync::watch;
 
-/// No method but [`Self::read_opening_balances`] and [`Self::save_dropped_ids`] may block: the server calls them on its runtime threads.
+/// No method but [`Self::save_dropped_ids`] may block: the server calls them on its runtime threads.
 pub trait Backend: Send + Sync + 'static {
     fn genesis(&self) -> &Genesis;
 
-    fn read_opening_balances(&self) -> Result<Vec<OpeningBalance>, FileError>;
+    fn open_opening_balances(&self) -> Box<dyn OpeningBalances>;
+
+    fn closing_states(&self) -> &crate::ClosingStates;
 
     /// The node's mining key.
     fn miner(&self) -> PublicKey;

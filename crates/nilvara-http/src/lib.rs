@@ -30,5 +30,5 @@ mod worker_pool;
 pub use backend::*;
 pub use descriptors::check_descriptor_limit;
 pub use epoch_states::{is_last_epoch_state, write_epoch_state};
-pub use past_balances::write_closing_state;
+pub use past_balances::ClosingStates;
 pub use server::serve_api;

@@ -4,7 +4,7 @@ use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::{Cursor, PeerView};
-use nilvara_config::{ApiConfig, FileError};
+use nilvara_config::ApiConfig;
 use nilvara_consensus::ConsensusStatus;
 use nilvara_index::{IndexOptions, PaymentIndex, Peers};
 use nilvara_ledger::{
@@ -93,6 +93,7 @@ impl Peers for TestPeers {
 struct TestBackend {
     genesis: Arc<Genesis>,
     opening_balances: Vec<OpeningBalance>,
+    closing_states: crate::ClosingStates,
     network_id: NetworkId,
     writers: Mutex<(Ledger, Store)>,
     ledger: LedgerReader,
@@ -192,6 +193,7 @@ impl TestNode {
             .unwrap(),
             index_peers,
             network_id: genesis.compute_network_id(),
+            closing_states: Default::default(),
             genesis,
             opening_balances: balances,
             ledger: ledger.reader(),
@@ -478,6 +480,10 @@ impl TestNode {
         }
     }
 
+    pub fn capture_closing_state(&self) {
+        self.backend.closing_states.capture_state(&mut self.backend.writers.lock().0);
+    }
+
     /// Joins at the final block of `source`, which must be an epoch boundary.
     pub fn install_snapshot(&self, source: &Self) {
         let export = source.backend.writers.lock().0.export_snapshot();
@@ -486,7 +492,7 @@ impl TestNode {
         let epochs = self.backend.store.get_stored_height() / EPOCH_LENGTH..height / EPOCH_LENGTH;
         let epoch_proofs: Vec<_> = epochs.map(|epoch| source_store.read_epoch_proof(epoch).unwrap().unwrap()).collect();
         let mut importer = SnapshotImporter::new(block.header(), export.manifest().clone()).unwrap();
-        for (index, chunk) in export.into_chunks().enumerate() {
+        for (index, chunk) in export.read_chunks().unwrap().into_iter().enumerate() {
             importer.add_chunk(index, &chunk).unwrap();
         }
         let metadata = SnapshotMetadata { block: block.clone(), chain_state: Vec::new(), ledger_manifest: Vec::new() };
@@ -494,7 +500,7 @@ impl TestNode {
         store
             .install_snapshot(&metadata, [].into_iter(), BLOCK_RISK, &source.certify_block(&block), &epoch_proofs)
             .unwrap();
-        crate::write_closing_state(&self.backend.ledger, &self.backend.store);
+        self.backend.closing_states.capture_state(ledger);
         ledger.install_snapshot(importer).unwrap();
         self.report_final_block(ledger);
     }
@@ -568,8 +574,12 @@ impl Backend for TestBackend {
         &self.genesis
     }
 
-    fn read_opening_balances(&self) -> Result<Vec<OpeningBalance>, FileError> {
-        Ok(self.opening_balances.clone())
+    fn open_opening_balances(&self) -> Box<dyn nilvara_types::OpeningBalances> {
+        Box::new(self.opening_balances.clone())
+    }
+
+    fn closing_states(&self) -> &crate::ClosingStates {
+        &self.closing_states
     }
 
     fn miner(&self) -> PublicKey {

@@ -17,6 +17,7 @@ use hdrhistogram::Histogram;
 use nilvara_ledger::{
     Admission, BlockContext, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter,
 };
+use nilvara_state::{DiskBackend, DiskOptions};
 use nilvara_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,6 +33,9 @@ const TENTATIVE_BLOCK_COUNT: usize = 8;
 struct Arguments {
     #[arg(long, default_value_t = 1_000_000)]
     accounts: usize,
+    /// The state is in the temporary directory, behind a cache of this size.
+    #[arg(long, default_value_t = 1 << 30)]
+    cache_bytes: usize,
     #[arg(long, default_value_t = 100)]
     blocks: u64,
     #[arg(long, default_value_t = 40_000)]
@@ -174,9 +178,17 @@ fn main() {
         (0..arguments.currencies).map(|index| Currency { code: format!("C{index}"), decimals: 2 }).collect();
     let genesis = Arc::new(Genesis::new("benchmark", 0, parameters, &currencies, Vec::new(), &balances));
     let (limits, mut timings) = (MempoolLimits::default(), Timings::default());
-    let mut ledger =
-        timings.measure_stage("genesis", || Ledger::from_genesis(genesis.clone(), &balances, limits)).unwrap();
-    drop(balances);
+    let directory = tempfile::tempdir().unwrap();
+    let options = DiskOptions {
+        directory: directory.path().into(),
+        cache_bytes: arguments.cache_bytes,
+        reserved_bytes: 0,
+        initialize_thread: || {},
+    };
+    let backend = Arc::new(DiskBackend::open(options).unwrap());
+    let mut ledger = timings
+        .measure_stage("genesis", || Ledger::load_genesis(genesis.clone(), Arc::new(balances), &*backend, limits))
+        .unwrap();
     println!("resident at genesis: {} MB", read_resident_megabytes());
 
     let (mut sequences, mut rng) = (vec![0; lane_count], ChaCha8Rng::seed_from_u64(1));
@@ -215,6 +227,7 @@ fn main() {
                 create_transaction(&arguments, &mut sequences, lane_index, ledger.final_height(), &mut rng)
             };
             let transactions: Vec<_> = (0..transaction_count).map(draw_transaction).collect();
+            timings.measure_stage("prefetch (verifier threads)", || reader.prefetch_records(&transactions));
             let results =
                 timings.measure_stage("admit", || ledger.admit_transactions(&transactions, Origin::Peer, now));
             assert!(results.iter().all(|result| *result == Ok(Admission::Admitted)));
@@ -256,9 +269,12 @@ fn main() {
     ledger.apply_final(&tip, Payload::default()).unwrap();
     let export = timings.measure_stage("snapshot capture", || ledger.export_snapshot());
     let mut importer = SnapshotImporter::new(tip.header(), export.manifest().clone()).unwrap();
-    println!("snapshot: {} cells in {} chunks", export.manifest().cell_count, export.manifest().chunk_hashes.len());
+    println!("snapshot: {} chunks", export.manifest().count_chunks());
     let restored = timings.measure_stage("snapshot encoding and import", || {
-        export.into_chunks().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, &chunk).unwrap());
+        importer.set_backend(backend);
+        for index in importer.list_missing_chunks() {
+            importer.add_chunk(index, &export.read_chunk(index).unwrap().unwrap()).unwrap();
+        }
         Ledger::from_snapshot(genesis, importer, limits).unwrap().reader()
     });
     let balances = (0..arguments.accounts).flat_map(|index| restored.get_account(&derive_key(index)).balances);

@@ -3,18 +3,17 @@
 use std::time::Duration;
 
 use nilvara_types::{
-    Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, NATIVE_ASSET, PAYMENT_WINDOW_HEIGHTS, PaymentId,
-    Transaction,
+    Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, PAYMENT_WINDOW_HEIGHTS, PaymentId, Transaction,
 };
 
 use crate::{
     WindowError,
-    capacity::Pool,
-    cell::TipDifferences,
+    account::Field,
     execution::{check_signer_order, find_unknown_asset, has_retired_format, is_noncanonical_exchange, list_credits},
-    policy::Policies,
-    pricing::{InclusionPrice, PriceSchedule, compute_byte_reserve, compute_minimum_fee},
-    tables::{CellKey, Field, Tables},
+    pricing::{InclusionPrice, PriceSchedule, RowKind, compute_byte_reserve, compute_minimum_fee},
+    records::StateReader,
+    state::Tip,
+    tables::Tables,
 };
 
 /// The limit on admitted transactions that compete for one slot.
@@ -98,7 +97,7 @@ pub enum AdmissionError {
          transfer the native currency to the sender first"
     )]
     CannotPayFee { balance: Amount, required: u128 },
-    /// Only with a fee of 0, or with a fee payer in a full ledger. Otherwise [`Self::CannotPayFee`].
+    /// Only with a fee of 0. Otherwise [`Self::CannotPayFee`].
     #[error("the sender has no account on this network; transfer any currency to the sender first")]
     UnknownSender,
     #[error(
@@ -106,13 +105,6 @@ pub enum AdmissionError {
          new lane and bytes total {required}; transfer the native currency to the sender first"
     )]
     CannotCoverReserve { balance: Amount, required: u128 },
-    /// Permanent, because a pool never shrinks.
-    #[error("the ledger has no capacity for the new lane {0}; sign in lane 0 or in a lane that the sender has used")]
-    LaneCapacity(u16),
-    #[error(
-        "the ledger is full, and the sender's pending transactions open as many lanes as it has prepaid; retry later"
-    )]
-    PrepaidLanesPending,
     #[error("the signing keys do not satisfy the sender's signing policy; sign with the account's current keys")]
     Unauthorized,
     #[error("{MAX_SLOT_CANDIDATES} other transactions with this sender, lane and sequence are pending")]
@@ -155,21 +147,13 @@ impl AdmissionError {
                 | Self::CannotPayFee { .. }
                 | Self::UnknownSender
                 | Self::CannotCoverReserve { .. }
-                | Self::LaneCapacity(_)
                 | Self::Unauthorized
         )
     }
 
     /// Returns whether the same transaction is likely to be admitted once blocks have drained the mempool.
     pub fn is_retryable(&self) -> bool {
-        matches!(
-            self,
-            Self::SenderLimit
-                | Self::Full
-                | Self::PrepaidLanesPending
-                | Self::CheckedHeightAhead { .. }
-                | Self::TooManyAttempts(_)
-        )
+        matches!(self, Self::SenderLimit | Self::Full | Self::CheckedHeightAhead { .. } | Self::TooManyAttempts(_))
     }
 }
 
@@ -182,8 +166,6 @@ pub struct SenderState {
     pub next_sequence: u64,
     /// Whether the transaction is a batch whose checked height is far above the final height.
     pub is_ahead: bool,
-    /// Whether no block can open that lane.
-    pub is_lane_unavailable: bool,
     pub native_balance: Amount,
     /// Present if the transaction opens a lane or its sender's account, or if its fee does not pay for its bytes.
     pub inclusion_price: Option<InclusionPrice>,
@@ -192,48 +174,43 @@ pub struct SenderState {
 impl SenderState {
     /// With `tip`, the native balance is the larger of the final one and that at the tip.
     #[inline]
-    pub fn read(genesis: &Genesis, tables: &Tables, tip: Option<&TipDifferences>, transaction: &Transaction) -> Self {
-        let Some(account) = tables.find_account(transaction.get_paying_account()) else { return Self::default() };
-        let read_balance = |index| {
-            let cell = &tables.cells[index];
-            tip.map_or(0, |tip| tip.compute_tip_value(index, cell)).max(cell.final_value)
-        };
-        let balance_key = CellKey { account, field: Field::Balance(NATIVE_ASSET) };
-        let state = Self {
-            has_account: true,
-            native_balance: tables.find_cell(balance_key).map_or(0, read_balance),
-            ..Self::default()
-        };
-        let byte_reserve = compute_byte_reserve(tables.get_operation_fee(genesis), transaction);
-        match transaction.content() {
-            Content::Plain(plain) => {
-                let lane = CellKey { account, field: Field::Sequence(plain.body.lane) };
-                let next_sequence = tables.get_final_cell_value(lane);
-                Self {
-                    next_sequence,
-                    is_lane_unavailable: next_sequence == 0
-                        && InclusionPrice::new(genesis, tables, lane, 0).compute_required_balance(1, 0).is_none(),
-                    inclusion_price: (plain.body.sequence == 0 || byte_reserve > 0)
-                        .then(|| InclusionPrice::new(genesis, tables, lane, byte_reserve)),
-                    ..state
+    pub fn read(genesis: &Genesis, tables: &Tables, tip: Option<&Tip>, transaction: &Transaction) -> Self {
+        let address = transaction.get_paying_account();
+        tables.inspect_account(address, |account| {
+            let get_value = |field| tables.find_cell_value(address, account, field).unwrap_or(0);
+            let tip_balance = tip.and_then(|tip| tip.find_changed_balance(tables, address));
+            let state = Self {
+                has_account: account.is_open || tip_balance.is_some(),
+                native_balance: get_value(Field::NATIVE_BALANCE).max(tip_balance.unwrap_or(0)),
+                ..Self::default()
+            };
+            let prices = PriceSchedule::from_final_state(genesis, tables);
+            let byte_reserve = compute_byte_reserve(prices.operation_fee, transaction);
+            let create_price =
+                |lane, reserve| InclusionPrice::new(prices, account, get_value(Field::RESERVE), lane, reserve);
+            match transaction.content() {
+                Content::Plain(plain) => {
+                    let lane = Field::Sequence(plain.body.lane);
+                    let inclusion_price =
+                        (plain.body.sequence == 0 || byte_reserve > 0).then(|| create_price(lane, byte_reserve));
+                    Self { next_sequence: get_value(lane), inclusion_price, ..state }
                 }
-            }
-            Content::Batch(signed) => {
-                let account_price = match signed.batch.fee_payer {
-                    Some(_) if tables.find_account(&signed.batch.sender).is_none() => {
-                        PriceSchedule::from_final_state(genesis, tables).compute_row_price(Pool::Accounts)
+                Content::Batch(signed) => {
+                    let opens_account =
+                        signed.batch.fee_payer.is_some() && !tables.view_state(tip).has_account(&signed.batch.sender);
+                    let reserve = byte_reserve.saturating_add(if opens_account {
+                        prices.compute_row_price(RowKind::Account)
+                    } else {
+                        0
+                    });
+                    Self {
+                        is_ahead: signed.batch.checked_height > tables.final_height + MAX_EXECUTABLE_LEAD,
+                        inclusion_price: (reserve > 0).then(|| create_price(Field::NATIVE_BALANCE, reserve)),
+                        ..state
                     }
-                    _ => Some(0),
-                };
-                let reserve = byte_reserve.saturating_add(account_price.unwrap_or(0));
-                Self {
-                    has_account: account_price.is_some(),
-                    is_ahead: signed.batch.checked_height > tables.final_height + MAX_EXECUTABLE_LEAD,
-                    inclusion_price: (reserve > 0).then(|| InclusionPrice::new(genesis, tables, balance_key, reserve)),
-                    ..state
                 }
             }
-        }
+        })
     }
 }
 
@@ -262,7 +239,7 @@ fn check_height_range(tables: &Tables, batch: &Batch) -> Result<(), AdmissionErr
     } else {
         (final_height + 1 + WINDOW_MARGIN_HEIGHTS).saturating_sub(PAYMENT_WINDOW_HEIGHTS)
     };
-    let min_checked_height = window_start.max(tables.last_legacy_height.unwrap_or(0));
+    let min_checked_height = window_start.max(tables.globals.last_legacy_height.unwrap_or(0));
     if checked_height < min_checked_height {
         return Err(AdmissionError::OutdatedBatch { checked_height, min_checked_height });
     }
@@ -279,7 +256,7 @@ pub fn has_valid_fee(operation_fee: Amount, transaction: &Transaction) -> bool {
 pub fn check_includable(
     genesis: &Genesis,
     tables: &Tables,
-    tip: Option<&TipDifferences>,
+    tip: Option<&Tip>,
     transaction: &Transaction,
 ) -> Result<SenderState, AdmissionError> {
     if has_retired_format(transaction) {
@@ -318,6 +295,6 @@ fn check_fee(genesis: &Genesis, tables: &Tables, transaction: &Transaction) -> R
 /// Returns whether the signers control the sender in the final state or at the tip. A peer that relays the transaction
 /// may have finalized more blocks than this node, or fewer.
 #[inline]
-pub fn is_admissible_signer(tables: &Tables, tip: &TipDifferences, transaction: &Transaction) -> bool {
-    [None, Some(tip)].into_iter().any(|tip| Policies { tables, tip }.is_transaction_authorized(transaction))
+pub fn is_admissible_signer(tables: &Tables, tip: &Tip, transaction: &Transaction) -> bool {
+    [None, Some(tip)].into_iter().any(|tip| tables.view_state(tip).is_transaction_authorized(transaction))
 }

@@ -3,15 +3,16 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_types::{Content, Hash, Payload, PlainTransaction, Rejections, SignedBatch, Transaction};
+use nilvara_types::{BlockHeader, Content, Hash, Payload, PlainTransaction, Rejections, SignedBatch, Transaction};
 
 use crate::{
     BlockContext, PayloadError,
+    account::Field,
     execution::BATCH_RULES_VERSION,
     prefetch::{BATCH_OPERATION_COUNT, prefetch_senders},
+    records::StateReader,
     snapshot::StateSummary,
     state::{Delta, State},
-    tables::Field,
 };
 
 /// The transactions of a validated block, and their results.
@@ -26,6 +27,7 @@ pub struct TentativeBlock {
     pub parent: Hash,
     pub height: u64,
     pub version: u8,
+    pub timestamp_ms: u64,
     pub payload: ExecutedPayload,
     pub delta: Arc<Delta>,
     /// Present at snapshot heights.
@@ -56,8 +58,9 @@ pub struct BlockTree {
 }
 
 impl BlockTree {
-    pub fn new(final_hash: Hash, final_height: u64, final_version: u8) -> Self {
-        Self { final_hash, final_height, final_version, ..Self::default() }
+    pub fn new(final_header: &BlockHeader) -> Self {
+        let (final_height, final_version) = (final_header.height, final_header.version);
+        Self { final_hash: final_header.compute_hash(), final_height, final_version, ..Self::default() }
     }
 
     pub fn get_block(&self, hash: &Hash) -> Result<&TentativeBlock, PayloadError> {
@@ -149,7 +152,7 @@ impl BlockTree {
         }
         self.active_branch.pop_front();
         let block = self.remove_block(hash);
-        state.finalize_delta(&block.delta, block.version);
+        state.finalize_delta(&block.delta, block.timestamp_ms);
         let mut siblings = self.children.remove(&self.final_hash).unwrap_or_default();
         siblings.retain(|sibling| sibling != hash);
         (self.final_hash, self.final_height, self.final_version) = (block.hash, block.height, block.version);
@@ -187,17 +190,17 @@ impl BlockTree {
         let height = self.final_height + self.active_branch.len() as u64;
         let is_consumed = |transaction: &Transaction| match transaction.content() {
             Content::Plain(PlainTransaction { body, .. }) => {
-                body.sequence < tables.get_tip_value(&state.tip, &body.sender, Field::Sequence(body.lane))
+                body.sequence < tables.view_state(Some(&state.tip)).get_field(&body.sender, Field::Sequence(body.lane))
             }
             Content::Batch(SignedBatch { batch, .. }) => {
-                state.payments.list_skips(batch, tables.find_account(&batch.sender), height + 1, height).is_err()
+                state.tip.check_batch(&tables, batch, height + 1, height).is_err()
             }
         };
         let is_batch_consumed = |batch: &[Transaction]| {
             if !batch.last().is_some_and(is_consumed) {
                 return false;
             }
-            prefetch_senders(&tables, &state.tip, batch);
+            prefetch_senders(&tables.records, batch);
             batch.iter().all(is_consumed)
         };
         // The newest transactions are the likeliest to end the search.

@@ -1,5 +1,6 @@
 //! One error variant per rule.
 
+use nilvara_state::StoreError;
 use nilvara_types::{Amount, AssetId, Hash, InvalidKey};
 
 use crate::WindowError;
@@ -14,6 +15,10 @@ pub enum GenesisError {
     SupplyOverflow(AssetId),
     #[error("the issued balances or signing policies after the opening balances are malformed")]
     MalformedExtension,
+    #[error("cannot read the opening balances: {0}")]
+    Unreadable(String),
+    #[error(transparent)]
+    Store(#[from] StoreError),
 }
 
 /// Why a block cannot contain a transaction at a given position.
@@ -35,10 +40,8 @@ pub enum InclusionError {
     CannotPayFee { fee: Amount },
     #[error("the paying account's native balance is below its reserve with this transaction's new rows and bytes")]
     CannotCoverReserve,
-    #[error("the transaction opens a lane beyond the ledger's capacity")]
+    #[error("the transaction opens a lane beyond the capacity of block version 3")]
     LaneCapacity,
-    #[error("the sender has no account, and a new one exceeds the ledger's capacity")]
-    AccountCapacity,
     #[error("checked_height {0} is not below the block's height")]
     CheckedHeightAhead(u64),
     #[error(transparent)]
@@ -93,16 +96,14 @@ impl PayloadError {
 pub enum SnapshotError {
     #[error("the snapshot manifest does not match the header's state_root")]
     ManifestRoot,
-    #[error("snapshot version {0} is not supported")]
-    Version(u8),
     #[error("snapshot chunk {0} does not match the manifest")]
     ChunkMismatch(usize),
     #[error("snapshot chunk {0} is missing")]
     MissingChunk(usize),
     #[error("the snapshot's height {height} is below the final height {final_height}")]
     Outdated { height: u64, final_height: u64 },
-    #[error("the snapshot lacks rows of the final state, so it belongs to another history")]
-    OtherHistory,
+    #[error(transparent)]
+    Store(#[from] StoreError),
     #[error("the snapshot matches its state_root but is malformed: {0}")]
     Malformed(&'static str),
 }

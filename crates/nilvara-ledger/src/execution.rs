@@ -11,16 +11,18 @@ use nilvara_types::{
 
 use crate::{
     BlockContext, InclusionError, PayloadError,
+    account::Field,
     block_context::LedgerClock,
-    capacity::{CAPACITY_KEY, Capacity, Pool},
+    cells::CellKey,
+    delta_writer::{AccountIndex, DeltaWriter, Savepoint},
     operations::Failure,
-    prefetch::split_batches,
+    prefetch::{append_other_keys, list_addresses, split_batches},
     pricing::{
-        PriceSchedule, RETENTION_UNITS, compute_byte_reserve, compute_max_growth_units, compute_max_operation_count,
-        compute_max_payment_count, compute_minimum_fee,
+        FREE_REWARD_ACCOUNT_COUNT, PriceSchedule, RowKind, compute_byte_reserve, compute_max_growth_units,
+        compute_max_operation_count, compute_max_payment_count, compute_minimum_fee,
     },
-    state::{Delta, DeltaWriter, Savepoint, State},
-    tables::{AccountIndex, CellKey, Field},
+    records::StateReader,
+    state::{Delta, State},
 };
 
 /// The first block version with reserves, a capacity and signing policies.
@@ -146,8 +148,7 @@ pub struct Executor<'a> {
     height: u64,
     clock: LedgerClock,
     prices: PriceSchedule,
-    /// The number of retention records before the first transaction.
-    initial_retention_count: usize,
+    balance_price: Amount,
     /// The limit on [`Self::count_growth_units`].
     max_growth_units: u64,
     free_operation_count: u64,
@@ -166,34 +167,34 @@ impl<'a> Executor<'a> {
         rewarded_miners: &[PublicKey],
     ) -> Self {
         let BlockContext { height, version, timestamp_ms, proposed_fee, .. } = context;
-        let (mut writer, has_current_rules) = (state.begin_delta(), version >= RULES_VERSION);
-        let mut clock = LedgerClock::new(timestamp_ms);
+        let (mut writer, has_current_rules) = (state.begin_delta(genesis, version), version >= RULES_VERSION);
         if version >= BATCH_RULES_VERSION {
-            writer.payments.begin_block(height, |expiry_ms| clock.is_past(expiry_ms));
+            writer.begin_payments(height);
         }
-        let counts = writer.tables().count_rows();
-        let mut capacity = Capacity::from_state(genesis, writer.tables(), |cell| writer.get_cell_value(cell));
-        // A large genesis, a successor and an upgraded network all start at the base prices.
-        if has_current_rules && parent_version < RULES_VERSION && capacity < Capacity::from_counts(counts.pools) {
-            capacity = Capacity::from_counts(counts.pools);
-            writer.set_value(CAPACITY_KEY, capacity.0);
-        }
-        let operation_fee = writer.get_fee_schedule(genesis).get_fee(height);
+        let counts = writer.get_priced_counts();
+        let capacity = writer.update_capacity(genesis, has_current_rules && parent_version < RULES_VERSION);
+        let operation_fee = writer.globals.get_fee_schedule(genesis).get_fee(height);
         let prices = PriceSchedule { operation_fee, capacity, counts };
+        writer.prefetch_records(rewarded_miners.iter(), Vec::new());
         for miner in rewarded_miners {
             // Nobody holds a reserve for the account that a reward creates.
-            let can_create_account =
-                !has_current_rules || !capacity.is_nearly_full(Pool::Accounts, writer.tables().count_rows().pools);
-            if can_create_account || writer.find_account(miner).is_some() {
+            let counts = writer.get_priced_counts();
+            let can_create_account = match capacity {
+                Some(capacity) => !has_current_rules || !capacity.is_nearly_full(RowKind::Account, counts),
+                None => {
+                    counts[RowKind::Account] < FREE_REWARD_ACCOUNT_COUNT || writer.growth.counts[RowKind::Account] == 0
+                }
+            };
+            if can_create_account || writer.has_account(miner) {
                 writer.mint_reward(miner, genesis.vote_reward);
             }
         }
-        if let Some(fee) = proposed_fee {
-            writer.record_proposed_fee(genesis, height, fee);
+        if let Some(fee) = proposed_fee.filter(|_| version >= BATCH_RULES_VERSION) {
+            writer.globals.record_proposed_fee(genesis, height, fee);
         }
         let (max_growth_units, free_operation_count) = if has_current_rules {
             (
-                writer.growth_units().saturating_add(compute_max_growth_units(genesis)),
+                writer.growth.unit_count.saturating_add(compute_max_growth_units(genesis)),
                 compute_max_operation_count(genesis),
             )
         } else {
@@ -201,12 +202,12 @@ impl<'a> Executor<'a> {
         };
         Self {
             genesis,
-            initial_retention_count: writer.payments.retentions.len(),
             writer,
             version,
             height,
-            clock,
+            clock: LedgerClock::new(timestamp_ms),
             prices,
+            balance_price: prices.compute_row_price(RowKind::Balance),
             max_growth_units,
             free_operation_count,
             free_payment_count: compute_max_payment_count(genesis),
@@ -215,8 +216,10 @@ impl<'a> Executor<'a> {
         }
     }
 
-    pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
-        self.writer.prefetch_batch(batch);
+    pub fn prefetch_batch<T: Borrow<Transaction>>(&mut self, batch: &[T]) {
+        let mut other_keys = Vec::new();
+        batch.iter().for_each(|transaction| append_other_keys(transaction.borrow(), &mut other_keys));
+        self.writer.prefetch_records(batch.iter().map(T::borrow).flat_map(list_addresses), other_keys);
     }
 
     /// Appends `transactions` up to the first that the block cannot contain.
@@ -239,6 +242,9 @@ impl<'a> Executor<'a> {
         overdraft: Overdraft,
     ) -> Result<Execution<'t>, InclusionError> {
         self.check_stateless_rules(transaction)?;
+        self.writer.commit_changes();
+        self.writer.depositor =
+            (self.version >= BATCH_RULES_VERSION).then(|| (*transaction.get_paying_account(), self.balance_price));
         let before_fee = self.writer.create_savepoint();
         let result = match transaction.content() {
             Content::Plain(plain) => self.apply_plain(transaction, plain, overdraft, before_fee),
@@ -317,20 +323,19 @@ impl<'a> Executor<'a> {
         Ok(Execution::Included { is_settled: true })
     }
 
-    /// Burns the fee and advances the lane. Returns the sender's row.
+    /// Burns the fee and advances the lane. Returns the sender's index.
     fn consume_slot(
         &mut self,
         transaction: &Transaction,
         body: &TransactionBody,
     ) -> Result<AccountIndex, InclusionError> {
         let TransactionBody { ref sender, lane, sequence, fee, .. } = *body;
-        if !self.writer.policies().is_transaction_authorized(transaction) {
+        if !self.writer.is_transaction_authorized(transaction) {
             return Err(InclusionError::Unauthorized);
         }
         let account = self.writer.find_account(sender).ok_or(InclusionError::CannotPayFee { fee })?;
         let lane = CellKey { account, field: Field::Sequence(lane) };
-        let lane_cell = self.writer.tables().find_cell(lane);
-        let next_sequence = lane_cell.map_or(0, |cell| self.writer.get_cell_value(cell));
+        let next_sequence = self.writer.get_value(lane);
         if sequence < next_sequence {
             return Err(InclusionError::SequenceConsumed { sequence, next_sequence });
         }
@@ -340,8 +345,7 @@ impl<'a> Executor<'a> {
         if !self.writer.burn_fee(account, fee) {
             return Err(InclusionError::CannotPayFee { fee });
         }
-        let lane_cell = lane_cell.unwrap_or_else(|| self.writer.create_cell(lane));
-        self.writer.record_difference(lane_cell, 1);
+        self.writer.set_value(lane, next_sequence + 1);
         Ok(account)
     }
 
@@ -357,8 +361,8 @@ impl<'a> Executor<'a> {
         if self.height > body.expiry_height {
             return Ok(Some((RejectionReason::Expired, &body.sender)));
         }
-        if body.find_guard().is_some_and(|guard| {
-            !self.writer.apply_guard(id, body.lane, guard, sender, self.height, self.prices.capacity)
+        if body.find_guard().zip(self.prices.capacity).is_some_and(|(guard, capacity)| {
+            !self.writer.apply_guard(id, body.lane, guard, sender, self.height, capacity)
         }) {
             return Ok(Some((RejectionReason::GuardConflict, &body.sender)));
         }
@@ -372,8 +376,7 @@ impl<'a> Executor<'a> {
     }
 
     fn count_growth_units(&self) -> u64 {
-        let new_retention_count = self.writer.payments.retentions.len() - self.initial_retention_count;
-        self.writer.growth_units() + RETENTION_UNITS * new_retention_count as u64
+        self.writer.growth.unit_count + self.writer.growth.retention_unit_count
     }
 
     fn check_growth(&self) -> Result<(), InclusionError> {
@@ -389,12 +392,20 @@ impl<'a> Executor<'a> {
         start: Savepoint,
         byte_reserve: Amount,
     ) -> Result<(), RejectionReason> {
-        if (self.writer.growth_units() == start.growth_units && byte_reserve == 0) || self.version < RULES_VERSION {
+        if (self.writer.growth.unit_count == start.growth.unit_count && byte_reserve == 0)
+            || self.version < RULES_VERSION
+        {
             return Ok(());
         }
-        let row_reserve = self.prices.compute_reserve(start.counts, self.writer.tables().count_rows());
-        self.writer
-            .increase_reserve(account, row_reserve.ok_or(RejectionReason::StateFull)?.saturating_add(byte_reserve));
+        let new_counts = self.writer.growth.count_rows_since(&start.growth);
+        if self
+            .prices
+            .capacity
+            .is_some_and(|capacity| !capacity.holds_rows(new_counts, self.writer.get_priced_counts()))
+        {
+            return Err(RejectionReason::StateFull);
+        }
+        self.writer.increase_reserve(account, self.prices.compute_reserve(new_counts).saturating_add(byte_reserve));
         self.writer.covers_reserve(account).then_some(()).ok_or(RejectionReason::InsufficientReserve)
     }
 }

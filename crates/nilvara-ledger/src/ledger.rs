@@ -6,24 +6,25 @@ mod rewards;
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
+use nilvara_state::{Backend, MemoryBackend};
 use nilvara_types::{
-    Amount, Block, FIRST_BLOCK_VERSION, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey,
+    Amount, Block, BlockHeader, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment, PublicKey,
     Transaction, compute_transactions_root,
 };
 use parking_lot::RwLock;
 
 use crate::{
     Admission, AdmissionError, BlockContext, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin,
-    PayloadError, Selection, SnapshotError, SnapshotExport, SnapshotImporter,
+    PastState, PayloadError, Selection, SnapshotError, SnapshotExport, SnapshotImporter,
     admission::{WINDOW_MARGIN_HEIGHTS, check_includable, is_admissible_signer},
     arrival_order::Arrival,
     block_tree::{BlockTree, TentativeBlock},
     execution::{ExecutionResults, Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
-    policy::Policies,
     prefetch::{prefetch_senders, split_batches},
+    records::StateReader,
     selection::{Candidates, SelectionLimits, select_transactions},
-    snapshot::{ManifestBuilder, StateSummary},
+    snapshot::StateSummary,
     state::{InitialState, State},
     tables::Tables,
 };
@@ -68,7 +69,6 @@ pub struct Ledger {
     state: State,
     tree: BlockTree,
     mempool: Arc<RwLock<Mempool>>,
-    manifest_builder: ManifestBuilder,
     /// The summary of the final state, if it has been computed.
     final_summary: Option<StateSummary>,
     next_eviction_time: Duration,
@@ -80,14 +80,24 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Keeps the state in memory.
     pub fn from_genesis(
         genesis: Arc<Genesis>,
         balances: &[OpeningBalance],
         limits: MempoolLimits,
     ) -> Result<Self, GenesisError> {
-        let initial = InitialState::from_genesis(&genesis, balances)?;
-        let tree = BlockTree::new(genesis.build_block().hash(), 0, FIRST_BLOCK_VERSION);
-        Ok(Self::new(genesis, initial, tree, limits))
+        Self::load_genesis(genesis, Arc::new(balances.to_vec()), &MemoryBackend::default(), limits)
+    }
+
+    pub fn load_genesis(
+        genesis: Arc<Genesis>,
+        balances: Arc<dyn OpeningBalances>,
+        backend: &dyn Backend,
+        limits: MempoolLimits,
+    ) -> Result<Self, GenesisError> {
+        let (initial, block) = (InitialState::from_genesis(&genesis, balances, backend)?, genesis.build_block());
+        let state = State::new(initial, block.header()).expect("the opening state has its globals");
+        Ok(Self::new(genesis, state, block.header(), limits))
     }
 
     pub fn from_snapshot(
@@ -95,14 +105,12 @@ impl Ledger {
         importer: SnapshotImporter,
         limits: MempoolLimits,
     ) -> Result<Self, SnapshotError> {
-        let tree = BlockTree::new(importer.block_hash, importer.height, importer.block_version);
-        Ok(Self::new(genesis, importer.into_state()?, tree, limits))
+        let header = importer.header.clone();
+        Ok(Self::new(genesis, importer.into_state()?, &header, limits))
     }
 
-    fn new(genesis: Arc<Genesis>, initial: InitialState, tree: BlockTree, limits: MempoolLimits) -> Self {
-        let (state, mut manifest_builder) = (State::new(initial), ManifestBuilder::default());
-        // Hashes the keys now, which keeps that work out of the validation of the first snapshot block.
-        let final_summary = Some(manifest_builder.build_summary(&state, tree.final_height));
+    fn new(genesis: Arc<Genesis>, state: State, final_header: &BlockHeader, limits: MempoolLimits) -> Self {
+        let tree = BlockTree::new(final_header);
         let mut mempool = Mempool::new(limits, &genesis);
         mempool.set_operation_fee(state.tables.read().get_operation_fee(&genesis));
         let mempool = Arc::new(RwLock::new(mempool));
@@ -111,8 +119,7 @@ impl Ledger {
             state,
             tree,
             mempool,
-            manifest_builder,
-            final_summary,
+            final_summary: None,
             next_eviction_time: Duration::ZERO,
             next_congestion_check_time: Duration::ZERO,
             oldest_executable: None,
@@ -123,13 +130,13 @@ impl Ledger {
     /// Advances the final state to a snapshot and discards every tentative block. Readers remain valid, and admitted
     /// transactions remain unless the snapshot has consumed their slots or replaced their keys.
     pub fn install_snapshot(&mut self, importer: SnapshotImporter) -> Result<(), SnapshotError> {
-        if importer.height < self.tree.final_height {
-            return Err(SnapshotError::Outdated { height: importer.height, final_height: self.tree.final_height });
+        let (height, final_height) = (importer.header.height, self.tree.final_height);
+        if height < final_height {
+            return Err(SnapshotError::Outdated { height, final_height });
         }
-        let tree = BlockTree::new(importer.block_hash, importer.height, importer.block_version);
-        self.tree.revert_to_final(&mut self.state);
-        self.state.install_snapshot(importer)?;
-        self.final_summary = Some(self.manifest_builder.build_summary(&self.state, tree.final_height));
+        let tree = BlockTree::new(&importer.header);
+        self.state.replace_state(importer.into_state()?);
+        self.final_summary = None;
         let old_tree = std::mem::replace(&mut self.tree, tree);
         self.release_blocks(old_tree.into_blocks());
         self.update_operation_fee();
@@ -170,10 +177,10 @@ impl Ledger {
         now: Duration,
     ) -> Vec<Result<Admission, AdmissionError>> {
         let tables = self.state.tables.read();
-        self.mempool.write().state_cell_count = tables.final_counts.cells;
+        self.mempool.write().state_cell_count = tables.globals.counts.estimate_cell_count();
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
-            prefetch_senders(&tables, &self.state.tip, batch);
+            prefetch_senders(&tables.records, batch);
             self.update_mempool(batch, |mempool, transaction| {
                 results.push(self.admit_transaction(&tables, mempool, transaction, origin, now));
             });
@@ -197,7 +204,7 @@ impl Ledger {
         }
         if transaction.as_plain().is_none_or(|plain| plain.approvals().is_some()) {
             // After a key rotation, the same id with new signatures must not count as a duplicate.
-            let (id, policies) = (transaction.id(), Policies { tables, tip: Some(tip) });
+            let (id, policies) = (transaction.id(), tables.view_state(Some(tip)));
             let is_outdated = |other: &Transaction| other.id() == id && !policies.is_transaction_authorized(other);
             if mempool.list_waiting_in_slot(get_slot(id)).any(is_outdated)
                 && policies.is_transaction_authorized(transaction)
@@ -274,7 +281,7 @@ impl Ledger {
         rewarded_miners: &[PublicKey],
         selection: Selection,
     ) -> Result<BuiltPayload, PayloadError> {
-        let BlockContext { parent, height, version, proposed_fee, .. } = context;
+        let BlockContext { parent, height, version, timestamp_ms, proposed_fee } = context;
         let parent_version = self.tree.check_context(context)?;
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
@@ -299,7 +306,7 @@ impl Ledger {
             state_root: summary.as_ref().map(StateSummary::compute_root),
         };
         let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
-        let block = TentativeBlock { hash: Hash::ZERO, parent, height, version, payload, delta, summary };
+        let block = TentativeBlock { hash: Hash::ZERO, parent, height, version, timestamp_ms, payload, delta, summary };
         Ok(BuiltPayload {
             commitment,
             rewarded_miners: rewarded_miners.to_vec(),
@@ -327,7 +334,7 @@ impl Ledger {
             return Ok(payload);
         }
         self.tree.check_context(context)?;
-        let tentative = TentativeBlock { hash: block.hash(), ..built.block };
+        let tentative = TentativeBlock { hash: block.hash(), timestamp_ms: context.timestamp_ms, ..built.block };
         let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
         self.tree.insert_block(tentative, first_arrival);
         Ok(payload)
@@ -411,9 +418,21 @@ impl Ledger {
     pub fn export_snapshot(&mut self) -> SnapshotExport {
         let summary = self.final_summary.get_or_insert_with(|| {
             self.tree.revert_to_final(&mut self.state);
-            self.manifest_builder.build_summary(&self.state, self.tree.final_height)
+            StateSummary::from_tip(&mut self.state)
         });
-        SnapshotExport::new(&mut self.state, summary.clone())
+        SnapshotExport::new(&mut self.state.records, summary.clone(), self.tree.final_height)
+    }
+
+    /// Preserves the final accounts in a checkpoint with `label`.
+    pub fn capture_state(&mut self, label: &str) -> PastState {
+        PastState::new(self.state.records.create_checkpoint(label))
+    }
+
+    /// Like [`Self::capture_state`], for an earlier state whose cells had `values`, by row. Returns `None` once a block of
+    /// version 4 is final, because the rows are then forgotten.
+    pub fn capture_legacy_state(&self, values: &[u64], backend: &dyn Backend, label: &str) -> Option<PastState> {
+        let (tip, records) = self.state.tip.legacy.as_ref()?.build_earlier_state(values)?;
+        Some(PastState::new(crate::snapshot::load_records(backend, &tip, records).ok()?.create_checkpoint(label)))
     }
 
     /// Checks every rule of a payload. On success its delta remains applied.
@@ -450,6 +469,7 @@ impl Ledger {
             parent,
             height,
             version: context.version,
+            timestamp_ms: context.timestamp_ms,
             payload,
             delta: delta.into(),
             summary,
@@ -475,10 +495,7 @@ impl Ledger {
     }
 
     fn build_summary_if_due(&mut self, height: u64) -> Option<StateSummary> {
-        self.genesis
-            .parameters
-            .is_snapshot_height(height)
-            .then(|| self.manifest_builder.build_summary(&self.state, height))
+        self.genesis.parameters.is_snapshot_height(height).then(|| StateSummary::from_tip(&mut self.state))
     }
 
     /// Returns the arrival time of the block's oldest transaction.

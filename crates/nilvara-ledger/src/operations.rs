@@ -1,29 +1,30 @@
 //! The effect of each operation on the state.
 
 use nilvara_types::{
-    Amount, ApprovalList, Asset, Domain, ExchangeTerms, Hash, NATIVE_ASSET, Operation, PlainTransaction, PublicKey,
-    RejectionReason, SigningPolicy, Transfer,
+    Amount, ApprovalList, Asset, Domain, ExchangeTerms, Hash, Operation, PlainTransaction, PublicKey, RejectionReason,
+    Transfer,
 };
 
 use crate::{
-    policy::encode_policy,
-    state::DeltaWriter,
-    tables::{AccountIndex, CellKey, Field},
+    account::Field,
+    cells::CellKey,
+    delta_writer::{AccountIndex, DeltaWriter},
+    records::StateReader,
 };
 
 /// Why an operation does not settle, and the account that is the cause.
 pub type Failure<'a> = (RejectionReason, &'a PublicKey);
 
-/// The address and the row of one party of an exchange, and what it pays.
+/// The address and the index of one party of an exchange, and what it pays.
 pub type Leg<'a> = (&'a PublicKey, AccountIndex, &'a Asset, Amount);
 
-/// Returns the key of the account row that marks `terms` as withdrawn.
+/// Returns the key of the account that marks `terms` as withdrawn.
 fn derive_withdrawal_key(terms: &ExchangeTerms) -> PublicKey {
     PublicKey(Hash::compute(Domain::OfferWithdrawal, terms).0)
 }
 
 impl DeltaWriter<'_> {
-    /// Executes one operation of `transaction`, whose sender has the row `sender`. The caller rolls a failure back.
+    /// Executes one operation of `transaction`, whose sender has the index `sender`. The caller rolls a failure back.
     pub fn execute_operation<'t>(
         &mut self,
         transaction: &'t PlainTransaction,
@@ -49,12 +50,12 @@ impl DeltaWriter<'_> {
     /// Returns whether the native balance of `account` is at least its reserve.
     pub fn covers_reserve(&self, account: AccountIndex) -> bool {
         let get_value = |field| self.get_value(CellKey { account, field });
-        get_value(Field::Balance(NATIVE_ASSET)) >= get_value(Field::RESERVE)
+        get_value(Field::NATIVE_BALANCE) >= get_value(Field::RESERVE)
     }
 
     pub fn covers_debit(&self, payer: &PublicKey, asset: &Asset, amount: Amount) -> bool {
         asset.is_issued_by(payer)
-            || self.tables().find_balance_field(asset).is_some_and(|field| self.get_field(payer, field) >= amount)
+            || self.find_balance_field(asset).is_some_and(|field| self.get_field(payer, field) >= amount)
     }
 
     fn execute_exchange<'t>(
@@ -66,7 +67,7 @@ impl DeltaWriter<'_> {
         if self.get_field(&derive_withdrawal_key(terms), Field::WITHDRAWAL) != 0 {
             return Err((RejectionReason::OfferWithdrawn, &terms.maker));
         }
-        if !self.policies().is_authorized(&terms.maker, maker_approvals) {
+        if !self.is_authorized(&terms.maker, maker_approvals) {
             return Err((RejectionReason::OfferUnauthorized, &terms.maker));
         }
         let maker = self.find_account(&terms.maker).ok_or((RejectionReason::InsufficientFunds, &terms.maker))?;
@@ -76,7 +77,7 @@ impl DeltaWriter<'_> {
         ])
     }
 
-    /// `payer` has the row `account`.
+    /// `payer` has the index `account`.
     #[inline]
     pub fn execute_transfer<'t>(
         &mut self,
@@ -86,6 +87,7 @@ impl DeltaWriter<'_> {
     ) -> Result<(), Failure<'t>> {
         self.debit_payer(payer, account, &transfer.asset, transfer.amount)?;
         self.credit_recipient(&transfer.recipient, &transfer.asset, transfer.amount);
+        self.remove_emptied_balance(payer, account, &transfer.asset);
         Ok(())
     }
 
@@ -97,6 +99,7 @@ impl DeltaWriter<'_> {
         for ((_, _, asset, amount), recipient) in legs.into_iter().zip([legs[1].0, legs[0].0]) {
             self.credit_recipient(recipient, asset, amount);
         }
+        legs.into_iter().for_each(|(payer, account, asset, _)| self.remove_emptied_balance(payer, account, asset));
         Ok(())
     }
 
@@ -109,14 +112,7 @@ impl DeltaWriter<'_> {
         Ok(())
     }
 
-    pub fn set_policy(&mut self, account: AccountIndex, policy: &SigningPolicy) {
-        let key_indexes = policy.keys.iter().map(|key| self.find_or_create_account(key)).collect();
-        for (field, value) in encode_policy(policy, key_indexes) {
-            self.set_value(CellKey { account, field }, value);
-        }
-    }
-
-    /// `payer` has the row `account`. An issuer's debit raises the supply, which its own cell holds.
+    /// `payer` has the index `account`. An issuer's debit raises the supply, which its own cell holds.
     #[inline]
     fn debit_payer<'t>(
         &mut self,
@@ -136,7 +132,7 @@ impl DeltaWriter<'_> {
             self.set_value(key, self.get_value(key).checked_add(amount).ok_or(overflow)?);
             return Ok(());
         }
-        let field = self.tables().find_balance_field(asset);
+        let field = self.find_balance_field(asset);
         if !field.is_some_and(|field| self.decrease_value(CellKey { account, field }, amount)) {
             return Err((RejectionReason::InsufficientFunds, payer));
         }
@@ -146,10 +142,23 @@ impl DeltaWriter<'_> {
         Ok(())
     }
 
+    /// An issuer's supply stays.
+    #[inline]
+    fn remove_emptied_balance(&mut self, payer: &PublicKey, account: AccountIndex, asset: &Asset) {
+        let is_removable =
+            self.get_account(account).further_cell_count > 0 && *asset != Asset::NATIVE && !asset.is_issued_by(payer);
+        if is_removable
+            && self.get_legacy_rows().is_none()
+            && let Some(field) = self.find_balance_field(asset)
+        {
+            self.remove_empty_balance(CellKey { account, field });
+        }
+    }
+
     /// Credits funds that [`Self::debit_payer`] has debited. An issuer's credit lowers the supply.
     #[inline]
     fn credit_recipient(&mut self, recipient: &PublicKey, asset: &Asset, amount: Amount) {
-        let field = self.tables().find_balance_field(asset).expect("a debited currency exists");
+        let field = self.find_balance_field(asset).expect("a debited currency exists");
         let key = CellKey { account: self.find_or_create_account(recipient), field };
         if asset.is_issued_by(recipient) {
             assert!(self.decrease_value(key, amount), "the supply of {asset:?} is below the debited {amount}");

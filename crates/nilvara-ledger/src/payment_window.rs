@@ -3,27 +3,24 @@
 //! Each height appends one immutable [`Segment`] of keys, and each key has a serial number. A hash table maps a key's hash to
 //! its serial numbers, so a key is stored once.
 
-use std::{
-    collections::VecDeque,
-    hash::{BuildHasher, Hasher, RandomState},
-    sync::{Arc, OnceLock},
-};
+use std::{collections::VecDeque, hash::BuildHasher, sync::Arc};
 
-use nilvara_types::{Hash, PaymentId};
+use foldhash::quality::RandomState;
+use nilvara_state::{Key, Record};
+use nilvara_types::{Domain, Hash, PAYMENT_WINDOW_HEIGHTS, PaymentId, PublicKey};
 
-use crate::{hashed_slab::IndexTable, tables::AccountIndex};
+use crate::{hashed_slab::IndexTable, records::create_window_part_key, tables::Tables};
 
 /// A hash table stops the ledger while it grows, so the index is sharded.
 const SHARD_COUNT: usize = 64;
+const KEYS_PER_RECORD: usize = 1_024;
 
-/// The sender's row in little-endian order, and then the payment id.
-pub type WindowKey = [u8; 20];
+/// A collision can only skip a payment, and one with another sender's id takes over 2^100 attempts.
+pub type WindowKey = [u8; 16];
 
-pub fn create_window_key(account: AccountIndex, id: &PaymentId) -> WindowKey {
-    let mut key = [0; 20];
-    key[..4].copy_from_slice(&account.to_le_bytes());
-    key[4..].copy_from_slice(&id.0);
-    key
+#[inline]
+pub fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
+    *Hash::compute(Domain::WindowKey, &(sender, id)).0.first_chunk().expect("a hash has 32 bytes")
 }
 
 /// The keys that got an outcome in one block, in execution order.
@@ -32,8 +29,17 @@ pub struct Segment {
     pub keys: Box<[WindowKey]>,
     /// Includes those of `keys` that the window had already.
     repeated_keys: Vec<WindowKey>,
-    /// The hashes of the segment's snapshot chunks, once a manifest has needed them.
-    pub chunk_hashes: OnceLock<Vec<Hash>>,
+}
+
+impl Segment {
+    /// Yields the records that hold the keys in the state.
+    pub fn list_records(&self) -> impl Iterator<Item = (Key, Record)> {
+        self.keys.chunks(KEYS_PER_RECORD).zip(0..).map(|(keys, part_index)| {
+            let key = create_window_part_key(self.height, part_index);
+            let record = Record::new(&key, keys.as_flattened());
+            (key, record)
+        })
+    }
 }
 
 pub struct PaymentWindow {
@@ -46,7 +52,6 @@ pub struct PaymentWindow {
     first_open_serial: u64,
     /// The low 32 bits of the serial numbers. Of a key's final occurrences, only the last is present.
     shards: [IndexTable; SHARD_COUNT],
-    /// SipHash with a random key, because senders choose their ids freely.
     hasher: RandomState,
 }
 
@@ -59,12 +64,26 @@ impl Default for PaymentWindow {
             open_height: 0,
             first_open_serial: 0,
             shards: std::array::from_fn(|_| IndexTable::default()),
-            hasher: RandomState::new(),
+            hasher: RandomState::default(),
         }
     }
 }
 
 impl PaymentWindow {
+    /// Rebuilds the window from the records of the final state.
+    pub fn read_final(tables: &Tables) -> Self {
+        let mut window = Self::default();
+        for height in tables.final_height.saturating_sub(PAYMENT_WINDOW_HEIGHTS - 1)..=tables.final_height {
+            for record in tables.records.scan_group(&create_window_part_key(height, 0)) {
+                record.value().as_chunks().0.iter().for_each(|&key| window.insert_key(key, height));
+            }
+            if let Some(segment) = window.close_segment() {
+                window.finalize_segment(&segment);
+            }
+        }
+        window
+    }
+
     /// Returns the greatest height up to `max_height` at which `key` has an outcome. `max_height` is at least the final height.
     pub fn find_last_height(&self, key: &WindowKey, max_height: u64) -> Option<u64> {
         self.list_occurrences(key).map(|(_, height)| height).filter(|&height| height <= max_height).max()
@@ -87,7 +106,6 @@ impl PaymentWindow {
             height: self.open_height,
             keys: keys.into(),
             repeated_keys: std::mem::take(&mut self.open_repeated_keys),
-            chunk_hashes: OnceLock::new(),
         });
         self.append_segment(segment.clone());
         Some(segment)
@@ -127,8 +145,8 @@ impl PaymentWindow {
         }
     }
 
-    pub fn list_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.segments.iter().map(|(_, segment)| segment)
+    pub fn find_segment(&self, height: u64) -> Option<Arc<Segment>> {
+        Some(self.segments[self.segments.binary_search_by_key(&height, |entry| entry.1.height).ok()?].1.clone())
     }
 
     fn append_segment(&mut self, segment: Arc<Segment>) {
@@ -170,9 +188,7 @@ impl PaymentWindow {
 
     /// Returns a shard index and a short hash.
     fn hash_key(&self, key: &WindowKey) -> (usize, u32) {
-        let mut hasher = self.hasher.build_hasher();
-        hasher.write(key);
-        let hash = hasher.finish();
+        let hash = self.hasher.hash_one(u128::from_le_bytes(*key));
         ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
     }
 }
@@ -184,7 +200,7 @@ mod tests {
     #[test]
     fn a_repeated_key_is_indexed_once_while_the_short_serial_numbers_wrap() {
         let mut window = PaymentWindow { first_open_serial: u64::from(u32::MAX) - 20, ..PaymentWindow::default() };
-        let create_key = |byte: u64| create_window_key(7, &PaymentId([byte as u8; 16]));
+        let create_key = |byte: u64| create_window_key(&PublicKey([7; 32]), &PaymentId([byte as u8; 16]));
         for height in 1..=40 {
             window.insert_key(create_key(0), height);
             window.insert_key(create_key(height), height);

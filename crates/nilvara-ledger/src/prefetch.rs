@@ -1,19 +1,17 @@
-//! Loads the memory that a batch of transactions is about to use into the cache.
-//!
-//! One transfer follows about twenty dependent cache misses. Each loop here takes one step of that chain for a whole
-//! batch, so the processor overlaps the misses. Nothing here affects a result. See `journal/ledger-state.md`.
+//! Finds the records that transactions are about to use, so that the disk can serve them concurrently. Nothing here affects a
+//! result.
 
 use std::{borrow::Borrow, hint::black_box};
 
-use nilvara_types::{Content, NATIVE_ASSET, PublicKey, Transaction};
+use nilvara_state::{Key, RecordCache};
+use nilvara_types::{Action, Asset, Content, LaneKey, PublicKey, Transaction};
 
 use crate::{
-    cell::TipDifferences,
-    execution::list_credits,
-    tables::{CellReference, Field, INLINE_CELL_COUNT, Tables},
+    execution::{list_authorizers, list_credits},
+    records::{create_account_key, create_currency_index_key, create_lane_key, create_retention_key},
 };
 
-/// Small enough for the rows of a batch to stay in the L2 cache until they are used.
+/// Small enough for the records of a batch to stay in the L2 cache until they are used.
 pub const BATCH_OPERATION_COUNT: usize = 128;
 
 /// Splits `transactions` into batches of about [`BATCH_OPERATION_COUNT`] operations, and loads each batch's
@@ -37,56 +35,52 @@ pub fn split_batches<T: Borrow<Transaction>>(mut transactions: &[T]) -> impl Ite
     })
 }
 
-/// An account, and one bit for the tag of each field to load.
-type AccountAccess<'a> = (&'a PublicKey, u32);
-
-fn compute_tag_bit(field: Field) -> u32 {
-    1 << field.compute_tag()
+/// Yields the accounts that authorize `transaction`, and those that it credits.
+pub fn list_addresses(transaction: &Transaction) -> impl Iterator<Item = &PublicKey> {
+    list_authorizers(transaction).chain(list_credits(transaction).map(|(recipient, ..)| recipient))
 }
 
-fn build_sender_access(transaction: &Transaction) -> AccountAccess<'_> {
-    let lane_bit = transaction.as_plain().map_or(0, |plain| compute_tag_bit(Field::Sequence(plain.body.lane)));
-    (transaction.sender(), compute_tag_bit(Field::Balance(NATIVE_ASSET)) | lane_bit)
-}
-
-/// Loads the rows that the admission of `batch` reads.
-pub fn prefetch_senders(tables: &Tables, tip: &TipDifferences, batch: &[Transaction]) {
-    prefetch_accounts(tables, tip, &batch.iter().map(build_sender_access).collect::<Vec<_>>());
-}
-
-/// Loads the rows that the execution of `batch` reads.
-pub fn prefetch_execution<T: Borrow<Transaction>>(tables: &Tables, tip: &TipDifferences, batch: &[T]) {
-    let mut accesses = Vec::with_capacity(2 * BATCH_OPERATION_COUNT);
-    for transaction in batch.iter().map(T::borrow) {
-        let mut sender_access = build_sender_access(transaction);
-        list_credits(transaction).for_each(|(recipient, asset, _)| {
-            let tag_bit = tables.find_balance_field(asset).map_or(0, compute_tag_bit);
-            accesses.push((recipient, tag_bit));
-            sender_access.1 |= tag_bit;
-        });
-        accesses.push(sender_access);
-    }
-    prefetch_accounts(tables, tip, &accesses);
-}
-
-fn prefetch_accounts(tables: &Tables, tip: &TipDifferences, accesses: &[AccountAccess]) {
-    let hashes: Vec<_> = accesses.iter().map(|&(key, tag_bits)| (tables.hash_key(key), tag_bits)).collect();
-    hashes.iter().for_each(|&(hash, _)| tables.account_indexes.prefetch_entry(hash));
-    let find_account = |(hash, tag_bits)| Some((tables.account_indexes.find_account(hash, |_| true)?, tag_bits));
-    let accounts: Vec<_> = hashes.into_iter().filter_map(find_account).collect();
-    for &(account, _) in &accounts {
-        black_box(tables.accounts[account].key.0[0]);
-    }
-    let (mut cells, mut cell_count) = (vec![0; accounts.len() * INLINE_CELL_COUNT], 0);
-    for (account, tag_bits) in accounts {
-        // Overwriting a mismatch, instead of skipping it, keeps unpredictable branches out of the loop.
-        for reference in tables.accounts[account].inline_cells {
-            cells[cell_count] = reference.get_cell();
-            cell_count += (tag_bits >> reference.get_tag() & u32::from(reference != CellReference::NONE)) as usize;
+/// Appends the keys of the records, other than accounts and further cells, that `transaction` is likely to read.
+pub fn append_other_keys(transaction: &Transaction, keys: &mut Vec<Key>) {
+    for (_, asset, _) in list_credits(transaction) {
+        if let Asset::Issued(currency) = asset {
+            keys.push(create_currency_index_key(currency));
         }
     }
-    for &cell in &cells[..cell_count] {
-        black_box(tables.cells[cell].final_value);
+    match transaction.content() {
+        Content::Plain(plain) if plain.body.sequence == 0 => {
+            keys.push(create_lane_key(&LaneKey::new(&plain.body.sender, plain.body.lane)))
+        }
+        Content::Plain(_) => {}
+        Content::Batch(signed) => {
+            for payment in &signed.batch.payments {
+                if let Action::Retain(retention) = &payment.action {
+                    keys.extend([
+                        create_account_key(&retention.account),
+                        create_retention_key(&(retention.account, retention.id)),
+                    ]);
+                }
+                keys.extend(
+                    signed.batch.is_long_lived.then(|| create_retention_key(&(signed.batch.sender, payment.id))),
+                );
+            }
+        }
     }
-    tip.prefetch_differences(&tables.cells, cells.into_iter().take(cell_count));
+}
+
+/// Caches the records that the admission of `batch` reads.
+pub fn prefetch_senders(records: &RecordCache, batch: &[Transaction]) {
+    records.prefetch_records(|| batch.iter().flat_map(list_authorizers).map(create_account_key).collect());
+}
+
+/// Caches the records that the execution of `transactions` reads.
+pub fn prefetch_execution<'a>(records: &RecordCache, transactions: impl IntoIterator<Item = &'a Transaction>) {
+    records.prefetch_records(|| {
+        let mut keys = Vec::new();
+        for transaction in transactions {
+            keys.extend(list_addresses(transaction).map(create_account_key));
+            append_other_keys(transaction, &mut keys);
+        }
+        keys
+    });
 }

@@ -7,41 +7,30 @@ use std::{
 
 use foldhash::HashSet;
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET, Operation,
-    OutcomeChain, POLICY_LANE, Payment, PaymentId, PublicKey, RETIRED_LANES, SigningPolicy, Transaction, TransactionId,
+    Action, Amount, Content, Genesis, InvalidKey, IssuedCurrency, LaneKey, Operation, OutcomeChain, Payment, PaymentId,
+    PublicKey, Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
 use crate::{
-    Admission, AdmissionError, MempoolUsage, PendingTransaction,
+    AccountState, Admission, AdmissionError, MempoolUsage, PendingTransaction,
+    account::Field,
+    account_state::read_final_account,
     admission::{SenderState, check_includable},
-    capacity::Pool,
-    cell::TipDifferences,
     execution::list_credits,
+    legacy::Capacity,
     mempool::{Mempool, Slot, get_slot},
-    policy::Policies,
     prefetch::{BATCH_OPERATION_COUNT, prefetch_execution, split_batches},
-    pricing::{PriceSchedule, StatePrices},
-    tables::{CellKey, Field, Tables},
+    pricing::{FREE_REWARD_ACCOUNT_COUNT, PriceSchedule, RowKind, StatePrices},
+    records::{
+        CurrencyRecord, StateReader, create_account_key, create_currency_key, create_holder_key, create_lane_key,
+        decode_value,
+    },
+    tables::Tables,
 };
 
-/// One account after the final block at `final_height`.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct AccountState {
-    pub final_height: u64,
-    /// The positive balances, by ascending asset.
-    pub balances: Vec<(AssetId, Amount)>,
-    /// The (lane, next sequence) of each used lane, by ascending lane. The next sequence of any other lane is 0.
-    pub next_sequences: Vec<(u16, u64)>,
-    /// The positive balances in other accounts' currencies, in ascending order.
-    pub issued_balances: Vec<(IssuedCurrency, Amount)>,
-    /// The positive supplies of the account's own currencies, in ascending order.
-    pub supplies: Vec<(IssuedCurrency, Amount)>,
-    /// The part of the native balance that can pay only fees.
-    pub reserve: Amount,
-    /// `None` if the account has never set one.
-    pub policy: Option<SigningPolicy>,
-}
+/// How often a query runs without the lock before it excludes the ledger's thread.
+const OPTIMISTIC_READ_COUNT: usize = 3;
 
 /// One issued currency after the final block at `final_height`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,7 +38,7 @@ pub struct CurrencyState {
     pub final_height: u64,
     /// Issued less redeemed, which equals the sum of all balances.
     pub supply: Amount,
-    /// The number of accounts that have ever had a balance.
+    /// The number of accounts that have a cell for the currency, even an empty one.
     pub holder_count: usize,
     /// The requested part of those accounts, with their balances.
     pub holders: Vec<(PublicKey, Amount)>,
@@ -73,43 +62,45 @@ pub struct LedgerReader {
 }
 
 impl LedgerReader {
-    pub fn get_account(&self, key: &PublicKey) -> AccountState {
-        let tables = self.tables.read();
-        let mut account = AccountState { final_height: tables.final_height, ..AccountState::default() };
-        let cells = tables.find_account(key).into_iter().flat_map(|index| tables.list_cells(index));
-        for cell in cells.filter(|cell| cell.final_value > 0) {
-            match cell.get_key().field {
-                Field::Balance(asset) => account.balances.push((asset, cell.final_value)),
-                Field::Sequence(lane) => account.next_sequences.push((lane, cell.final_value)),
-                Field::IssuedBalance(index) => {
-                    let currency = tables.currencies.get_currency(index);
-                    let amounts =
-                        if currency.issuer() == key { &mut account.supplies } else { &mut account.issued_balances };
-                    amounts.push((currency, cell.final_value));
-                }
-                Field::RESERVE => account.reserve = cell.final_value,
-                Field::POLICY => account.policy = Policies { tables: &tables, tip: None }.find_policy(key),
-                Field::Attribute(_) => {}
+    /// Runs `read` on one final state. It does not hold the lock, so that the ledger does not wait for its disk reads. `read`
+    /// must not panic on parts of two states; such a result is discarded.
+    fn read_final<T>(&self, read: impl Fn(&Tables) -> T) -> T {
+        for _ in 0..OPTIMISTIC_READ_COUNT {
+            let tables = self.tables.read().clone();
+            let result = read(&tables);
+            if self.tables.read().final_height == tables.final_height {
+                return result;
             }
         }
-        drop(tables);
-        account.balances.sort_unstable();
-        account.next_sequences.sort_unstable();
-        account.issued_balances.sort_unstable();
-        account.supplies.sort_unstable();
-        account
+        read(&self.tables.read())
+    }
+
+    pub fn get_account(&self, key: &PublicKey) -> AccountState {
+        self.read_final(|tables| read_final_account(&tables.records, key, tables.final_height))
     }
 
     pub fn get_outcome_state(&self, key: &PublicKey) -> OutcomeState {
-        let tables = self.tables.read();
-        let read_chain = |account| tables.read_outcome_chain(account, |cell| tables.cells[cell].final_value);
-        let chain = tables.find_account(key).map(read_chain).unwrap_or_default();
-        OutcomeState { final_height: tables.final_height, chain, last_legacy_height: tables.last_legacy_height }
+        self.read_final(|tables| OutcomeState {
+            final_height: tables.final_height,
+            chain: tables.inspect_account(key, |account| account.chain),
+            last_legacy_height: tables.globals.last_legacy_height,
+        })
+    }
+
+    /// Caches the records that `transactions` use, so that their admission and execution do not wait for the disk.
+    pub fn prefetch_records<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
+        let records = self.tables.read().records.clone();
+        prefetch_execution(&records, transactions);
+    }
+
+    /// Returns the memory of the cached records.
+    pub fn count_cache_bytes(&self) -> usize {
+        self.tables.read().records.count_memory_bytes()
     }
 
     /// Returns the height of the last block before version 4, or `None` until a block of that version is final.
     pub fn get_last_legacy_height(&self) -> Option<u64> {
-        self.tables.read().last_legacy_height
+        self.tables.read().globals.last_legacy_height
     }
 
     /// Returns for each of `ids` the pending batches of `sender` with that id, oldest first. A batch stays pending until after
@@ -123,49 +114,24 @@ impl LedgerReader {
         self.mempool.read().list_pending_of_sender(sender)
     }
 
-    /// Returns the index and the asset of each cell that holds a balance of `key`, by ascending index. A cell of the final
-    /// state keeps its index in every later state.
-    pub fn list_balance_cells(&self, key: &PublicKey) -> Vec<(usize, Asset)> {
-        let tables = self.tables.read();
-        let cells = tables.find_account(key).into_iter().flat_map(|index| tables.list_cells(index));
-        let mut balance_cells = Vec::from_iter(cells.filter_map(|cell| {
-            let asset = match cell.get_key().field {
-                Field::Balance(asset) => Asset::Genesis(asset),
-                Field::IssuedBalance(index) => tables.currencies.get_currency(index).into(),
-                Field::Sequence(_) | Field::Attribute(_) => return None,
-            };
-            // An issuer's cell holds the supply.
-            (!asset.is_issued_by(key)).then_some((tables.find_cell(cell.get_key())? as usize, asset))
-        }));
-        drop(tables);
-        balance_cells.sort_unstable_by_key(|cell| cell.0);
-        balance_cells
-    }
-
-    pub fn get_final_height_and_cell_count(&self) -> (u64, usize) {
-        let tables = self.tables.read();
-        (tables.final_height, tables.final_counts.cells)
-    }
-
-    /// Returns the final values of the cells with `indexes`.
-    pub fn list_cell_values(&self, indexes: Range<usize>) -> Vec<u64> {
-        self.tables.read().cells.iter_from(indexes.start).take(indexes.len()).map(|cell| cell.final_value).collect()
-    }
-
-    /// Returns the supply of `currency`, and the holders with `indexes` in the order of their first credit.
+    /// Returns the supply of `currency`, and the holders with `indexes`. They are in the order of their first credit, except
+    /// that the last takes the index of one whose cell is removed.
     pub fn get_currency(&self, currency: &IssuedCurrency, indexes: Range<usize>) -> CurrencyState {
-        let tables = self.tables.read();
-        let row = tables.currencies.find_index(currency).map(|index| &tables.currencies.rows[usize::from(index)]);
-        let cells = row.map_or(&[][..], |row| &row.cells);
-        let final_cells = &cells[..cells.partition_point(|&cell| (cell as usize) < tables.final_counts.cells)];
-        let holder_cells =
-            final_cells.iter().skip(1).skip(indexes.start).take(indexes.len()).map(|&cell| &tables.cells[cell]);
-        CurrencyState {
-            final_height: tables.final_height,
-            supply: final_cells.first().map_or(0, |&cell| tables.cells[cell].final_value),
-            holder_count: final_cells.len().saturating_sub(1),
-            holders: holder_cells.map(|cell| (tables.accounts[cell.get_key().account].key, cell.final_value)).collect(),
-        }
+        self.read_final(|tables| {
+            let mut state =
+                CurrencyState { final_height: tables.final_height, supply: 0, holder_count: 0, holders: Vec::new() };
+            let Some(index) = tables.find_currency_index(currency) else { return state };
+            let record = tables.read_value::<CurrencyRecord>(&create_currency_key(index));
+            state.holder_count = record.map_or(0, |record| record.holder_count as usize);
+            let keys = (indexes.start..indexes.end.min(state.holder_count))
+                .map(|holder| create_holder_key(index, holder as u64));
+            let addresses: Vec<_> =
+                tables.records.read_records(&Vec::from_iter(keys)).iter().filter_map(decode_value).collect();
+            tables.records.prefetch_records(|| addresses.iter().map(create_account_key).collect());
+            let get_balance = |address: &PublicKey| tables.get_field(address, Field::IssuedBalance(index));
+            state.holders = addresses.iter().map(|address| (*address, get_balance(address))).collect();
+            CurrencyState { supply: get_balance(currency.issuer()), ..state }
+        })
     }
 
     /// Returns the fee in the child of the final block.
@@ -182,44 +148,19 @@ impl LedgerReader {
         PriceSchedule::from_final_state(&self.genesis, &self.tables.read()).to_prices()
     }
 
-    /// Returns whether `key` has no prepaid cell left, and the price of a lane has risen to over half of its unreserved funds.
-    pub fn should_reuse_lanes(&self, key: &PublicKey) -> bool {
-        let tables = self.tables.read();
-        let schedule = PriceSchedule::from_final_state(&self.genesis, &tables);
-        let [balance, reserve] =
-            [Field::Balance(NATIVE_ASSET), Field::RESERVE].map(|field| tables.get_final_value(key, field));
-        schedule.capacity.count_doublings(Pool::SenderCells, schedule.counts.pools) != Some(0)
-            && schedule
-                .compute_row_price(Pool::SenderCells)
-                .is_none_or(|price| price > balance.saturating_sub(reserve) / 2)
-            && tables
-                .find_account(key)
-                .is_some_and(|account| tables.count_unused_prepaid_cells(account, schedule.counts) == 0)
-    }
-
-    /// Returns [`POLICY_LANE`], unless no later block can open that lane for `key`. Its lanes other than 0 and the retired ones are
-    /// then fixed, and the result is the highest of them, or 0. So policy changes in two different results cannot both settle.
-    pub fn select_policy_lane(&self, key: &PublicKey) -> u16 {
-        let tables = self.tables.read();
-        let schedule = PriceSchedule::from_final_state(&self.genesis, &tables);
-        // The first block can raise the capacity.
-        let is_full = tables.final_height > 0 && schedule.compute_row_price(Pool::SenderCells).is_none();
-        match tables.find_account(key) {
-            Some(account) if is_full && tables.count_unused_prepaid_cells(account, schedule.counts) == 0 => {
-                let find_lane = |key: CellKey| match key.field {
-                    Field::Sequence(lane) if !RETIRED_LANES.contains(&lane) => Some(lane),
-                    _ => None,
-                };
-                let cells = tables.list_cells(account).filter(|cell| cell.final_value > 0);
-                cells.filter_map(|cell| find_lane(cell.get_key())).max().unwrap_or(0)
-            }
-            _ => POLICY_LANE,
-        }
+    /// Returns whether the ledger has so many accounts that some block may have paid no reward to a miner without one.
+    pub fn may_withhold_rewards(&self) -> bool {
+        let counts = self.tables.read().globals.counts;
+        counts[RowKind::Account] >= FREE_REWARD_ACCOUNT_COUNT
+            || Capacity::from_genesis(&self.genesis).is_nearly_full(RowKind::Account, counts)
     }
 
     /// Returns the lowest sequence of a lane that no final block has consumed.
     pub fn get_next_sequence(&self, lane_key: &LaneKey) -> u64 {
-        self.tables.read().get_final_sequence(lane_key)
+        self.read_final(|tables| {
+            let lane = tables.read_value::<(PublicKey, u16)>(&create_lane_key(lane_key));
+            lane.map_or(0, |(address, lane)| tables.get_field(&address, Field::Sequence(lane)))
+        })
     }
 
     pub fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
@@ -268,7 +209,7 @@ impl LedgerReader {
     pub fn precheck_transactions(&self, transactions: &[Transaction]) -> Vec<Result<Admission, AdmissionError>> {
         let mut gapless_slots = HashSet::default();
         let batches = split_batches(transactions).inspect(|batch| {
-            prefetch_execution(&self.tables.read(), &TipDifferences::default(), batch);
+            self.prefetch_records(*batch);
             self.mempool.read().prefetch_batch(batch);
         });
         batches.flatten().map(|transaction| self.precheck_transaction(transaction, &mut gapless_slots)).collect()
@@ -283,7 +224,7 @@ impl LedgerReader {
         let state @ SenderState { next_sequence, native_balance: balance, .. } = {
             let tables = self.tables.read();
             let state = check_includable(&self.genesis, &tables, None, transaction)?;
-            let is_authorized = Policies { tables: &tables, tip: None }.is_transaction_authorized(transaction);
+            let is_authorized = tables.is_transaction_authorized(transaction);
             is_authorized.then_some(state).ok_or(AdmissionError::Unauthorized)?
         };
         self.check_new_keys(transaction)?;
@@ -343,7 +284,7 @@ impl LedgerReader {
         };
         policy.iter().flat_map(|policy| &policy.keys).try_for_each(PublicKey::check_validity)?;
         let recipients = list_credits(transaction).map(|(recipient, ..)| recipient);
-        recipients.filter(|key| self.tables.read().find_account(key).is_none()).try_for_each(PublicKey::check_validity)
+        recipients.filter(|key| !self.tables.read().has_account(key)).try_for_each(PublicKey::check_validity)
     }
 
     /// Returns whether [`Self::precheck_transactions`] refuses busy senders.

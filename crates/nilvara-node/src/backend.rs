@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
-use nilvara_config::{FileError, read_opening_balances};
+use nilvara_config::BalancesFile;
 use nilvara_consensus::ConsensusStatus;
 use nilvara_http::{Backend, FinalityState, SubmitError};
 use nilvara_index::PaymentIndex;
@@ -12,7 +12,7 @@ use nilvara_ledger::{Admission, AdmissionError, LedgerReader};
 use nilvara_network::Network;
 use nilvara_storage::StoreReader;
 use nilvara_types::{
-    BackfillState, Block, FinalityProof, Genesis, Hash, OpeningBalance, PendingReason, PublicKey, Transaction,
+    BackfillState, Block, FinalityProof, Genesis, Hash, OpeningBalances, PendingReason, PublicKey, Transaction,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -119,8 +119,12 @@ impl Backend for NodeBackend {
         &self.context.genesis
     }
 
-    fn read_opening_balances(&self) -> Result<Vec<OpeningBalance>, FileError> {
-        read_opening_balances(&self.context.config.genesis_file, self.genesis())
+    fn open_opening_balances(&self) -> Box<dyn OpeningBalances> {
+        Box::new(BalancesFile::new(&self.context.config.genesis_file))
+    }
+
+    fn closing_states(&self) -> &nilvara_http::ClosingStates {
+        &self.context.state_store.closing_states
     }
 
     fn miner(&self) -> PublicKey {

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::{
     consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, run_token::RunToken,
-    status_age::StatusAge, storage_worker::StorageTask, verifier::VerifierQueue,
+    state_store::StateStore, status_age::StatusAge, storage_worker::StorageTask, verifier::VerifierQueue,
 };
 
 /// Old certificates are dropped beyond this many queued sync inputs.
@@ -45,6 +45,7 @@ pub struct Context {
 
     pub store: StoreReader,
     pub ledger: LedgerReader,
+    pub state_store: StateStore,
     pub finality: watch::Sender<FinalityState>,
     /// As last published. Clients and metrics get [`Self::get_current_status`].
     pub consensus_status: RwLock<Arc<ConsensusStatus>>,
@@ -79,7 +80,7 @@ impl Context {
         genesis: Arc<Genesis>,
         miner: PublicKey,
         store: StoreReader,
-        ledger: LedgerReader,
+        (ledger, state_store): (LedgerReader, StateStore),
         (final_height, final_hash): (u64, Hash),
     ) -> (Arc<Self>, Queues) {
         let ((consensus_tasks, consensus), (ledger_tasks, ledger_queue)) = (unbounded(), unbounded());
@@ -91,6 +92,7 @@ impl Context {
             start_uptime: read_uptime(),
             store,
             ledger,
+            state_store,
             finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
             consensus_status: RwLock::default(),
             status_age: RwLock::default(),

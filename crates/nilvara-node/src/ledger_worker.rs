@@ -118,6 +118,8 @@ impl LedgerWorker {
                 recv(sample_ticker) -> _ => time_task("Regossip", || self.regossip_transactions()),
                 recv(ticker) -> _ => {
                     time_task("EvictStale", || self.ledger.evict_stale(self.get_time()));
+                    self.publish_snapshot();
+                    self.context.state_store.release_unused_snapshots(&self.context.store);
                 }
                 recv(submissions) -> batch => {
                     let batch = batch?.into_iter();
@@ -167,10 +169,15 @@ impl LedgerWorker {
             LedgerTask::BatchStored { batch, origin } => self.apply_batch(batch, origin)?,
             LedgerTask::SnapshotStored(snapshot) => self.install_snapshot(*snapshot)?,
         }
+        self.publish_snapshot();
+        Ok(())
+    }
+
+    fn publish_snapshot(&mut self) {
         if let Some((metadata, export)) = self.snapshots.take_snapshot() {
+            self.context.state_store.retain_snapshot(metadata.block.height(), &export);
             self.context.send_to_storage(StorageTask::WriteSnapshot { metadata, export });
         }
-        Ok(())
     }
 
     fn build_early_payload(&mut self, parent: Hash, height: u64, content: PayloadContent) {
@@ -306,7 +313,7 @@ impl LedgerWorker {
         &mut self,
         VerifiedSnapshot { metadata, importer, .. }: VerifiedSnapshot,
     ) -> anyhow::Result<()> {
-        nilvara_http::write_closing_state(&self.context.ledger, &self.context.store);
+        self.context.state_store.closing_states.capture_state(&mut self.ledger);
         self.ledger.install_snapshot(importer)?;
         tracing::info!(height = metadata.block.height(), "installed a snapshot");
         let snapshot = Some(ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state });

@@ -21,6 +21,7 @@ mod run_token;
 mod runtime;
 mod snapshots;
 mod state_loading;
+mod state_store;
 mod status_age;
 mod storage_worker;
 mod stored_history;

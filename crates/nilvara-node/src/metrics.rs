@@ -132,9 +132,14 @@ pub fn encode_metrics(context: &Context, network: &Network, is_congested: bool) 
         ),
         ("nilvara_congested", "1 while busy clients get HTTP 429", f64::from(is_congested)),
         (
-            "nilvara_state_usage_ratio",
-            "Share of its capacity that the fullest kind of ledger state uses",
-            context.ledger.get_state_prices().compute_usage_ratio(),
+            "nilvara_accounts",
+            "Accounts in the final state",
+            context.ledger.get_state_prices().accounts.row_count as f64,
+        ),
+        (
+            "nilvara_state_cache_bytes",
+            "Memory of the cached records of the state",
+            context.ledger.count_cache_bytes() as f64,
         ),
         ("nilvara_peers", "Connected peers", network.list_peers().len() as f64),
     ];

@@ -33,6 +33,7 @@ use crate::{
     ledger_worker::LedgerWorker,
     run_token::{RunToken, TOKEN_DIRECTORY},
     state_loading::{UnreadableBlock, recover_state},
+    state_store::StateStore,
     storage_worker::{StorageTask, StorageWorker},
     stored_history::StoredHistory,
     sync_server::{RequestQueue, serve_requests},
@@ -147,7 +148,8 @@ pub fn run_node(
     let key_state_directories = list_key_state_directories(&config)?;
     let (store, recovered) = open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options)?;
     let has_retired_log = has_retired_log(&store, &recovered);
-    let state = match recover_state(&config, &genesis, &store.create_reader(), &recovered) {
+    let state_store = StateStore::open(&config, lower_thread_priority)?;
+    let state = match recover_state(&config, &genesis, &store.create_reader(), &state_store, &recovered) {
         Err(error) if let Some(&UnreadableBlock(height)) = error.downcast_ref() => {
             tracing::warn!("{error:#}");
             store.roll_back_log(&genesis, height)?;
@@ -167,7 +169,7 @@ pub fn run_node(
         genesis.clone(),
         miner,
         store.create_reader(),
-        state.ledger.reader(),
+        (state.ledger.reader(), state_store),
         recovered.final_block,
     );
     let log_directory = context.store.get_log_directory();
@@ -183,6 +185,7 @@ pub fn run_node(
         replays_history: config.storage.replay_history,
         is_halted: recovered.conflict.is_some(),
         confirmed_recoveries: setup.options.confirmed_recoveries.clone(),
+        state_backend: Arc::new(context.state_store.backend.clone()),
         ..SyncSetup::new(genesis.clone(), setup.keyring.clone())
     };
     let upgrade_items = ServedItems::default();

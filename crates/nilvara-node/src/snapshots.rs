@@ -16,6 +16,8 @@ const MAX_WAITING_HALVES: usize = 2;
 pub struct SnapshotAssembler {
     ledger_halves: BTreeMap<u64, SnapshotExport>,
     chain_halves: BTreeMap<u64, ChainSnapshot>,
+    /// Has both halves, and waits until its checkpoint is durable.
+    joined: Option<(SnapshotMetadata, SnapshotExport)>,
 }
 
 fn insert_half<T>(halves: &mut BTreeMap<u64, T>, height: u64, half: T) {
@@ -42,8 +44,19 @@ impl SnapshotAssembler {
         insert_half(&mut self.chain_halves, snapshot.block.height(), snapshot);
     }
 
-    /// Removes and returns the newest snapshot that has both halves, and drops all older halves.
+    /// Removes and returns a snapshot that has both halves and a durable checkpoint.
     pub fn take_snapshot(&mut self) -> Option<(SnapshotMetadata, SnapshotExport)> {
+        self.joined = self.joined.take().or_else(|| self.join_halves());
+        let (metadata, export) = self.joined.as_ref()?;
+        if let Err(error) = export.checkpoint().map_or(Some(Ok(())), |checkpoint| checkpoint.poll_result())? {
+            tracing::warn!(height = metadata.block.height(), %error, "skipped a snapshot for lack of disk space");
+            self.joined = None;
+        }
+        self.joined.take()
+    }
+
+    /// Removes and returns the newest snapshot that has both halves, and drops all older halves.
+    fn join_halves(&mut self) -> Option<(SnapshotMetadata, SnapshotExport)> {
         let height = *self.ledger_halves.keys().rfind(|height| self.chain_halves.contains_key(height))?;
         let (_, export) = self.ledger_halves.extract_if(..=height, |_, _| true).last()?;
         let (_, ChainSnapshot { block, chain_state }) = self.chain_halves.extract_if(..=height, |_, _| true).last()?;

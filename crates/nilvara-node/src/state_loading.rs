@@ -3,13 +3,20 @@
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use nilvara_config::{NodeConfig, read_opening_balances};
+use nilvara_config::{BalancesFile, NodeConfig};
 use nilvara_consensus::ChainSnapshot;
-use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
+use nilvara_ledger::{Ledger, MempoolLimits, PastState, SnapshotExport, SnapshotImporter, SnapshotManifest};
+use nilvara_state::{Checkpoint, DiskCheckpoint, StoreError};
 use nilvara_storage::{Recovered, Snapshot, StorageError, StoreReader};
 use nilvara_types::Genesis;
 
-use crate::snapshots::SnapshotAssembler;
+use crate::{snapshots::SnapshotAssembler, state_store::StateStore};
+
+/// A smaller snapshot is verified at each start. A larger one only after a read has failed, because that takes too long.
+const MAX_VERIFIED_BYTES: u64 = 32 << 20;
+
+/// The checkpoints of snapshots that an earlier process has left, with their labels.
+type Checkpoints = [(String, Arc<DiskCheckpoint>)];
 
 /// The height of a block that the ledger needs and that the store has lost.
 #[derive(Debug)]
@@ -29,37 +36,97 @@ pub struct RecoveredState {
     pub chain_snapshot: Option<ChainSnapshot>,
 }
 
+fn is_damage(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(StorageError::is_damage)
+        || matches!(error.downcast_ref(), Some(StoreError::Damaged(_)))
+}
+
 fn load_base_state(
     config: &NodeConfig,
     genesis: &Arc<Genesis>,
     store: &StoreReader,
+    state_store: &StateStore,
 ) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
     let limits = MempoolLimits { max_bytes: config.ledger.max_mempool_bytes, ..MempoolLimits::default() };
-    while let Some(snapshot) = store.get_latest_snapshot() {
-        match load_snapshot(genesis, &snapshot, limits) {
-            Err(error) if error.downcast_ref().is_some_and(StorageError::is_damage) => {
+    let mut checkpoints = state_store.backend.list_checkpoints()?;
+    checkpoints.retain(|(label, checkpoint)| {
+        !state_store.closing_states.insert_state(label, PastState::new(checkpoint.clone()))
+    });
+    let mut base_state = None;
+    while base_state.is_none()
+        && let Some(snapshot) = store.get_latest_snapshot()
+    {
+        match import_snapshot(&snapshot, &checkpoints, state_store) {
+            Err(error) if is_damage(&error) => {
                 tracing::warn!(%error, "deleting a damaged snapshot");
                 store.discard_latest_snapshot()?;
             }
-            result => return result,
+            result => base_state = Some(result?),
         }
     }
-    let balances = read_opening_balances(&config.genesis_file, genesis)?;
-    Ok((Ledger::from_genesis(genesis.clone(), &balances, limits)?, None))
+    let (ledger, chain_snapshot) = match base_state {
+        Some((importer, chain_snapshot)) => {
+            (Ledger::from_snapshot(genesis.clone(), importer, limits)?, Some(chain_snapshot))
+        }
+        None => {
+            let balances = Arc::new(BalancesFile::new(&config.genesis_file));
+            let ledger = Ledger::load_genesis(genesis.clone(), balances, &state_store.backend, limits);
+            (
+                ledger.with_context(|| {
+                    format!("cannot load the opening balances of {}", config.genesis_file.display())
+                })?,
+                None,
+            )
+        }
+    };
+    retain_checkpoints(store, &checkpoints, state_store);
+    state_store.backend.clear_damage();
+    Ok((ledger, chain_snapshot))
 }
 
-fn load_snapshot(
-    genesis: &Arc<Genesis>,
-    snapshot: &Snapshot,
-    limits: MempoolLimits,
-) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
-    let metadata = snapshot.read_metadata()?;
-    let mut importer = SnapshotImporter::new(metadata.block.header(), borsh::from_slice(&metadata.ledger_manifest)?)?;
-    for index in 0..snapshot.chunk_count() {
-        importer.add_chunk(index, &snapshot.read_chunk(index)?.unwrap_or_default())?;
+fn find_checkpoint<'a>(snapshot: &Snapshot, checkpoints: &'a Checkpoints) -> Option<&'a Arc<DiskCheckpoint>> {
+    let label = SnapshotExport::format_label(snapshot.height());
+    checkpoints.iter().find(|entry| entry.0 == label).map(|entry| &entry.1)
+}
+
+/// Keeps the checkpoints of the snapshots of `store`, and deletes the others.
+fn retain_checkpoints(store: &StoreReader, checkpoints: &Checkpoints, state_store: &StateStore) {
+    checkpoints.iter().for_each(|(_, checkpoint)| checkpoint.set_retained(false));
+    for snapshot in store.list_snapshots() {
+        let manifest =
+            snapshot.read_metadata().ok().and_then(|metadata| borsh::from_slice(&metadata.ledger_manifest).ok());
+        if let (Some(SnapshotManifest::Records(manifest)), Some(checkpoint)) =
+            (manifest, find_checkpoint(&snapshot, checkpoints))
+        {
+            state_store
+                .retain_snapshot(snapshot.height(), &SnapshotExport::from_checkpoint(manifest, checkpoint.clone()));
+        }
     }
-    let chain_snapshot = ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state };
-    Ok((Ledger::from_snapshot(genesis.clone(), importer, limits)?, Some(chain_snapshot)))
+}
+
+/// Returns an importer that lacks no chunk.
+fn import_snapshot(
+    snapshot: &Snapshot,
+    checkpoints: &Checkpoints,
+    StateStore { backend, .. }: &StateStore,
+) -> anyhow::Result<(SnapshotImporter, ChainSnapshot)> {
+    let metadata = snapshot.read_metadata()?;
+    let manifest: SnapshotManifest = borsh::from_slice(&metadata.ledger_manifest)?;
+    let mut importer = SnapshotImporter::new(metadata.block.header(), manifest.clone())?;
+    if let SnapshotManifest::Records(manifest) = manifest {
+        let checkpoint =
+            find_checkpoint(snapshot, checkpoints).ok_or(StoreError::Damaged("a checkpoint is missing".into()))?;
+        if backend.has_damage() || manifest.count_bytes() <= MAX_VERIFIED_BYTES {
+            checkpoint.verify_records(&manifest)?;
+        }
+        importer.set_records(backend.restore_checkpoint(checkpoint, &manifest)?);
+    } else {
+        importer.set_backend(Arc::new(backend.clone()));
+        for index in 0..snapshot.chunk_count() {
+            importer.add_chunk(index, &snapshot.read_chunk(index)?.unwrap_or_default())?;
+        }
+    }
+    Ok((importer, ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state }))
 }
 
 /// Loads the latest snapshot and replays the blocks above it. Signatures were verified before they were stored.
@@ -67,9 +134,10 @@ pub fn recover_state(
     config: &NodeConfig,
     genesis: &Arc<Genesis>,
     store: &StoreReader,
+    state_store: &StateStore,
     recovered: &Recovered,
 ) -> anyhow::Result<RecoveredState> {
-    let (mut ledger, chain_snapshot) = load_base_state(config, genesis, store)?;
+    let (mut ledger, chain_snapshot) = load_base_state(config, genesis, store, state_store)?;
     let mut snapshots = SnapshotAssembler::default();
     let heights = ledger.final_height() + 1..=recovered.stored_height;
     // Decoding takes as long as execution, so it runs one block ahead on its own thread.
@@ -87,6 +155,8 @@ pub fn recover_state(
         })
     })
     .context("cannot rebuild the ledger")?;
+    let capture_values = |values: &[u64], label: &str| ledger.capture_legacy_state(values, &state_store.backend, label);
+    state_store.closing_states.convert_legacy_states(store, capture_values);
     for executed in &recovered.tentative_blocks {
         ledger
             .check_payload(&executed.block, executed.payload.clone(), std::time::Duration::ZERO)

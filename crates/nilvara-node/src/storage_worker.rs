@@ -90,7 +90,7 @@ impl StorageWorker {
         Ok(())
     }
 
-    fn append_task(&mut self, task: StorageTask) -> Result<()> {
+    fn append_task(&mut self, task: StorageTask) -> anyhow::Result<()> {
         match task {
             StorageTask::Persist { signing_state, blocks, messages } => {
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
@@ -106,7 +106,7 @@ impl StorageWorker {
             StorageTask::StoreBatch { .. } if self.has_rival_batch => {}
             StorageTask::StoreBatch { batch, origin } => self.append_batch(batch, origin)?,
             StorageTask::WriteSnapshot { metadata, export } => {
-                self.store.write_snapshot(metadata, export.into_chunks())?
+                self.store.write_snapshot(metadata, export.into_legacy_chunks())?
             }
             StorageTask::WriteEpochState(ChainSnapshot { block, chain_state }) => {
                 self.store.commit()?;
@@ -163,15 +163,18 @@ impl StorageWorker {
         Ok(())
     }
 
-    fn install_snapshot(&mut self, snapshot: Box<VerifiedSnapshot>) -> Result<()> {
+    fn install_snapshot(&mut self, mut snapshot: Box<VerifiedSnapshot>) -> anyhow::Result<()> {
         self.store.commit()?;
-        let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs, .. } = &*snapshot;
         // The engine may have reached the snapshot's height during the download, or stored a block of another history.
         if !snapshot.extends_block(self.store.get_last_hash()) {
             self.context.send_to_sync(SyncInput::Applied);
             return Ok(());
         }
-        self.store.install_snapshot(metadata, importer.list_chunks().cloned(), *risk, proof, epoch_proofs)?;
+        let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs, .. } = &mut *snapshot;
+        let export = importer.export_snapshot()?;
+        export.checkpoint().map(|checkpoint| checkpoint.wait_for_result()).transpose()?;
+        self.context.state_store.retain_snapshot(metadata.block.height(), &export);
+        self.store.install_snapshot(metadata, export.into_legacy_chunks(), *risk, proof, epoch_proofs)?;
         self.held_ledger_tasks.push(LedgerTask::SnapshotStored(snapshot));
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::StreamExt;
-use nilvara_core::sync::answer_request;
+use nilvara_core::sync::{answer_chunk_request, answer_request};
 use nilvara_network::{MAX_OPEN_REQUESTS, Network, RequestId};
 use nilvara_types::PeerId;
 use tokio::sync::mpsc;
@@ -59,7 +59,9 @@ pub async fn serve_requests(
     let serve_request = |IncomingRequest { peer, request_id, body }| {
         let (context, network, answer_other_request) = (context.clone(), network.clone(), answer_other_request.clone());
         let task = tokio::task::spawn_blocking(move || {
+            let read_chunk = |height, index| context.state_store.read_chunk(&context.store, height, index);
             let response = answer_other_request(&body)
+                .or_else(|| answer_chunk_request(&body, read_chunk).map(Ok))
                 .unwrap_or_else(|| answer_request(&context.genesis, &StoredHistory(&context.store), &body));
             match response {
                 Ok(response) => network.send_response(*peer, request_id, response),

@@ -317,7 +317,9 @@ pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submiss
     loop {
         match context.verifier.wait_for_batch() {
             Batch::Payload { transactions, check: None } => {
-                verify_transactions(&context.network_id, &transactions);
+                if verify_transactions(&context.network_id, &transactions) {
+                    context.ledger.prefetch_records(&transactions);
+                }
             }
             Batch::Payload { transactions, check: Some(check) } => {
                 if !check.has_failed.load(Ordering::Relaxed) && !verify_transactions(&context.network_id, &transactions)
@@ -330,6 +332,10 @@ pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submiss
                 drop_excess_gossip(&context.ledger, &mut submissions);
                 let start_time = Instant::now();
                 verify_submissions(&context.network_id, &submissions);
+                let transactions = submissions.iter().flat_map(|submission| &submission.transactions);
+                context
+                    .ledger
+                    .prefetch_records(transactions.filter(|transaction| transaction.is_verified(&context.network_id)));
                 context.verifier.backlog.lock().last_batch_duration = start_time.elapsed();
                 if verified_submissions.send(submissions).is_err() {
                     return Ok(());

@@ -81,6 +81,14 @@ struct Node {
     _directory: tempfile::TempDir,
 }
 
+fn open_state(
+    ledger: &Ledger,
+    directory: &std::path::Path,
+) -> (nilvara_ledger::LedgerReader, crate::state_store::StateStore) {
+    let config = NodeConfig { data_directory: directory.into(), ..NodeConfig::default() };
+    (ledger.reader(), crate::state_store::StateStore::open(&config, || {}).unwrap())
+}
+
 impl Node {
     fn start() -> Self {
         let (history, directory, key) =
@@ -89,8 +97,14 @@ impl Node {
         let (store, recovered) = Store::open(directory.path(), &genesis, &key, StoreOptions::default()).unwrap();
         let ledger = Ledger::from_genesis(genesis.clone(), &history.balances, MempoolLimits::default()).unwrap();
         let config = NodeConfig::default();
-        let (context, queues) =
-            Context::new(config, genesis.clone(), key, store.create_reader(), ledger.reader(), recovered.final_block);
+        let (context, queues) = Context::new(
+            config,
+            genesis.clone(),
+            key,
+            store.create_reader(),
+            open_state(&ledger, directory.path()),
+            recovered.final_block,
+        );
         let network = start_network(&context);
 
         let ((input_sender, inputs), (effects, effect_receiver)) = (unbounded(), unbounded());
@@ -231,8 +245,14 @@ fn a_wrong_directory_takes_the_marker_only_with_a_signature_or_after_syncing() {
         let (store, recovered) = open_store("other");
         let ledger = Ledger::from_genesis(genesis.clone(), &history.balances, MempoolLimits::default()).unwrap();
         let config = NodeConfig::default();
-        let (context, queues) =
-            Context::new(config, genesis.clone(), key, store.create_reader(), ledger.reader(), recovered.final_block);
+        let (context, queues) = Context::new(
+            config,
+            genesis.clone(),
+            key,
+            store.create_reader(),
+            open_state(&ledger, directory.path()),
+            recovered.final_block,
+        );
         *context.consensus_status.write() = ConsensusStatus { withheld_reason, ..ConsensusStatus::default() }.into();
         context.send_to_storage(StorageTask::Persist { signing_state: vec![2], blocks: Vec::new(), messages });
         context.send_to_storage(StorageTask::Stop);
@@ -304,7 +324,7 @@ fn run_conflict_resolution(evidence_epochs: [u64; 2]) -> StorageTask {
         genesis.clone(),
         key.public_key(),
         store.create_reader(),
-        ledger.reader(),
+        open_state(&ledger, directory.path()),
         recovered.final_block,
     );
     let evidence = evidence_epochs.map(|epoch| Certificate {

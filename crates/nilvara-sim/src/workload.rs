@@ -11,7 +11,7 @@ use std::{
 
 use foldhash::HashMap;
 use nilvara_consensus::{PayloadContent, PayloadRequest};
-use nilvara_ledger::{FIRST_SNAPSHOT_VERSION, SnapshotManifest};
+use nilvara_ledger::SnapshotManifest;
 use nilvara_types::{
     Block, Domain, ExecutedBlock, Hash, NATIVE_ASSET, Operation, Parameters, PayloadCommitment, PublicKey,
     RejectionReason, Rejections, Signature, Transaction, TransactionBody, Transfer, compute_transactions_root,
@@ -26,14 +26,7 @@ const SIGNATURE_TIME: Duration = Duration::from_micros(12);
 const ARRIVAL_HORIZON: Duration = Duration::from_secs(16);
 
 /// The snapshot of a ledger without accounts.
-pub(crate) const LEDGER_MANIFEST: SnapshotManifest = SnapshotManifest {
-    version: FIRST_SNAPSHOT_VERSION,
-    account_count: 0,
-    cell_count: 0,
-    last_legacy_height: None,
-    currency_count: 0,
-    chunk_hashes: Vec::new(),
-};
+pub(crate) const LEDGER_MANIFEST: SnapshotManifest = SnapshotManifest::EMPTY;
 
 pub(crate) type BatchCounts = [usize; MAX_LANE_COUNT];
 

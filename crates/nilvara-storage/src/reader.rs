@@ -215,6 +215,11 @@ impl StoreReader {
         self.snapshot_set.snapshots.read().last().cloned()
     }
 
+    /// Returns the published snapshots by ascending height.
+    pub fn list_snapshots(&self) -> Vec<Arc<Snapshot>> {
+        self.snapshot_set.snapshots.read().clone()
+    }
+
     /// Deletes the latest snapshot after a read has found it damaged, so that the previous one takes its role.
     pub fn discard_latest_snapshot(&self) -> Result<()> {
         self.snapshot_set.discard_latest()

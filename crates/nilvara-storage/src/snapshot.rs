@@ -72,10 +72,15 @@ impl Snapshot {
         self.chunks.get(index).map(|chunk| self.file.read_extent(*chunk)).transpose()
     }
 
-    /// Returns the length of a chunk, or of the encoded metadata if `chunk_index` is `None`, and the part of `range` that
-    /// lies within it. The snapshot then stays available for [`DOWNLOAD_TIMEOUT`], even if newer ones replace it.
-    pub fn read_range(&self, chunk_index: Option<u32>, range: Range<u64>) -> Result<Option<(u64, Vec<u8>)>> {
+    /// Keeps the snapshot available for [`DOWNLOAD_TIMEOUT`], even if newer ones replace it.
+    pub fn renew_download_deadline(&self) {
         *self.download_deadline.lock() = Instant::now() + DOWNLOAD_TIMEOUT;
+    }
+
+    /// Returns the length of a chunk, or of the encoded metadata if `chunk_index` is `None`, and the part of `range` that
+    /// lies within it. Renews the download deadline.
+    pub fn read_range(&self, chunk_index: Option<u32>, range: Range<u64>) -> Result<Option<(u64, Vec<u8>)>> {
+        self.renew_download_deadline();
         let extent = chunk_index.map_or(Some(&self.metadata), |index| self.chunks.get(index as usize));
         let Some(&extent) = extent else { return Ok(None) };
         let range = range.start.min(extent.length)..range.end.min(extent.length);

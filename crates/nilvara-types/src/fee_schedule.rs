@@ -9,7 +9,7 @@ const MAX_FEE_FACTOR: Amount = 10;
 /// Accounts get at least one whole epoch of notice.
 const ACTIVATION_EPOCH_COUNT: u64 = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct FeeSchedule {
     pub previous_fee: Amount,
     pub fee: Amount,

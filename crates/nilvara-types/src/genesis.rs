@@ -43,7 +43,7 @@ pub struct Genesis {
     /// The signers of epoch 0. Only the ratios of their weights matter.
     pub founders: Vec<Signer>,
     pub opening_balances_hash: Hash,
-    /// Replaces [`DEFAULT_ACCOUNT_CAPACITY`], which scales every limit on the size of the state.
+    /// Replaces [`DEFAULT_ACCOUNT_CAPACITY`], which scales every limit on the size of the state in block version 3.
     pub account_capacity: Option<NonZeroU32>,
 }
 

@@ -69,6 +69,7 @@ pub enum Domain {
     PaymentRow = 65,
     BatchTaker = 66,
     SecondaryRowId = 67,
+    WindowKey = 90,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

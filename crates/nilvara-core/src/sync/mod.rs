@@ -30,7 +30,7 @@ pub use history::{History, find_conflict, read_checkpoint};
 use nilvara_consensus::{Input, Keyring};
 use nilvara_types::{Certificate, CommittedBatch, EpochProof, FinalityProof, Genesis, Hash, PeerId};
 pub use protocol::{Item, Piece, Request};
-pub use server::answer_request;
+pub use server::{answer_chunk_request, answer_request};
 pub use snapshot::VerifiedSnapshot;
 pub use synchronizer::Synchronizer;
 pub use verification::verify_block;
@@ -47,6 +47,8 @@ pub struct SyncSetup {
     /// Whether the node has started with the evidence of a conflict.
     pub is_halted: bool,
     pub confirmed_recoveries: nilvara_types::ConfirmedRecoveries,
+    /// Receives the chunks of a snapshot as they are verified.
+    pub state_backend: Arc<dyn nilvara_state::Backend>,
 }
 
 impl SyncSetup {
@@ -58,6 +60,7 @@ impl SyncSetup {
             replays_history: false,
             is_halted: false,
             confirmed_recoveries: Default::default(),
+            state_backend: Arc::new(nilvara_state::MemoryBackend::default()),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Answers sync requests from the history.
 
-use std::io;
+use std::{io, ops::Range, sync::Arc};
 
 use nilvara_types::{FinalityProof, Genesis, encode};
 
@@ -9,10 +9,20 @@ use super::{
     protocol::{Item, MAX_PIECE_BYTES, MAX_PROOF_HEIGHTS, PeerStatus, Piece, Request},
 };
 
+fn decode_request(body: &[u8]) -> io::Result<(Item, Range<u64>)> {
+    let Request { item, offset, max_length } = borsh::from_slice(body)?;
+    Ok((item, offset..offset.saturating_add(max_length.min(MAX_PIECE_BYTES).into())))
+}
+
+/// Returns the body of the response if `body` requests a chunk that `read_chunk` finds by its height and index.
+pub fn answer_chunk_request(body: &[u8], read_chunk: impl FnOnce(u64, u32) -> Option<Arc<[u8]>>) -> Option<Vec<u8>> {
+    let (Item::SnapshotChunk { height, index }, range) = decode_request(body).ok()? else { return None };
+    Some(encode(&Some(Piece::from_item(&read_chunk(height, index)?, range))))
+}
+
 /// Returns the body of the response, or an error if `body` is not a request.
 pub fn answer_request(genesis: &Genesis, history: &dyn History, body: &[u8]) -> io::Result<Vec<u8>> {
-    let Request { item, offset, max_length } = borsh::from_slice(body)?;
-    let range = offset..offset.saturating_add(max_length.min(MAX_PIECE_BYTES).into());
+    let (item, range) = decode_request(body)?;
     let piece = match item {
         Item::Status { height } => Some(Piece::from_item(&encode(&read_status(genesis, history, height)), range)),
         Item::Proof { first_height, last_height } => read_range_proof(genesis, history, first_height, last_height)

@@ -218,7 +218,8 @@ pub struct SnapshotDownload {
 }
 
 impl SnapshotDownload {
-    pub fn new(snapshot: Box<VerifiedSnapshot>) -> Self {
+    pub fn new(setup: &SyncSetup, mut snapshot: Box<VerifiedSnapshot>) -> Self {
+        snapshot.importer.set_backend(setup.state_backend.clone());
         Self { snapshot, retry_time: Duration::ZERO, retry_count: 0 }
     }
 
@@ -229,7 +230,7 @@ impl SnapshotDownload {
         }
         let (height, importer) = (self.snapshot.metadata.block.height(), &mut self.snapshot.importer);
         let mut pending_count = 0;
-        for index in Vec::from_iter(importer.list_missing_chunks()) {
+        for index in importer.list_missing_chunks() {
             let item = Item::SnapshotChunk { height, index: index as u32 };
             let get_priority = |source: &Source| get_snapshot_priority(source, height);
             match downloader.poll_item(item, get_priority, |bytes, _| Ok(importer.add_chunk(index, bytes)?)) {
@@ -241,7 +242,7 @@ impl SnapshotDownload {
                 }
                 Poll::Pending => pending_count += 1,
             }
-            if pending_count == MAX_CONCURRENT_FETCHES {
+            if pending_count == MAX_CONCURRENT_FETCHES || (pending_count > 0 && importer.awaits_first_chunk()) {
                 break;
             }
         }

@@ -244,7 +244,7 @@ impl Synchronizer {
     /// Returns `None` unless the node has proof that it is behind.
     pub fn get_progress(&self) -> Option<SyncProgress> {
         let missing_chunk_count = match &self.job {
-            Job::DownloadSnapshot(download) => Some(download.snapshot.importer.list_missing_chunks().count()),
+            Job::DownloadSnapshot(download) => Some(download.snapshot.importer.list_missing_chunks().len()),
             _ => None,
         };
         let Self { own_height: height, proven_height, has_unproven_ancestry, .. } = *self;
@@ -381,7 +381,7 @@ impl Synchronizer {
                 self.has_unproven_ancestry = !matches!(ancestry, Ancestry::Proven);
                 match (ancestry, std::mem::replace(&mut self.job, Job::Idle)) {
                     (Ancestry::Proven, Job::CheckAncestry(check)) => {
-                        self.job = Job::DownloadSnapshot(SnapshotDownload::new(check.snapshot));
+                        self.job = Job::DownloadSnapshot(SnapshotDownload::new(&self.setup, check.snapshot));
                     }
                     (Ancestry::Conflict(conflict), _) => {
                         self.report_conflict(conflict);

@@ -104,7 +104,7 @@ impl TestHistory {
                 let export = ledger.export_snapshot();
                 let (chain_state, ledger_manifest) = (b"state".into(), encode(export.manifest()));
                 let metadata = SnapshotMetadata { block: block.clone(), chain_state, ledger_manifest };
-                self.snapshot = Some((metadata, export.into_chunks().collect()));
+                self.snapshot = Some((metadata, export.read_chunks().unwrap()));
             }
             let epoch = self.epoch_proofs.len() as u64;
             let statement = Statement { epoch, boundary, height, block: block.hash(), phase: Phase::Commit };

@@ -171,35 +171,61 @@ fn signing_records_have_one_encoding() {
     });
 }
 
-/// The hashes are recomputed after each mutation, which would otherwise never reach the decoder.
-#[test]
-fn mutated_ledger_snapshots_are_refused_or_usable() {
-    let (genesis, transactions) = (Arc::new(read_genesis_vector()), list_transactions());
-    let export_sample = |ledger: &mut Ledger| {
-        let export = ledger.export_snapshot();
-        (SnapshotManifest { chunk_hashes: Vec::new(), ..*export.manifest() }, Vec::from_iter(export.into_chunks()))
-    };
-    let mut ledger = create_ledger((*genesis).clone(), &transactions);
-    let (genesis_sample, batches, parent) = (export_sample(&mut ledger), sign_batch_samples(), ledger.final_hash());
-    let built = ledger.build_payload(BlockContext::new(parent, 1, 0), &[], Selection::Given(&batches)).unwrap();
+/// Returns a ledger after one block of `version`.
+fn create_advanced_ledger(genesis: &Genesis, version: u8, transactions: &[Transaction]) -> Ledger {
+    let mut ledger = create_ledger(genesis.clone(), &list_transactions());
+    let context = BlockContext { version, ..BlockContext::new(ledger.final_hash(), 1, 0) };
+    let built = ledger.build_payload(context, &[], Selection::Given(transactions)).unwrap();
     let header = BlockHeader {
-        version: BLOCK_VERSION,
+        version,
         height: 1,
-        parent,
+        parent: context.parent,
         payload: built.commitment(),
         ..BlockHeader::default()
     };
-    ledger.apply_final(&Block::from_header(header), batches.into()).unwrap();
-    fuzz_type(&[genesis_sample, export_sample(&mut ledger)], |(mut manifest, chunks)| {
-        manifest.chunk_hashes = chunks.iter().map(|chunk| Hash::compute_raw(Domain::LedgerChunk, chunk)).collect();
-        let mut header = BlockHeader { height: 1, ..BlockHeader::default() };
-        header.payload.state_root = Some(manifest.compute_root());
-        let Ok(mut importer) = SnapshotImporter::new(&header, manifest.clone()) else { return false };
-        chunks.iter().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, chunk).unwrap());
-        let Ok(mut ledger) = Ledger::from_snapshot(genesis.clone(), importer, MempoolLimits::default()) else {
-            return false;
-        };
-        assert!(ledger.export_snapshot().into_chunks().eq(chunks));
-        ledger.build_payload(BlockContext::new(ledger.final_hash(), 2, 0), &[], Selection::Given(&transactions)).is_ok()
+    ledger.apply_final(&Block::from_header(header), built.transactions().clone()).unwrap();
+    ledger
+}
+
+/// Returns whether the snapshot is accepted, in which case it must export unchanged and execute a block.
+fn import_snapshot(genesis: &Arc<Genesis>, manifest: SnapshotManifest, chunks: Vec<Vec<u8>>) -> bool {
+    let mut header = BlockHeader { height: 1, ..BlockHeader::default() };
+    header.payload.state_root = Some(manifest.compute_root());
+    let mut importer = SnapshotImporter::new(&header, manifest).unwrap();
+    if !chunks.iter().enumerate().all(|(index, chunk)| importer.add_chunk(index, chunk).is_ok()) {
+        return false;
+    }
+    let Ok(mut ledger) = Ledger::from_snapshot(genesis.clone(), importer, MempoolLimits::default()) else {
+        return false;
+    };
+    assert_eq!(ledger.export_snapshot().read_chunks().unwrap(), chunks);
+    ledger
+        .build_payload(BlockContext::new(ledger.final_hash(), 2, 0), &[], Selection::Given(&list_transactions()))
+        .is_ok()
+}
+
+/// The hashes are recomputed after each mutation, which would otherwise never reach the decoder.
+#[test]
+fn mutated_ledger_snapshots_of_version_3_are_refused_or_usable() {
+    let genesis = Arc::new(read_genesis_vector());
+    let samples = [Vec::new(), list_transactions()].map(|transactions| {
+        let export = create_advanced_ledger(&genesis, 3, &transactions).export_snapshot();
+        let SnapshotManifest::Legacy(manifest) = export.manifest() else { panic!("{:?}", export.manifest()) };
+        ([manifest.account_count, manifest.cell_count, manifest.currency_count], export.read_chunks().unwrap())
+    });
+    fuzz_type(&samples, |([account_count, cell_count, currency_count], chunks)| {
+        let chunk_hashes = chunks.iter().map(|chunk| Hash::compute_raw(Domain::LedgerChunk, chunk)).collect();
+        let manifest = nilvara_ledger::LegacyManifest { account_count, cell_count, currency_count, chunk_hashes };
+        import_snapshot(&genesis, SnapshotManifest::Legacy(manifest), chunks)
+    });
+}
+
+/// A chunk is decoded before it is hashed, so each mutation reaches the decoder.
+#[test]
+fn mutated_ledger_snapshots_are_refused_or_usable() {
+    let genesis = Arc::new(read_genesis_vector());
+    let export = create_advanced_ledger(&genesis, BLOCK_VERSION, sign_batch_samples().as_ref()).export_snapshot();
+    fuzz_type(&[(export.manifest().clone(), export.read_chunks().unwrap())], |(manifest, chunks)| {
+        import_snapshot(&genesis, manifest, chunks)
     });
 }

@@ -64,8 +64,10 @@ impl<'a> Replay<'a> {
     }
 
     pub fn begin_block(&mut self, block: &Block) {
-        let parent_counts = (block.version >= 3).then_some(self.state.counts);
-        if parent_counts.is_some() && self.parent_counts.is_none() {
+        let parent_counts = (block.version >= 3).then_some(self.state.count_rows());
+        if block.version >= 4 {
+            self.state.account_capacity = None;
+        } else if parent_counts.is_some() && self.parent_counts.is_none() {
             self.state.raise_capacity();
         }
         (self.height, self.parent_counts) = (block.height, parent_counts);
@@ -77,9 +79,15 @@ impl<'a> Replay<'a> {
         if block.version < 4 {
             self.payments.upgrade_height = block.height;
         }
+        let parent_account_count = self.state.counts[Pool::Accounts as usize];
         for &(miner, vote_count) in &block.rewards {
             let reward = i128::from(self.history.header.vote_reward) * i128::from(vote_count);
-            let can_create_account = parent_counts.is_none() || !self.state.is_nearly_full(Pool::Accounts);
+            let account_count = self.state.counts[Pool::Accounts as usize];
+            let can_create_account = match block.version {
+                ..3 => true,
+                3 => !self.state.is_nearly_full(Pool::Accounts),
+                _ => account_count < 1_125_000 || account_count == parent_account_count,
+            };
             if reward > 0 && (can_create_account || self.state.has_account(miner)) {
                 self.state.add_value(miner, Cell::Balance(self.state.native_asset), reward);
             }
@@ -154,6 +162,10 @@ impl<'a> Replay<'a> {
         if fee < operation_fee.saturating_mul(fee_unit_count) {
             return Err(InclusionError::FeeBelowMinimum);
         }
+        self.state.depositor = self
+            .parent_counts
+            .filter(|_| self.version >= 4)
+            .map(|counts| (payer, self.compute_price(Pool::Balances, counts)));
         let balance = Cell::Balance(self.state.native_asset);
         // A fee of 0 creates no balance.
         if fee > 0 {
@@ -211,6 +223,9 @@ impl<'a> Replay<'a> {
                 if self.is_issuer(recipient, asset) { (Cell::Supply(asset), -1) } else { (Cell::Balance(asset), 1) };
             self.state.add_value(recipient, cell, sign * i128::from(amount)).ok_or(ExecutionResult::SupplyOverflow)?;
         }
+        for transfer in legs.iter().filter(|_| self.version >= 4) {
+            self.state.remove_empty_balance(transfer.sender, Cell::Balance(transfer.asset));
+        }
         Ok(())
     }
 
@@ -222,7 +237,9 @@ impl<'a> Replay<'a> {
         if self.is_issuer(sender, asset) && self.state.has_account(sender) {
             let issue = self.state.add_value(sender, Cell::Supply(asset), amount.into());
             let currency_count = self.state.counts[Pool::Currencies as usize];
-            return issue.filter(|()| currency_count <= MAX_CURRENCY_COUNT).ok_or(ExecutionResult::SupplyOverflow);
+            return issue
+                .filter(|()| self.version >= 4 || currency_count <= MAX_CURRENCY_COUNT)
+                .ok_or(ExecutionResult::SupplyOverflow);
         }
         self.state
             .add_value(sender, Cell::Balance(asset), -i128::from(amount))
@@ -237,6 +254,18 @@ impl<'a> Replay<'a> {
             .ok_or(ExecutionResult::InsufficientReserve)
     }
 
+    fn compute_price(&self, pool: Pool, parent_counts: Counts) -> u64 {
+        let (count, unit_count) = (parent_counts[pool as usize], [4, 1, 1, 1, 256][pool as usize]);
+        let factor = match (pool, self.state.get_limit(pool)) {
+            (Pool::Guaranteed, _) => 1,
+            (Pool::Currencies, _) if self.version < 4 => 1 << (count / 2_048),
+            (Pool::Currencies, _) => 1 + count / 2_048,
+            (_, Some(limit)) => 1 << (48 * count / limit).saturating_sub(32),
+            (_, None) => 1 + count / 100_000_000,
+        };
+        self.operation_fee.saturating_mul(100 * unit_count * factor)
+    }
+
     /// Charges `byte_reserve` and the rows that are not committed yet.
     fn charge_reserve(&mut self, sender: Symbol, byte_reserve: u64) -> Result<(), ExecutionResult> {
         let (counts, old_counts) = (self.state.counts, self.state.committed_counts);
@@ -245,15 +274,10 @@ impl<'a> Replay<'a> {
         };
         let mut reserve = self.state.get_value(sender, Cell::Reserve).saturating_add(byte_reserve);
         for (index, pool) in Pool::ALL.into_iter().enumerate().filter(|&(index, _)| counts[index] > old_counts[index]) {
-            let (unit_count, doubling_count) = match (pool, self.state.get_limit(pool)) {
-                (_, Some(limit)) if counts[index] > limit => return Err(ExecutionResult::StateFull),
-                (_, Some(limit)) => {
-                    (if pool == Pool::Accounts { 4 } else { 1 }, (48 * parent_counts[index] / limit).saturating_sub(32))
-                }
-                (Pool::Currencies, None) => (256, parent_counts[index] / 2_048),
-                (_, None) => (1, 0),
-            };
-            let price = self.operation_fee.saturating_mul((100 * unit_count) << doubling_count);
+            if self.state.get_limit(pool).is_some_and(|limit| counts[index] > limit) {
+                return Err(ExecutionResult::StateFull);
+            }
+            let price = self.compute_price(pool, parent_counts);
             reserve = reserve.saturating_add(price.saturating_mul(counts[index] - old_counts[index]));
         }
         self.state.set_value(sender, Cell::Reserve, reserve);

@@ -45,22 +45,46 @@ impl Pool {
 /// By [`Pool`].
 pub type Counts = [u64; Pool::ALL.len()];
 
+/// The account whose reserve has paid for a balance, and that amount.
+type Deposit = (Symbol, u64);
+type CellKey = (Symbol, Cell);
+
 pub struct State {
     pub native_asset: Symbol,
-    pub account_capacity: u64,
+    /// `None` from block version 4.
+    pub account_capacity: Option<u64>,
+    /// Includes the removed balances.
     pub counts: Counts,
+    /// Who pays for a new further balance, and how much.
+    pub depositor: Option<Deposit>,
     /// The counts before the changes in `undo_log`.
     pub committed_counts: Counts,
     /// In creation order.
     accounts: IndexMap<Symbol, HashMap<Cell, u64>, RandomState>,
     /// The address, the cell and its previous value.
     undo_log: Vec<(Symbol, Cell, Option<u64>)>,
+    /// The balances after an account's prepaid cells, other than the native one.
+    further_balances: HashMap<CellKey, Option<Deposit>>,
+    /// The same for `further_balances`.
+    balance_undo_log: Vec<(CellKey, Option<Option<Deposit>>)>,
 }
 
 impl State {
     pub fn new(native_asset: Symbol, account_capacity: u64) -> Self {
-        let (counts, committed_counts, accounts, undo_log) = Default::default();
-        Self { native_asset, account_capacity, counts, committed_counts, accounts, undo_log }
+        let (counts, depositor, committed_counts, accounts, undo_log, further_balances, balance_undo_log) =
+            Default::default();
+        let account_capacity = Some(account_capacity);
+        Self {
+            native_asset,
+            account_capacity,
+            counts,
+            depositor,
+            committed_counts,
+            accounts,
+            undo_log,
+            further_balances,
+            balance_undo_log,
+        }
     }
 
     pub fn has_account(&self, address: Symbol) -> bool {
@@ -95,7 +119,12 @@ impl State {
         let previous_value = cells.insert(cell, value);
         if previous_value.is_none() {
             if cells.len() > PREPAID_CELL_COUNT {
-                self.counts[self.select_pool(address, cell) as usize] += 1;
+                let pool = self.select_pool(address, cell);
+                self.counts[pool as usize] += 1;
+                if pool == Pool::Balances {
+                    self.balance_undo_log
+                        .push(((address, cell), self.further_balances.insert((address, cell), self.depositor)));
+                }
             }
             self.counts[Pool::Currencies as usize] += u64::from(matches!(cell, Cell::Supply(_)));
         }
@@ -107,6 +136,26 @@ impl State {
         let value = (i128::from(self.get_value(address, cell)) + difference).try_into().ok()?;
         self.set_value(address, cell, value);
         Some(())
+    }
+
+    /// Removes a further balance of 0, and returns its deposit.
+    pub fn remove_empty_balance(&mut self, address: Symbol, cell: Cell) {
+        if self.find_value(address, cell) != Some(0) {
+            return;
+        }
+        let Some(deposit) = self.further_balances.remove(&(address, cell)) else { return };
+        self.balance_undo_log.push(((address, cell), Some(deposit)));
+        self.undo_log.push((address, cell, self.accounts[&address].remove(&cell)));
+        if let Some((depositor, amount)) = deposit {
+            self.set_value(depositor, Cell::Reserve, self.get_value(depositor, Cell::Reserve).saturating_sub(amount));
+        }
+    }
+
+    /// Returns `counts` without the removed balances.
+    pub fn count_rows(&self) -> Counts {
+        let mut counts = self.counts;
+        counts[Pool::Balances as usize] = self.further_balances.len() as u64;
+        counts
     }
 
     pub fn select_pool(&self, address: Symbol, cell: Cell) -> Pool {
@@ -123,7 +172,7 @@ impl State {
     }
 
     pub fn get_limit(&self, pool: Pool) -> Option<u64> {
-        Some(pool.get_capacity_factor()? * self.account_capacity)
+        Some(pool.get_capacity_factor()? * self.account_capacity?)
     }
 
     pub fn is_nearly_full(&self, pool: Pool) -> bool {
@@ -132,6 +181,7 @@ impl State {
 
     pub fn commit_changes(&mut self) {
         self.undo_log.clear();
+        self.balance_undo_log.clear();
         self.committed_counts = self.counts;
     }
 
@@ -143,6 +193,12 @@ impl State {
                 None => cells.remove(&cell),
             };
         }
+        for (key, previous_deposit) in self.balance_undo_log.drain(..).rev() {
+            match previous_deposit {
+                Some(deposit) => self.further_balances.insert(key, deposit),
+                None => self.further_balances.remove(&key),
+            };
+        }
         self.counts = self.committed_counts;
         self.accounts.truncate(self.counts[Pool::Accounts as usize] as usize);
     }
@@ -152,8 +208,8 @@ impl State {
         let compute_minimum =
             |pool: Pool| Some((3 * self.counts[pool as usize]).div_ceil(2 * pool.get_capacity_factor()?));
         let minimum = Pool::ALL.into_iter().filter_map(compute_minimum).fold(0, u64::max);
-        if let Some((&address, _)) = self.accounts.first().filter(|_| minimum > self.account_capacity) {
-            self.account_capacity = minimum;
+        if let Some((&address, _)) = self.accounts.first().filter(|_| Some(minimum) > self.account_capacity) {
+            self.account_capacity = Some(minimum);
             self.set_value(address, Cell::Capacity, minimum);
         }
     }

@@ -1,84 +1,116 @@
 //! The state after the last block below a gap, from which the balances of the blocks before it derive.
-//!
-//! The ledger never removes or moves a cell. So the files hold only values, and the present state supplies their keys.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use nilvara_ledger::LedgerReader;
+use nilvara_ledger::{Ledger, PastState};
 use nilvara_storage::StoreReader;
-use nilvara_types::{Amount, PublicKey};
+use nilvara_types::{Hash, PublicKey};
+use parking_lot::Mutex;
 
 use super::samples::Sample;
 use crate::{
+    balances::name_balances,
     context::{Context, Pool},
     error::Result,
 };
 
-const KIND_PREFIX: &str = "closing-state-1-";
-/// 2 MiB.
-const CHUNK_CELL_COUNT: usize = 1 << 18;
+const LABEL_PREFIX: &str = "closing-";
+/// Release 9d47542 stored the values of all cells by row, in files of 2^18 each, and then their count.
+const LEGACY_KIND_PREFIX: &str = "closing-state-1-";
+const LEGACY_CHUNK_CELL_COUNT: usize = 1 << 18;
 
-/// The kind of the value that holds the number of cells. It is written last.
-fn get_count_kind() -> String {
-    format!("{KIND_PREFIX}count")
+fn format_label(height: u64, hash: Hash) -> String {
+    format!("{LABEL_PREFIX}{height:012}-{hash}")
 }
 
-fn get_chunk_kind(cell_index: usize) -> String {
-    format!("{KIND_PREFIX}{}", cell_index / CHUNK_CELL_COUNT)
+fn read_block_hash(store: &StoreReader, height: u64) -> Option<Hash> {
+    Some(store.read_header(height).ok()?.into_option()?.compute_hash())
 }
 
-/// Stores the final state of `ledger`. Its writer calls this before it installs a snapshot.
-pub fn write_closing_state(ledger: &LedgerReader, store: &StoreReader) {
-    let (height, cell_count) = ledger.get_final_height_and_cell_count();
-    if height == 0 {
-        return;
+/// By the height and the hash of their block.
+#[derive(Default)]
+pub struct ClosingStates(Mutex<BTreeMap<(u64, Hash), PastState>>);
+
+impl ClosingStates {
+    /// Keeps `state` if `label` is that of a closing state, and returns whether it is.
+    pub fn insert_state(&self, label: &str, state: PastState) -> bool {
+        let parse_label = || {
+            let (height, hash) = label.strip_prefix(LABEL_PREFIX)?.split_once('-')?;
+            Some((height.parse().ok()?, hash.parse().ok()?))
+        };
+        let Some(block) = parse_label() else { return false };
+        state.checkpoint.set_retained(true);
+        self.0.lock().insert(block, state).inspect(|replaced| replaced.checkpoint.set_retained(false));
+        true
     }
-    for first_index in (0..cell_count).step_by(CHUNK_CELL_COUNT) {
-        let values = ledger.list_cell_values(first_index..cell_count.min(first_index + CHUNK_CELL_COUNT));
-        store.write_span_value(&get_chunk_kind(first_index), &(height..=height), &values);
-    }
-    store.write_span_value(&get_count_kind(), &(height..=height), &cell_count);
-}
 
-/// Deletes the states whose gap has been filled.
-pub fn remove_unneeded_states(store: &StoreReader) -> Result<()> {
-    // A snapshot that is installed during this call can end the last range at `stored_height` or above.
-    let stored_height = store.get_stored_height();
-    let ranges = store.list_held_ranges();
-    let has_successor = |height| ranges.iter().any(|range| range.contains(&(height + 1)));
-    Ok(store.remove_span_values(KIND_PREFIX, |height| height < stored_height && has_successor(height))?)
+    /// Preserves the final state of `ledger`. Its writer calls this before it installs a snapshot.
+    pub fn capture_state(&self, ledger: &mut Ledger) {
+        if ledger.final_height() > 0 {
+            let label = format_label(ledger.final_height(), ledger.final_hash());
+            self.insert_state(&label, ledger.capture_state(&label));
+        }
+    }
+
+    /// Replaces the files of release 9d47542. `capture_values` turns their values into a state with a label.
+    pub fn convert_legacy_states(
+        &self,
+        store: &StoreReader,
+        capture_values: impl Fn(&[u64], &str) -> Option<PastState>,
+    ) {
+        for height in store.list_held_ranges().iter().map(|range| *range.end()) {
+            let convert_state = || {
+                let cell_count: usize =
+                    store.read_span_value(&format!("{LEGACY_KIND_PREFIX}count"), &(height..=height))?;
+                let read_chunk = |index| {
+                    store.read_span_value::<Vec<u64>>(&format!("{LEGACY_KIND_PREFIX}{index}"), &(height..=height))
+                };
+                let chunks =
+                    (0..cell_count.div_ceil(LEGACY_CHUNK_CELL_COUNT)).map(read_chunk).collect::<Option<Vec<_>>>()?;
+                let label = format_label(height, read_block_hash(store, height)?);
+                let state = capture_values(&chunks.concat(), &label)?;
+                state.checkpoint.wait_for_result().ok()?;
+                self.insert_state(&label, state);
+                store.remove_span_values(LEGACY_KIND_PREFIX, |other| other == height).ok()
+            };
+            convert_state();
+        }
+    }
+
+    /// Deletes the states whose gap has been filled, or whose blocks have been pruned.
+    pub(super) fn remove_unneeded_states(&self, store: &StoreReader) {
+        // A snapshot that is installed during this call can end the last range at `stored_height` or above.
+        let stored_height = store.get_stored_height();
+        let ranges = store.list_held_ranges();
+        let is_needed = |height: u64| {
+            height >= stored_height
+                || (height + 1 >= *ranges[0].start() && !ranges.iter().any(|range| range.contains(&(height + 1))))
+        };
+        let mut states = self.0.lock();
+        states
+            .extract_if(.., |block, _| !is_needed(block.0))
+            .for_each(|(_, state)| state.checkpoint.set_retained(false));
+    }
 }
 
 /// Returns the balances of `account` at the end of the held range around `height`, if that state is stored.
 pub async fn find_closing_sample(context: &Arc<Context>, account: PublicKey, height: u64) -> Result<Option<Sample>> {
-    let find_state = move |context: &Context| {
+    let find_sample = move |context: &Context| {
         let range = context.find_held_range(height + 1).or_else(|_| context.find_held_range(height)).ok()?;
-        let height = *range.end();
-        let cell_count: usize = context.backend.store().read_span_value(&get_count_kind(), &(height..=height))?;
-        let mut cells = context.backend.ledger().list_balance_cells(&account);
-        cells.retain(|cell| cell.0 < cell_count);
-        Some((height, cells))
+        let block = (*range.end(), read_block_hash(context.backend.store(), *range.end())?);
+        let state = context.backend.closing_states().0.lock().get(&block)?.clone();
+        let balances = name_balances(context, &state.read_account(&account).ok()?);
+        Some(Sample {
+            account,
+            height: block.0,
+            balances: balances.into_iter().filter(|balance| balance.1 > 0).collect(),
+        })
     };
-    let state = context.run_blocking(Pool::Scans, move |context| Ok(find_state(context))).await?;
-    let Some((height, cells)) = state else { return Ok(None) };
-    let mut balances = Vec::new();
-    for chunk_cells in cells.chunk_by(|first, second| first.0 / CHUNK_CELL_COUNT == second.0 / CHUNK_CELL_COUNT) {
-        let kind = get_chunk_kind(chunk_cells[0].0);
-        let read_values = move |context: &Context| {
-            Ok(context.backend.store().read_span_value::<Vec<Amount>>(&kind, &(height..=height)))
-        };
-        let Some(values) = context.run_blocking(Pool::Scans, read_values).await? else { return Ok(None) };
-        balances.extend(chunk_cells.iter().map(|(index, asset)| {
-            (context.backend.genesis().get_currency(asset).into_owned().code, values[index % CHUNK_CELL_COUNT])
-        }));
-    }
-    balances.retain(|balance| balance.1 > 0);
-    Ok(Some(Sample { account, height, balances }))
+    context.run_blocking(Pool::Scans, move |context| Ok(find_sample(context))).await
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use crate::test_node::{EPOCH_LENGTH, TestNode};
 
     #[tokio::test]
@@ -87,12 +119,12 @@ mod tests {
         let backend = node.create_context().backend.clone();
         let blocks = Vec::from_iter((0..EPOCH_LENGTH).map(|_| source.finalize_mempool()));
         node.finalize_block(&blocks[0]);
-        write_closing_state(backend.ledger(), backend.store());
+        node.capture_closing_state();
         node.finalize_block(&blocks[1]);
         node.install_snapshot(&source);
-        let has_state = |height| backend.store().has_span_value(&get_chunk_kind(0), &(height..=height));
-        assert_eq!([1, 2].map(has_state), [true, true]);
-        remove_unneeded_states(backend.store()).unwrap();
-        assert_eq!([1, 2].map(has_state), [false, true]);
+        let list_heights = || Vec::from_iter(backend.closing_states().0.lock().keys().map(|block| block.0));
+        assert_eq!(list_heights(), [1, 2]);
+        backend.closing_states().remove_unneeded_states(backend.store());
+        assert_eq!(list_heights(), [2]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{SPAN_LENGTH, closing_state::remove_unneeded_states, samples::sample_block, vote_counts::cache_counts};
+use super::{SPAN_LENGTH, samples::sample_block, vote_counts::cache_counts};
 use crate::{context::Context, epoch_states::save_epoch_state, error::Result};
 
 /// The ledger has only the newest state, so older blocks of one finalization would yield samples of the same height.
@@ -56,7 +56,7 @@ impl Progress {
                 skipped_height.max(if first_height < self.first_height { 0 } else { self.counted_height });
             self.first_height = first_height;
             store.remove_span_values_below(*store.list_held_ranges()[0].start())?;
-            remove_unneeded_states(store)?;
+            context.backend.closing_states().remove_unneeded_states(store);
         }
         // Counting one missing span per call spreads the backlog after a sync or an upgrade.
         while self.counted_height + SPAN_LENGTH <= final_height {

@@ -12,8 +12,8 @@ mod vote_counts;
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
+pub use closing_state::ClosingStates;
 use closing_state::find_closing_sample;
-pub use closing_state::write_closing_state;
 pub use maintenance::maintain_caches;
 use nilvara_types::{Amount, Asset, PublicKey};
 pub use opening_state::OpeningState;

@@ -1,8 +1,6 @@
-//! The state at height 0. Few queries need it, so it is read on demand.
+//! The state at height 0. Few queries need it, so each reads the opening balances.
 
-use std::sync::Arc;
-
-use nilvara_ledger::{AccountState, Ledger, LedgerReader, MempoolLimits};
+use nilvara_ledger::{AccountState, inspect_opening_balances};
 use nilvara_types::{Amount, NATIVE_ASSET, PublicKey};
 use parking_lot::Mutex;
 
@@ -14,28 +12,32 @@ use crate::{
 #[derive(Default)]
 pub struct OpeningState {
     native_supply: Mutex<Option<Amount>>,
-    ledger: Mutex<Option<LedgerReader>>,
-}
-
-fn get_or_read<T: Clone>(cache: &Mutex<Option<T>>, read_value: impl FnOnce() -> Result<T>) -> Result<T> {
-    let mut cached = cache.lock();
-    let value = cached.take().map_or_else(read_value, Ok)?;
-    Ok(cached.insert(value).clone())
+    /// The last account that was read. The lock also keeps concurrent queries from reading the file at once.
+    account: Mutex<Option<(PublicKey, AccountState)>>,
 }
 
 pub fn read_opening_supply(context: &Context) -> Result<Amount> {
-    get_or_read(&context.opening_state.native_supply, || {
-        let balances = context.backend.read_opening_balances().map_err(HttpError::from_internal)?;
-        Ok(balances.iter().filter(|balance| balance.asset == NATIVE_ASSET).map(|balance| balance.amount).sum())
+    let mut cached = context.opening_state.native_supply.lock();
+    if let Some(supply) = *cached {
+        return Ok(supply);
+    }
+    let mut supply: Amount = 0;
+    inspect_opening_balances(context.backend.genesis(), &*context.backend.open_opening_balances(), |balance| {
+        supply = supply.saturating_add(if balance.asset == NATIVE_ASSET { balance.amount } else { 0 });
     })
+    .map_err(HttpError::from_internal)?;
+    Ok(*cached.insert(supply))
 }
 
 pub fn read_opening_account(context: &Context, account: &PublicKey) -> Result<AccountState> {
-    let ledger = get_or_read(&context.opening_state.ledger, || {
-        let balances = context.backend.read_opening_balances().map_err(HttpError::from_internal)?;
-        let ledger =
-            Ledger::from_genesis(Arc::new(context.backend.genesis().clone()), &balances, MempoolLimits::default());
-        Ok(ledger.map_err(HttpError::from_internal)?.reader())
-    })?;
-    Ok(ledger.get_account(account))
+    let mut cached = context.opening_state.account.lock();
+    if let Some((_, state)) = cached.as_ref().filter(|entry| entry.0 == *account) {
+        return Ok(state.clone());
+    }
+    let state = nilvara_ledger::read_opening_account(
+        context.backend.genesis(),
+        &*context.backend.open_opening_balances(),
+        account,
+    );
+    Ok(cached.insert((*account, state.map_err(HttpError::from_internal)?)).1.clone())
 }

@@ -36,10 +36,10 @@ pub async fn sum_rewards(context: &Arc<Context>, miner: PublicKey, heights: Rang
     Ok(i128::from(vote_count) * i128::from(genesis.vote_reward))
 }
 
-/// Fails if the ledger has so many accounts that a reward creates none. No block records which votes that affected.
+/// Fails if the ledger has so many accounts that a reward may create none. No block records which votes that affected.
 pub fn check_rewards_create_accounts(context: &Context) -> Result<()> {
-    if context.backend.ledger().get_state_prices().accounts.is_nearly_full {
-        let message = "the ledger's accounts are nearly full, so this node cannot derive which votes were rewarded";
+    if context.backend.ledger().may_withhold_rewards() {
+        let message = "the ledger has so many accounts that this node cannot derive which votes were rewarded";
         return Err(HttpError::new(ErrorCode::HistoryUnavailable, message));
     }
     Ok(())

@@ -65,8 +65,8 @@ pub async fn get_account(
         signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
         lanes: lanes.into_values().collect(),
         oldest_pending_checked_height,
-        should_reuse_lanes: context.backend.ledger().should_reuse_lanes(&address),
-        policy_lane: context.backend.ledger().select_policy_lane(&address),
+        should_reuse_lanes: false,
+        policy_lane: nilvara_types::POLICY_LANE,
         freshness,
     }))
 }

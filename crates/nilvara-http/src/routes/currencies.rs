@@ -7,6 +7,7 @@ use nilvara_types::IssuedCurrency;
 
 use super::SharedContext;
 use crate::{
+    context::Pool,
     error::Result,
     extract::{Path, Query},
 };
@@ -23,24 +24,25 @@ pub async fn get_supply(
 ) -> Result<Json<CurrencySupply>> {
     context.check_current()?;
     let indexes = query.from_index as usize..query.from_index as usize + MAX_BATCH_LENGTH;
-    let CurrencyState { final_height: height, supply, holder_count, holders } =
-        context.backend.ledger().get_currency(&name, indexes);
+    let CurrencyState { final_height: height, supply, holder_count, holders } = context
+        .run_blocking(Pool::Scans, move |context| Ok(context.backend.ledger().get_currency(&name, indexes)))
+        .await?;
     context.wait_until_reported(height).await?;
     let holders = holders.into_iter().map(|(address, balance)| Holder { address, balance }).collect();
     let freshness = context.read_freshness(height).await?;
     Ok(Json(CurrencySupply { name, height, supply, holder_count, holders, freshness }))
 }
 
-/// The fee of an operation, the reserves that new state costs, and the capacity that is left.
+/// The fee of an operation, and the reserves that new state costs.
 #[utoipa::path(get, path = "/v1/prices", responses((status = OK, body = Prices), (status = "default", body = ErrorResponse)))]
 pub async fn get_prices(State(context): SharedContext) -> Result<Json<Prices>> {
     context.check_current()?;
-    let StatePrices { accounts, balances, sender_cells, currency } = context.backend.ledger().get_state_prices();
+    let StatePrices { accounts, balances, sender_cells, currencies } = context.backend.ledger().get_state_prices();
     let operation_fee = context.backend.ledger().get_operation_fee();
     let [accounts, balances, sender_cells] = [accounts, balances, sender_cells].map(|pool| PoolUsage {
         count: pool.row_count,
-        capacity: pool.capacity,
-        reserve: pool.price,
+        capacity: PoolUsage::UNLIMITED_CAPACITY,
+        reserve: Some(pool.price),
     });
-    Ok(Json(Prices { operation_fee, accounts, balances, sender_cells, currency_reserve: currency }))
+    Ok(Json(Prices { operation_fee, accounts, balances, sender_cells, currency_reserve: currencies.price }))
 }

@@ -302,7 +302,6 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
                 | AdmissionError::CannotCoverReserve { .. }
                 | AdmissionError::UnknownSender => ErrorCode::UnfundedFee,
                 AdmissionError::OutdatedFee { .. } => ErrorCode::OutdatedFee,
-                AdmissionError::LaneCapacity(_) => ErrorCode::StateFull,
                 AdmissionError::Unauthorized => ErrorCode::UnauthorizedSigner,
                 AdmissionError::OutdatedBatch { .. } | AdmissionError::PaymentsDecided { .. } => {
                     ErrorCode::OutdatedBatch

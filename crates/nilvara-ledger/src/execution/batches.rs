@@ -1,14 +1,23 @@
 //! The rules that execute a transaction of version 4.
 
-use nilvara_types::{Action, Batch, Payment, Rejection, RejectionReason, Retention, Transaction};
+use nilvara_types::{Action, Batch, Payment, Rejection, RejectionReason, Transaction};
 use smallvec::SmallVec;
 
 use super::{Execution, Executor, Overdraft};
 use crate::{
-    InclusionError, operations::Failure, pricing::compute_byte_reserve, state::Savepoint, tables::AccountIndex,
+    InclusionError,
+    delta_writer::{AccountIndex, Savepoint},
+    operations::Failure,
+    pricing::compute_byte_reserve,
+    records::StateReader,
 };
 
-/// A batch, with the rows of its sender and of its paying account.
+/// Returns how many ids `batch` can add to the window.
+fn count_ids(batch: &Batch) -> u64 {
+    batch.payments.iter().map(|payment| 1 + u64::from(payment.secondary_id.is_some())).sum()
+}
+
+/// A batch, with the indexes of its sender and of its paying account.
 #[derive(Clone, Copy)]
 struct OpenBatch<'t> {
     batch: &'t Batch,
@@ -28,11 +37,11 @@ impl Executor<'_> {
         if batch.checked_height >= self.height {
             return Err(InclusionError::CheckedHeightAhead(batch.checked_height));
         }
-        if batch.payments.len() as u64 > self.free_payment_count {
+        if count_ids(batch) > self.free_payment_count {
             return Err(InclusionError::OperationLimit);
         }
         let sender = self.writer.find_account(&batch.sender);
-        let skips = self.writer.payments.list_skips(batch, sender, self.height, self.height)?;
+        let skips = self.writer.list_skips(batch, self.height, |expiry_ms| self.clock.is_past(expiry_ms))?;
         let open = self.charge_batch(transaction, batch, sender, before_fee)?;
         let mut reasons: SmallVec<[_; 16]> =
             skips.iter().map(|&is_skipped| is_skipped.then_some(RejectionReason::Duplicate)).collect();
@@ -62,7 +71,7 @@ impl Executor<'_> {
         sender: Option<AccountIndex>,
         before_fee: Savepoint,
     ) -> Result<OpenBatch<'t>, InclusionError> {
-        if !self.writer.policies().is_transaction_authorized(transaction) {
+        if !self.writer.is_transaction_authorized(transaction) {
             return Err(InclusionError::Unauthorized);
         }
         let payer = batch.fee_payer.as_ref().map_or(sender, |fee_payer| self.writer.find_account(fee_payer));
@@ -70,10 +79,7 @@ impl Executor<'_> {
         let payer = payer.ok_or(InclusionError::CannotPayFee { fee: batch.fee })?;
         let sender = sender.unwrap_or_else(|| self.writer.find_or_create_account(&batch.sender));
         let byte_reserve = compute_byte_reserve(self.prices.operation_fee, transaction);
-        self.raise_reserve(payer, before_fee, byte_reserve).map_err(|reason| match reason {
-            RejectionReason::StateFull => InclusionError::AccountCapacity,
-            _ => InclusionError::CannotCoverReserve,
-        })?;
+        self.raise_reserve(payer, before_fee, byte_reserve).or(Err(InclusionError::CannotCoverReserve))?;
         self.check_growth()?;
         Ok(OpenBatch { batch, sender, payer })
     }
@@ -92,7 +98,7 @@ impl Executor<'_> {
             return Ok(Some((RejectionReason::Expired, &open.batch.sender)));
         }
         let mut secondary_ids = payments.iter().filter_map(|payment| payment.secondary_id.as_ref());
-        if secondary_ids.any(|id| self.writer.payments.has_outcome_above(open.sender, id, open.batch.checked_height)) {
+        if secondary_ids.any(|id| self.writer.has_outcome_above(&open.batch.sender, id, open.batch.checked_height)) {
             return Ok(Some((RejectionReason::Conflict, &open.batch.sender)));
         }
         let start = self.writer.create_savepoint();
@@ -116,21 +122,8 @@ impl Executor<'_> {
             Action::SetPolicy(policy) => self.writer.set_policy(open.sender, policy),
             Action::Cancel => {}
             Action::Close => return Err((RejectionReason::Expired, address)),
-            Action::Retain(retention) => self.retain_id(retention).map_err(|reason| (reason, address))?,
+            Action::Retain(retention) => self.writer.retain_id(retention, self.height, self.clock.read_exact_time()),
         }
-        Ok(())
-    }
-
-    fn retain_id(&mut self, retention: &Retention) -> Result<(), RejectionReason> {
-        let retentions = &self.writer.payments.retentions;
-        if retentions.find_record(&(retention.account, retention.id)).is_none()
-            && retentions.len() as u64 >= self.prices.capacity.get_retention_limit()
-        {
-            return Err(RejectionReason::StateFull);
-        }
-        let expiry_ms = self.clock.read_exact_time().saturating_add(1_000 * u64::from(retention.duration_seconds));
-        let account = self.writer.find_account(&retention.account);
-        self.writer.payments.retain_id(retention, account, self.height, expiry_ms);
         Ok(())
     }
 
@@ -141,16 +134,14 @@ impl Executor<'_> {
         let ids = results.flat_map(|(payment, reason)| {
             std::iter::once(&payment.id).chain(payment.secondary_id.as_ref().filter(|_| reason.is_none()))
         });
-        self.writer.payments.record_outcomes(batch, sender, ids, height);
+        self.writer.record_outcomes(sender, ids, height);
         let create_rejection = |(reason, payment_index): (&Option<_>, u8)| {
             Some(Rejection { transaction_index, payment_index, reason: (*reason)? })
         };
         let first_index = self.rejections.0.len();
         self.rejections.0.extend(reasons.iter().zip(0..=u8::MAX).filter_map(create_rejection));
         let rejections = &self.rejections.0[first_index..];
-        self.writer.update_outcome_chain(sender, |chain| {
-            chain.append_batch(height, transaction_index, transaction, rejections)
-        });
-        self.free_payment_count -= batch.payments.len() as u64;
+        self.writer.edit_account(sender).chain.append_batch(height, transaction_index, transaction, rejections);
+        self.free_payment_count -= count_ids(batch);
     }
 }

@@ -14,8 +14,7 @@ impl Ledger {
         margin: u64,
     ) -> Result<(), WindowError> {
         let Some(batch) = transaction.as_batch() else { return Ok(()) };
-        let (sender, final_height) = (tables.find_account(&batch.sender), tables.final_height);
-        self.state.payments.list_skips(batch, sender, final_height + 1 + margin, final_height).map(drop)
+        self.state.tip.check_batch(tables, batch, tables.final_height + 1 + margin, tables.final_height)
     }
 
     /// Removes the waiting batches that the final block, which has `transactions`, has decided or outdated.
@@ -23,7 +22,7 @@ impl Ledger {
         let tables = self.state.tables.read();
         let min_checked_height = (tables.final_height + 1)
             .saturating_sub(PAYMENT_WINDOW_HEIGHTS)
-            .max(tables.last_legacy_height.unwrap_or(0));
+            .max(tables.globals.last_legacy_height.unwrap_or(0));
         let mut batches = self.mempool.read().list_affected_batches(transactions, min_checked_height);
         batches.retain(|transaction| self.check_window(&tables, transaction, 0).is_err());
         drop(tables);

@@ -57,9 +57,6 @@ impl Sender {
     /// Checks that the native balance covers the fees, bytes and new lanes of `transaction` and of the pending ones.
     pub fn check_funds(&self, transaction: &Transaction, state: SenderState) -> Result<(), AdmissionError> {
         let body = find_body(transaction);
-        if let Some(body) = body.filter(|_| state.is_lane_unavailable) {
-            return Err(AdmissionError::LaneCapacity(body.lane));
-        }
         let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(transaction.fee()));
         if fees > u128::from(balance) {
             return Err(AdmissionError::CannotPayFee { balance, required: fees });
@@ -72,7 +69,7 @@ impl Sender {
             .filter(|body| body.sequence == 0)
             .map_or(0, |body| self.new_lane_count + usize::from(self.is_new_lane(body)));
         let reserve = price.compute_required_balance(lane_count, self.pending_byte_reserve.0.into());
-        let required = fees + reserve.ok_or(AdmissionError::PrepaidLanesPending)?;
+        let required = fees + reserve;
         if required > u128::from(balance) {
             Err(AdmissionError::CannotCoverReserve { balance, required })
         } else {

@@ -7,10 +7,11 @@ use nilvara_types::{Genesis, LaneKey, Transaction, TransactionId};
 
 use super::{Entry, Mempool, find_body};
 use crate::{
+    account::Field,
     admission::{SenderState, is_admissible_signer},
     arrival_order::Arrival,
+    records::StateReader,
     state::State,
-    tables::Field,
 };
 
 impl Mempool {
@@ -32,8 +33,8 @@ impl Mempool {
         let is_includable = |transaction: &Transaction| {
             let sender = SenderState::read(genesis, &tables, Some(&state.tip), transaction);
             let lane_count = usize::from(find_body(transaction).is_some_and(|body| body.sequence == 0));
-            let reserve = sender.inclusion_price.map_or(Some(0), |price| price.compute_required_balance(lane_count, 0));
-            reserve.is_some_and(|reserve| u128::from(transaction.fee()) + reserve <= sender.native_balance.into())
+            let reserve = sender.inclusion_price.map_or(0, |price| price.compute_required_balance(lane_count, 0));
+            u128::from(transaction.fee()) + reserve <= sender.native_balance.into()
                 && sender.has_account
                 && is_admissible_signer(&tables, &state.tip, transaction)
         };
@@ -42,7 +43,7 @@ impl Mempool {
         for sender in senders {
             for (lane, sequences) in self.list_pending_sequences(sender) {
                 let lane_key = LaneKey::new(sender, lane);
-                let mut is_reachable = *sequences.start() == tables.get_final_value(sender, Field::Sequence(lane));
+                let mut is_reachable = *sequences.start() == tables.get_field(sender, Field::Sequence(lane));
                 for sequence in sequences {
                     let list_entries = || self.list_entries((lane_key, sequence)).map(|(_, entry)| entry);
                     let is_executable = |entry: &Entry| is_reachable && is_includable(&entry.transaction);

@@ -173,10 +173,6 @@ fn a_retention_keeps_only_a_long_lived_batch_valid_until_it_expires() {
     // The record expires, and a new one covers only the window.
     settle_batch(&mut chain, &create_batch(1, 301, &[create_retention(4, 300)]));
     assert_eq!(find_inclusion_error(&mut chain, &create_draft(4)), create_outdated_error(0, 303 - W));
-    chain.advance_to(304);
-    // Three chunks of the tables, two heights of the window, and the records.
-    let last_chunk = chain.ledger.export_snapshot().into_chunks().skip(5).collect::<Vec<_>>();
-    assert_eq!(Vec::from_iter(last_chunk.iter().map(Vec::len)), [5 + 72]);
 }
 
 #[test]
@@ -214,10 +210,10 @@ fn an_early_payload_is_reused_only_at_a_time_with_the_same_results() {
 #[test]
 fn a_block_has_a_limit_on_payments() {
     let mut setup = Setup::with_two_accounts();
-    setup.genesis.parameters.max_payload_bytes = 300 * 256;
+    setup.genesis.parameters.max_payload_bytes = 512 * 256;
     let cancel = |ids: std::ops::Range<u32>| {
         create_batch(0, 0, &Vec::from_iter(ids.map(|id| create_payment(id, Action::Cancel))))
     };
-    let result = setup.create_chain().check_settlement(4, &[cancel(0..256), cancel(256..300), cancel(300..301)]);
+    let result = setup.create_chain().check_settlement(4, &[cancel(0..256), cancel(256..512), cancel(512..513)]);
     assert_eq!(result, Err(PayloadError::Transaction { index: 2, cause: InclusionError::OperationLimit }));
 }

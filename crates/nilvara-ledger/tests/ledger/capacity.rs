@@ -1,3 +1,5 @@
+//! The pools of block version 3, whose blocks must still replay.
+
 use std::{num::NonZeroU32, ops::Range};
 
 use nilvara_ledger::*;
@@ -17,6 +19,16 @@ fn create_setup() -> Setup {
     let mut setup = Setup::new(&Vec::from_iter(balances.chain([(0, NATIVE_ASSET, 1 << 63), (0, USD, 1 << 63)])));
     setup.genesis.account_capacity = NonZeroU32::new(CAPACITY);
     setup
+}
+
+fn create_old_chain(setup: &Setup) -> Chain {
+    Chain { version: 3, ..setup.create_chain() }
+}
+
+/// Advances to a snapshot height. `expected_root` is the result of release 9d47542.
+fn assert_state_root(chain: &mut Chain, expected_root: &str) {
+    chain.advance_to(chain.final_block.height().next_multiple_of(SNAPSHOT_INTERVAL));
+    assert_eq!(chain.final_block.header().payload.state_root.unwrap().to_string(), expected_root);
 }
 
 fn create_next_transaction(chain: &Chain, sender: u32, lane: u16, operations: &[Operation]) -> Transaction {
@@ -53,10 +65,13 @@ fn fill_state(chain: &mut Chain) {
 
 #[test]
 fn no_operation_or_reward_exceeds_the_capacity_at_any_fee() {
-    for operation_fee in [0, FEE] {
+    for (operation_fee, expected_root) in [
+        (0, "0f862190a9b6b9f91e800cee362f21a13d11795c3011b02a935a5cc2643dadce"),
+        (FEE, "898942a10e1b2a3ea8ea2a6cd2e88f39377691398daba76e832c0cf0bced5858"),
+    ] {
         let mut setup = create_setup();
         setup.genesis.operation_fee = operation_fee;
-        let mut chain = setup.create_chain();
+        let mut chain = create_old_chain(&setup);
         fill_state(&mut chain);
         chain.restart_from_snapshot(&setup);
         let terms = create_exchange((0, 1), (3, 1), 0, 9).get_body().find_exchange().unwrap().terms.clone();
@@ -69,25 +84,16 @@ fn no_operation_or_reward_exceeds_the_capacity_at_any_fee() {
         ] {
             assert_eq!(settle_operations(&mut chain, sender, 0, &[operation]), Some(StateFull));
         }
-        let noop = create_transaction(0, 5_000, 0, &[Operation::Noop]);
-        assert_eq!(chain.admit_one(&noop), Err(AdmissionError::LaneCapacity(5_000)));
         chain.append_final(&[derive_key(CAPACITY)], WHOLE_MEMPOOL);
-        let StatePrices { accounts, balances, sender_cells, .. } = chain.ledger.reader().get_state_prices();
-        let create_full_pool =
-            |capacity| PoolUsage { row_count: capacity, capacity, price: None, is_nearly_full: true };
-        assert_eq!([accounts, balances, sender_cells], [960, 1_920, 3_840].map(create_full_pool));
+        assert_eq!(chain.get_account(CAPACITY).balances, []);
+        assert_state_root(&mut chain, expected_root);
     }
 }
 
 #[test]
 fn existing_accounts_pay_each_other_in_a_full_ledger() {
-    let mut chain = create_setup().create_chain();
-    let (reader, stranded) = (chain.ledger.reader(), create_transaction(519, 1, 0, &[Operation::Noop]));
-    assert_eq!(chain.admit_one(&stranded), Ok(Admission::Admitted));
-    assert!(!reader.should_reuse_lanes(&derive_key(512)));
+    let mut chain = create_old_chain(&create_setup());
     fill_state(&mut chain);
-    assert!(reader.should_reuse_lanes(&derive_key(512)));
-    assert_eq!(chain.ledger.evict_stale(MempoolLimits::default().stale_timeout), 1);
     // No sender has a lane or a prepaid cell, and account 900 has no native balance.
     for (sender, lane, transfer, new_cell_count) in [
         (512, 0, create_transfer(900, NATIVE_ASSET, 2_000), 2),
@@ -99,93 +105,42 @@ fn existing_accounts_pay_each_other_in_a_full_ledger() {
         assert_eq!(chain.settle_all(&[payment]), []);
         assert_eq!(chain.get_account(sender).reserve, new_cell_count * 100 * FEE);
     }
-    let noop = create_transaction(512, 1, 0, &[Operation::Noop]);
-    assert_eq!(chain.admit_one(&noop), Err(AdmissionError::LaneCapacity(1)));
+    assert_state_root(&mut chain, "f836c5664e957b46232e53929ef25e8a1ba19e234d749b891d26067db555b96c");
 }
 
 #[test]
-fn an_account_without_a_prepaid_cell_sends_a_batch_in_a_full_ledger_for_its_fee() {
-    let mut chain = create_setup().create_chain();
-    fill_state(&mut chain);
-    let (height, payments) = (chain.ledger.final_height(), [create_transfer_payment(1, 513, USD, 1)]);
-    let sponsor = |sender| {
-        let batch = Batch { fee_payer: Some(derive_key(0)), ..draft_batch(sender, height, &payments) };
-        approve_batch(batch, &[sender], &[0])
-    };
-    assert_eq!(chain.admit_one(&sponsor(CAPACITY)), Err(AdmissionError::UnknownSender));
-    let expected = PayloadError::Transaction { index: 0, cause: InclusionError::AccountCapacity };
-    assert_eq!(chain.check_settlement(BLOCK_VERSION, &[sponsor(CAPACITY)]), Err(expected));
-    let batches = [create_batch(512, height, &payments), sponsor(900)];
-    chain.admit_at(0, &batches);
-    assert_eq!(chain.settle_all(&batches), []);
-    assert_eq!(chain.get_account(512).reserve, 0);
-}
-
-#[test]
-fn other_accounts_cannot_use_up_the_payment_ids_of_a_later_account() {
-    let mut setup = Setup::new(&Vec::from_iter((0..=512).map(|account| (account, NATIVE_ASSET, 1 << 40))));
-    setup.genesis.account_capacity = NonZeroU32::new(CAPACITY);
-    let mut chain = setup.create_chain();
-    // Account 512 uses its prepaid cells, and each other account takes about 1% of the 3,840 sender cells.
-    let create_noops = |sender| (1..=40).map(move |lane| create_transaction(sender, lane, 0, &[Operation::Noop]));
-    chain.append_final(&[], Selection::Given(&Vec::from_iter([512].into_iter().chain(0..120).flat_map(create_noops))));
-    assert_eq!(chain.ledger.reader().get_state_prices().sender_cells.price, None);
-    let batches =
-        Vec::from_iter((0..1_024).map(|id| create_batch(512, 1, &[create_transfer_payment(id, 0, NATIVE_ASSET, 1)])));
-    chain.admit_at(0, &batches);
-    assert_eq!(chain.settle_all(&batches), []);
-}
-
-#[test]
-fn retention_records_have_a_capacity_that_their_expiry_frees() {
-    let mut chain = create_setup().create_chain();
-    let create_retention = |id| {
-        let retention = Retention { account: derive_key(id), id: PaymentId([0; 16]), duration_seconds: 1 };
-        create_payment(id, Action::Retain(retention))
-    };
-    let payments = Vec::from_iter((0..=CAPACITY / 4).map(create_retention));
-    let rejections = chain.append_final(&[], Selection::Given(&[create_batch(0, 0, &payments)])).rejections;
-    assert_eq!(rejections.0, [Rejection { transaction_index: 0, payment_index: 240, reason: StateFull }]);
-    assert_eq!(chain.settle_all(&[create_batch(0, 1, &payments[240..])]), [(0, StateFull)]);
-    assert_eq!(chain.settle_all(&[create_batch(0, 2, &payments[240..])]), []);
-}
-
-#[test]
-fn policy_lane_changes_only_once_the_previous_one_cannot_be_opened() {
-    let mut chain = Chain { version: 3, ..create_setup().create_chain() };
-    let reader = chain.ledger.reader();
-    let list_lanes = || [0, 511, 512].map(|account| reader.select_policy_lane(&derive_key(account)));
-    settle_operations(&mut chain, 512, 31_744, &[Operation::Noop]);
-    assert_eq!(list_lanes(), [POLICY_LANE; 3]);
-    fill_state(&mut chain);
-    let expected = [chain.get_account(0).next_sequences.last().unwrap().0, 0, 0];
-    for (sender, guaranteed_lane) in [(0, 31_744), (511, 31_744), (512, 0)] {
-        let noop = create_transaction(sender, POLICY_LANE, 0, &[Operation::Noop]);
-        assert_eq!(chain.admit_one(&noop), Err(AdmissionError::LaneCapacity(POLICY_LANE)));
-        assert_eq!(settle_operations(&mut chain, sender, guaranteed_lane, &[Operation::Noop]), None);
-        assert_eq!(list_lanes(), expected);
+fn version_4_lifts_every_limit_whether_a_node_has_replayed_or_imported_the_full_state() {
+    let setup = create_setup();
+    let [mut replayed, mut imported] = [(); 2].map(|()| create_old_chain(&setup));
+    for chain in [&mut replayed, &mut imported] {
+        for signers in [&[0, 1, 2][..], &[3, 5]] {
+            let policy = Operation::SetPolicy(create_policy(1, signers));
+            let transaction = create_next_transaction(chain, 3, 31_744, &[policy]);
+            chain.settle_all(&[replace_signers(transaction, &[if signers[0] == 0 { 3 } else { 0 }])]);
+        }
+        fill_state(chain);
+        chain.advance_to(chain.final_block.height().next_multiple_of(SNAPSHOT_INTERVAL));
     }
-}
-
-#[test]
-fn lane_is_refused_permanently_only_once_the_prepaid_cells_are_final() {
-    let mut chain = create_setup().create_chain();
-    let create_noops = |sender, lanes: Range<u16>| {
-        Vec::from_iter(lanes.map(|lane| create_transaction(sender, lane, 0, &[Operation::Noop])))
-    };
-    chain.append_final(&[], Selection::Given(&create_noops(0, 1..4_000)));
-    let noops = create_noops(512, 1..8);
-    assert!(noops[..6].iter().all(|noop| chain.admit_one(noop).is_ok()));
-    assert!(chain.admit_one(&noops[6]).unwrap_err().is_retryable());
-    chain.append_final(&[], WHOLE_MEMPOOL);
-    assert_eq!(chain.admit_one(&noops[6]), Err(AdmissionError::LaneCapacity(7)));
-    let successor = create_transaction(512, 7, 1, &[Operation::Noop]);
-    assert_eq!(chain.admit_one(&successor), Err(AdmissionError::LaneCapacity(7)));
+    imported.restart_from_snapshot(&setup);
+    for chain in [&mut replayed, &mut imported] {
+        chain.version = BLOCK_VERSION;
+        let transfers = [create_transfer(CAPACITY, USD, 1), create_transfer(2, create_currency(0), 1)];
+        let transaction = create_transaction(0, 5_000, 0, &transfers);
+        assert_eq!(chain.admit_one(&transaction), Ok(Admission::Admitted));
+        assert_eq!(chain.settle_all(&[transaction]), []);
+        chain.restart_from_snapshot(&setup);
+        assert_eq!(chain.get_account(3).policy, Some(create_policy(1, &[3, 5])));
+        assert_eq!(
+            chain.ledger.reader().get_state_prices().accounts,
+            RowPrice { row_count: 961, price: ACCOUNT_PRICE }
+        );
+    }
+    assert_eq!(replayed.final_block, imported.final_block);
 }
 
 #[test]
 fn guard_in_a_full_ledger_settles_and_still_rejects_a_repeated_payment() {
-    let mut chain = Chain { version: 3, ..create_setup().create_chain() };
+    let mut chain = create_old_chain(&create_setup());
     fill_state(&mut chain);
     let old_height = chain.ledger.final_height();
     for (read_height, bucket, expected) in [
@@ -198,11 +153,12 @@ fn guard_in_a_full_ledger_settles_and_still_rejects_a_repeated_payment() {
         let operations = [create_transfer(1, USD, 1), Operation::Guard(guard)];
         assert_eq!(settle_operations(&mut chain, 512, 0, &operations), expected);
     }
+    assert_state_root(&mut chain, "5da9fd6162854d9bca99bacb16e7dcfb46e9689974b24b36274792b4ce453bc9");
 }
 
 #[test]
 fn many_accounts_raise_only_their_own_price_and_rewards_create_no_account() {
-    let (mut chain, miner) = (create_setup().create_chain(), u32::MAX);
+    let (mut chain, miner) = (create_old_chain(&create_setup()), u32::MAX);
     assert_eq!(pay_accounts(&mut chain, 1..CAPACITY * 3 / 4 - 1, USD), None);
     chain.append_final(&[miner - 1, miner].map(derive_key), WHOLE_MEMPOOL);
     assert_eq!(chain.get_account(miner - 1).balances, [(NATIVE_ASSET, REWARD)]);
@@ -210,14 +166,13 @@ fn many_accounts_raise_only_their_own_price_and_rewards_create_no_account() {
     chain.append_final(&[derive_key(miner)], WHOLE_MEMPOOL);
     assert_eq!(chain.get_account(miner).balances, [(NATIVE_ASSET, 1 + REWARD)]);
     assert_eq!(chain.get_account(1).reserve, 16 * ACCOUNT_PRICE);
-    let prices = chain.ledger.reader().get_state_prices();
-    assert_eq!([prices.balances.price, prices.sender_cells.price], [Some(100 * FEE); 2]);
+    assert_state_root(&mut chain, "0bf1398966c1d16cd1bafbca4a7f7f3e47cd5bbc805481a9a881a0b326480643");
 }
 
 #[test]
 fn first_block_of_version_3_raises_the_capacity_of_a_larger_state_once() {
-    let (setup, expected_capacity) = (create_setup(), 1_800);
-    let mut chain = setup.create_chain();
+    let setup = create_setup();
+    let mut chain = create_old_chain(&setup);
     let transfers = Vec::from_iter((1..1_200).map(|recipient| create_transfer(recipient, USD, 1)));
     let batches = transfers.chunks(MAX_OPERATIONS).zip(0..);
     let payments = Vec::from_iter(batches.map(|(operations, sequence)| create_transaction(0, 0, sequence, operations)));
@@ -229,26 +184,8 @@ fn first_block_of_version_3_raises_the_capacity_of_a_larger_state_once() {
     let payment = create_next_transaction(&chain, 1, 0, &[create_transfer(1_200, USD, 1)]);
     assert_eq!(chain.propose_block(Selection::Given(&[payment])).1.rejections.0, []);
     chain.finalize_block(&rival);
-    let expected =
-        PoolUsage { row_count: 1_201, capacity: expected_capacity, price: Some(ACCOUNT_PRICE), is_nearly_full: false };
-    assert_eq!(chain.ledger.reader().get_state_prices().accounts, expected);
     chain.restart_from_snapshot(&setup);
     assert_eq!(pay_accounts(&mut chain, 1_200..1_799, USD), None);
     assert_eq!(pay_accounts(&mut chain, 1_799..1_800, USD), Some(StateFull));
-}
-
-#[test]
-fn no_lane_is_refused_permanently_before_the_first_block_of_version_3() {
-    let setup = create_setup();
-    let mut chain = setup.create_chain();
-    let noops = Vec::from_iter((1..4_000).map(|lane| create_transaction(0, lane, 0, &[Operation::Noop])));
-    let old_block = chain.create_settling_block(2, &noops);
-    chain.ledger.check_payload(&old_block, noops.into(), START).unwrap();
-    chain.finalize_block(&old_block);
-    for lane in [4_000, 4_001] {
-        assert!(chain.ledger.reader().get_state_prices().sender_cells.price.is_some());
-        chain.admit_one(&create_transaction(0, lane, 0, &[Operation::Noop])).unwrap();
-        chain.restart_from_snapshot(&setup);
-    }
-    assert_eq!(settle_operations(&mut chain, 0, 4_000, &[Operation::Noop]), None);
+    assert_state_root(&mut chain, "e12e0d7ab81fb66de0ffe45c5f30d4a3dc49c68f3123b4c35863c1f55844a7a2");
 }

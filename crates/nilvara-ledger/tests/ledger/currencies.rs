@@ -55,6 +55,6 @@ fn supply_cannot_overflow_and_a_rejected_issue_creates_no_currency() {
     assert_eq!(chain.check_settlement(2, &payments[..1]), Err(PayloadError::Transaction { index: 0, cause }));
     assert_eq!(chain.settle_all(&payments), [(1, SupplyOverflow), (2, InsufficientReserve)]);
     let manifest = chain.ledger.export_snapshot().manifest().clone();
-    assert_eq!(manifest.currency_count, 1);
+    assert_eq!(chain.ledger.reader().get_state_prices().currencies.row_count, 1);
     assert_eq!(borsh::from_slice::<SnapshotManifest>(&encode(&manifest)).unwrap(), manifest);
 }

@@ -29,7 +29,7 @@ fn rejection_pays_the_fee_consumes_the_sequence_and_creates_no_account() {
     assert_eq!(chain.settle_all(&[overdraft, expired, timely]), [(0, InsufficientFunds), (1, Expired)]);
     assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 1_000_000 - 4 * FEE), (USD, 99)]);
     assert_eq!(chain.get_account(0).next_sequences, [(0, 3)]);
-    assert_eq!(chain.ledger.export_snapshot().manifest().account_count, 2);
+    assert_eq!(chain.ledger.reader().get_state_prices().accounts.row_count, 2);
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn leader_replay_and_snapshots_change_the_fee_at_the_same_height() {
     for mut chain in [leader, replica, early_joiner, late_joiner] {
         chain.final_block = final_block.clone();
         assert_eq!(chain.ledger.reader().get_operation_fee(), 30);
-        assert_eq!(chain.ledger.reader().get_state_prices().balances.price, Some(3_000));
+        assert_eq!(chain.ledger.reader().get_state_prices().balances.price, 3_000);
         let cause = InclusionError::FeeTooLow { fee: FEE, minimum: 30 };
         let result = chain.check_settlement(BLOCK_VERSION, &[create_noop(1, 0)]);
         assert_eq!(result, Err(PayloadError::Transaction { index: 0, cause }));

@@ -307,7 +307,12 @@ impl Chain {
     pub fn copy_snapshot(&mut self) -> SnapshotImporter {
         let export = self.ledger.export_snapshot();
         let mut importer = SnapshotImporter::new(self.final_block.header(), export.manifest().clone()).unwrap();
-        export.into_chunks().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, &chunk).unwrap());
+        export
+            .read_chunks()
+            .unwrap()
+            .into_iter()
+            .enumerate()
+            .for_each(|(index, chunk)| importer.add_chunk(index, &chunk).unwrap());
         importer
     }
 }

@@ -337,7 +337,7 @@ fn tentative_blocks_count_against_the_limit_beside_a_large_state() {
     let mut setup = Setup::new(&Vec::from_iter((0..200).map(|account| (account, NATIVE_ASSET, 100_000))));
     setup.limits.max_bytes = 100 * estimate_memory(&create_noop(0, 0));
     for (large_state_cell_count, sender_count, expected) in
-        [(201, 200, (200, false)), (200, 200, (126, true)), (200, 1, (76, false))]
+        [(401, 200, (200, false)), (400, 200, (126, true)), (400, 1, (76, false))]
     {
         setup.limits.large_state_cell_count = large_state_cell_count;
         let mut chain = setup.create_chain();

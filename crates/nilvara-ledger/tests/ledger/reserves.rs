@@ -25,7 +25,7 @@ fn new_account_locks_a_reserve_that_pays_only_fees() {
     assert_eq!(chain.settle_all(&payments), [(1, InsufficientReserve)]);
     let account = chain.get_account(0);
     assert_eq!((account.reserve, account.balances[0].1), (ACCOUNT_PRICE, ACCOUNT_PRICE - 2 * FEE));
-    assert_eq!(chain.ledger.export_snapshot().manifest().account_count, 2);
+    assert_eq!(chain.ledger.reader().get_state_prices().accounts.row_count, 2);
 }
 
 #[test]

@@ -3,7 +3,7 @@ use nilvara_types::*;
 
 use crate::fixture::*;
 
-/// Enough accounts for several chunks in every column.
+/// Enough accounts for several chunks.
 const ACCOUNT_COUNT: u32 = 140_000;
 
 fn advance_to_snapshot(chain: &mut Chain) {
@@ -24,15 +24,15 @@ fn export_outlives_later_blocks_and_each_chunk_verifies_alone() {
     advance_to_snapshot(&mut chain);
 
     let mut importer = SnapshotImporter::new(final_block.header(), export.manifest().clone()).unwrap();
-    let chunks: Vec<_> = export.into_chunks().collect();
-    assert_eq!(chunks.len(), 5 + 2 + 2);
+    let chunks: Vec<_> = export.read_chunks().unwrap();
+    assert_eq!(chunks.len(), 4);
     for (index, chunk) in chunks.iter().enumerate().rev() {
         let mut corrupt_chunk = chunk.clone();
         corrupt_chunk[0] ^= 1;
         assert_eq!(importer.add_chunk(index, &corrupt_chunk), Err(SnapshotError::ChunkMismatch(index)));
         assert_eq!(importer.add_chunk(index + 1, chunk), Err(SnapshotError::ChunkMismatch(index + 1)));
         importer.add_chunk(index, chunk).unwrap();
-        assert!(importer.list_missing_chunks().eq(0..index));
+        assert!(importer.list_missing_chunks().into_iter().eq(0..index));
     }
     let ledger = Ledger::from_snapshot(setup.genesis.into(), importer, setup.limits).unwrap();
     let mut restored = Chain { ledger, final_block, version: BLOCK_VERSION };
@@ -45,9 +45,8 @@ fn export_outlives_later_blocks_and_each_chunk_verifies_alone() {
 fn export_outlives_many_changes_and_an_installation() {
     let setup = Setup::with_two_accounts();
     let (mut source, mut lagging) = (setup.create_chain(), setup.create_chain());
-    let expected: Vec<_> = source.ledger.export_snapshot().into_chunks().collect();
+    let expected: Vec<_> = source.ledger.export_snapshot().read_chunks().unwrap();
     let exports = [source.ledger.export_snapshot(), lagging.ledger.export_snapshot()];
-    // 51,200 changes of a balance exceed what an export logs.
     let operations = vec![create_transfer(2, NATIVE_ASSET, 1); MAX_OPERATIONS];
     let transactions: Vec<_> = (0..100).map(|sequence| create_transaction(0, 0, sequence, &operations)).collect();
     for block in transactions.chunks(25) {
@@ -56,7 +55,7 @@ fn export_outlives_many_changes_and_an_installation() {
     lagging.settle_all(&transactions[..25]);
     lagging.ledger.install_snapshot(source.copy_snapshot()).unwrap();
     for export in exports {
-        assert_eq!(export.into_chunks().collect::<Vec<_>>(), expected);
+        assert_eq!(export.read_chunks().unwrap(), expected);
     }
 }
 
@@ -72,7 +71,7 @@ fn installation_keeps_readers_and_unconsumed_transactions() {
     lagging.propose_block(WHOLE_MEMPOOL);
 
     let manifest = source.ledger.export_snapshot().manifest().clone();
-    let altered = SnapshotManifest { cell_count: u32::MAX, ..manifest.clone() };
+    let altered = SnapshotManifest::EMPTY;
     assert_eq!(SnapshotImporter::new(source.final_block.header(), altered).err(), Some(SnapshotError::ManifestRoot));
     let incomplete = SnapshotImporter::new(source.final_block.header(), manifest).unwrap();
     assert_eq!(lagging.ledger.install_snapshot(incomplete), Err(SnapshotError::MissingChunk(0)));
@@ -85,33 +84,60 @@ fn installation_keeps_readers_and_unconsumed_transactions() {
 }
 
 #[test]
-fn snapshot_of_another_history_is_refused_and_changes_nothing() {
+fn an_incomplete_snapshot_is_refused_and_changes_nothing() {
     let setup = Setup::with_two_accounts();
-    let mut source = setup.create_chain();
+    let [mut source, mut chain] = [(); 2].map(|()| setup.create_chain());
     advance_to_snapshot(&mut source);
-    // The first state differs in a cell key, and the second has more accounts than the snapshot.
-    for recipient_count in [1, 20] {
-        let mut chain = setup.create_chain();
-        let transfers = Vec::from_iter((1..=recipient_count).map(|recipient| create_transfer(recipient, USD, 1)));
-        chain.settle_all(&[create_transaction(0, 7, 0, &transfers)]);
-        let expected: Vec<_> = chain.ledger.export_snapshot().into_chunks().collect();
-        let payment = create_transaction(1, 0, 0, &[create_transfer(ACCOUNT_COUNT, EUR, 1)]);
-        let (block, _) = chain.propose_block(Selection::Given(&[payment]));
-        assert_eq!(chain.ledger.install_snapshot(source.copy_snapshot()), Err(SnapshotError::OtherHistory));
-        assert_eq!(chain.ledger.export_snapshot().into_chunks().collect::<Vec<_>>(), expected);
-        chain.finalize_block(&block);
-        assert_eq!(chain.get_account(ACCOUNT_COUNT).balances, [(EUR, 1)]);
-    }
+    let expected = chain.ledger.export_snapshot().read_chunks().unwrap();
+    let payment = create_transaction(1, 0, 0, &[create_transfer(ACCOUNT_COUNT, EUR, 1)]);
+    let (block, _) = chain.propose_block(Selection::Given(&[payment]));
+    let importer =
+        SnapshotImporter::new(source.final_block.header(), source.ledger.export_snapshot().manifest().clone());
+    assert_eq!(chain.ledger.install_snapshot(importer.unwrap()), Err(SnapshotError::MissingChunk(0)));
+    assert_eq!(chain.ledger.export_snapshot().read_chunks().unwrap(), expected);
+    chain.finalize_block(&block);
+    assert_eq!(chain.get_account(ACCOUNT_COUNT).balances, [(EUR, 1)]);
 }
 
 #[test]
-fn chunk_encoding_is_pinned() {
-    let mut chain = Setup::new(&[(0, EUR, 0x0102), (1, NATIVE_ASSET, FEE + 7)]).create_chain();
+fn an_earlier_state_of_version_3_is_rebuilt_from_its_values() {
+    let mut chain = Chain { version: 3, ..Setup::with_two_accounts().create_chain() };
+    chain.settle_all(&[create_transaction(0, 0, 0, &[create_transfer(1, create_currency(0), 7)])]);
+    let (values, expected) =
+        (chain.ledger.export_snapshot().read_chunks().unwrap().pop().unwrap(), chain.get_account(1));
+    chain.settle_all(&[create_transaction(
+        1,
+        0,
+        0,
+        &[create_transfer(2, create_currency(0), 3), create_transfer(0, create_currency(1), 1)],
+    )]);
+    let values = Vec::from_iter(values.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+    let state = chain.ledger.capture_legacy_state(&values, &nilvara_state::MemoryBackend::default(), "").unwrap();
+    assert_eq!(state.read_account(&derive_key(1)), Ok(AccountState { final_height: 0, ..expected }));
+    assert_eq!(state.read_account(&derive_key(2)), Ok(AccountState::default()));
+}
+
+#[test]
+fn chunk_encoding_of_version_3_is_pinned() {
+    let mut chain = Chain { version: 3, ..Setup::new(&[(0, EUR, 0x0102), (1, NATIVE_ASSET, FEE + 7)]).create_chain() };
     chain.settle_all(&[create_transaction(1, 0x0304, 0, &[Operation::Noop])]);
     let expected = [
         [derive_key(0).0, derive_key(1).0].concat(),
         [[0, 0, 0, 0, 2, 0, 0, 0], [1, 0, 0, 0, 0, 0, 0, 0], [1, 0, 0, 0, 4, 3, 1, 0]].concat(),
         [0x0102, 7, 1].map(u64::to_le_bytes).concat(),
     ];
-    assert_eq!(chain.ledger.export_snapshot().into_chunks().collect::<Vec<_>>(), expected);
+    assert_eq!(chain.ledger.export_snapshot().read_chunks().unwrap(), expected);
+}
+
+#[test]
+fn record_encoding_is_pinned() {
+    let mut chain = Setup::new(&[(0, EUR, 0x0102), (0, NATIVE_ASSET, FEE + 7)]).create_chain();
+    chain.settle_all(&[create_transaction(0, 3, 0, &[Operation::Noop])]);
+    let (address, chunk) = (derive_key(0).0, chain.ledger.export_snapshot().read_chunks().unwrap().concat());
+    let account = [&[42, 0, 33, 1][..], &address, &[0x13, 8, 0x82, 2, 0, 7, 13, 1]].concat();
+    let lane = [&[52, 0, 17, 2][..], &LaneKey::new(&derive_key(0), 3).0, &address, &[3, 0]].concat();
+    assert!(
+        [account, lane].iter().all(|record| chunk.windows(record.len()).any(|window| window == record)),
+        "{chunk:?}"
+    );
 }

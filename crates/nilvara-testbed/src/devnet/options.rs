@@ -39,7 +39,7 @@ pub struct DevnetOptions {
     /// The number of generated accounts, spread over 300 brokers.
     #[arg(long, default_value_t = DEFAULT_ACCOUNT_COUNT, conflicts_with = "accounts_file")]
     pub account_count: usize,
-    /// The `account_capacity` of the genesis. Default 1500000.
+    /// The `account_capacity` of the genesis, which limits only the nodes of earlier releases.
     #[arg(long)]
     pub account_capacity: Option<NonZeroU32>,
     /// Determines all node and account keys.

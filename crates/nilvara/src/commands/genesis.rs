@@ -55,8 +55,8 @@ pub struct Arguments {
     /// The reward per included vote, in minor units of NIL. Default 1000.
     #[arg(long)]
     vote_reward: Option<Amount>,
-    /// The limit on accounts, which scales every limit on the state and so the memory of a node. Default 1500000.
-    #[arg(long)]
+    /// Limits the state only on nodes of earlier releases.
+    #[arg(long, hide = true)]
     account_capacity: Option<NonZeroU32>,
     /// The UTC time of the genesis block, such as 2030-01-31T12:00:00Z. Default: now. Equal inputs with an equal
     /// timestamp give an equal network id.

@@ -23,9 +23,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (prices, native) = (client.get_prices().await?, client.genesis().get_currency(&Asset::NATIVE));
     let format_price = |amount| format!("{} {}", native.format_amount(amount), native.code);
     let format_reserve = |amount| format!("a new one reserves {}", format_price(amount));
-    let format_pool = |PoolUsage { count, capacity, reserve }| {
-        format!("{count} of {capacity}; {}", reserve.map_or("full".into(), format_reserve))
-    };
+    let format_pool =
+        |PoolUsage { count, reserve, .. }| format!("{count}; {}", reserve.map_or("full".into(), format_reserve));
     let fields = [
         ("Operation fee", format_price(prices.operation_fee)),
         ("Accounts", format_pool(prices.accounts)),

@@ -148,12 +148,13 @@ impl<'a> Driver<'a> {
                 history.damaged_epochs.retain(|other| *other != epoch);
                 history.epoch_proofs[epoch as usize] = *proof;
             }
-            SyncEffect::InstallSnapshot(snapshot) => {
+            SyncEffect::InstallSnapshot(mut snapshot) => {
                 let height = snapshot.metadata.block.height();
                 history.proofs.insert(height, snapshot.proof);
                 history.epoch_proofs.extend(snapshot.epoch_proofs);
                 history.epoch_proofs.truncate((height / history.genesis.parameters.epoch_length) as usize);
-                history.snapshot = Some((snapshot.metadata, snapshot.importer.list_chunks().cloned().collect()));
+                history.snapshot =
+                    Some((snapshot.metadata, snapshot.importer.export_snapshot().unwrap().read_chunks().unwrap()));
                 self.synchronizer.handle_input(self.now, SyncInput::Applied);
             }
             SyncEffect::ResolveConflict { checkpoint_height } => {

@@ -59,7 +59,7 @@ fn replay_survives_any_altered_byte_or_timeout() {
 fn snapshot_download_survives_any_altered_byte_or_timeout() {
     let (source, height) = (build_history(8), 8);
     let proof = Item::Proof { first_height: height, last_height: height };
-    let items = [proof, Item::SnapshotMetadata { height }, Item::SnapshotChunk { height, index: 2 }];
+    let items = [proof, Item::SnapshotMetadata { height }, Item::SnapshotChunk { height, index: 0 }];
     check_every_fault(&source, &items, |history| {
         assert_eq!((&history.snapshot, &history.epoch_proofs), (&source.snapshot, &source.epoch_proofs));
     });

@@ -336,6 +336,7 @@ impl Simulation {
 #[test]
 fn ledger_matches_the_model_on_random_block_trees() {
     let (mut outcomes, mut payment_outcomes, mut issuing_seed_count) = (HashSet::new(), HashSet::new(), 0);
+    let mut removal_count = 0;
     for seed in 0..30 {
         let mut simulation = Simulation::new(seed);
         for step in 1..500 {
@@ -353,6 +354,7 @@ fn ledger_matches_the_model_on_random_block_trees() {
         }
         assert!(simulation.follower.final_height() > SNAPSHOT_INTERVAL);
         issuing_seed_count += simulation.leader.get_account(ISSUER).supplies.len();
+        removal_count += simulation.blocks[0].state.removed_cell_count;
         outcomes.extend(simulation.outcomes);
         payment_outcomes.extend(simulation.payment_outcomes);
     }
@@ -364,5 +366,5 @@ fn ledger_matches_the_model_on_random_block_trees() {
             "{outcome:?}"
         );
     }
-    assert!(issuing_seed_count >= 10);
+    assert!(issuing_seed_count >= 10 && removal_count > 0);
 }

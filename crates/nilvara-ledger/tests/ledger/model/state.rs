@@ -15,19 +15,32 @@ pub struct ModelAccount {
     /// An issuer's entry for its own currency is always 0.
     pub balances: BTreeMap<Asset, Amount>,
     sequences: BTreeMap<u16, u64>,
-    reserve: Amount,
+    /// `None` until the account has its cell.
+    reserve: Option<Amount>,
+    /// The balances beyond the prepaid cells that can be removed, each with the account that has paid for it.
+    depositors: BTreeMap<Asset, Option<PublicKey>>,
     policy: Option<SigningPolicy>,
     pub chain: OutcomeChain,
 }
 
 impl ModelAccount {
+    fn count_cells(&self) -> usize {
+        self.balances.len()
+            + self.sequences.len()
+            + usize::from(self.reserve.is_some())
+            + 2 * usize::from(self.policy.is_some())
+    }
+
     pub fn count_units(&self) -> u64 {
-        let attribute_count = usize::from(self.reserve > 0) + 2 * usize::from(self.policy.is_some());
-        4 + (self.balances.len() + self.sequences.len() + attribute_count).saturating_sub(8) as u64
+        4 + self.count_cells().saturating_sub(8) as u64
     }
 
     pub fn check_reserve(&self) -> Result<(), RejectionReason> {
-        if self.balances[&Asset::NATIVE] < self.reserve { Err(RejectionReason::InsufficientReserve) } else { Ok(()) }
+        if self.balances[&Asset::NATIVE] < self.reserve.unwrap_or(0) {
+            Err(RejectionReason::InsufficientReserve)
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -39,6 +52,9 @@ pub struct ModelState {
     pub outcome_heights: BTreeMap<(PublicKey, PaymentId), u64>,
     /// The height at which each retention record was created, and its expiry.
     pub retentions: BTreeMap<(PublicKey, PaymentId), (u64, u64)>,
+    /// The paying account of the current transaction, from block version 4.
+    depositor: Option<PublicKey>,
+    pub removed_cell_count: u64,
 }
 
 impl ModelState {
@@ -54,11 +70,13 @@ impl ModelState {
         self.accounts.get(&address).and_then(|account| account.policy.as_ref()).map_or(address, |policy| policy.keys[0])
     }
 
-    /// Returns the price of the whole state.
+    /// Returns the price of the whole state, and of the cells that it has had.
     pub fn compute_price(&self) -> Amount {
         let has_currency = self.accounts[&derive_key(ISSUER)].balances.contains_key(&create_currency(ISSUER).into());
         CELL_PRICE
-            * (self.accounts.values().map(ModelAccount::count_units).sum::<u64>() + 256 * u64::from(has_currency))
+            * (self.accounts.values().map(ModelAccount::count_units).sum::<u64>()
+                + self.removed_cell_count
+                + 256 * u64::from(has_currency))
     }
 
     pub fn charge_growth(
@@ -68,8 +86,11 @@ impl ModelState {
         byte_reserve: Amount,
     ) -> Result<(), RejectionReason> {
         let price = self.compute_price() - previous.compute_price() + byte_reserve;
-        self.open_account(sender).reserve += price;
-        if price > 0 { self.open_account(sender).check_reserve() } else { Ok(()) }
+        if price == 0 {
+            return Ok(());
+        }
+        *self.open_account(sender).reserve.get_or_insert(0) += price;
+        self.open_account(sender).check_reserve()
     }
 
     /// Returns `None` if no block can contain `transaction` here.
@@ -86,6 +107,7 @@ impl ModelState {
     /// Also charges the bytes of `transaction`, and the growth since `previous`.
     pub fn charge_fee(mut self, transaction: &Transaction, previous: &Self) -> Option<Self> {
         let (payer, fee) = (*transaction.get_paying_account(), transaction.fee());
+        self.depositor = self.last_legacy_height.map(|_| payer);
         let balance = self.open_account(payer).balances.get_mut(&Asset::NATIVE)?;
         *balance = balance.checked_sub(fee)?;
         let byte_price = FEE * (208..transaction.encoded_length()).step_by(96).count() as u64;
@@ -110,7 +132,23 @@ impl ModelState {
         if *asset == Asset::NATIVE {
             self.open_account(from).check_reserve()?;
         }
-        *self.open_account(to).balances.entry(asset.clone()).or_default() += credit;
+        let (depositor, recipient) = (self.depositor, self.open_account(to));
+        if !recipient.balances.contains_key(asset) && recipient.count_cells() >= 8 && *asset != Asset::NATIVE {
+            recipient.depositors.insert(asset.clone(), depositor);
+        }
+        *recipient.balances.entry(asset.clone()).or_default() += credit;
+        let sender = self.open_account(from);
+        if depositor.is_some()
+            && sender.balances[asset] == 0
+            && let Some(depositor) = sender.depositors.remove(asset)
+        {
+            sender.balances.remove(asset);
+            self.removed_cell_count += 1;
+            depositor
+                .and_then(|key| self.open_account(key).reserve.as_mut())
+                .into_iter()
+                .for_each(|reserve| *reserve -= CELL_PRICE);
+        }
         Ok(())
     }
 
@@ -144,7 +182,7 @@ impl ModelState {
     pub fn get_account(&self, key: PublicKey, final_height: u64) -> AccountState {
         let ModelAccount { balances, sequences, reserve, policy, .. } =
             self.accounts.get(&key).cloned().unwrap_or_default();
-        let next_sequences = sequences.into_iter().collect();
+        let (next_sequences, reserve) = (sequences.into_iter().collect(), reserve.unwrap_or(0));
         let mut state = AccountState { final_height, next_sequences, reserve, policy, ..AccountState::default() };
         for (asset, amount) in balances {
             match &asset {

@@ -2,10 +2,11 @@
 
 use nilvara_types::{GUARD_BUCKET_COUNT, Guard, Link, Lock, TransactionId};
 
+use super::Capacity;
 use crate::{
-    capacity::{Capacity, Pool},
-    state::DeltaWriter,
-    tables::{AccountIndex, CellKey, Field},
+    account::Field,
+    cells::CellKey,
+    delta_writer::{AccountIndex, DeltaWriter},
 };
 
 const FIRST_LOCK_ATTRIBUTE: u16 = 4_096;
@@ -56,7 +57,6 @@ impl DeltaWriter<'_> {
 
     /// A guard adds no cell to a nearly full pool. That can only cause further rejections, and keeps payments affordable.
     fn can_use_cell(&self, key: CellKey, capacity: Capacity) -> bool {
-        !capacity.is_nearly_full(Pool::from_cell(key), self.tables().count_rows().pools)
-            || self.tables().find_cell(key).is_some()
+        !capacity.is_nearly_full(self.classify_cell(key), self.get_priced_counts()) || self.find_value(key).is_some()
     }
 }

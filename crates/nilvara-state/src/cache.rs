@@ -1,0 +1,229 @@
+//! The final records, for any thread: a bounded cache in front of a [`Store`].
+//!
+//! Batches have ascending serial numbers. A changed record stays in the cache until its batch is written, so the store is
+//! current for every key that the cache lacks.
+
+use std::{
+    collections::VecDeque,
+    hash::BuildHasher,
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::SeqCst},
+    },
+};
+
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Key, Position, Record, Result, Store, WriteBatch,
+    commitment::Leaf,
+    record::{PositionedRecord, merge_records},
+};
+
+/// A thread waits while another evicts from a shard or grows it, so shards are small.
+const SHARD_COUNT: usize = 256;
+/// An eviction removes this fraction of a shard.
+const EVICTION_DIVISOR: usize = 8;
+
+struct Entry {
+    hash: u64,
+    record: Record,
+    /// The batch with the last change, or 0.
+    batch_serial: u32,
+    /// The shard's `insertion_count` at the last access.
+    last_use: u32,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Shard {
+    entries: HashTable<Entry>,
+    memory_bytes: usize,
+    /// Above the shard's limit if unwritten records have left too little to evict.
+    next_eviction_bytes: usize,
+    insertion_count: u32,
+}
+
+impl Shard {
+    #[inline]
+    fn find_entry(&mut self, hash: u64, key: &[u8]) -> Option<&mut Entry> {
+        let entry = self.entries.find_mut(hash, |entry| entry.hash == hash && entry.record.key_bytes() == key)?;
+        entry.last_use = self.insertion_count;
+        Some(entry)
+    }
+
+    /// Evicts the least recently used of the records that are in batches up to `written_serial`.
+    fn evict_entries(&mut self, written_serial: u32) {
+        let find_age = |entry: &Entry| {
+            (entry.batch_serial <= written_serial).then(|| self.insertion_count.wrapping_sub(entry.last_use))
+        };
+        let mut ages = Vec::from_iter(self.entries.iter().filter_map(find_age));
+        if !ages.is_empty() {
+            let index = ages.len().saturating_sub(self.entries.len().div_ceil(EVICTION_DIVISOR));
+            let min_age = *ages.select_nth_unstable(index).1;
+            for entry in self.entries.extract_if(|entry| find_age(entry) >= Some(min_age)) {
+                self.memory_bytes -= entry.record.estimate_memory();
+            }
+        }
+        self.next_eviction_bytes = self.memory_bytes + self.memory_bytes / (2 * EVICTION_DIVISOR);
+    }
+}
+
+#[derive(Default)]
+struct UnwrittenBatches {
+    /// Oldest first.
+    queued: VecDeque<Arc<WriteBatch>>,
+    open: WriteBatch,
+}
+
+/// Reads that overlap a change may see part of it. A read that fails [ends the process](Store::abort_process).
+pub struct RecordCache {
+    pub(crate) store: Arc<dyn Store>,
+    shards: Box<[Mutex<Shard>]>,
+    hasher: RandomState,
+    pub(crate) max_bytes: usize,
+    /// The store has the batches up to this one, and `unwritten` those after it.
+    written_serial: AtomicU32,
+    unwritten: RwLock<UnwrittenBatches>,
+}
+
+impl RecordCache {
+    pub(crate) fn new(store: Arc<dyn Store>, max_bytes: usize) -> Self {
+        let shards = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
+        Self {
+            store,
+            shards,
+            hasher: RandomState::default(),
+            max_bytes,
+            written_serial: 0.into(),
+            unwritten: RwLock::default(),
+        }
+    }
+
+    #[inline]
+    pub fn read_record(&self, key: &Key) -> Record {
+        self.find_cached(key).unwrap_or_else(|| self.read_records(std::slice::from_ref(key)).remove(0))
+    }
+
+    /// Returns one record per key, and loads those that the cache lacks concurrently.
+    pub fn read_records(&self, keys: &[Key]) -> Vec<Record> {
+        let written_serial = self.written_serial.load(SeqCst);
+        let cached = Vec::from_iter(keys.iter().map(|key| self.find_cached(key)));
+        let missing_keys =
+            Vec::from_iter(keys.iter().zip(&cached).filter(|entry| entry.1.is_none()).map(|entry| entry.0));
+        let loaded =
+            if missing_keys.is_empty() { Vec::new() } else { self.require(self.store.read_records(&missing_keys)) };
+        for record in &loaded {
+            let (hash, shard) = self.locate_key(record.key_bytes());
+            let mut shard = shard.lock();
+            // After a further batch, the record may have been changed, written and evicted since it was read.
+            if shard.find_entry(hash, record.key_bytes()).is_none()
+                && self.written_serial.load(SeqCst) == written_serial
+            {
+                self.insert_entry(&mut shard, hash, record.clone(), 0);
+            }
+        }
+        let mut loaded = loaded.into_iter();
+        cached.into_iter().filter_map(|record| record.or_else(|| loaded.next())).collect()
+    }
+
+    /// Caches the records with the keys that `list_keys` returns, unless the store is as fast as the cache.
+    pub fn prefetch_records(&self, list_keys: impl FnOnce() -> Vec<Key>) {
+        if self.store.has_slow_reads() {
+            self.read_records(&list_keys());
+        }
+    }
+
+    /// Returns the present records in the group of `key` by ascending member, without caching them.
+    pub fn scan_group(&self, key: &Key) -> Vec<Record> {
+        key.select_members(self.scan_records(key.compute_group_positions()))
+    }
+
+    /// Returns the present records at `positions` in ascending order.
+    pub(crate) fn scan_records(&self, positions: RangeInclusive<Position>) -> Vec<PositionedRecord> {
+        let unwritten = self.unwritten.read();
+        let batches = unwritten.queued.iter().map(Arc::as_ref).chain([&unwritten.open]);
+        let changes = Vec::from_iter(batches.flat_map(|batch| batch.list_changes(positions.clone())).cloned());
+        drop(unwritten);
+        let mut records = self.require(self.store.scan_records(positions));
+        if !changes.is_empty() {
+            records.extend(changes);
+            merge_records(&mut records);
+            records.retain(|(_, record)| record.is_present());
+        }
+        records
+    }
+
+    pub fn count_memory_bytes(&self) -> usize {
+        self.shards.iter().map(|shard| shard.lock().memory_bytes).sum()
+    }
+
+    pub(crate) fn require<T>(&self, result: Result<T>) -> T {
+        result.unwrap_or_else(|error| self.store.abort_process(error))
+    }
+
+    pub(crate) fn write_records(&self, records: impl Iterator<Item = PositionedRecord>) {
+        let mut unwritten = self.unwritten.write();
+        let batch_serial = self.written_serial.load(SeqCst) + unwritten.queued.len() as u32 + 1;
+        for (position, record) in records {
+            let (hash, shard) = self.locate_key(record.key_bytes());
+            let mut shard = shard.lock();
+            if let Some(entry) = shard.find_entry(hash, record.key_bytes()) {
+                entry.batch_serial = batch_serial;
+                let old_record = std::mem::replace(&mut entry.record, record.clone());
+                shard.memory_bytes = shard.memory_bytes + record.estimate_memory() - old_record.estimate_memory();
+            } else {
+                self.insert_entry(&mut shard, hash, record.clone(), batch_serial);
+            }
+            unwritten.open.push_record(position, record);
+        }
+    }
+
+    /// Passes the open batch to the store.
+    pub(crate) fn queue_batch(&self, leaves: Vec<Leaf>) {
+        let mut unwritten = self.unwritten.write();
+        unwritten.open.leaves = leaves;
+        let batch = Arc::new(std::mem::take(&mut unwritten.open));
+        unwritten.queued.push_back(batch.clone());
+        drop(unwritten);
+        self.store.queue_batch(batch);
+    }
+
+    /// Lets the records of the written batches be evicted. Returns the memory of the open batch, and that of the queued ones.
+    pub(crate) fn release_written_batches(&self) -> (usize, usize) {
+        let mut unwritten = self.unwritten.write();
+        let mut batches = Vec::new();
+        while let Some(batch) = unwritten.queued.pop_front_if(|batch| batch.is_written()) {
+            self.written_serial.fetch_add(1, SeqCst);
+            batches.push(batch);
+        }
+        let memory_bytes = (unwritten.open.memory_bytes, unwritten.queued.iter().map(|batch| batch.memory_bytes).sum());
+        drop(unwritten);
+        memory_bytes
+    }
+
+    #[inline]
+    fn locate_key(&self, key: &[u8]) -> (u64, &Mutex<Shard>) {
+        let hash = self.hasher.hash_one(key);
+        (hash, &self.shards[(hash >> 32) as usize % SHARD_COUNT])
+    }
+
+    #[inline]
+    fn find_cached(&self, key: &Key) -> Option<Record> {
+        let (hash, shard) = self.locate_key(key.as_bytes());
+        shard.lock().find_entry(hash, key.as_bytes()).map(|entry| entry.record.clone())
+    }
+
+    fn insert_entry(&self, shard: &mut Shard, hash: u64, record: Record, batch_serial: u32) {
+        if shard.memory_bytes > shard.next_eviction_bytes.max(self.max_bytes / SHARD_COUNT) {
+            shard.evict_entries(self.written_serial.load(SeqCst));
+        }
+        shard.memory_bytes += record.estimate_memory();
+        shard.insertion_count = shard.insertion_count.wrapping_add(1);
+        let entry = Entry { hash, record, batch_serial, last_use: shard.insertion_count };
+        shard.entries.insert_unique(hash, entry, |entry| entry.hash);
+    }
+}
