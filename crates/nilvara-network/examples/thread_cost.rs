@@ -13,7 +13,7 @@ use std::{
 
 use fixtures::{create_attestation, create_block, create_transaction, create_vote};
 use nilvara_config::NetworkConfig;
-use nilvara_network::{Event, Network, NetworkSetup};
+use nilvara_network::{Event, Network, NetworkSetup, Priority};
 use nilvara_types::{BlockBody, ConsensusMessage, Hash, Heartbeat, PeerId, Phase, Signature, Vote};
 use rand::random_range;
 
@@ -38,7 +38,9 @@ fn start_node(config: NetworkConfig) -> Network {
 
 fn relay_event(network: &Network, event: Event) {
     match event {
-        Event::Transactions { source, transactions } => network.publish_transactions(transactions, Some(source)),
+        Event::Transactions { source, transactions } => {
+            network.publish_transactions(transactions, Some(source), Priority::Excess)
+        }
         Event::PayloadComplete { payload, .. } => network.release_transactions(payload),
         Event::Messages(messages) => {
             for (peer, message) in messages {
@@ -126,7 +128,7 @@ fn main() {
         }
         let batch: Vec<_> = (0..8).map(|_| create_transaction(rand::random(), rand::random(), 1)).collect();
         transactions.extend(batch.iter().cloned());
-        nodes[signer % MESH_SIZE].publish_transactions(batch, None);
+        nodes[signer % MESH_SIZE].publish_transactions(batch, None, Priority::Excess);
         if offset == 0 {
             let payload = Arc::new(Vec::from_iter(transactions.drain(..transactions.len().saturating_sub(1000))));
             let block = create_block(height, BlockBody::default(), &payload);

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Action, ActionHook, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, Rate, RequestError, RequestId, Statistics,
-    TokenBucket,
+    Action, ActionHook, Command, Event, POLL_INTERVAL, PeerInfo, Priority, Protocol, Rate, RequestError, RequestId,
+    Statistics, TokenBucket,
     peers::{address_file::AddressFile, bootstrap_resolver::BootstrapResolver},
     transport::Transport,
     utilization::Utilization,
@@ -39,8 +39,8 @@ pub struct Status {
     pub peers: Vec<PeerInfo>,
     pub statistics: Statistics,
     pub backlog: Duration,
-    pub is_backlog_full: bool,
-    pub admission_limit: Option<usize>,
+    /// By priority.
+    pub admission_limits: [Option<usize>; 2],
     pub is_congested: bool,
     pub utilization: Utilization,
 }
@@ -91,8 +91,8 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             status.lock().statistics = statistics;
             status.lock().is_congested = self.protocol.is_congested();
             status.lock().backlog = self.protocol.get_backlog();
-            status.lock().is_backlog_full = self.protocol.is_backlog_full();
-            status.lock().admission_limit = self.protocol.get_admission_limit();
+            status.lock().admission_limits =
+                [Priority::Normal, Priority::Excess].map(|priority| self.protocol.get_admission_limit(priority));
             if now >= peer_list_time {
                 peer_list_time = now + PEER_LIST_INTERVAL;
                 status.lock().peers = self.protocol.list_peers();

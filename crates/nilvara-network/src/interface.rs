@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+pub use nilvara_types::Priority;
 use nilvara_types::{Block, ConsensusMessage, Hash, Payload, PeerId, Transaction};
 
 /// The limit on the body of a request.
@@ -88,6 +89,7 @@ pub enum Command {
     PublishTransactions {
         transactions: Vec<Transaction>,
         source: Option<PeerId>,
+        priority: Priority,
     },
     ReleaseTransactions(Payload),
     ForgetTransactions(Vec<Transaction>),

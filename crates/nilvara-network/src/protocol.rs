@@ -16,7 +16,7 @@ use crate::{
     address_scope::AddressScope,
     context::{Action, Context, Link, Receipt, Slot, SlotSet},
     gossip::Gossip,
-    interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, RequestId, Statistics},
+    interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, Priority, RequestId, Statistics},
     peers::peer_manager::PeerManager,
     relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
     requests::Requests,
@@ -141,7 +141,7 @@ impl Protocol {
                     tracing::debug!(hash = %vote.hash(), "validated vote");
                 }
                 if let Some(small_message) = SmallMessage::from_message(&message) {
-                    self.messages.publish_item(context, &small_message, source.is_none());
+                    self.messages.publish_item(context, &small_message, source.is_none(), Priority::Normal);
                     // An origin's heartbeats prepare the tree of its transactions, so that the first ones are pushed too.
                     if let ConsensusMessage::Heartbeat(_) = message
                         && let Some((tree, parent)) = self.messages.find_parent(&small_message)
@@ -168,9 +168,9 @@ impl Protocol {
                 self.payloads.fetch_payload(context, &block, source);
             }
             Command::PublishPayload { block, payload } => self.payloads.publish_payload(context, &block, payload),
-            Command::PublishTransactions { transactions, source } => {
+            Command::PublishTransactions { transactions, source, priority } => {
                 for transaction in &transactions {
-                    self.transactions.publish_item(context, transaction, source.is_none());
+                    self.transactions.publish_item(context, transaction, source.is_none(), priority);
                 }
             }
             Command::ReleaseTransactions(payload) => self.transactions.cache.mark_final(&payload),
@@ -340,10 +340,7 @@ impl Protocol {
             }
             ControlFrame::Signatures(batch) => self.signatures.handle_batch(context, &mut self.messages, slot, *batch),
             ControlFrame::PushFilter(filter) => self.signatures.handle_filter(slot, filter),
-            ControlFrame::Acknowledgement(acknowledgement) => {
-                let round_trip = context.get_round_trip(slot);
-                context.get_peer_mut(slot).send_window.handle_acknowledgement(now, round_trip, acknowledgement);
-            }
+            ControlFrame::Acknowledgement(acknowledgement) => context.handle_acknowledgement(slot, acknowledgement),
         }
     }
 
@@ -472,14 +469,9 @@ impl Protocol {
         self.transactions.get_backlog(self.context.now)
     }
 
-    /// Returns how many bytes of a client's request the node accepts, if its backlog has recently been full.
-    pub fn get_admission_limit(&self) -> Option<usize> {
-        self.transactions.get_admission_limit(self.context.now)
-    }
-
-    /// Returns whether the unsent local transactions need over about 5 s at the recent rate. The node then refuses clients.
-    pub fn is_backlog_full(&self) -> bool {
-        self.transactions.is_backlog_full(self.context.now)
+    /// See [`Network::get_admission_limit`](crate::Network::get_admission_limit).
+    pub fn get_admission_limit(&self, priority: Priority) -> Option<usize> {
+        self.transactions.get_admission_limit(self.context.now, priority)
     }
 
     /// Returns whether transactions wait for capacity on their way from or to this node, or to most of its peers.

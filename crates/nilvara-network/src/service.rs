@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Action, Command, Event, PeerInfo, Protocol, RequestError, RequestId, Statistics,
+    Action, Command, Event, PeerInfo, Priority, Protocol, RequestError, RequestId, Statistics,
     context::MAX_PEERS,
     event_loop::{EventLoop, Instruction, Status},
     is_valid_address,
@@ -131,8 +131,8 @@ impl Network {
     }
 
     /// Gossips verified and admitted transactions. `source` is `None` for those that a client submitted.
-    pub fn publish_transactions(&self, transactions: Vec<Transaction>, source: Option<PeerId>) {
-        self.submit_command(Command::PublishTransactions { transactions, source });
+    pub fn publish_transactions(&self, transactions: Vec<Transaction>, source: Option<PeerId>, priority: Priority) {
+        self.submit_command(Command::PublishTransactions { transactions, source, priority });
     }
 
     /// Lets the transactions of a final block expire from the cache.
@@ -199,14 +199,15 @@ impl Network {
         self.status.lock().backlog
     }
 
-    /// Returns how many bytes of a client's request the node accepts, if its backlog has recently been full.
-    pub fn get_admission_limit(&self) -> Option<usize> {
-        self.status.lock().admission_limit
+    /// Returns how many bytes of `priority` the node accepts from a client's request, if that backlog has recently been full.
+    /// The limit is 0 while the backlog needs over about 5 s at the recent rate.
+    pub fn get_admission_limit(&self, priority: Priority) -> Option<usize> {
+        self.status.lock().admission_limits[priority as usize]
     }
 
-    /// Returns whether the unsent local transactions need over about 5 s at the recent rate. The node then refuses clients.
+    /// Returns whether the admission limit of some priority is 0.
     pub fn is_backlog_full(&self) -> bool {
-        self.status.lock().is_backlog_full
+        self.status.lock().admission_limits.contains(&Some(0))
     }
 
     /// Returns whether transactions wait for capacity on their way from or to this node, or to most of its peers.

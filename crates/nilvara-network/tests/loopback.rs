@@ -13,7 +13,9 @@ use std::{
 use crossbeam_channel::Receiver;
 use fixtures::{create_attestation, create_block, create_transaction, create_vote};
 use nilvara_config::NetworkConfig;
-use nilvara_network::{Event, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Network, NetworkSetup, RequestError, start};
+use nilvara_network::{
+    Event, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Network, NetworkSetup, Priority, RequestError, start,
+};
 use nilvara_types::{BlockBody, ConsensusMessage, Hash, PeerId};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -116,7 +118,7 @@ fn messages_and_a_cold_payload_arrive_unchanged() {
 fn large_transactions_are_gossiped() {
     let (receiver, sender, _) = start_pair();
     let expected: Vec<_> = (0..100).map(|sequence| create_transaction(0, sequence, 256)).collect();
-    sender.network.publish_transactions(expected.clone(), None);
+    sender.network.publish_transactions(expected.clone(), None, Priority::Excess);
     let mut received = Vec::new();
     receiver.wait_for_event(|event| {
         let Event::Transactions { transactions, .. } = event else { return None };

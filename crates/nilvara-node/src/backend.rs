@@ -9,7 +9,7 @@ use nilvara_consensus::ConsensusStatus;
 use nilvara_http::{Backend, FinalityState, SubmitError};
 use nilvara_index::PaymentIndex;
 use nilvara_ledger::{Admission, AdmissionError, LedgerReader};
-use nilvara_network::Network;
+use nilvara_network::{Network, Priority};
 use nilvara_storage::StoreReader;
 use nilvara_types::{
     BackfillState, Block, FinalityProof, Genesis, Hash, OpeningBalances, PendingReason, PublicKey, Transaction,
@@ -96,7 +96,7 @@ impl NodeBackend {
     /// Returns no results if the backlog of the network or of the verifier is at its limit.
     /// Returns only those of the first transactions if the others exceed the network's admission limit.
     async fn verify_and_admit(&self, mut transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
-        if let Some(mut remaining_bytes) = self.network.get_admission_limit() {
+        if let Some(mut remaining_bytes) = self.network.get_admission_limit(Priority::Excess) {
             transactions.retain(|transaction| {
                 let is_admitted = remaining_bytes > 0;
                 remaining_bytes = remaining_bytes.saturating_sub(transaction.encoded_length());
@@ -105,7 +105,6 @@ impl NodeBackend {
         }
         let (reply, results) = oneshot::channel();
         if transactions.is_empty()
-            || self.network.is_backlog_full()
             || !self.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) })
         {
             return Vec::new();

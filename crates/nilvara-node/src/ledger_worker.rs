@@ -13,7 +13,7 @@ use nilvara_http::SubmitError;
 use nilvara_ledger::{
     Admission, AdmissionError, BlockContext, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection,
 };
-use nilvara_network::Network;
+use nilvara_network::{Network, Priority};
 use nilvara_types::{Block, CommittedBatch, Hash, Payload, PublicKey, Transaction};
 
 use crate::{
@@ -348,7 +348,7 @@ impl LedgerWorker {
             .map(|entry| entry.0)
             .collect();
         if !admitted.is_empty() {
-            self.network.publish_transactions(admitted, source);
+            self.network.publish_transactions(admitted, source, Priority::Excess);
         }
         match submitter {
             Submitter::Peer(peer) if results.len() < transactions.len() => {
@@ -388,7 +388,7 @@ impl LedgerWorker {
         let mut waiting = self.ledger.list_local_waiting(arrived_by, MAX_REGOSSIP_COUNT);
         if !waiting.is_empty() {
             waiting.truncate(compute_regossip_count(waiting.len(), self.ledger.count_regossip_candidates()));
-            self.network.publish_transactions(waiting, None);
+            self.network.publish_transactions(waiting, None, Priority::Excess);
         }
     }
 }

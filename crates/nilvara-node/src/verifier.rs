@@ -28,12 +28,13 @@ const MAX_BATCH_SIZE: usize = 4096;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Smaller, so that all threads share a payload.
 const PAYLOAD_BATCH_SIZE: usize = 1024;
-/// Each transaction of a batch postpones the next batch by this time, up to the batch delay in all. Above 20,000
+/// Each transaction of a batch postpones the next batch by this time, up to the batch delay in all. Above 50,000
 /// transactions/s, batches therefore grow until that delay or their size limits them. See `journal/throughput.md`.
-const PACING_INTERVAL: Duration = Duration::from_micros(50);
+const PACING_INTERVAL: Duration = Duration::from_micros(20);
 /// The next batch also waits this multiple of the last verification's duration, up to as many batch delays. A slow
-/// processor therefore gets full batches once verification takes a quarter of a core.
-const DURATION_PACING_FACTOR: u32 = 4;
+/// processor therefore gets full batches once verification takes half of a core. Earlier pacing would delay each hop of a
+/// burst. See `journal/message-delay.md`.
+const DURATION_PACING_FACTOR: u32 = 2;
 /// The network thread batches gossip itself, so a peer's submission waits only for those of the other peers.
 const GOSSIP_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// After gossip has arrived, a client's submission waits up to this many batch delays to share the next gossip batch.
@@ -405,8 +406,8 @@ mod tests {
         for (batch_delay, last_duration, expected) in [
             (full_delay * 1000, Duration::ZERO, full_delay),
             (full_delay / 8, Duration::ZERO, full_delay / 8),
-            (full_delay * 1000, full_delay, full_delay * 4),
-            (full_delay / 8, full_delay, full_delay / 2),
+            (full_delay * 1000, full_delay, full_delay * 2),
+            (full_delay / 8, full_delay, full_delay / 4),
         ] {
             let (queue, start_time) = (VerifierQueue::new(batch_delay), Instant::now());
             queue.backlog.lock().last_batch_duration = last_duration;

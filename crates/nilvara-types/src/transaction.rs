@@ -213,6 +213,14 @@ impl Transaction {
     }
 }
 
+/// Decides which transactions wait while capacity is scarce. Each node assigns it on its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Normal,
+    /// Beyond the share of its sender. It is sent last, and held back first.
+    Excess,
+}
+
 /// Returns whether every signature of `transactions` is valid, and if so marks them all as verified. Verifies in one
 /// batch, and skips transactions that are already marked.
 pub fn verify_transactions(network_id: &NetworkId, transactions: &[Transaction]) -> bool {

@@ -12,7 +12,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use chain::Chain;
 use clap::{Parser, ValueEnum};
 use fixtures::{create_transaction, create_vote};
-use nilvara_network::{BlockFrame, Command, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame};
+use nilvara_network::{BlockFrame, Command, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame, Priority};
 use nilvara_types::{BlockBody, ConsensusMessage, Hash, Heartbeat, Signature, Vote};
 use rand::{
     RngExt,
@@ -157,9 +157,10 @@ impl Workload {
         }
         self.chain.signers[node_index].local_hashes.insert(transaction.witness_hash());
         self.chain.add_transaction(now, node_index, &transaction);
-        self.chain
-            .commands
-            .push((node_index, Command::PublishTransactions { transactions: vec![transaction], source: None }));
+        self.chain.commands.push((
+            node_index,
+            Command::PublishTransactions { transactions: vec![transaction], source: None, priority: Priority::Excess },
+        ));
     }
 
     fn propose_block_if_due(&mut self) {

@@ -12,10 +12,10 @@ pub use slot_set::{Slot, SlotSet};
 
 use crate::{
     address_scope::AddressScope,
-    interface::{Event, NodeKey, RequestError, RequestId, Statistics},
+    interface::{Event, NodeKey, Priority, RequestError, RequestId, Statistics},
     rate_limit::PeerLimits,
     wire::{
-        batch::{Batch, ItemId},
+        batch::{Acknowledgement, Batch, ItemId},
         frame::{ControlFrame, Frame},
         small_message::SmallMessage,
         vote_codec::VoteCodec,
@@ -39,6 +39,9 @@ const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
 const MAX_DOWNLINK_ALLOWANCE: Duration = Duration::from_secs(3);
 /// How long a node counts as limited by bandwidth after congestion. It outlasts the gaps between the episodes of an overload.
 const BANDWIDTH_LIMIT_TIME: Duration = Duration::from_secs(10);
+
+/// The links that find a longer path within this time have found the same one.
+const PATH_JUMP_TIME: Duration = Duration::from_secs(3);
 
 /// Work for the driver of a [`Protocol`](crate::Protocol).
 #[derive(Debug)]
@@ -100,6 +103,8 @@ pub struct Context {
     pub now: Duration,
     pub is_overloaded: bool,
     bandwidth_limit_end_time: Duration,
+    /// When the apparent congestion of most links last turned out to be a longer path.
+    pub path_jump_time: Duration,
     /// The end of the last `Command::ThrottleTransactions`.
     pub throttle_end_time: Duration,
     pub rng: StdRng,
@@ -120,6 +125,7 @@ impl Context {
             now: Duration::ZERO,
             is_overloaded: false,
             bandwidth_limit_end_time: Duration::ZERO,
+            path_jump_time: Duration::ZERO,
             throttle_end_time: Duration::ZERO,
             rng,
             actions: Vec::new(),
@@ -181,7 +187,26 @@ impl Context {
         let peer = self.get_peer_mut(slot);
         peer.round_trip_time = round_trip_time;
         peer.path_samples.insert(0, round_trip_time);
-        peer.path_samples.truncate(PATH_SAMPLE_COUNT);
+        self.update_path(slot, PATH_SAMPLE_COUNT);
+    }
+
+    pub fn handle_acknowledgement(&mut self, slot: Slot, acknowledgement: Acknowledgement) {
+        let (now, round_trip) = (self.now, self.get_round_trip(slot));
+        let window = &mut self.get_peer_mut(slot).send_window;
+        window.handle_acknowledgement(now, round_trip, acknowledgement);
+        if window.path_jump_time == Some(now) {
+            self.update_path(slot, 1);
+            let jump_times = self.slots.iter().filter_map(|slot| self.get_peer(slot).send_window.path_jump_time);
+            if 2 * jump_times.filter(|&time| now < time + PATH_JUMP_TIME).count() > self.slots.len() {
+                self.path_jump_time = now;
+            }
+        }
+    }
+
+    /// Keeps the newest `sample_count` round trips of the peer.
+    fn update_path(&mut self, slot: Slot, sample_count: usize) {
+        let peer = self.get_peer_mut(slot);
+        peer.path_samples.truncate(sample_count);
         peer.send_window.set_path_factor(peer.get_path_round_trip().map_or(1.0, compute_path_factor));
         let round_trips = self.slots.iter().filter_map(|slot| self.get_peer(slot).get_path_round_trip());
         self.path_round_trip = compute_median(round_trips.collect()).min(MAX_ROUND_TRIP_LIMIT);
@@ -244,8 +269,8 @@ impl Context {
         self.now < self.bandwidth_limit_end_time
     }
 
-    pub fn has_open_window(&self, slot: Slot) -> bool {
-        self.get_peer(slot).send_window.get_free_bytes() > 0
+    pub fn has_open_window(&self, slot: Slot, priority: Priority) -> bool {
+        self.get_peer(slot).send_window.get_free_bytes(priority) > 0
     }
 
     pub fn send_frame(&mut self, slot: Slot, frame: Frame) {

@@ -7,17 +7,24 @@ use std::time::Duration;
 
 use crate::{
     base_delay::BaseDelay,
+    interface::Priority,
     wire::batch::{Acknowledgement, Mark},
 };
 
 /// These two grow with a long path.
 const INITIAL_WINDOW_BYTES: f64 = 128e3;
 const MIN_WINDOW_BYTES: f64 = 4e3;
+/// The first window of excess items is this much smaller, so that the start of a flood does not fill a link for a second.
+const RESERVED_BYTES: f64 = 96e3;
 const MAX_WINDOW_BYTES: f64 = 6e6;
 const REFERENCE_ALLOWANCE_BYTES: u64 = 16 << 10;
 /// A shorter delay may come from the receiver's poll interval, and from the batch itself.
 pub const TOLERATED_DELAY: Duration = Duration::from_millis(35);
-/// The bytes that each link keeps in a full queue beyond [`TOLERATED_DELAY`], as in FAST TCP.
+/// By priority. The window of excess items closes first, and so leaves the other one open.
+const TOLERATED_DELAYS: [Duration; 2] = [Duration::from_millis(100), TOLERATED_DELAY];
+/// A jump of the base delay that ends a higher apparent queue has revealed a longer path.
+const MIN_PATH_JUMP: Duration = Duration::from_millis(300);
+/// The bytes that each link keeps in a full queue beyond the tolerated delay, as in FAST TCP.
 const QUEUED_BYTES: f64 = 5e3;
 /// Unacknowledged bytes are marked again after this time, in case the mark was dropped.
 const MARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,12 +61,19 @@ pub struct SendWindow {
     pub delay: DelayEstimator,
     /// Whether the peer's last acknowledgement said so.
     pub is_peer_lagging: bool,
-    window_bytes: f64,
+    /// When a long apparent queue last turned out to be a longer path.
+    pub path_jump_time: Option<Duration>,
+    /// By priority. Each limits the bytes in flight of both.
+    window_bytes: [f64; 2],
     path_factor: f64,
     sent_bytes: u64,
     marked_bytes: u64,
     acknowledged_bytes: u64,
     mark_time: Duration,
+}
+
+fn compute_initial_windows(path_factor: f64) -> [f64; 2] {
+    [0.0, RESERVED_BYTES].map(|reserved_bytes| INITIAL_WINDOW_BYTES * path_factor - reserved_bytes)
 }
 
 impl Default for SendWindow {
@@ -68,7 +82,8 @@ impl Default for SendWindow {
         Self {
             delay,
             is_peer_lagging,
-            window_bytes: INITIAL_WINDOW_BYTES,
+            path_jump_time: None,
+            window_bytes: compute_initial_windows(1.0),
             path_factor: 1.0,
             sent_bytes,
             marked_bytes,
@@ -81,18 +96,23 @@ impl Default for SendWindow {
 impl SendWindow {
     /// Keeps the window's rate when the length of the path changes.
     pub fn set_path_factor(&mut self, path_factor: f64) {
-        let ratio = path_factor / std::mem::replace(&mut self.path_factor, path_factor);
-        self.window_bytes = (self.window_bytes * ratio).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let [previous, current] =
+            [std::mem::replace(&mut self.path_factor, path_factor), path_factor].map(compute_initial_windows);
+        for (index, window_bytes) in self.window_bytes.iter_mut().enumerate() {
+            *window_bytes =
+                (*window_bytes * current[index] / previous[index]).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        }
     }
 
     /// While this is positive, an item of any size may be sent.
-    pub fn get_free_bytes(&self) -> usize {
-        (self.window_bytes as u64).saturating_sub(self.sent_bytes - self.acknowledged_bytes) as usize
+    pub fn get_free_bytes(&self, priority: Priority) -> usize {
+        (self.window_bytes[priority as usize] as u64).saturating_sub(self.sent_bytes - self.acknowledged_bytes) as usize
     }
 
     /// Keys and announcements may exceed the window by a fixed amount.
-    pub fn admits_references(&self) -> bool {
-        self.sent_bytes - self.acknowledged_bytes < self.window_bytes as u64 + REFERENCE_ALLOWANCE_BYTES
+    pub fn admits_references(&self, priority: Priority) -> bool {
+        self.sent_bytes - self.acknowledged_bytes
+            < self.window_bytes[priority as usize] as u64 + REFERENCE_ALLOWANCE_BYTES
     }
 
     pub fn record_sent_bytes(&mut self, byte_count: usize) {
@@ -120,24 +140,30 @@ impl SendWindow {
         let [new_bytes, in_flight_bytes] =
             [sent_bytes, self.sent_bytes].map(|total| (total - self.acknowledged_bytes) as f64);
         self.acknowledged_bytes = sent_bytes;
+        let previous_delay = self.delay.queueing_delay;
         self.delay.record_sample(now, delay_ms);
-        let initial_bytes = INITIAL_WINDOW_BYTES * self.path_factor;
-        if std::mem::take(&mut self.delay.base_delay.has_jumped) {
-            self.window_bytes = self.window_bytes.max(initial_bytes);
+        let (delay, has_jumped) = (self.delay.queueing_delay, std::mem::take(&mut self.delay.base_delay.has_jumped));
+        if has_jumped && previous_delay >= MIN_PATH_JUMP {
+            self.path_jump_time = Some(now);
         }
-        let excess = self.delay.queueing_delay.saturating_sub(TOLERATED_DELAY);
-        let window_bytes = if excess.is_zero() {
-            let max_bytes = (4.0 * in_flight_bytes).max(initial_bytes).max(self.window_bytes);
-            let gain = 1.0 - self.delay.queueing_delay.div_duration_f64(TOLERATED_DELAY);
-            (self.window_bytes + gain * new_bytes + QUEUED_BYTES * new_bytes / in_flight_bytes).min(max_bytes)
-        } else {
-            let queued_share =
-                excess.div_duration_f64(round_trip + MAX_ACKNOWLEDGEMENT_DELAY + self.delay.queueing_delay);
-            let target_bytes = self.window_bytes.min(2.0 * in_flight_bytes) * (1.0 - queued_share) + QUEUED_BYTES;
-            self.window_bytes
-                + (target_bytes - self.window_bytes) * (new_bytes / in_flight_bytes).max(queued_share.powi(2))
-        };
-        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES * self.path_factor, MAX_WINDOW_BYTES);
+        for (index, window_bytes) in self.window_bytes.iter_mut().enumerate() {
+            let (initial_bytes, tolerated_delay) =
+                (compute_initial_windows(self.path_factor)[index], TOLERATED_DELAYS[index]);
+            if has_jumped {
+                *window_bytes = window_bytes.max(initial_bytes);
+            }
+            let next_bytes = if delay <= tolerated_delay {
+                let max_bytes = (4.0 * in_flight_bytes).max(initial_bytes).max(*window_bytes);
+                let gain = 1.0 - delay.div_duration_f64(tolerated_delay);
+                (*window_bytes + gain * new_bytes + QUEUED_BYTES * new_bytes / in_flight_bytes).min(max_bytes)
+            } else {
+                let queued_share =
+                    (delay - tolerated_delay).div_duration_f64(round_trip + MAX_ACKNOWLEDGEMENT_DELAY + delay);
+                let target_bytes = window_bytes.min(2.0 * in_flight_bytes) * (1.0 - queued_share) + QUEUED_BYTES;
+                *window_bytes + (target_bytes - *window_bytes) * (new_bytes / in_flight_bytes).max(queued_share.powi(2))
+            };
+            *window_bytes = next_bytes.clamp(MIN_WINDOW_BYTES * self.path_factor, MAX_WINDOW_BYTES);
+        }
     }
 }
 

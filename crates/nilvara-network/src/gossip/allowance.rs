@@ -106,6 +106,11 @@ impl Allowance {
         MAX_UNDERUSED_GROWTH_PER_SECOND * shortfall.max(0.0)
     }
 
+    /// Forgets the congestion so far.
+    pub fn remove_limit(&mut self) {
+        self.limit_bytes = MAX_BYTES;
+    }
+
     pub fn record_release(&mut self, byte_count: usize) {
         self.mean_released_bytes += (byte_count as f64 - self.mean_released_bytes * self.period_share) / 8.0;
     }

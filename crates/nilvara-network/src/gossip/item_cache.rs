@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use crate::{
     context::SlotSet,
+    interface::Priority,
     wire::batch::{Item, ItemId, TreeId},
 };
 
@@ -42,6 +43,7 @@ pub struct Entry<T> {
     pub fingerprint: u128,
     pub tree: TreeId,
     pub arrival: Arrival,
+    pub priority: Priority,
     /// The peers that have sent or announced the item, or have received it on request.
     pub holders: SlotSet,
     /// The peer whose response was outstanding when another pushed the item.
@@ -145,6 +147,7 @@ impl<T: Item> ItemCache<T> {
                 fingerprint,
                 tree: 0,
                 arrival: Arrival::Local,
+                priority: Priority::Normal,
                 holders: SlotSet::default(),
                 requested_slot: None,
                 is_delivered: false,

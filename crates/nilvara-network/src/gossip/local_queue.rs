@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 use super::allowance::Allowance;
 use crate::{
     context::{Context, Slot},
+    interface::Priority,
     wire::batch::ItemId,
 };
 
@@ -56,14 +57,17 @@ impl LocalQueue {
         self.items.front().filter(|_| self.is_blocked).map_or(Duration::ZERO, |item| now - item.queue_time)
     }
 
-    pub fn is_full(&self, now: Duration) -> bool {
+    fn is_full(&self, now: Duration) -> bool {
         let min_backlog = if now < self.overload_end_time { Duration::ZERO } else { MIN_FULL_BACKLOG };
         self.get_backlog(now) > min_backlog && self.queued_bytes as f64 > self.recent_bytes
     }
 
-    /// Returns the bytes that one submission may add during an overload. Refused clients have collected large requests by
+    /// Returns the bytes that one submission may add during an overload, which are none at a full queue. Refused clients have collected large requests by
     /// then, each of which could take a node of a large network half a minute.
     pub fn get_admission_limit(&self, now: Duration) -> Option<usize> {
+        if self.is_full(now) {
+            return Some(0);
+        }
         (now < self.overload_end_time).then_some(MIN_ADMISSION_BYTES.max(self.recent_bytes as usize))
     }
 
@@ -73,7 +77,8 @@ impl LocalQueue {
     pub fn release_items(
         &mut self,
         context: &Context,
-        is_lagging: bool,
+        priority: Priority,
+        is_congested: bool,
         received_count: u64,
         is_unsent: impl Fn(ItemId) -> bool,
     ) -> Vec<(ItemId, Option<Slot>)> {
@@ -83,9 +88,12 @@ impl LocalQueue {
             return Vec::new();
         }
         let windows = context.get_slots().iter().map(|slot| (slot, &context.get_peer(slot).send_window));
+        if context.path_jump_time > self.release_time {
+            self.allowance.remove_limit();
+        }
         let granted_bytes = self.allowance.grant_bytes(
             context.now,
-            is_network_congested(context, is_lagging),
+            is_congested,
             received_count + self.released_count,
             self.queued_bytes,
         );
@@ -93,7 +101,7 @@ impl LocalQueue {
         let mut remaining_bytes = self.queued_bytes.min(allowance_bytes);
         let mut released_bytes = 0;
 
-        let mut budgets: Vec<_> = windows.map(|(slot, window)| (window.get_free_bytes(), Some(slot))).collect();
+        let mut budgets: Vec<_> = windows.map(|(slot, window)| (window.get_free_bytes(priority), Some(slot))).collect();
         budgets.sort_by_key(|&(free_bytes, _)| Reverse(free_bytes));
         if budgets.get(budgets.len() / 2).is_none_or(|&(median_bytes, _)| median_bytes >= remaining_bytes) {
             budgets = vec![(remaining_bytes, None)];

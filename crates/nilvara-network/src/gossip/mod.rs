@@ -6,13 +6,15 @@
 //! it and changes its parent. A shorter lead of the announcer gives it a trial.
 //!
 //! A transaction is pushed only into an open send window, and is otherwise announced. So a congested link carries only
-//! what its receiver requests. Local transactions wait in a queue until some window is open.
+//! what its receiver requests. Local transactions wait in a queue until some window is open. Items of
+//! [`Priority::Excess`] come last in each of these steps, and congestion holds them back first.
 
 mod allowance;
 pub mod item_cache;
 mod lag;
 mod local_queue;
 mod outbox;
+mod priority_shares;
 mod tree_table;
 
 use std::{collections::VecDeque, mem, time::Duration};
@@ -24,11 +26,13 @@ use local_queue::{LocalQueue, is_network_congested};
 use nilvara_config::GossipStrategy;
 use nilvara_types::PeerId;
 use outbox::{Outbox, SendFunction};
+use priority_shares::PriorityShares;
 use rand::RngExt;
 use tree_table::TreeTable;
 
 use crate::{
     context::{Context, Slot, SlotSet, USUAL_ROUND_TRIP_LIMIT, create_slot_table},
+    interface::Priority,
     pulls::{MAX_REQUEST_LIMIT, Pulls},
     wire::batch::{Batch, Item, ItemId, RECEIVER_TREE, TreeId},
 };
@@ -76,10 +80,12 @@ pub struct Gossip<T> {
     /// The peers that have subscribed since the last poll.
     new_children: HashMap<TreeId, SlotSet>,
     pulls: Pulls,
-    /// By slot, the requests that wait for the send window.
-    requested_ids: Vec<VecDeque<ItemId>>,
+    /// By slot and priority, the requests that wait for the send window.
+    requested_ids: Vec<[VecDeque<ItemId>; 2]>,
     unsent_ids: Vec<ItemId>,
-    local_queue: LocalQueue,
+    /// By priority.
+    local_queues: [LocalQueue; 2],
+    shares: PriorityShares,
     outbox: Outbox<T>,
     lag: LagMeter,
 }
@@ -101,14 +107,15 @@ impl<T: Item> Gossip<T> {
             pulls: Pulls::new(PULL_TIMEOUT_MARGIN),
             requested_ids: create_slot_table(),
             unsent_ids: Vec::new(),
-            local_queue: LocalQueue::default(),
+            local_queues: Default::default(),
+            shares: PriorityShares::default(),
             outbox: Outbox::new(send_batch),
             lag: LagMeter::default(),
         }
     }
 
     /// Queues a verified item for the next flush. Only a local item is sent a second time.
-    pub fn publish_item(&mut self, context: &Context, item: &T, is_local: bool) {
+    pub fn publish_item(&mut self, context: &Context, item: &T, is_local: bool, priority: Priority) {
         let (entry, _) = self.cache.get_or_insert(context.now, item);
         if entry.is_published && (!is_local || entry.arrival == Arrival::Queued) {
             return;
@@ -130,12 +137,13 @@ impl<T: Item> Gossip<T> {
             }
         }
         entry.mark_handled(context.now);
-        (entry.is_delivered, entry.is_published) = (true, true);
+        (entry.is_delivered, entry.is_published, entry.priority) = (true, true, priority);
         // The node's value carries the verified flag, which a copy decoded earlier lacks.
         entry.item = item.clone();
         if entry.arrival == Arrival::Queued {
-            return self.local_queue.push_item(context.now, id, item.get_wire_bytes());
+            return self.local_queues[priority as usize].push_item(context.now, id, item.get_wire_bytes());
         }
+        self.shares.record_items(priority, 1);
         self.unsent_ids.push(id);
         if let Arrival::Pulled { slot } | Arrival::Pushed { slot } = entry.arrival
             && uses_trees
@@ -159,8 +167,13 @@ impl<T: Item> Gossip<T> {
         for (tree, id) in batch.announcements {
             self.handle_announcement(context, slot, tree, id);
         }
-        let free_count = MAX_REQUEST_LIMIT - self.requested_ids[slot].len();
-        self.requested_ids[slot].extend(batch.requests.into_iter().take(free_count));
+        for id in batch.requests {
+            let Some(entry) = self.cache.get(id) else { continue };
+            let queue = &mut self.requested_ids[slot][entry.priority as usize];
+            if queue.len() < MAX_REQUEST_LIMIT {
+                queue.push_back(id);
+            }
+        }
         for (tree, is_subscribed) in batch.subscriptions {
             if self.trees.set_subscription(tree, slot, is_subscribed) {
                 self.new_children.entry(tree).or_default().insert(slot);
@@ -260,11 +273,11 @@ impl<T: Item> Gossip<T> {
         self.trees.remove_peer(slot);
         self.known_slots.remove(slot);
         self.pulls.remove_peer(slot);
-        self.requested_ids[slot].clear();
+        self.requested_ids[slot] = Default::default();
     }
 
     pub fn has_unsent_items(&self) -> bool {
-        !self.unsent_ids.is_empty() || !self.local_queue.is_idle() || !self.outbox.is_empty()
+        !self.unsent_ids.is_empty() || !self.local_queues.iter().all(LocalQueue::is_idle) || !self.outbox.is_empty()
     }
 
     /// Counts the published items of other origins.
@@ -274,15 +287,11 @@ impl<T: Item> Gossip<T> {
 
     /// Returns how long the oldest local item has waited for a send window.
     pub fn get_backlog(&self, now: Duration) -> Duration {
-        self.local_queue.get_backlog(now)
+        self.local_queues.iter().map(|queue| queue.get_backlog(now)).max().unwrap_or_default()
     }
 
-    pub fn get_admission_limit(&self, now: Duration) -> Option<usize> {
-        self.local_queue.get_admission_limit(now)
-    }
-
-    pub fn is_backlog_full(&self, now: Duration) -> bool {
-        self.local_queue.is_full(now)
+    pub fn get_admission_limit(&self, now: Duration, priority: Priority) -> Option<usize> {
+        self.local_queues[priority as usize].get_admission_limit(now)
     }
 
     pub fn is_congested(&self, context: &Context) -> bool {
@@ -311,13 +320,23 @@ impl<T: Item> Gossip<T> {
         if !self.new_children.is_empty() {
             self.announce_recent_items(context);
         }
-        self.serve_requests(context);
-        if should_flush {
-            for ids in mem::take(&mut self.unsent_ids).chunks(PREFETCH_COUNT) {
+        self.shares.advance_time(context.now);
+        let mut unsent_ids = if should_flush { mem::take(&mut self.unsent_ids) } else { Vec::new() };
+        for priority in [Priority::Normal, Priority::Excess] {
+            self.serve_requests(context, priority);
+            for ids in mem::take(&mut unsent_ids).chunks(PREFETCH_COUNT) {
                 self.cache.prefetch_entries(ids.iter().copied());
-                ids.iter().for_each(|&id| self.route_item(context, id));
+                for &id in ids {
+                    if self.cache.get(id).is_some_and(|entry| entry.priority > priority) {
+                        unsent_ids.push(id);
+                    } else {
+                        self.route_item(context, id);
+                    }
+                }
             }
-            self.release_local_items(context);
+            if should_flush {
+                self.release_local_items(context, priority);
+            }
         }
         let is_paused = self.yields_to_payload && self.lag.compute_mean_wait(context.now) > MAX_MEAN_WAIT / 2;
         for (slot, id) in self.pulls.poll(context, is_paused, |id| self.cache.get(id).is_none()) {
@@ -327,10 +346,10 @@ impl<T: Item> Gossip<T> {
         self.cache.evict_entries(context.now);
     }
 
-    fn serve_requests(&mut self, context: &mut Context) {
+    fn serve_requests(&mut self, context: &mut Context, priority: Priority) {
         for slot in context.get_slots().iter() {
-            while (!T::IS_BULK || context.has_open_window(slot))
-                && let Some(id) = self.requested_ids[slot].pop_front()
+            while (!T::IS_BULK || context.has_open_window(slot, priority))
+                && let Some(id) = self.requested_ids[slot][priority as usize].pop_front()
             {
                 if let Some(entry) = self.cache.get_mut(id).filter(|entry| entry.is_published) {
                     entry.holders.insert(slot);
@@ -340,12 +359,15 @@ impl<T: Item> Gossip<T> {
         }
     }
 
-    fn release_local_items(&mut self, context: &mut Context) {
+    fn release_local_items(&mut self, context: &mut Context, priority: Priority) {
         let is_unsent =
             |id| self.cache.get(id).is_some_and(|entry| entry.arrival == Arrival::Queued && !entry.is_final);
-        for (id, delegate) in
-            self.local_queue.release_items(context, self.is_lagging(context), self.distinct_count, is_unsent)
-        {
+        let is_congested = is_network_congested(context, self.is_lagging(context))
+            && (priority == Priority::Excess || !self.shares.has_excess_load());
+        let queue = &mut self.local_queues[priority as usize];
+        let released_items = queue.release_items(context, priority, is_congested, self.distinct_count, is_unsent);
+        self.shares.record_items(priority, released_items.len());
+        for (id, delegate) in released_items {
             let Some(entry) = self.cache.get_mut(id) else { continue };
             entry.arrival = if delegate.is_some() { Arrival::Repeated } else { Arrival::Local };
             entry.mark_handled(context.now);
@@ -358,7 +380,7 @@ impl<T: Item> Gossip<T> {
             }
         }
         // The delegate may have withheld or refused the item.
-        while let Some(id) = self.local_queue.pop_delegated_item(context) {
+        while let Some(id) = self.local_queues[priority as usize].pop_delegated_item(context) {
             self.route_item(context, id);
         }
     }
@@ -401,11 +423,11 @@ impl<T: Item> Gossip<T> {
             other_slots = other_slots.iter().cycle().skip(offset).take(fanout).collect();
         }
         for slot in push_slots.union(other_slots).iter() {
-            if push_slots.contains(slot) && (!T::IS_BULK || context.has_open_window(slot)) {
+            if push_slots.contains(slot) && (!T::IS_BULK || context.has_open_window(slot, entry.priority)) {
                 self.outbox.add_item(context, slot, entry.tree, &entry.item);
             } else if !T::IS_BULK
                 || (!entry.is_included || entry.arrival == Arrival::Repeated)
-                    && context.get_peer(slot).send_window.admits_references()
+                    && context.get_peer(slot).send_window.admits_references(entry.priority)
             {
                 self.outbox.add_announcement(context, slot, entry.tree, id);
             }

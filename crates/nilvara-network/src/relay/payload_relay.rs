@@ -13,7 +13,7 @@ use super::{
 use crate::{
     context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
     gossip::{Gossip, item_cache::PREFETCH_COUNT},
-    interface::Event,
+    interface::{Event, Priority},
     wire::{
         batch::Item,
         frame::{ChunkRequest, Frame, PayloadFrame},
@@ -384,7 +384,7 @@ impl PayloadState {
     fn serve_requests(&mut self, context: &mut Context, block: Hash) {
         let mut requests = mem::take(&mut self.requests);
         requests.retain(|(slot, request)| {
-            if !context.has_open_window(*slot) {
+            if !context.has_open_window(*slot, Priority::Normal) {
                 return true;
             }
             let get_transaction = |index: usize| match &self.content {
@@ -455,7 +455,7 @@ impl PayloadState {
             let Some(keys) = &segment.keys else { continue };
             for slot in recipients.difference(segment.holders).iter() {
                 let window = &mut context.get_peer_mut(slot).send_window;
-                if !window.admits_references() {
+                if !window.admits_references(Priority::Normal) {
                     is_blocked = true;
                     continue;
                 }

@@ -45,14 +45,17 @@ fn a_burst_queues_at_its_origin_and_does_not_delay_votes() {
 
 #[test]
 fn the_backlog_is_full_only_if_sending_it_takes_several_seconds() {
-    for (burst_count, expected) in [(26_000, false), (100_000, true)] {
+    for (burst_count, expected) in [(16_000, false), (100_000, true)] {
         let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
         simulation.nodes.iter_mut().for_each(|node| node.megabits = 15.0);
         for rate in [100, 100, 100, burst_count, 0] {
             run_one_second(&mut simulation, 1, rate, &mut counts);
         }
         let protocol = &simulation.nodes[0].protocol;
-        assert_eq!((protocol.get_backlog() > SECOND, protocol.is_backlog_full()), (true, expected));
+        assert_eq!(
+            (protocol.get_backlog() > SECOND, protocol.get_admission_limit(Priority::Excess) == Some(0)),
+            (true, expected)
+        );
     }
 }
 
@@ -162,8 +165,8 @@ fn run_clients(simulation: &mut Simulation, rates: [usize; MESH_SIZE], unsent_co
         for (index, unsent_count) in unsent_counts.iter_mut().enumerate() {
             *unsent_count += rates[index] / 10;
             let protocol = &simulation.nodes[index].protocol;
-            if !protocol.is_backlog_full() {
-                let max_count = protocol.get_admission_limit().unwrap_or(usize::MAX) / transaction_bytes;
+            let max_count = protocol.get_admission_limit(Priority::Excess).unwrap_or(usize::MAX) / transaction_bytes;
+            if max_count > 0 {
                 let count = max_count.min(4_096).min(*unsent_count);
                 let sender_index = simulation.now.as_millis() as u64 + index as u64;
                 let request = (0..count as u64).map(|sequence| create_transaction(sender_index, sequence, 1));
@@ -201,4 +204,53 @@ fn the_queues_drain_soon_after_an_overload_with_large_requests() {
 fn the_clients_of_the_busiest_nodes_recover_within_45_seconds_of_an_overload() {
     let seconds = measure_recovery_seconds([190, 130, 50, 20, 20, 20, 20, 20, 20, 20, 20, 20]);
     assert!(seconds <= 45, "known issue: the recovery took {seconds} s");
+}
+
+/// Returns the p99 of the time until every node has a transaction of a load of a third of the capacity, while the first
+/// `spamming_node_count` nodes also get three times the capacity.
+fn measure_delay_beside_spam(spamming_node_count: usize) -> Duration {
+    let mut simulation = connect_nodes(NetworkConfig::default(), MESH_SIZE);
+    simulation.nodes.iter_mut().for_each(|node| node.megabits = 15.0);
+    let (mut progress, mut delays) = (BTreeMap::new(), Vec::new());
+    for step in 0..130 {
+        for origin in (0..MESH_SIZE).filter(|_| step < 100) {
+            let sender_index = step * 100 + origin as u64;
+            let transactions = Vec::from_iter((0..25).map(|sequence| create_transaction(sender_index, sequence, 1)));
+            progress.extend(transactions.iter().map(|transaction| (transaction.witness_hash(), (simulation.now, 1))));
+            let protocol = &mut simulation.nodes[origin].protocol;
+            protocol.handle_command(Command::PublishTransactions {
+                transactions,
+                source: None,
+                priority: Priority::Normal,
+            });
+            if step >= 30 && origin < spamming_node_count && protocol.get_admission_limit(Priority::Excess) != Some(0) {
+                let sequences = 1_000..1_000 + 2_400 / spamming_node_count as u64;
+                let spam = Vec::from_iter(sequences.map(|sequence| create_transaction(sender_index, sequence, 1)));
+                submit_transactions(&mut simulation, origin, &spam);
+            }
+        }
+        simulation.normal_transactions.extend(progress.keys());
+        simulation.run_for(SECOND / 10, |now, _, action| {
+            let Action::Deliver(Event::Transactions { transactions, .. }, _) = action else { return };
+            for hash in transactions.iter().map(Transaction::witness_hash) {
+                let Some((start_time, node_count)) = progress.get_mut(&hash) else { continue };
+                *node_count += 1;
+                if *node_count == MESH_SIZE {
+                    delays.push(now - *start_time);
+                    progress.remove(&hash);
+                }
+            }
+        });
+    }
+    delays.extend(progress.values().map(|_| Duration::MAX));
+    delays.sort();
+    delays[delays.len() * 99 / 100]
+}
+
+#[test]
+fn normal_transactions_do_not_wait_behind_excess_ones() {
+    for spamming_node_count in [1, MESH_SIZE] {
+        let delay = measure_delay_beside_spam(spamming_node_count);
+        assert!(delay < 2 * SECOND, "p99 is {delay:?} beside {spamming_node_count} spamming nodes");
+    }
 }

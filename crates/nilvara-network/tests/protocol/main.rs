@@ -11,12 +11,19 @@ mod signatures;
 #[path = "../support/simulation.rs"]
 mod simulation;
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use fixtures::{create_attestation, create_block, create_transaction, create_vote};
 use nilvara_config::{GossipStrategy, NetworkConfig, PayloadEncoding};
 use nilvara_fuzz::{Format, Mutator, fuzz_decoder, get_iteration_count};
-use nilvara_network::{Action, Availability, BlockFrame, Command, Event, Frame, PayloadFrame, TransactionKeys};
+use nilvara_network::{
+    Action, Availability, BlockFrame, Command, Event, Frame, PayloadFrame, Priority, TransactionKeys,
+};
 use nilvara_types::{Block, BlockBody, Certificate, ConsensusMessage, Hash, Signature, Transaction, encode};
 use simulation::{Simulation, parse_node_index};
 
@@ -78,7 +85,8 @@ fn create_transactions(sequences: Range<u64>) -> Vec<Transaction> {
 }
 
 fn submit_transactions(simulation: &mut Simulation, node_index: usize, transactions: &[Transaction]) {
-    let command = Command::PublishTransactions { transactions: transactions.to_vec(), source: None };
+    let command =
+        Command::PublishTransactions { transactions: transactions.to_vec(), source: None, priority: Priority::Excess };
     simulation.nodes[node_index].protocol.handle_command(command);
 }
 

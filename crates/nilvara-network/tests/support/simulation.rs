@@ -11,9 +11,10 @@ use std::{
 
 use nilvara_config::NetworkConfig;
 use nilvara_network::{
-    Action, Channel, Command, Event, Frame, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Link, NodeKey, POLL_INTERVAL, Protocol,
+    Action, Channel, Command, Event, Frame, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Link, NodeKey, POLL_INTERVAL, Priority,
+    Protocol,
 };
-use nilvara_types::{ConsensusMessage, PeerId, Statement};
+use nilvara_types::{ConsensusMessage, Hash, PeerId, Statement};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const ROUND_TRIP_MS: [[u64; 4]; 4] = [[30, 80, 160, 200], [80, 30, 110, 250], [160, 110, 30, 140], [200, 250, 140, 30]];
@@ -118,7 +119,7 @@ impl Node {
         }
     }
 
-    fn relay_event(&mut self, now: Duration, event: Event) {
+    fn relay_event(&mut self, now: Duration, event: Event, normal_transactions: &HashSet<Hash>) {
         match event {
             _ if self.is_silent => {}
             Event::Messages(messages) => {
@@ -139,7 +140,15 @@ impl Node {
                 if self.unverified_batches.is_empty() {
                     self.verification_time = now + VERIFICATION_INTERVAL;
                 }
-                self.unverified_batches.push(Command::PublishTransactions { transactions, source: Some(source) });
+                let (normal, excess) =
+                    transactions.into_iter().partition(|item| normal_transactions.contains(&item.witness_hash()));
+                for (transactions, priority) in [(normal, Priority::Normal), (excess, Priority::Excess)] {
+                    self.unverified_batches.push(Command::PublishTransactions {
+                        transactions,
+                        source: Some(source),
+                        priority,
+                    });
+                }
             }
             _ => {}
         }
@@ -166,6 +175,8 @@ pub struct Simulation {
     pub loss_share: f64,
     /// Added to the travel time of every frame.
     pub extra_delay: Duration,
+    /// The witness hashes of the transactions that nodes relay with [`Priority::Normal`].
+    pub normal_transactions: HashSet<Hash>,
     config: NetworkConfig,
     link_ends: Vec<LinkEnd>,
     input_count: u64,
@@ -181,6 +192,7 @@ impl Simulation {
             rng: StdRng::seed_from_u64(seed),
             loss_share: 0.0,
             extra_delay: Duration::ZERO,
+            normal_transactions: HashSet::new(),
             config,
             link_ends,
             input_count,
@@ -215,7 +227,9 @@ impl Simulation {
                         Action::Dial(address, _) if self.nodes[index].protocol.has_peer_address(&address) => {}
                         Action::Dial(address, _) => self.dial_address(index, address),
                         Action::Close(peer) => self.close_link(peer),
-                        Action::Deliver(event, _) => self.nodes[index].relay_event(self.now, event),
+                        Action::Deliver(event, _) => {
+                            self.nodes[index].relay_event(self.now, event, &self.normal_transactions)
+                        }
                         Action::Resolve(..) => {}
                     }
                 }

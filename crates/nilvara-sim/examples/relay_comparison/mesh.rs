@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nilvara_config::NetworkConfig;
-use nilvara_network::{Action, Command, Event, Frame, POLL_INTERVAL, PayloadFrame, Protocol};
+use nilvara_network::{Action, Command, Event, Frame, POLL_INTERVAL, PayloadFrame, Priority, Protocol};
 use nilvara_sim::transport::{Transport, format_address};
 use nilvara_types::{ConsensusMessage, Hash, Payload, Transaction};
 use rand::RngExt;
@@ -98,7 +98,11 @@ impl Node {
     pub fn submit_transactions(&mut self, now: Duration, transactions: Vec<Transaction>) {
         let items = self.design.build_items(now, transactions);
         self.mempool.extend_from_slice(&items);
-        self.protocol.handle_command(Command::PublishTransactions { transactions: items, source: None });
+        self.protocol.handle_command(Command::PublishTransactions {
+            transactions: items,
+            source: None,
+            priority: Priority::Excess,
+        });
     }
 
     fn handle_event(&mut self, event: Event) -> Vec<Arrival> {
@@ -118,7 +122,11 @@ impl Node {
             }
             Event::Transactions { source, transactions } => {
                 self.mempool.extend_from_slice(&transactions);
-                self.protocol.handle_command(Command::PublishTransactions { transactions, source: Some(source) });
+                self.protocol.handle_command(Command::PublishTransactions {
+                    transactions,
+                    source: Some(source),
+                    priority: Priority::Excess,
+                });
             }
             Event::PayloadComplete { block, payload } => {
                 arrivals.push(Arrival::Payload(block, self.design.list_transactions(payload)));

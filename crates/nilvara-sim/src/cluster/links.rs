@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_config::NetworkConfig;
 use nilvara_core::sync::SyncInput;
-use nilvara_network::{Action, Command, Event, Protocol};
+use nilvara_network::{Action, Command, Event, Priority, Protocol};
 use rand::RngExt;
 
 use super::{Cluster, Process};
@@ -80,7 +80,11 @@ impl Cluster {
         let last_hash = self.nodes[index].disk.get_last_block().map(|block| block.hash()).unwrap_or_default();
         let transactions = self.workload.list_pending_transactions(index, &last_hash, self.now.saturating_sub(min_age));
         let transactions = transactions.take(MAX_REGOSSIP_COUNT).collect();
-        self.get_protocol(index).handle_command(Command::PublishTransactions { transactions, source: None });
+        self.get_protocol(index).handle_command(Command::PublishTransactions {
+            transactions,
+            source: None,
+            priority: Priority::Excess,
+        });
     }
 
     fn execute_action(&mut self, index: usize, action: Action) {
@@ -115,7 +119,8 @@ impl Cluster {
         match process.core.handle_event(now, event) {
             Some(Event::Transactions { source, mut transactions }) => {
                 self.workload.admit_transactions(self.now, &mut process.mempool, &mut transactions);
-                let command = Command::PublishTransactions { transactions, source: Some(source) };
+                let command =
+                    Command::PublishTransactions { transactions, source: Some(source), priority: Priority::Excess };
                 self.schedule_event(index, ADMISSION_TIME, super::LocalEvent::Command(command));
             }
             Some(Event::PeerConnected(peer)) => self.handle_sync_input(index, SyncInput::PeerConnected(peer)),

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use gossip::DirectMessages;
 use nilvara_consensus::{ConsensusStatus, Engine, Input, InsecureKeyring};
 use nilvara_core::Output;
-use nilvara_network::Command;
+use nilvara_network::{Command, Priority};
 use nilvara_types::{ConsensusMessage, Genesis, Hash, Signer};
 pub(crate) use node::draw_exponential;
 use node::{LocalEvent, Node, NodeEngine, Process};
@@ -233,7 +233,10 @@ impl Cluster {
         if self.transport.is_some() {
             let transactions = lane.batches[batch_count - 1].list_transactions(lane_index).collect();
             self.get_process(sender).mempool.record_arrival(now, lane_index, now, batch_count);
-            return self.execute_command(sender, Command::PublishTransactions { transactions, source: None });
+            return self.execute_command(
+                sender,
+                Command::PublishTransactions { transactions, source: None, priority: Priority::Excess },
+            );
         }
         for index in 0..self.nodes.len() {
             if self.can_reach(sender, index) {
