@@ -23,6 +23,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Finality after one block](one-block-finality.md)
 - [The attacker's weight while honest miners are down](outage-weight.md)
 - [Recovery from a partition](partition-recovery.md)
+- [Changing `k`, `T` and the block version](parameter-changes.md)
 - [Nodes that pause at different times](pause-agreement.md)
 - [Mining through a pause](pause-mining.md)
 - [Signer weight from work that honest miners did not match](pause-weight.md)

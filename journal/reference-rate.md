@@ -41,7 +41,6 @@ The leader builds its payload before the block exists, so the request for it nam
 
 Both SDKs signed the fee of the genesis. They now take it from answers that they already read, so a payment needs no further request.
 An exchange must pay exactly one fee, because the maker sets what the taker pays, so any change outdates the open offers.
-`vote_reward` is not included: past balances multiply a miner's vote count by one reward, and would need the reward of every height, also on a node that has joined by a snapshot.
 
 ## Nodes without weight
 
@@ -75,3 +74,9 @@ Receipts, joiners and the Python SDK needed no change, and the node's own rate w
 
 The price: a network whose operators had lowered the deleted setting returns to its earlier rate until they approve the lower one. And a leader of version 3 with `k` votes of its own could move its
 boundary's time between its neighbours'. That overstates `f` by up to 6 points for one window, and understates it only in epochs with under `α` of the reference rate (computed).
+
+## Details of the thresholds
+
+An epoch ends at the median time of the votes on its last 20 heights, or on its last quarter if that is fewer. A key with a third raises `majority` by half of its hash rate above `α`, and with two thirds nothing is final.
+For R2, `d` is only what the reporters have gained, and a restored node's own excess over a third is subtracted from the largest reporter's share, or the largest of three signers could not be restored.
+Nodes relay commits until they exceed both thresholds, and wait up to `Δ` for them at a boundary.

@@ -34,3 +34,16 @@ The exponent is rational. It is rounded down to whole bits, at most 100, and the
 - The chain lacks at most 1% of the honest votes. An attacker that leads 32 heights in a row makes votes expire, so this rests on the leader rules.
 - The attacker holds at most `α` of the founders' weight, and of the table at an upgrade.
 - Votes on forged uncles can be mined up to 32 heights early, which is 0.04% of the default window. The 1% covers that only if the window has over 3,200 heights.
+
+## The bound in full
+
+Assume that the attacker has at most `α` of the hash rate and of the founding weight, and that the chain lacks at most
+1% of the votes, plus `1.1·r·Δ` in transit at the boundary. In a stall, rule C7 discards the votes of both sides. Those that the attacker
+still gets included count as three lacking votes each. Each vote is then the attacker's with a probability of at most `α`, and moves
+`1/n` of an epoch with `n` included votes. With `m` the margin between a third of the table and the attacker's expected weight, and `v` the
+sum of the squared weights of all votes, Hoeffding's inequality gives
+
+    signer_risk = exp(-2·m² / v) · product over the epochs of sqrt(n + 1)
+
+The product pays for the attacker's influence on when each epoch ends. The result is rounded up to a power of two, and is 2^-100 for the
+default window. It is 0 in the first epoch, whose weights are an assumption. Outcomes report the largest key's share beside it.

@@ -56,6 +56,9 @@ pub struct ParametersView {
     /// Present while a recorded fee is not in force yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_operation_fee: Option<ScheduledFee>,
+    /// Present while a recorded `votes_per_block` or `block_interval_ms` is not in force yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_vote_rate: Option<ScheduledVoteRate>,
     #[serde(flatten)]
     pub consensus: Parameters,
 }
@@ -69,6 +72,13 @@ pub struct ScheduledFee {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScheduledVersion {
     pub block_version: u8,
+    pub first_height: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScheduledVoteRate {
+    pub votes_per_block: u32,
+    pub block_interval_ms: u64,
     pub first_height: u64,
 }
 

@@ -42,8 +42,8 @@ impl Client {
 
     /// Returns whether a batch may leave the ledger's window within `validity`.
     pub fn needs_retention(&self, validity: Duration) -> bool {
-        validity
-            > Duration::from_millis(self.genesis().parameters.block_interval_ms) * PAYMENT_WINDOW_HEIGHTS as u32 / 2
+        let min_interval_ms = *self.genesis().parameters.get_block_interval_range().start();
+        validity > Duration::from_millis(min_interval_ms) * PAYMENT_WINDOW_HEIGHTS as u32 / 2
     }
 
     /// Fails if a signature could make the id of `batch` settle twice. Only the batch's author has asserted its `checked_height`,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_types::{FinalityLevel, Hash, HashRate, ParameterChange, PendingReason, PublicKey, Work};
 
-use crate::chain::VersionSchedule;
+use crate::chain::Schedules;
 pub use crate::vote_bound::VoteRequirement;
 
 #[derive(Clone, Debug, Default)]
@@ -30,7 +30,7 @@ pub struct ConsensusStatus {
     pub reference_hash_rate: HashRate,
     /// The number of parameter proposals up to the committed block.
     pub proposal_count: u64,
-    pub version_schedule: VersionSchedule,
+    pub schedules: Schedules,
     /// The latest version that this build has.
     pub max_block_version: u8,
     /// Whether the current epoch has a block version that this build lacks. The driver must then stop.

@@ -82,7 +82,11 @@ impl TreeBlock {
         bound: BlockBound,
     ) -> Self {
         let has_two_quorums = parameters.has_pipelined_votes() && block.header().version < LEDGER_TIME_BLOCK_VERSION;
-        let quorum_count = parameters.votes_per_block as usize * (1 + usize::from(has_two_quorums));
+        // The grandchild can be in the next epoch, with another `k`.
+        let epochs = [epoch, (block.height() + 1) / parameters.epoch_length];
+        let [own_size, next_size] =
+            epochs.map(|epoch| state.get_schedules().get_parameters(parameters, epoch).votes_per_block);
+        let quorum_count = own_size.max(next_size) as usize * (1 + usize::from(has_two_quorums));
         Self {
             votes: VoteSet::new(block.height(), block.header().vote_work, quorum_count),
             block,
@@ -141,6 +145,8 @@ pub struct BlockTree {
 
 impl BlockTree {
     pub(crate) fn new(parameters: &Parameters, first_block: TreeBlock) -> Self {
+        let epoch = first_block.height() / parameters.epoch_length;
+        let parameters = &first_block.state.get_schedules().get_parameters(parameters, epoch);
         let (hash, quorum) = (first_block.hash(), first_block.state.get_quorum_block(parameters));
         let root_parent = (quorum.hash != hash)
             .then(|| (quorum.hash, VoteSet::new(quorum.height, quorum.vote_work, quorum.required_count)));

@@ -46,6 +46,10 @@ fn collect_valid_parents(
 }
 
 impl VoteExpiry {
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.timing = timing;
+    }
+
     pub fn new(timing: Timing, now: Duration) -> Self {
         Self { timing, position: (0, 0), position_time: now, first_included_height: 0, first_valid_height: 0 }
     }

@@ -32,10 +32,10 @@ impl Context {
     /// Returns the figures of the final block at `height`, given the bounds stored with it. The first call for an epoch
     /// reads one small file. If that fails, the figures that depend on it are 1, the only bound that is certain.
     pub fn compute_risk(&self, height: u64, stored: BlockRisk) -> Risk {
-        let parameters = &self.backend.genesis().parameters;
-        let epoch = height.saturating_sub(1) / parameters.epoch_length;
         let status = self.backend.get_consensus_status();
-        let recovery = &status.recovery;
+        // `risk_per_day` counts the blocks of a day at the present interval.
+        let parameters = &status.schedules.get_parameters(&self.backend.genesis().parameters, status.signing.epoch);
+        let (epoch, recovery) = (height.saturating_sub(1) / parameters.epoch_length, &status.recovery);
         let read_figures = || self.read_epoch_figures(epoch, &recovery.followed_proposals);
         let figures =
             self.epoch_figures.0.lock().try_get_or_insert((epoch, recovery.recovery_count), read_figures).cloned();

@@ -184,7 +184,7 @@ impl LedgerWorker {
         let min_bytes = self.context.genesis.parameters.max_payload_bytes / EARLY_PAYLOAD_DIVISOR;
         // The ledger time is not known yet. The payload is built again if a deadline lies between it and this estimate.
         let status = self.context.consensus_status.read();
-        let version = status.version_schedule.get_version(status.signing.epoch);
+        let version = status.schedules.version.get_value(status.signing.epoch);
         drop(status);
         let block_context =
             BlockContext { version, ..BlockContext::new(parent, height, self.context.read_clocks().wall_ms) };

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nilvara_consensus::{ConsensusStatus, Input};
-use nilvara_risk::check_reference_hash_rate;
+use nilvara_risk::{check_proposed_parameters, check_reference_hash_rate};
 use nilvara_types::{BLOCK_VERSION, ParameterChange, check_fee_change};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,13 @@ fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
         let measured_rate = status.measured_vote_rate * status.vote_work as f64;
         check_reference_hash_rate(&context.genesis.parameters, rate.to_attempts_per_second(), measured_rate)?;
     }
+    let genesis = &context.genesis.parameters;
+    let [current, latest] =
+        [status.signing.epoch, u64::MAX].map(|epoch| status.schedules.get_parameters(genesis, epoch));
+    if let Some(proposed) = change.apply_vote_rate(&latest) {
+        // Either can be in force when a block records the proposal.
+        [current, latest].iter().try_for_each(|current| check_proposed_parameters(genesis, current, &proposed))?;
+    }
     if let Some(fee) = change.operation_fee {
         check_fee_change(context.ledger.get_operation_fee(), fee)?;
     }
@@ -43,7 +50,7 @@ fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
             version <= max_version,
             "block_version is {version}, but this node has only the versions up to {max_version}; upgrade it first"
         );
-        let min_version = status.version_schedule.get_version(status.signing.epoch);
+        let min_version = status.schedules.version.get_value(status.signing.epoch);
         ensure!(
             version >= min_version,
             "block_version is {version}, expected at least {min_version}, which is in force"
@@ -54,16 +61,16 @@ fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
 
 /// Warns once the chain has scheduled a block version that this build lacks, and fails once that version is in force.
 pub fn check_block_version(status: &ConsensusStatus, previous: &ConsensusStatus) -> Result<()> {
-    let (schedule, max_version) = (status.version_schedule, status.max_block_version.max(BLOCK_VERSION));
+    let (schedule, max_version) = (status.schedules.version, status.max_block_version.max(BLOCK_VERSION));
     let format_message = || {
         format!(
             "the network has block version {} from epoch {} on, but this node has only the versions up to {max_version}; \
              upgrade it, and start it with the same data directory",
-            schedule.version, schedule.first_epoch
+            schedule.latest, schedule.first_epoch
         )
     };
     ensure!(!status.lacks_block_version, format_message());
-    if schedule.version > max_version && schedule != previous.version_schedule {
+    if schedule.latest > max_version && schedule != previous.schedules.version {
         tracing::warn!("{}", format_message());
     }
     Ok(())
@@ -81,10 +88,12 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
             let (sender, receiver) = crossbeam_channel::bounded(1);
             context.send_to_storage(StorageTask::RenewMarkers(sender));
             receiver.recv()?;
+            let latest = status.schedules.get_parameters(&context.genesis.parameters, u64::MAX);
             return Ok(ApprovalReport {
                 change: change.to_string(),
                 is_recorded: change.reference_hash_rate.is_none_or(|rate| status.reference_hash_rate == rate)
-                    && change.block_version.is_none_or(|version| status.version_schedule.version == version)
+                    && change.block_version.is_none_or(|version| status.schedules.version.latest == version)
+                    && change.apply_vote_rate(&latest).is_none_or(|proposed| proposed == latest)
                     && change.operation_fee.is_none_or(|fee| context.ledger.get_fee_schedule().fee == fee),
                 approved_weight_share: approval.approved_weight_share,
                 required_weight_share: approval.required_weight_share,

@@ -2,11 +2,12 @@
 
 use std::{collections::HashSet, fmt::Debug, ops::RangeInclusive};
 
-use nilvara_types::{AssetId, Currency, Genesis, MAX_DECIMALS, MAX_SIGNERS, Parameters, Signer};
+use nilvara_types::{AssetId, Currency, Genesis, MAX_DECIMALS, MAX_SIGNERS, MAX_VOTES_PER_BLOCK, Parameters, Signer};
 
 use crate::{MAX_WAITING_SHARE, MIN_VOTE_RISK, NetworkConditions, SignerSample, VoteBound, estimate_latency};
 
-const MAX_VOTES_PER_BLOCK: u32 = 8_192;
+/// One proposal changes `k` and the vote rate by at most this factor, which rule C6 follows within a few heights.
+const MAX_CHANGE_FACTOR: u32 = 4;
 const MAX_DURATION_MS: u64 = 3_600_000;
 const MAX_CURRENCY_CODE_BYTES: usize = 12;
 const MAX_NAME_BYTES: usize = 128;
@@ -102,6 +103,28 @@ pub fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
         return Err(GenesisError::SignerWindow { vote_count, signer_risk, attacker_share, risk_bound });
     }
     Ok(())
+}
+
+/// Checks the limits on `k` and `T` that block validity enforces, in integers. `proposed` differs from `genesis` only in those.
+pub fn check_proposed_ranges(genesis: &Parameters, proposed: &Parameters) -> Result<(), GenesisError> {
+    check_range("votes_per_block", proposed.votes_per_block, 1..=MAX_VOTES_PER_BLOCK)?;
+    check_range("block_interval_ms", proposed.block_interval_ms, genesis.get_block_interval_range())?;
+    let max_vote_limit = (MAX_RECENT_VOTES / proposed.late_vote_heights) as usize;
+    check_range("the votes per height", proposed.get_vote_limit(), 0..=max_vote_limit)
+}
+
+/// Checks whether a signer may approve `proposed` while `current` is in force. It applies the risk check of a genesis.
+pub fn check_proposed_parameters(
+    genesis: &Parameters,
+    current: &Parameters,
+    proposed: &Parameters,
+) -> Result<(), GenesisError> {
+    check_proposed_ranges(genesis, proposed)?;
+    let (count, rate, factor) = (current.votes_per_block, current.get_vote_rate(), f64::from(MAX_CHANGE_FACTOR));
+    let count_range = count.div_ceil(MAX_CHANGE_FACTOR)..=count * MAX_CHANGE_FACTOR;
+    check_range("votes_per_block", proposed.votes_per_block, count_range)?;
+    check_range("the number of votes per second", proposed.get_vote_rate(), rate / factor..=rate * factor)?;
+    check_parameters(proposed)
 }
 
 fn check_currencies(currencies: &[Currency]) -> Result<(), GenesisError> {

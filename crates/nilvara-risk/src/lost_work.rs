@@ -118,8 +118,9 @@ pub struct WindowSample<'a> {
 }
 
 impl WindowSample<'_> {
-    pub fn compute_bounds(&self, genesis: &Genesis, table: &SignerTable) -> TableBounds {
-        let (parameters, reference_hash_rate) = (&genesis.parameters, self.reference_hash_rate);
+    /// `parameters` are those of the window's last epoch.
+    pub fn compute_bounds(&self, genesis: &Genesis, parameters: &Parameters, table: &SignerTable) -> TableBounds {
+        let reference_hash_rate = self.reference_hash_rate;
         let (alpha, window_epochs) = (to_fixed_point(parameters.attacker_share), u128::from(parameters.window_epochs));
         let founding = self.founders.bounds.unwrap_or(compute_assumed_bounds(parameters, reference_hash_rate));
         let [mut mined_share, mut majority_share] =

@@ -150,3 +150,27 @@ fn a_bad_genesis_is_refused_with_its_cause() {
     assert_refused("is listed twice", |genesis| genesis.founders.extend_from_within(..));
     assert_refused("weight of founder", |genesis| genesis.founders[0].weight = 0);
 }
+
+#[test]
+fn an_unsafe_vote_rate_is_refused_with_its_cause() {
+    let fast = Profile::Fast.to_parameters();
+    let short_window = Parameters { epoch_length: 20, window_epochs: 6, ..fast };
+    for (genesis, votes_per_block, block_interval_ms, cause) in [
+        (&fast, 256, 1_000, None),
+        (&fast, 32, 250, None),
+        (&Profile::K51.to_parameters(), 51, 3_750, None),
+        (&fast, 0, 250, Some("votes_per_block is 0")),
+        (&fast, 513, 500, Some("expected 32 to 512")),
+        (&fast, 128, 200, Some("block_interval_ms is 200, expected 250 to 1000")),
+        (&fast, 128, 1_001, Some("expected 250 to 1000")),
+        (&fast, 32, 500, Some("votes per second")),
+        (&short_window, 32, 250, Some("signer_risk")),
+    ] {
+        let proposed = Parameters { votes_per_block, block_interval_ms, ..*genesis };
+        match (check_proposed_parameters(genesis, genesis, &proposed), cause) {
+            (Ok(()), None) => {}
+            (Err(error), Some(cause)) if error.to_string().contains(cause) => {}
+            (result, _) => panic!("{result:?} for {votes_per_block} and {block_interval_ms}, expected {cause:?}"),
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Amount, Domain, HashRate, NetworkId, ParseError, Signature, SignerIndex, hash::Hash};
+use crate::{Amount, Domain, HashRate, NetworkId, Parameters, ParseError, Signature, SignerIndex, hash::Hash};
 
 /// The new values, which are recorded together. Its text form is one or more `NAME=VALUE`, separated by spaces, in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -13,9 +13,20 @@ pub struct ParameterChange {
     pub block_version: Option<u8>,
     /// The ledger applies it. See [`crate::FeeSchedule`].
     pub operation_fee: Option<Amount>,
+    pub votes_per_block: Option<u32>,
+    pub block_interval_ms: Option<u64>,
 }
 
 impl ParameterChange {
+    /// Returns `parameters` with the new `k` and `T`, or `None` if the change has neither.
+    pub fn apply_vote_rate(&self, parameters: &Parameters) -> Option<Parameters> {
+        (self.votes_per_block.is_some() || self.block_interval_ms.is_some()).then(|| Parameters {
+            votes_per_block: self.votes_per_block.unwrap_or(parameters.votes_per_block),
+            block_interval_ms: self.block_interval_ms.unwrap_or(parameters.block_interval_ms),
+            ..*parameters
+        })
+    }
+
     fn add_assignment(&mut self, text: &str) -> Result<(), ParseError> {
         let create_error = |cause: String| ParseError::new("parameter change", cause);
         let (name, value) =
@@ -30,8 +41,15 @@ impl ParameterChange {
             "operation_fee" => {
                 self.operation_fee.replace(value.parse().map_err(|_| create_range_error("2^64"))?).is_some()
             }
+            "votes_per_block" => {
+                self.votes_per_block.replace(value.parse().map_err(|_| create_range_error("2^32"))?).is_some()
+            }
+            "block_interval_ms" => {
+                self.block_interval_ms.replace(value.parse().map_err(|_| create_range_error("2^64"))?).is_some()
+            }
             _ => {
-                let expected = "operation_fee, reference_hash_rate or block_version";
+                let expected =
+                    "operation_fee, votes_per_block, block_interval_ms, reference_hash_rate or block_version";
                 return Err(create_error(format!("{name:?} cannot be changed, expected {expected}")));
             }
         };
@@ -45,6 +63,8 @@ impl fmt::Display for ParameterChange {
             self.reference_hash_rate.map(|rate| format!("reference_hash_rate={rate}")),
             self.block_version.map(|version| format!("block_version={version}")),
             self.operation_fee.map(|fee| format!("operation_fee={fee}")),
+            self.votes_per_block.map(|count| format!("votes_per_block={count}")),
+            self.block_interval_ms.map(|interval_ms| format!("block_interval_ms={interval_ms}")),
         ];
         formatter.write_str(&Vec::from_iter(assignments.into_iter().flatten()).join(" "))
     }
@@ -93,8 +113,9 @@ mod tests {
 
     #[test]
     fn a_change_has_distinct_names_in_any_order() {
-        let change: ParameterChange = "operation_fee=20 block_version=4".parse().unwrap();
-        assert_eq!(change.to_string(), "block_version=4 operation_fee=20");
+        let change: ParameterChange =
+            "block_interval_ms=500 operation_fee=20 votes_per_block=64 block_version=4".parse().unwrap();
+        assert_eq!(change.to_string(), "block_version=4 operation_fee=20 votes_per_block=64 block_interval_ms=500");
         assert_eq!(change.to_string().parse::<ParameterChange>().unwrap(), change);
         for (text, cause) in [
             ("", "expected NAME=VALUE"),

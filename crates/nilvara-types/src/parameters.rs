@@ -1,14 +1,18 @@
 //! Consensus parameters and their named profiles.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ParseError, Work};
+use crate::{PAYMENT_WINDOW_HEIGHTS, ParseError, Work};
 
 /// Bounds the size of a block and of the chain state at any vote rate.
-const MAX_VOTE_LIMIT: u64 = 16_384;
+pub const MAX_VOTE_LIMIT: u64 = 16_384;
+pub const MAX_VOTES_PER_BLOCK: u32 = 8_192;
+
+/// Proposals keep `T` within this factor of the genesis, from which clients derive their timeouts.
+const MAX_INTERVAL_FACTOR: u64 = 4;
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,6 +63,21 @@ impl Parameters {
     /// `journal/pipelined-votes.md`.
     pub fn has_pipelined_votes(&self) -> bool {
         2 * self.block_interval_ms <= self.delay_bound_ms && self.late_vote_heights > 1
+    }
+
+    /// Returns the values of `T` that a proposal may set on a network with these genesis parameters. A batch must stay valid
+    /// for `16Δ`, and a vote includable for `4Δ`. The range ends where [`Self::has_pipelined_votes`] would change.
+    pub fn get_block_interval_range(&self) -> RangeInclusive<u64> {
+        let (interval_ms, delay_ms) = (self.block_interval_ms, self.delay_bound_ms);
+        let min_interval_ms = interval_ms
+            .div_ceil(MAX_INTERVAL_FACTOR)
+            .max((16 * delay_ms).div_ceil(PAYMENT_WINDOW_HEIGHTS))
+            .max((4 * delay_ms).div_ceil(self.late_vote_heights));
+        let (min_interval_ms, max_interval_ms) = (min_interval_ms.min(interval_ms), MAX_INTERVAL_FACTOR * interval_ms);
+        match 2 * interval_ms <= delay_ms {
+            true => min_interval_ms..=max_interval_ms.min(delay_ms / 2),
+            false => min_interval_ms.max(delay_ms / 2 + 1)..=max_interval_ms,
+        }
     }
 
     pub fn is_snapshot_height(&self, height: u64) -> bool {

@@ -83,3 +83,8 @@ fn signers_change_the_fee_under_load() {
 fn later_block_version_activates_and_stops_a_node_that_lacks_it() {
     assert_scenario_passes("block-version");
 }
+
+#[test]
+fn votes_per_block_and_block_interval_change_under_load() {
+    assert_scenario_passes("vote-rate");
+}

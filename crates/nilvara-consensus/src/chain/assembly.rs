@@ -46,7 +46,7 @@ impl BlockDraft {
         sources: &[VoteSource],
         body: BlockBody,
     ) -> Self {
-        let parameters = &genesis.parameters;
+        let parameters = &parent.get_child_parameters(genesis, &body);
         let heights = parent.get_vote_heights(parameters, parent.get_child_version(parameters, &body));
         let quorum_block = parent.recent_votes.find_ancestor(heights.quorum_height).expect("the height is recent");
         let new_votes = quorum_votes.iter().filter(|vote| quorum_block.check_vote(vote).is_ok());

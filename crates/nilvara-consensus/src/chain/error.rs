@@ -44,6 +44,8 @@ pub enum BlockError {
     ScheduledVersion { actual: u8, expected: u8 },
     #[error("the proposed block version {0} is below the version in force")]
     ProposedVersion(u8),
+    #[error("the proposed votes_per_block or block_interval_ms is outside the range that the genesis allows")]
+    ProposedVoteRate,
     #[error("timestamp_ms is {actual}, expected {expected}")]
     Timestamp { actual: u64, expected: u64 },
     #[error("vote_work is {actual}, expected {expected}")]

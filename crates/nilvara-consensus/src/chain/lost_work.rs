@@ -119,10 +119,16 @@ impl LostWork {
     }
 
     /// Returns the bounds of `table`, which `votes` have earned.
-    pub fn compute_bounds(&self, genesis: &Genesis, table: &SignerTable, votes: SignerSample) -> TableBounds {
+    pub fn compute_bounds(
+        &self,
+        genesis: &Genesis,
+        parameters: &Parameters,
+        table: &SignerTable,
+        votes: SignerSample,
+    ) -> TableBounds {
         let epochs = self.epochs.iter().rev().take(votes.vote_counts.len());
         let epoch_rates = epochs.map(|epoch| (epoch.included, epoch.reference)).collect();
         WindowSample { votes, epoch_rates, founders: &self.founders, reference_hash_rate: self.reference_hash_rate }
-            .compute_bounds(genesis, table)
+            .compute_bounds(genesis, parameters, table)
     }
 }

@@ -11,11 +11,11 @@ mod proposals;
 mod recent_votes;
 mod recovery;
 mod retarget;
+mod schedule;
 mod state;
 #[cfg(test)]
 mod tests;
 mod validation;
-mod version_schedule;
 mod weights;
 mod work_estimates;
 
@@ -27,9 +27,9 @@ pub use leader_draw::LeaderDraw;
 pub use operations::list_operation_claims;
 pub use recent_votes::QuorumBlock;
 pub use recovery::RecoveryLog;
+pub use schedule::{Schedule, Schedules};
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};
-pub use version_schedule::VersionSchedule;
 
 /// Returns the upper median of `values`, which must not be empty.
 pub(crate) fn compute_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {

@@ -1,5 +1,6 @@
 //! Rule P: when a block may record a parameter proposal.
 
+use nilvara_risk::check_proposed_ranges;
 use nilvara_types::{
     Genesis, ParameterApproval, ParameterCertificate, ParameterProposal, PublicKey, SignerIndex, TableBounds,
 };
@@ -39,6 +40,14 @@ impl ChainState {
         let weight = sum_signer_weight(self.table(), certificate.approvals.iter().map(|entry| entry.0))?;
         let required_weight = self.compute_required_approval_weight(genesis);
         ensure!(weight > required_weight, BlockError::ApprovalWeight { weight, required_weight });
+        let (change, epoch) = (certificate.proposal.change, self.height() / genesis.parameters.epoch_length);
+        if let Some(version) = change.block_version {
+            ensure!(version >= self.get_schedules().version.get_value(epoch), BlockError::ProposedVersion(version));
+        }
+        // The risk check needs floating point, so the approving nodes run it. A third of the weight is honest and has done so.
+        let proposed = change.apply_vote_rate(&self.get_latest_parameters(genesis));
+        let is_in_range = proposed.is_none_or(|proposed| check_proposed_ranges(&genesis.parameters, &proposed).is_ok());
+        ensure!(is_in_range, BlockError::ProposedVoteRate);
         Ok(())
     }
 

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::SignerSample;
 use nilvara_types::{
     Block, BlockBody, Certificate, ChainOperation, Checkpoint, ClockProof, ClockReading, Domain, Genesis, Hash,
-    HashRate, LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, ParameterChange, Parameters, PublicKey, SignerTable,
-    TableBounds, UpgradeHistory, Work, encode,
+    HashRate, LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable, TableBounds,
+    UpgradeHistory, Work, encode,
 };
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     lost_work::{EpochSummary, LostWork},
     recent_votes::{QuorumBlock, RecentVotes, VoteHeights},
     retarget::Retarget,
-    version_schedule::VersionSchedule,
+    schedule::Schedules,
     weights::WeightWindow,
     work_estimates::WorkEstimates,
 };
@@ -37,7 +37,7 @@ struct StateExtension {
     lost_work: LostWork,
     /// The number of parameter proposals that the chain has recorded.
     proposal_count: u64,
-    version_schedule: VersionSchedule,
+    schedules: Schedules,
 }
 
 /// Clones share everything large, so each tentative block holds its own state.
@@ -206,7 +206,8 @@ impl ChainState {
     /// Returns the bounds that [`Self::table`] states, or else those that follow from the rest of the state.
     pub fn get_table_bounds(&self, genesis: &Genesis) -> TableBounds {
         self.table.bounds.unwrap_or_else(|| {
-            self.get_lost_work(genesis).compute_bounds(genesis, &self.table, self.build_signer_sample())
+            let parameters = &self.get_schedules().get_parameters(&genesis.parameters, self.block_epoch.unwrap_or(0));
+            self.get_lost_work(genesis).compute_bounds(genesis, parameters, &self.table, self.build_signer_sample())
         })
     }
 
@@ -215,8 +216,8 @@ impl ChainState {
         self.get_lost_work(genesis).founders.clone()
     }
 
-    pub fn get_version_schedule(&self) -> VersionSchedule {
-        self.extension.as_ref().map(|extension| extension.version_schedule).unwrap_or_default()
+    pub fn get_schedules(&self) -> Schedules {
+        self.extension.as_ref().map(|extension| extension.schedules).unwrap_or_default()
     }
 
     fn get_child_epoch(&self, parameters: &Parameters, body: &BlockBody) -> u64 {
@@ -225,9 +226,19 @@ impl ChainState {
             .map_or(self.height() / parameters.epoch_length, |certificate| certificate.statement.epoch)
     }
 
+    /// Returns the parameters of the epoch of a child with `body`.
+    pub(super) fn get_child_parameters(&self, genesis: &Genesis, body: &BlockBody) -> Parameters {
+        self.get_schedules().get_parameters(&genesis.parameters, self.get_child_epoch(&genesis.parameters, body))
+    }
+
     /// Returns the version of a new child with `body`.
     pub(super) fn get_child_version(&self, parameters: &Parameters, body: &BlockBody) -> u8 {
-        self.get_version_schedule().get_version(self.get_child_epoch(parameters, body))
+        self.get_schedules().version.get_value(self.get_child_epoch(parameters, body))
+    }
+
+    /// Returns the parameters to which the next proposal applies, whenever a block records it.
+    pub(super) fn get_latest_parameters(&self, genesis: &Genesis) -> Parameters {
+        self.get_schedules().get_parameters(&genesis.parameters, u64::MAX)
     }
 
     pub fn get_proposal_count(&self) -> u64 {
@@ -345,7 +356,7 @@ impl ChainState {
     }
 
     fn apply_content(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
-        let parameters = &genesis.parameters;
+        let parameters = &self.get_child_parameters(genesis, body);
         ensure!(version >= LEDGER_TIME_BLOCK_VERSION || self.extension.is_none(), BlockError::VersionDecrease(version));
         let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);
         ensure!(count == expected, BlockError::QuorumSize { count, expected });
@@ -370,7 +381,7 @@ impl ChainState {
         let smallest_votes = body.votes.first().into_iter().chain(body.late_votes.first());
         state.next_leader_seed = smallest_votes.map(|vote| vote.hash()).chain(self.next_leader_seed).min();
         if parameters.is_epoch_boundary(height) {
-            state.close_epoch(genesis, self);
+            state.close_epoch(genesis, parameters, self);
             state.recoveries.certificates = Arc::default();
             let seed = state.next_leader_seed.take().expect("a block has votes");
             state.leader_draw = Arc::new(LeaderDraw::new(seed, &self.table, &state.table));
@@ -387,7 +398,7 @@ impl ChainState {
             ledger_time: self.get_ledger_time(genesis),
             lost_work: self.get_lost_work(genesis).into_owned(),
             proposal_count: self.get_proposal_count(),
-            version_schedule: self.get_version_schedule(),
+            schedules: self.get_schedules(),
         };
         if self.height() == 0 {
             extension.lost_work.start_time_ms = Some(body.compute_vote_time_ms());
@@ -407,14 +418,17 @@ impl ChainState {
                     ensure!(extension.proposal_count == certificate.proposal.sequence, BlockError::DuplicateProposal);
                     extension.proposal_count += 1;
                     // The ledger's state holds the fee.
-                    let ParameterChange { reference_hash_rate, block_version, operation_fee: _ } =
-                        certificate.proposal.change;
-                    if let Some(rate) = reference_hash_rate {
+                    let (change, epoch) =
+                        (certificate.proposal.change, self.get_child_epoch(&genesis.parameters, body));
+                    if let Some(rate) = change.reference_hash_rate {
                         extension.lost_work.set_reference_hash_rate(rate);
                     }
-                    if let Some(version) = block_version {
-                        let epoch = self.get_child_epoch(&genesis.parameters, body);
-                        extension.version_schedule = extension.version_schedule.apply_proposal(epoch, version)?;
+                    if let Some(version) = change.block_version {
+                        extension.schedules.version.record_value(epoch, version);
+                    }
+                    if let Some(next) = change.apply_vote_rate(&self.get_latest_parameters(genesis)) {
+                        let vote_rate = (next.votes_per_block, next.block_interval_ms);
+                        extension.schedules.vote_rate.record_value(epoch, Some(vote_rate));
                     }
                 }
             }
@@ -424,8 +438,7 @@ impl ChainState {
     }
 
     /// Replaces the table, unless rule W keeps the previous one, which then also keeps its shares.
-    fn close_epoch(&mut self, genesis: &Genesis, parent: &Self) {
-        let parameters = &genesis.parameters;
+    fn close_epoch(&mut self, genesis: &Genesis, parameters: &Parameters, parent: &Self) {
         if let Some(extension) = &mut self.extension {
             extension.lost_work.replace_founder_keys(|key| self.weights.get_next_key(key));
         }

@@ -92,7 +92,7 @@ impl Consensus {
         let state = check_transition(&self.genesis, &parent.state, block)?;
         let bound = self.vote_bound.create_bound(block, &parent.bound, self.find_signer_index());
         let epoch = block.get_epoch(self.parameters().epoch_length);
-        let mut entry = TreeBlock::new(self.parameters(), block.clone(), epoch, state, source, bound);
+        let mut entry = TreeBlock::new(&self.genesis.parameters, block.clone(), epoch, state, source, bound);
         let is_expired =
             source != LOCAL_PEER && self.vote_expiry.has_expired_votes(self.parameters(), &self.tree, block);
         entry.expired_time = is_expired.then_some(self.now.monotonic);

@@ -39,8 +39,7 @@ impl Consensus {
     pub(super) fn update_vote_risks(&mut self) {
         self.verify_echoes();
         let hash_rate = self.vote_basis.hash_rate.to_attempts_per_second();
-        let lowered =
-            VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.genesis.parameters, hash_rate);
+        let lowered = VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.parameters, hash_rate);
         self.update_reference_rate();
         let (stored_height, final_height) = (self.tree.stored().height(), self.finality.height);
         if self.finality.conflict.is_none() {
@@ -62,8 +61,11 @@ impl Consensus {
             return Some((time, reason));
         }
         let block = target.path[target.last_index];
-        let lacks_votes = block.votes().len() < self.parameters().votes_per_block as usize
-            || block.bound.met_requirement < self.get_vote_requirement();
+        // Miners stay on the last blocks of an epoch only until the next one has its quorum.
+        let block_parameters = block.state.get_schedules().get_parameters(&self.genesis.parameters, block.epoch);
+        let quorum_size = block_parameters.votes_per_block.min(self.parameters().votes_per_block);
+        let lacks_votes =
+            block.votes().len() < quorum_size as usize || block.bound.met_requirement < self.get_vote_requirement();
         if lacks_votes {
             return Some((Duration::MAX, PendingReason::AwaitingVotes));
         }

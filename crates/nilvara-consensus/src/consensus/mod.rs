@@ -68,6 +68,8 @@ pub struct Consensus {
     other_keyring: Option<Arc<dyn Keyring>>,
     miner: PublicKey,
     options: EngineOptions,
+    /// Of the current epoch.
+    parameters: Parameters,
     timing: Timing,
     /// The seed, and the number of values drawn from it.
     entropy: ([u8; 32], u64),
@@ -181,6 +183,7 @@ impl Consensus {
                 genesis.build_signer_table().compute_largest_share(),
             )
             .min(VoteRequirement::IncludedAttacker),
+            parameters: genesis.parameters.clone(),
             genesis,
             keyring,
             key,
@@ -218,6 +221,7 @@ impl Consensus {
             repair: RepairSchedule::default(),
             recovery,
         };
+        consensus.update_parameters();
         consensus.select_signing_key();
         if is_basis_new || height <= consensus.finality.height {
             consensus.update_vote_basis();
@@ -269,7 +273,7 @@ impl Consensus {
     }
 
     fn parameters(&self) -> &Parameters {
-        &self.genesis.parameters
+        &self.parameters
     }
 
     fn epoch(&self) -> u64 {
@@ -358,7 +362,7 @@ impl Consensus {
         if was_paused || was_cut_off {
             self.start_hold();
         }
-        self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout, &self.genesis.parameters);
+        self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout, &self.parameters);
         self.update_vote_risks();
         self.prune_state();
         self.request_reports();

@@ -10,6 +10,7 @@ use super::Consensus;
 use crate::{
     ApprovalStatus, TreeBlock, Variant,
     chain::{BlockError, ChainState, list_operation_claims},
+    timing::Timing,
 };
 
 /// An approval expires this many epochs after that of its command: about a day.
@@ -32,7 +33,17 @@ impl OperationPool {
 impl Consensus {
     /// Returns whether the current epoch has a block version that this build lacks. The node then takes no part in it.
     pub(super) fn lacks_block_version(&self) -> bool {
-        self.tree.committed().state.get_version_schedule().get_version(self.epoch()) > self.get_max_block_version()
+        self.tree.committed().state.get_schedules().version.get_value(self.epoch()) > self.get_max_block_version()
+    }
+
+    /// Takes `k` and `T` of the current epoch, and the timeouts that follow from them.
+    pub(super) fn update_parameters(&mut self) {
+        let schedules = self.tree.committed().state.get_schedules();
+        let parameters = schedules.get_parameters(&self.genesis.parameters, self.epoch());
+        if parameters != self.parameters {
+            (self.timing, self.parameters) = (Timing::new(&parameters), parameters);
+            self.vote_expiry.set_timing(self.timing);
+        }
     }
 
     pub(super) fn get_max_block_version(&self) -> u8 {

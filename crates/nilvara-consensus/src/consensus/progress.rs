@@ -102,6 +102,7 @@ impl Consensus {
         self.pacemaker.leader_draw = boundary.state.leader_draw().clone();
         let (previous_table, height) = (self.table().clone(), boundary.height());
         self.pool.enter_epoch(checkpoint, height);
+        self.update_parameters();
         self.carry_recoveries_over();
         self.signing.enter_epoch(self.get_term(), height);
         self.apply_table(&previous_table);

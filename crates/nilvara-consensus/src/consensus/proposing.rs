@@ -19,7 +19,7 @@ impl Consensus {
         let context = Context {
             now: self.now.monotonic,
             timing: &self.timing,
-            parameters: &self.genesis.parameters,
+            parameters: &self.parameters,
             table: &self.pool.checkpoint().table,
             tree: &self.tree,
             monitor: &self.monitor,

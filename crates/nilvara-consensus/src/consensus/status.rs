@@ -42,7 +42,7 @@ impl Consensus {
             reference_vote_rate: self.vote_basis.hash_rate.to_attempts_per_second() / vote_work as f64,
             reference_hash_rate: self.tree.committed().state.get_reference_hash_rate(&self.genesis),
             proposal_count: self.tree.committed().state.get_proposal_count(),
-            version_schedule: self.tree.committed().state.get_version_schedule(),
+            schedules: self.tree.committed().state.get_schedules(),
             max_block_version: self.get_max_block_version(),
             lacks_block_version: self.lacks_block_version(),
             approval: self.build_approval_status(),

@@ -186,7 +186,7 @@ fn a_later_block_version_activates_without_a_pause_and_stops_a_node_that_lacks_i
     }
     cluster.run_seconds(8.0);
     let status = cluster.get_status(3);
-    assert_eq!((status.version_schedule.version, status.version_schedule.first_epoch), (BLOCK_VERSION + 1, 2));
+    assert_eq!((status.schedules.version.latest, status.schedules.version.first_epoch), (BLOCK_VERSION + 1, 2));
     while cluster.get_status(0).final_height < 100 {
         assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
     }
@@ -203,4 +203,62 @@ fn a_later_block_version_activates_without_a_pause_and_stops_a_node_that_lacks_i
     restart_from_disk(&mut cluster, 3);
     cluster.run_seconds(10.0);
     cluster.assert_progress();
+}
+
+#[test]
+fn votes_per_block_and_block_interval_change_without_a_pause_or_lost_work() {
+    let mut cluster = Cluster::with_parameters(4, Parameters { initial_vote_work: 4, ..create_parameters() });
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 64);
+    cluster.run_seconds(8.0);
+    let mut previous_count = 128;
+    for (votes_per_block, block_interval_ms) in [(512, 250), (256, 500), (384, 1_000), (128, 250)] {
+        let change = ParameterChange {
+            votes_per_block: Some(votes_per_block),
+            block_interval_ms: Some(block_interval_ms),
+            ..Default::default()
+        };
+        (0..3).for_each(|index| cluster.nodes[index].inputs.push(Input::ApproveParameterChange(change)));
+        cluster.run_seconds(8.0);
+        let first_height = 40 * cluster.get_status(3).schedules.vote_rate.first_epoch + 1;
+        while cluster.get_status(3).final_height < first_height + 40 {
+            assert!(is_finalizing(&mut cluster, 3), "{:?}", cluster.get_status(3));
+        }
+        let get_block = |height: u64| &cluster.nodes[3].disk.stored_blocks[height as usize - 1].0;
+        let counts = [first_height - 1, first_height].map(|height| get_block(height).body().votes.len() as u32);
+        assert_eq!(counts, [std::mem::replace(&mut previous_count, votes_per_block), votes_per_block]);
+        let expected_work = 2.048 * block_interval_ms as f64 / f64::from(votes_per_block);
+        let vote_work = get_block(first_height + 39).header().vote_work;
+        assert!(
+            (vote_work as f64 / expected_work - 1.0).abs() < 0.3,
+            "vote_work {vote_work}, expected {expected_work}"
+        );
+        let status = cluster.get_status(3);
+        assert!((status.reference_hash_rate.to_attempts_per_second() / 2_048.0 - 1.0).abs() < 0.1, "{status:?}");
+        assert!(status.signing.signer_risk <= 1e-9, "{status:?}");
+
+        cluster.nodes[2].disk.snapshot = cluster.nodes[2].latest_snapshot.clone();
+        restart_from_disk(&mut cluster, 2);
+        cluster.run_seconds(10.0);
+        assert!(is_finalizing(&mut cluster, 2) && cluster.penalty_count == 0, "{:?}", cluster.get_status(2));
+    }
+}
+
+/// After a stall, rule C7 lets nodes accept only the votes that a quorum needs.
+#[test]
+fn a_stall_at_the_start_of_a_larger_quorum_ends() {
+    for stall_height in 78..=81 {
+        let mut cluster = Cluster::with_parameters(4, create_parameters());
+        let change =
+            ParameterChange { votes_per_block: Some(512), block_interval_ms: Some(1_000), ..Default::default() };
+        cluster.nodes.iter_mut().for_each(|node| node.inputs.push(Input::ApproveParameterChange(change)));
+        while cluster.get_status(0).tip_height < stall_height {
+            cluster.run_steps(1);
+        }
+        assert_eq!(cluster.get_status(0).schedules.vote_rate.first_epoch, 2);
+        cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 0);
+        cluster.run_seconds(30.0);
+        cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 16);
+        cluster.run_seconds(30.0);
+        assert!(is_finalizing(&mut cluster, 0), "stall_height {stall_height}: {:?}", cluster.get_status(0));
+    }
 }

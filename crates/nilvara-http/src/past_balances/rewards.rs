@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use nilvara_api::ErrorCode;
-use nilvara_types::{Amount, PublicKey};
+use nilvara_types::{Amount, MAX_VOTE_LIMIT, MAX_VOTES_PER_BLOCK, PublicKey};
 
 use super::{
     SPAN_LENGTH,
@@ -26,8 +26,7 @@ pub async fn sum_rewards(context: &Arc<Context>, miner: PublicKey, heights: Rang
         return Ok(0);
     }
     let opening_supply = context.run_blocking(Pool::Scans, read_opening_supply).await?;
-    let max_block_vote_count =
-        u64::from(genesis.parameters.votes_per_block) + genesis.parameters.get_vote_limit() as u64;
+    let max_block_vote_count = u64::from(MAX_VOTES_PER_BLOCK) + MAX_VOTE_LIMIT;
     let max_rewards =
         genesis.vote_reward.checked_mul(max_block_vote_count).and_then(|sum| sum.checked_mul(*heights.end()));
     if max_rewards.and_then(|rewards| opening_supply.checked_add(rewards)).is_none() {

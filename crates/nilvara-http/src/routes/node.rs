@@ -3,7 +3,7 @@
 use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use nilvara_api::{
     AwaitedVoteBound, ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, ParametersView,
-    ScheduledFee, ScheduledVersion, SigningView, TentativeBlockView,
+    ScheduledFee, ScheduledVersion, ScheduledVoteRate, SigningView, TentativeBlockView,
 };
 use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus, VoteRequirement};
 use nilvara_types::{BackfillState, PendingReason};
@@ -59,13 +59,20 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = NetworkInfo)))]
 pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
     let status = context.backend.get_consensus_status();
-    let (genesis, versions) = (context.backend.genesis(), status.version_schedule);
+    let (genesis, versions) = (context.backend.genesis(), status.schedules.version);
     // A node has no rate before its engine has started.
     let reference_hash_rate = Some(status.reference_hash_rate).filter(|rate| rate.0 > 0);
-    let block_version = versions.get_version(status.signing.epoch);
-    let next_block_version = (versions.version != block_version).then_some(ScheduledVersion {
-        block_version: versions.version,
+    let block_version = versions.get_value(status.signing.epoch);
+    let next_block_version = (versions.latest != block_version).then_some(ScheduledVersion {
+        block_version: versions.latest,
         first_height: versions.first_epoch * genesis.parameters.epoch_length + 1,
+    });
+    let [consensus, latest] =
+        [status.signing.epoch, u64::MAX].map(|epoch| status.schedules.get_parameters(&genesis.parameters, epoch));
+    let next_vote_rate = (latest != consensus).then_some(ScheduledVoteRate {
+        votes_per_block: latest.votes_per_block,
+        block_interval_ms: latest.block_interval_ms,
+        first_height: status.schedules.vote_rate.first_epoch * consensus.epoch_length + 1,
     });
     let (schedule, operation_fee) =
         (context.backend.ledger().get_fee_schedule(), context.backend.ledger().get_operation_fee());
@@ -82,7 +89,8 @@ pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
             block_version: Some(block_version),
             next_block_version,
             next_operation_fee,
-            consensus: context.backend.genesis().parameters.clone(),
+            next_vote_rate,
+            consensus,
         }),
     })
 }

@@ -57,6 +57,7 @@ pub enum Scenario {
     ParameterChange,
     BlockVersion,
     Upgrade,
+    VoteRate,
 }
 
 impl fmt::Display for Scenario {
@@ -80,6 +81,7 @@ impl Scenario {
                 | RecoveryInterrupted
                 | RecoveryOldDisks
                 | ParameterChange
+                | VoteRate
                 | BlockVersion
                 | Upgrade
         )
@@ -103,9 +105,8 @@ impl Scenario {
             | RecoveryRefused => Some("pending_answers"),
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
             | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations
-            | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange | BlockVersion | Upgrade => {
-                Some("returns_after_outage")
-            }
+            | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange | VoteRate | BlockVersion
+            | Upgrade => Some("returns_after_outage"),
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -160,6 +161,7 @@ impl Scenario {
             Self::RecoveryOldDisks => recovery::recover_from_old_disks(harness, node_count).await,
             Self::RecoveryRefused => recovery::refuse_partitioned_sides(harness, node_count).await,
             Self::ParameterChange => parameters::raise_and_lower_fee(harness).await,
+            Self::VoteRate => parameters::change_vote_rate(harness).await,
             Self::BlockVersion => upgrade::activate_block_version(harness, node_count).await,
             Self::Upgrade => upgrade::replace_release(harness, node_count).await,
             Self::AccountOperations => {

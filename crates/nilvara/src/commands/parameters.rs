@@ -27,6 +27,7 @@ enum Command {
         /// `operation_fee=N`: in minor units, within a factor of 10 of the fee in force. It starts after the next whole epoch.
         /// `reference_hash_rate=N`: the attempts per second of all remaining miners. Approve it only if the others have
         /// left for good. If they are only cut off from this node, both sides can finalize.
+        /// `votes_per_block=N` and `block_interval_ms=N`: they must pass the risk check of a genesis, and start like a fee.
         /// `block_version=N`: a later block version, which this node must have.
         /// Several values form one proposal, and every signer must approve the same ones.
         #[arg(value_name = "NAME=VALUE", required = true)]

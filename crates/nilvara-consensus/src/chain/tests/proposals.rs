@@ -1,7 +1,12 @@
 use super::*;
 
-const RATE_CHANGE: ParameterChange =
-    ParameterChange { reference_hash_rate: Some(HashRate(7)), block_version: None, operation_fee: None };
+const RATE_CHANGE: ParameterChange = ParameterChange {
+    reference_hash_rate: Some(HashRate(7)),
+    block_version: None,
+    operation_fee: None,
+    votes_per_block: None,
+    block_interval_ms: None,
+};
 
 /// Returns the first block of epoch 1 of three equal founders, whose table the short window keeps.
 fn create_tip() -> Tip {
@@ -37,6 +42,14 @@ fn a_proposal_is_recorded_once_with_the_current_approvals_of_a_quorum() {
         (
             vec![create_operation(0, ParameterChange { block_version: Some(3), ..Default::default() }, &[1; 3])],
             BlockError::ProposedVersion(3),
+        ),
+        (
+            vec![create_operation(0, ParameterChange { votes_per_block: Some(0), ..Default::default() }, &[1; 3])],
+            BlockError::ProposedVoteRate,
+        ),
+        (
+            vec![create_operation(0, ParameterChange { block_interval_ms: Some(0), ..Default::default() }, &[1; 3])],
+            BlockError::ProposedVoteRate,
         ),
     ] {
         assert_eq!(add_block(&tip, operations).err(), Some(expected));
