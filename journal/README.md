@@ -34,6 +34,8 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Recovery in place](recovery.md)
 - [The reference hash rate and the thresholds in the chain](reference-rate.md)
 - [When a restarted signer may sign](restart-rule.md)
+- [Re-election of approved leaders](re-election.md)
+- [View timeouts from the measured delay](view-timeouts.md)
 - [Retargeting against false timestamps](retargeting.md)
 - [Rollbacks, unstored conflicts and old keys](rollbacks.md)
 - [Signing without the vote margin](sign-without-margin.md)

@@ -115,3 +115,18 @@ signer on a slow uplink eventually counts as timely. No bound depends on the mon
 
 The fault suite then stalled for 64 s (real) when the clock of a node that the quorum needed stepped forward: no block was prepared, so it
 asked only after a minute. The engine now adds monotonic time to the wall clock of its start, and the rules only handle constant offsets.
+
+## The hold time
+
+Four fixes later, each sample had a confirmed and a presumed offset, and a round trip was clamped to between its half and `3Δ/4`. All of that compensated for one unknown: a signer holds a nonce for up
+to `Δ/2`. It still [suspended a quorum within the bound](bugs/consensus-confirmed-offset-suspends-within-bound.md). The answer now states that time, as in NTP, for 2 bytes. The delay is then half of the round trip, and
+one flag per signer says whether its offset is in doubt.
+
+| Rejected | Reason |
+|---|---|
+| Round trips alone, on paper | Every heartbeat would answer every node: 8 kB instead of 130 bytes with 800 nodes. On request only, a rise is noticed a round trip later, and 800 nodes ask just when the links are full |
+| Half of the round trip always, on paper | An attacker that slows only the request inflates the delay by `Δ/2`, and can then suspend the node within the bound |
+| Using that half for the view timeouts and the throttle too | A test with slow inbound links failed. Those two read the clocks if the round trip allows it |
+
+Peers took a report request from a clock that had stepped back for a replay, and each fix had added a budget. A node now stamps a request with the median of the signers' clocks if its own differs by over `5Δ`.
+After three starts with falling clocks, signers with a quarter and with 1/10,000 of the weight resume within 10 s (engine test). Before, that took up to 32 s and 320 s per start.

@@ -48,3 +48,18 @@ A temporary patch made 10 of 24 simulated honest nodes lag throughout, which is 
 If the quorum needs the slow nodes, nothing throttles the origins, whose peers are mostly fast. In [one simulated case](liveness-check.md), three of 12 honest
 nodes have 4 Mbit/s and a quarter withholds. The slow nodes lacked up to 35,000 transactions of a block, and took up to 44 s to fetch them. Four seeds stalled for 87 to
 110 s, against 164 to 180 s before these changes. Without load, the longest stall was 12 s. A limit on such payloads is untried.
+
+## Abstaining although the quorum needs the slow nodes
+
+With two of six nodes at 1 Mbit/s, the other four are just under a quorum, so the slow ones proposed. They proposed late, and up to 3,900 transactions that the limit of the fast nodes did not cover. Signers
+prepared two blocks at most heights, and committed none. The flag now counts while over 60% of the weight signs without it, which raises a 25% attacker's share of the draws to at most 42%.
+
+The longest stall in `simulate --nodes 6 --network links --delays ordinary --rate 1000 --duration 70s --fault '10s bandwidth 1Mbit 0-1'`, seeds 0 to 11, each row on top of the previous one:
+
+| Rule | Median (s) | Worst (s) |
+|---|---|---|
+| Fixed timeouts | 14.5 | 35.9 |
+| [Measured view timeouts](view-timeouts.md) | 15.9 | 29.6 |
+| A leader replaces a block without a certificate by an empty one after `4Δ` | 14.8 | 29.2 |
+| A lagging node uses the longest view timeouts (with a newer gossip) | 18.4 | 43.5 |
+| **Abstaining at 60%** | 7.3 | 10.6 |

@@ -52,4 +52,21 @@ The first form used rule C7's delay of `6Δ` after the hold, and failed three si
 start of the partition, and never saw its prepares, because rule L6 sent only those of the peer's own candidate. It now also sends those of a stale candidate. Sides of under a third would still have waited, so the delay
 is now `2Δ`, and overlaps with the hold, during which nothing becomes final anyway.
 
-The block still wins if no other is prepared within the delay, as when payloads take 10 s, which an expected-to-fail test shows. And a block that signers have prepared at the start of a pause keeps its time, whoever leads it, so a deadline bounds the ledger time of a settlement and not the time of its finality.
+The block still won if no other was prepared within the delay, as when payloads take 10 s. And a block that signers have prepared at the start of a pause keeps its time, whoever leads it, so a deadline bounds the ledger time of a settlement and not the time of its finality.
+
+## Refusing instead of delaying
+
+The delay left a wrong answer, so rule T3 now refuses a stale block. The objection in the table above was wrong. A block that is stale at one node becomes stale at all of them, like a
+disqualification, and a signer that has prepared it may still prepare another. Only one deadlock remained: in a small network every honest leader may already have proposed.
+
+| Way out | Result, on paper |
+|---|---|
+| Accept a block that a third has prepared | Three blocks with a quarter each remain stuck |
+| Forget stale blocks, so that any leader may propose again | The model-run review found no bound on a faulty leader's blocks, each fresh at some nodes |
+| Call a block stale on the clocks of a third | With 29% of slow clocks and 29% down, no leader can prove the later time, and all payments stop |
+| **One block with transactions and one without per leader** | Chosen. Stale blocks are still relayed and still disqualify, or a leader could fill the two slots of some nodes unseen |
+
+A quorum can return before half of the weight has sent honest heartbeats, since the attacker's count toward it. So during the `2Δ` hold the node's own clock stands in. Nothing is final then anyway.
+
+The engine test now holds every payload check for 10 s and 40 s, also after a restart a year later. An honest block wins each time. What remains is inherent: a block that was prepared before a pause
+can become final after it, so a deadline bounds when signers accept a payment, and not when it is final.

@@ -68,3 +68,24 @@ The estimate lags by four settling heights and its 16 intervals. A tenfold miner
 from 48 to 81 where 8 was right. A rise is now skipped while the newest height is slow. An attacker can forge that, but only postpones the rise by a height.
 Simulated beside a quarter that signs nothing, the longest stall of three seeds fell from 37.3 to 14.9 s for a stay of 6 s, and from 28.2 to 12.5 s for 10 s.
 Stays of 15 and 20 s kept 16.2 and 12.1 s.
+
+## A large miner that leaves
+
+The estimate counts heights, so after a fall it needs about 13 slow ones. A rule that reacts to one or two heights reads times that one or two leaders select.
+
+| Option | Result |
+|---|---|
+| Fall to the estimate of the last two heights, on paper | Two forged quorums lower the work a hundredfold, at one height in 16 |
+| The same if the proven time agrees, on paper | With chosen delays, a leader can stall for 20 s and omit the honest votes. Miners then stop at the vote limit, and the vote bound stalls for a minute |
+| **Return to the work of the reference hash rate, if the proven time shows under half of the vote rate** | Chosen. An attacker can at most cause what a miner does that joins |
+
+A fall below the reference rate still takes its 13 heights, but it stops finality anyway until the signers approve the new rate. In the model, with clock proofs that lag by 9 s, one seed:
+
+| Fall | Before | Now |
+|---|---|---|
+| Tenfold, `one-block` and `k51` | Half an hour | 147 s and 156 s |
+| A hundredfold, `fast` | Five minutes | 24 s |
+| Tenfold, `fast`, spread of 50 and 950 ms | 34 s and 49 s | 34 s and 14 s |
+
+The model has a block's votes in its child. With pipelined votes, one more height keeps the old work. The cost: at over twice the reference rate, an outage also resets the work, for under 40 heights.
+A miner with most of the votes and a slow clock still doubles the work within 60 heights.

@@ -14,5 +14,5 @@ Found on real nodes by an independent, model-run test of restarts.
 
 **Cost.** None. Replays have the same rate, and take the same one token.
 
-**Remains.** A second restart below the highest timestamp, or a retry of a lost request, waits for the full bucket: `a_node_resumes_at_once_after_two_backward_clock_steps`. A correct clock has a bucket of its own.
+**Remained,** until requests [carried the signers' clock](../delay-monitor.md#the-hold-time). A second restart below the highest timestamp, or a retry of a lost request, waits for the full bucket: `a_node_resumes_at_once_after_two_backward_clock_steps`. A correct clock has a bucket of its own.
 Peers that need the signer now [measure its new offset](consensus-restart-with-slow-clock-stalls-quorum.md) at once.

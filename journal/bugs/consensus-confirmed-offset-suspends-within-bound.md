@@ -15,7 +15,7 @@ A delay increase therefore first causes a request, and a round trip above `2Δ` 
 
 **Cost.** Those nodes notice the delay of 2.25 s one round trip later: 5 s in two real runs. With a wrong clock, `measured_delay_seconds` can be `Δ/4` too low (computed).
 
-**Remains.** A signer holds a nonce for up to `Δ/2`, so a request [can still fail](history-k74-final-during-excess-delay.md) at a delay above `3Δ/4`.
+**Remained,** until answers [stated their hold time](../delay-monitor.md#the-hold-time). A signer holds a nonce for up to `Δ/2`, so a request [can still fail](history-k74-final-during-excess-delay.md) at a delay above `3Δ/4`.
 The reported case still gave `delay_exceeded` in 2 of 3 real runs, in 1 and 5 status samples at one per node and second. The longest intervals without finality
 were 26 to 29 s, against 28 to 72 s before and 31 s with correct clocks. `a_held_nonce_leaves_a_slow_clock_within_the_bound_timely` is expected to fail.
 

@@ -12,5 +12,5 @@ Every admitted request now counts toward these timestamps, so a link pays for no
 **Cost.** An old request that the node has never admitted can pass once, at the price of a request from a new key.
 A small signer whose clock steps back into that range has only its own budget until the clock has passed it.
 
-**Remains.** After a step back between two wrong clocks, that budget takes up to 320 s per recent start: `a_small_signer_is_answered_after_a_backward_clock_step` is expected to fail.
+**Remained,** until requests [carried the signers' clock](../delay-monitor.md#the-hold-time). After a step back between two wrong clocks, that budget takes up to 320 s per recent start: `a_small_signer_is_answered_after_a_backward_clock_step` is expected to fail.
 Such a request looks like a replay. If links or votes paid for those, a replay could spend what the signer's next request needs, so no fix was built.

@@ -113,7 +113,7 @@ pub struct ConsensusView {
     /// The chain's reference hash rate, in attempts per second. It is the same on all nodes at one `committed_height`.
     pub reference_hash_rate: f64,
     pub awaited_vote_bound: AwaitedVoteBound,
-    /// Whether leaders are drawn from the signer table, as after a stall.
+    /// Whether the view timeouts allow for the delay bound, as after slow or lost heights.
     pub is_in_backoff: bool,
     pub pending_transaction_count: usize,
     /// The validated blocks above the final block, by ascending height.

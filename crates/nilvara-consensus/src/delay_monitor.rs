@@ -1,9 +1,8 @@
 //! Measures how much of the signer weight reaches this node within the delay bound (rules S4 and F4).
 //!
-//! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. Three rules
-//! remove the offset between two wall clocks: no delay is negative, none exceeds the round trip of a nonce, and a signer
-//! that stays late while both it and this node find a quorum timely is presumed to have a slow clock, until a round trip
-//! exceeds `2Δ`. See `journal/delay-monitor.md`.
+//! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. A heartbeat's delay
+//! is its age by the two wall clocks, less their offset, and never negative. Only a round trip measures that offset. It
+//! enlarges every heartbeat, so a node requests one only if its quorum depends on the result. See `journal/delay-monitor.md`.
 
 use std::time::Duration;
 
@@ -31,12 +30,13 @@ struct Sample {
     timestamp_ms: u64,
     /// The local clock's estimated lead over the signer's.
     clock_offset_ms: i128,
-    /// The part of `clock_offset_ms` that no round trip has confirmed, and that may be delay.
-    presumed_offset_ms: i128,
     delay: Duration,
-    /// The consecutive late heartbeats without a round trip, during which the signer signed and the monitor was timely.
+    /// What `delay` lacks if the clocks agree, and the heartbeat took most of the last round trip. It suspends nobody.
+    asymmetry: Duration,
+    /// The consecutive late heartbeats during which the signer signed and the monitor was timely.
     late_count: u8,
-    /// Whether `instance` has been late from its first heartbeat on, and has answered no request of this node.
+    /// Whether only a round trip can tell a slow clock from a delay: `instance` has been late from its first heartbeat on,
+    /// or `clock_offset_ms` is presumed.
     is_unmeasured: bool,
     is_trusted: bool,
     is_signing: bool,
@@ -55,10 +55,10 @@ pub(crate) struct Weights {
     pub present: u128,
     /// Is present, and its latest heartbeat arrived within the delay bound.
     pub timely: u128,
-    /// Is timely only with its `presumed_offset_ms`.
-    pub presumed_timely: u128,
-    /// Is present, and has had neither a timely heartbeat nor a round trip since it started.
-    pub unmeasured: u128,
+    /// Is timely, and its clock offset is not in doubt.
+    pub certainly_timely: u128,
+    /// Is timely, or may be once its clock offset is known.
+    pub possibly_timely: u128,
     /// Is timely, and says that it signs.
     pub signing: u128,
     /// Is timely, and says that it signs and lags.
@@ -107,41 +107,24 @@ impl DelayMonitor {
                 || sample.full_time <= now.monotonic + self.timing.min_heartbeat_interval * HEARTBEAT_BURST)
     }
 
-    /// Returns the part of an apparent `delay_ms` that `round_trip` does not attribute to a clock offset.
-    fn limit_delay(&self, delay_ms: i128, round_trip: Option<Duration>) -> i128 {
-        let Some(round_trip) = round_trip else { return delay_ms.min(u64::MAX.into()) };
-        let [round_trip_ms, bound_ms] = [round_trip, self.timing.delay_bound].map(|time| time.as_millis() as i128);
-        if round_trip > 2 * self.timing.delay_bound {
-            return delay_ms.min(round_trip_ms);
-        }
-        // A round trip that two timely messages can explain is no evidence of a late one. The time for which the signer
-        // held the nonce is unknown, so an allowance for it would hide as much excess delay. A limit below half of the
-        // round trip would turn delay into a clock offset, which hides a later rise.
-        delay_ms.min((bound_ms * 3 / 4).clamp(round_trip_ms / 2, round_trip_ms))
-    }
-
     fn create_sample(&self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) -> Sample {
         let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, is_lagging, .. } = *heartbeat;
         let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.instance == instance);
-        let difference_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
+        let age_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
         let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
-        let estimated_delay_ms = (difference_ms - previous.map_or(0, |sample| sample.clock_offset_ms)).max(0);
-        let confirmed_offset_ms = previous.map_or(0, |sample| sample.clock_offset_ms - sample.presumed_offset_ms);
-        let apparent_delay_ms = (difference_ms - confirmed_offset_ms).max(0);
-        let confirmed_delay_ms = self.limit_delay(apparent_delay_ms, round_trip);
-        let delay_bound = self.timing.delay_bound;
-        let delay_ms = match round_trip {
-            Some(duration) if duration > 2 * delay_bound => confirmed_delay_ms,
-            // The clocks differ. Presuming the longest hold time makes a delay increase cause a request, not a suspension.
-            Some(duration) if apparent_delay_ms > duration.as_millis() as i128 => {
-                let transit_time = duration.saturating_sub(self.timing.min_heartbeat_interval);
-                estimated_delay_ms.min(transit_time.as_millis() as i128 / 2)
-            }
-            None if late_count >= MAX_LATE_COUNT => estimated_delay_ms.min((delay_bound / 2).as_millis() as i128),
-            _ => estimated_delay_ms.min(confirmed_delay_ms),
+        let bound_ms = self.timing.delay_bound.as_millis() as i128;
+        let apparent_delay_ms = age_ms - previous.map_or(0, |sample| sample.clock_offset_ms);
+        let (delay_ms, is_unmeasured) = match round_trip.map(|duration| duration.as_millis() as i128 / 2) {
+            // The clocks may agree, and the request may have been the slower direction.
+            Some(mean_delay_ms) if (0..mean_delay_ms).contains(&age_ms) => (age_ms, false),
+            Some(mean_delay_ms) => (mean_delay_ms, false),
+            None if apparent_delay_ms > bound_ms && late_count >= MAX_LATE_COUNT => (0, true),
+            None => (
+                apparent_delay_ms.clamp(0, u64::MAX.into()),
+                previous.map_or(apparent_delay_ms > bound_ms, |sample| sample.is_unmeasured),
+            ),
         };
-        let clock_offset_ms = difference_ms - delay_ms;
         let delay = Duration::from_millis(delay_ms as u64);
         let full_time = self.samples.get(&heartbeat.key).map_or(Duration::ZERO, |sample| sample.full_time);
         let interval = self.timing.min_heartbeat_interval;
@@ -160,13 +143,14 @@ impl DelayMonitor {
             },
             sequence,
             timestamp_ms,
-            clock_offset_ms,
-            presumed_offset_ms: confirmed_delay_ms - delay_ms,
+            clock_offset_ms: age_ms - delay_ms,
             delay,
-            late_count: (late_count + 1) * u8::from(is_sole_cause && round_trip.is_none() && delay > delay_bound),
-            is_unmeasured: previous.is_none_or(|sample| sample.is_unmeasured)
-                && round_trip.is_none()
-                && delay > delay_bound,
+            asymmetry: round_trip.map_or(previous.map_or(Duration::ZERO, |sample| sample.asymmetry), |round_trip| {
+                let age = Duration::from_millis(age_ms.try_into().unwrap_or(0));
+                if age <= round_trip { age.saturating_sub(delay) } else { Duration::ZERO }
+            }),
+            late_count: (late_count + 1) * u8::from(is_sole_cause && round_trip.is_none() && delay_ms > bound_ms),
+            is_unmeasured,
             is_trusted,
             is_signing,
             is_lagging,
@@ -177,7 +161,7 @@ impl DelayMonitor {
         }
     }
 
-    /// `round_trip` is the age of this node's nonce in `heartbeat`, if it has one.
+    /// `round_trip` is that of this node's nonce, if `heartbeat` repeats one.
     pub fn record_heartbeat(&mut self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) {
         self.samples.insert(heartbeat.key, self.create_sample(now, heartbeat, round_trip));
     }
@@ -195,11 +179,6 @@ impl DelayMonitor {
 
     fn is_timely(&self, sample: &Sample) -> bool {
         sample.delay <= self.timing.delay_bound
-    }
-
-    fn is_presumed_timely(&self, sample: &Sample) -> bool {
-        let margin = self.timing.delay_bound.checked_sub(sample.delay);
-        margin.is_some_and(|margin| sample.presumed_offset_ms > margin.as_millis() as i128)
     }
 
     /// Returns the sample of `key` unless it is overdue. One lost heartbeat is tolerated.
@@ -229,9 +208,10 @@ impl DelayMonitor {
         self.find_present_sample(now, key).is_some_and(|sample| sample.is_lagging)
     }
 
-    /// Returns whether the node with `key` lags while a quorum does not (rule L2). See `journal/lagging-leaders.md`.
+    /// Returns whether the node with `key` lags while over 60% of the weight signs and does not (rule L3). The quorum may
+    /// need it, but its late blocks would only prevent commits. See `journal/lagging-leaders.md`.
     pub fn is_abstaining(&self, now: Duration, key: &PublicKey) -> bool {
-        self.is_lagging(now, key) && is_quorum(self.weights.signing - self.weights.lagging, self.weights.total)
+        self.is_lagging(now, key) && 5 * (self.weights.signing - self.weights.lagging) > 3 * self.weights.total
     }
 
     fn is_recent(&self, now: Duration, time: Duration) -> bool {
@@ -239,7 +219,7 @@ impl DelayMonitor {
     }
 
     fn has_lagged(&self, now: Duration, sample: &Sample) -> bool {
-        sample.lag_time.is_some_and(|time| now < time + self.timing.backoff_timeout)
+        sample.lag_time.is_some_and(|time| now < time + self.timing.lag_timeout)
     }
 
     /// Returns whether another node with `key` is present and says that its disk is trusted.
@@ -256,8 +236,8 @@ impl DelayMonitor {
             weights.returned += weight * u128::from(sample.return_time.is_some_and(is_recent));
             weights.present_lagging += weight * u128::from(self.has_lagged(now, &sample));
             weights.timely += weight * u128::from(self.is_timely(&sample));
-            weights.presumed_timely += weight * u128::from(self.is_presumed_timely(&sample));
-            weights.unmeasured += weight * u128::from(sample.is_unmeasured);
+            weights.certainly_timely += weight * u128::from(self.is_timely(&sample) && !sample.is_unmeasured);
+            weights.possibly_timely += weight * u128::from(self.is_timely(&sample) || sample.is_unmeasured);
             let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);
             weights.signing += signing_weight;
             weights.lagging += signing_weight * u128::from(sample.is_lagging);
@@ -279,43 +259,50 @@ impl DelayMonitor {
         }
     }
 
-    /// Returns whether the quorum is timely only with clock offsets that a round trip must confirm.
-    pub fn is_quorum_presumed(&self) -> bool {
-        let Weights { total, timely, presumed_timely, .. } = self.weights;
-        is_quorum(timely, total) && !is_quorum(timely - presumed_timely, total)
+    /// Returns whether clock offsets that are in doubt decide if a quorum is timely.
+    pub fn needs_round_trip(&self) -> bool {
+        let Weights { total, certainly_timely, possibly_timely, .. } = self.weights;
+        is_quorum(possibly_timely, total) && !is_quorum(certainly_timely, total)
     }
 
-    /// Returns whether a quorum may be timely once the clock offsets of the signers that have just started are known.
-    pub fn is_quorum_unmeasured(&self) -> bool {
-        let Weights { total, timely, unmeasured, .. } = self.weights;
-        !is_quorum(timely, total) && is_quorum(timely + unmeasured, total)
+    /// Returns the local wall clock, or that of the median signer if they differ by over `tolerance`.
+    pub fn estimate_network_time_ms(&self, now: Now, table: &SignerTable, tolerance: Duration) -> u64 {
+        let other_signers = table.signers.iter().filter(|signer| signer.key != self.key);
+        let read_clock = |signer: &Signer| {
+            let sample = self.find_present_sample(now.monotonic, &signer.key)?;
+            let age_ms = (now.monotonic - sample.arrival_time).as_millis() as u64;
+            Some((sample.timestamp_ms.saturating_add(age_ms), signer.weight.into()))
+        };
+        let readings = Vec::from_iter(other_signers.filter_map(read_clock));
+        let present_weight: u128 = readings.iter().map(|reading| reading.1).sum();
+        let median_ms = find_weighted_quantile(readings, |weight| 2 * weight > present_weight);
+        median_ms
+            .filter(|time_ms| Duration::from_millis(time_ms.abs_diff(now.wall_ms)) > tolerance)
+            .unwrap_or(now.wall_ms)
     }
 
     /// Returns the delay within which a quorum reaches this node, or `None` if no quorum is present.
     pub fn measure_quorum_delay(&self, now: Duration, table: &SignerTable) -> Option<Duration> {
-        self.measure_delay(now, table, |weight| is_quorum(weight, self.weights.total))
+        let delays = self.list_present_samples(now, table).map(|(sample, weight)| (sample.delay, weight));
+        find_weighted_quantile(delays.collect(), |weight| is_quorum(weight, self.weights.total))
     }
 
-    /// Returns the delay within which over half of the weight reaches this node, or `None` if less is present.
-    pub fn measure_median_delay(&self, now: Duration, table: &SignerTable) -> Option<Duration> {
-        self.measure_delay(now, table, |weight| 2 * weight > self.weights.total)
+    /// Returns the delay within which over half of the present weight reaches this node.
+    pub fn measure_median_delay(&self, now: Duration, table: &SignerTable) -> Duration {
+        let samples = self.list_present_samples(now, table);
+        let delays = samples.map(|(sample, weight)| (sample.delay + sample.asymmetry, weight));
+        find_weighted_quantile(delays.collect(), |weight| 2 * weight > self.weights.present).unwrap_or_default()
     }
+}
 
-    /// Returns the delay within which a sufficient weight reaches this node.
-    fn measure_delay(
-        &self,
-        now: Duration,
-        table: &SignerTable,
-        is_sufficient: impl Fn(u128) -> bool,
-    ) -> Option<Duration> {
-        let mut samples: Vec<_> = self.list_present_samples(now, table).collect();
-        samples.sort_unstable_by_key(|(sample, _)| sample.delay);
-        let mut weight_sum = 0;
-        samples.into_iter().find_map(|(sample, weight)| {
-            weight_sum += weight;
-            is_sufficient(weight_sum).then_some(sample.delay)
-        })
-    }
+/// Returns the lowest value up to which the weights have a sufficient sum.
+fn find_weighted_quantile<T: Ord>(mut entries: Vec<(T, u128)>, is_sufficient: impl Fn(u128) -> bool) -> Option<T> {
+    entries.sort_unstable();
+    let mut weight_sum = 0;
+    entries.into_iter().find_map(|(value, weight)| {
+        weight_sum += weight;
+        is_sufficient(weight_sum).then_some(value)
+    })
 }
 
 #[cfg(test)]
@@ -342,37 +329,16 @@ mod tests {
     }
 
     #[test]
-    fn a_presumed_offset_outlasts_a_round_trip_only_within_two_delay_bounds() {
+    fn a_round_trip_removes_the_offset_of_a_slow_clock_and_hides_no_later_delay() {
         let mut monitor = DelayMonitor::new(Timing::new(&Profile::Fast.to_parameters()), PublicKey::default());
         let heartbeat = create_heartbeat();
-        let sample = Sample { instance: 1, clock_offset_ms: 4_800, presumed_offset_ms: 4_800, ..Sample::default() };
-        monitor.samples.insert(heartbeat.key, sample);
-        // The signer's clock is 5 s behind, and it holds the first nonce for 1 s.
-        for (delay_ms, round_trip_ms, is_timely, is_presumed) in [
-            (800, Some(2_600), true, false),
-            (1_200, None, true, false),
-            (1_600, None, true, true),
-            (1_600, Some(5_200), false, false),
-            (1_600, Some(3_200), true, false),
-        ] {
+        // The signer's clock is 5 s behind.
+        for (delay_ms, has_round_trip) in [(800, true), (1_600, false), (2_200, false), (2_200, true), (1_900, false)] {
             let now = Now { monotonic: Duration::ZERO, wall_ms: 5_000 + delay_ms };
-            monitor.record_heartbeat(now, &heartbeat, round_trip_ms.map(Duration::from_millis));
-            let sample = &monitor.samples[&heartbeat.key];
-            let actual = (monitor.is_timely(sample), monitor.is_presumed_timely(sample));
-            assert_eq!(actual, (is_timely, is_presumed), "delay_ms {delay_ms}, round_trip_ms {round_trip_ms:?}");
+            monitor.record_heartbeat(now, &heartbeat, has_round_trip.then(|| Duration::from_millis(2 * delay_ms)));
+            let Sample { delay, is_unmeasured, .. } = monitor.samples[&heartbeat.key];
+            assert_eq!((delay, is_unmeasured), (Duration::from_millis(delay_ms), false));
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_held_nonce_leaves_a_slow_clock_within_the_bound_timely() {
-        let mut monitor = DelayMonitor::new(Timing::new(&Profile::Fast.to_parameters()), PublicKey::default());
-        let heartbeat = create_heartbeat();
-        for (delay_ms, hold_ms) in [(800, 0), (1_600, 1_000)] {
-            let now = Now { monotonic: Duration::ZERO, wall_ms: 5_000 + delay_ms };
-            monitor.record_heartbeat(now, &heartbeat, Some(Duration::from_millis(2 * delay_ms + hold_ms)));
-        }
-        assert!(monitor.is_timely(&monitor.samples[&heartbeat.key]), "known issue: hold_ms counts as delay");
     }
 
     #[test]

@@ -157,6 +157,8 @@ pub struct EngineOptions {
 /// A changed or removed rule, with which the simulator compares designs and shows that its checkers can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Variant {
+    /// With rule L7. All nodes of a network need the same setting. See `journal/re-election.md`.
+    Reelection,
     /// Outside backoff, recent votes are tickets that rank their miners. See `journal/leader-tickets.md`.
     TicketRanks,
     /// Miners vote on their candidate before it is prepared. That gains 0.3 s, but an equivocating leader can void those
@@ -209,6 +211,8 @@ pub enum Input {
         block: Hash,
         verdict: PayloadVerdict,
     },
+    /// Answers [`Effect::CheckOmissions`], unless the block omits nothing.
+    OmissionFound(Hash),
     /// Consecutive blocks from disk or sync that the driver has verified as committed, executed and stored. The first
     /// extends a stored block. They cause [`Effect::Snapshot`], and become final only with a later
     /// [`Effect::Finalize`]. `certificate`, if present, is the commit certificate that proves the last block.
@@ -331,6 +335,11 @@ pub enum Effect {
     CheckPayload {
         block: Arc<Block>,
         source: Option<PeerId>,
+    },
+    /// Checks whether a leader would add a transaction to the executed `block` that has waited for `min_age` (rule L7).
+    CheckOmissions {
+        block: Arc<Block>,
+        min_age: Duration,
     },
     /// Writes `blocks` (validated, parents first; the driver skips those already stored) and `signing_state`, calls
     /// fsync, and only then gossips `messages`. Every own prepare and commit leaves the node in `messages`. The engine counts

@@ -28,7 +28,7 @@ pub use certificates::CertificatePool;
 pub use consensus::*;
 pub use engine::*;
 pub use insecure_keyring::*;
-pub use pacemaker::{MAX_PAYLOAD_RANK, Round};
+pub use pacemaker::{MAX_PAYLOAD_RANK, Round, is_approval, is_term_start};
 pub use recovery::*;
 pub use status::*;
 pub use timing::compute_withheld_timeout;

@@ -91,13 +91,15 @@ impl ReportCollector {
         delay.is_some_and(|delay| self.peak_delay - delay > self.timing.delay_bound / 2)
     }
 
-    /// Records a verified heartbeat. Returns the age of this node's newest nonce in it, if it has one.
+    /// Records a verified heartbeat. Returns the round trip of this node's newest nonce in it, if it has one.
     pub fn record_heartbeat(&mut self, now: Duration, heartbeat: &Heartbeat) -> Option<Duration> {
-        let (_, request_time) = self.nonces.iter().rfind(|(nonce, _)| heartbeat.nonces.contains(nonce))?;
+        let (echo, request_time) = self.nonces.iter().rev().find_map(|(nonce, request_time)| {
+            Some((heartbeat.nonces.iter().find(|echo| echo.nonce == *nonce)?, request_time))
+        })?;
         if heartbeat.is_trusted {
             self.reports.entry(heartbeat.key).or_insert((Term(heartbeat.epoch), heartbeat.height));
         }
-        Some(now - *request_time)
+        Some((now - *request_time).saturating_sub(Duration::from_millis(echo.hold_ms.into())))
     }
 
     /// Returns whether `key` has a trusted report that a node at `position` has caught up with. A report needs no

@@ -9,16 +9,17 @@ use nilvara_types::Parameters;
 pub(crate) struct Timing {
     /// `Δ`.
     pub delay_bound: Duration,
-    /// The due time of rank 1 (rule L2).
-    pub rank_step: Duration,
-    /// The due time of rank 1 in backoff (rule L5).
-    pub backoff_step: Duration,
-    /// The age of the committed block at which backoff starts.
-    pub backoff_timeout: Duration,
+    /// The lowest message delay that the view timeouts allow for (rule L2).
+    pub min_view_delay: Duration,
+    /// How long a signer counts as lagging after it has said so.
+    pub lag_timeout: Duration,
     /// A longer height counts toward backoff. A height has three message delays, or two with pipelined votes.
     pub slow_height_duration: Duration,
-    /// How long a block whose payload is being fetched delays worse ranks.
-    pub payload_timeout: Duration,
+    /// The lowest message delay that they allow for while the payload of a better block is being fetched.
+    pub payload_delay: Duration,
+    /// A leader replaces a block with transactions that has had no certificate for this long (rule L3). Delays within the
+    /// bound yield one within `3Δ`.
+    pub replacement_timeout: Duration,
     /// After a height this long, a leader omits the late votes around it (rule C7).
     pub vote_omission_timeout: Duration,
     /// After a height this long, a signer delays the blocks that include them.
@@ -54,17 +55,17 @@ impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
         let delay_bound = Duration::from_millis(parameters.delay_bound_ms);
         let block_interval = Duration::from_millis(parameters.block_interval_ms);
-        let backoff_timeout = (10 * delay_bound).max(8 * block_interval);
+        let stall_timeout = (10 * delay_bound).max(8 * block_interval);
         Self {
             delay_bound,
-            rank_step: delay_bound / 4,
-            backoff_step: delay_bound * 5 / 2,
-            backoff_timeout,
+            min_view_delay: delay_bound / 10,
+            lag_timeout: stall_timeout,
             slow_height_duration: delay_bound * (4 - u32::from(parameters.has_pipelined_votes())) / 2
                 + 2 * block_interval,
-            payload_timeout: delay_bound.max(block_interval) / 4,
-            vote_omission_timeout: backoff_timeout,
-            vote_expiry_timeout: backoff_timeout + 2 * delay_bound,
+            payload_delay: (block_interval / 4).clamp(delay_bound / 4, delay_bound),
+            replacement_timeout: 4 * delay_bound,
+            vote_omission_timeout: stall_timeout,
+            vote_expiry_timeout: stall_timeout + 2 * delay_bound,
             expired_block_delay: 6 * delay_bound,
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,

@@ -67,8 +67,8 @@ pub struct TreeBlock {
     pub(crate) bound: BlockBound,
     /// When the block arrived, if it had expired votes (rule C7).
     pub(crate) expired_time: Option<Duration>,
-    /// When this node first saw that the ledger time of the block lags (rule T3).
-    pub(crate) stale_time: Option<Duration>,
+    /// Whether this node has been able to prove that the ledger time of the block lags (rule T3).
+    pub(crate) is_stale: bool,
     votes: VoteSet,
 }
 
@@ -100,7 +100,7 @@ impl TreeBlock {
             payload_duration: Duration::ZERO,
             bound,
             expired_time: None,
-            stale_time: None,
+            is_stale: false,
         }
     }
 

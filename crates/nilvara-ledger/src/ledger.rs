@@ -2,6 +2,7 @@
 
 mod batches;
 mod fees;
+mod omissions;
 mod rewards;
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};

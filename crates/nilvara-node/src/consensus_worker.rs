@@ -233,6 +233,9 @@ impl ConsensusWorker {
             Effect::ExpectProposal { parent, height, content } => {
                 context.send_to_ledger(LedgerTask::BuildEarlyPayload { parent, height, content })
             }
+            Effect::CheckOmissions { block, min_age } => {
+                context.send_to_ledger(LedgerTask::CheckOmissions { block, min_age })
+            }
             Effect::BuildPayload(request) => context.send_to_ledger(LedgerTask::BuildPayload(request)),
             Effect::BlockProposed { request_id, block } => {
                 let built = self

@@ -51,6 +51,10 @@ pub enum LedgerTask {
         block: Arc<Block>,
     },
     CheckPayload(Arc<Block>),
+    CheckOmissions {
+        block: Arc<Block>,
+        min_age: Duration,
+    },
     /// `is_valid` tells whether every signature is valid.
     PayloadVerified {
         block: Hash,
@@ -146,6 +150,14 @@ impl LedgerWorker {
             LedgerTask::BindPayload { built, block } => {
                 if let Err(error) = self.ledger.bind_payload(*built, &block, self.get_time()) {
                     tracing::debug!(%error, "sync has overtaken a proposed block");
+                }
+            }
+            LedgerTask::CheckOmissions { block, min_age } => {
+                let arrived_by =
+                    self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age + min_age);
+                if self.ledger.has_omitted_transactions(&block, arrived_by) {
+                    tracing::debug!(height = block.height(), "the block omits a transaction");
+                    self.context.send_input(Input::OmissionFound(block.hash()));
                 }
             }
             LedgerTask::CheckPayload(block) => self.start_check(block),

@@ -49,7 +49,8 @@ pub enum ConfirmationRule {
     Ak,
 }
 
-const VARIANTS: [(&str, Variant); 7] = [
+const VARIANTS: [(&str, Variant); 8] = [
+    ("reelection", Variant::Reelection),
     ("ticket-ranks", Variant::TicketRanks),
     ("early-mining", Variant::EarlyMining),
     ("deferred-commit", Variant::DeferredCommit),

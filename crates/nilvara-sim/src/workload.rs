@@ -124,6 +124,11 @@ impl Mempool {
         }
     }
 
+    /// Returns whether the chain of `payload` lacks a batch that has arrived by `arrived_by`.
+    pub fn has_omitted_batch(&self, payload: &Payload, arrived_by: Duration) -> bool {
+        payload.batch_counts.iter().enumerate().any(|(index, count)| *count < self.count_batches(index, arrived_by))
+    }
+
     fn count_batches(&self, lane_index: usize, arrived_by: Duration) -> usize {
         let arrivals = &self.arrivals[lane_index];
         arrivals.partition_point(|arrival| arrival.0 <= arrived_by).checked_sub(1).map_or(0, |index| arrivals[index].1)

@@ -32,6 +32,14 @@ pub enum ConsensusMessage {
 /// The limit on [`Heartbeat::nonces`].
 pub const MAX_HEARTBEAT_NONCES: usize = 2_048;
 
+/// Answers a [`ReportRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EchoedNonce {
+    pub nonce: u64,
+    /// The time from the arrival of the request to the heartbeat, which is no part of the round trip.
+    pub hold_ms: u16,
+}
+
 /// A signer's periodic report. Other nodes measure its delay from it, and a restarted node learns how far the chain is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
@@ -53,7 +61,7 @@ pub struct Heartbeat {
     /// Whether the signer's link is too slow for the current load, so that it would propose late or incomplete blocks.
     pub is_lagging: bool,
     /// Of the [`ReportRequest`]s since the previous heartbeat. Usually empty.
-    pub nonces: Vec<u64>,
+    pub nonces: Vec<EchoedNonce>,
     /// The proposal that the signer's operator has approved.
     pub approval: Option<(ParameterProposal, ParameterApproval)>,
     pub signature: Signature,

@@ -17,6 +17,11 @@ impl HashRate {
         Self(work.saturating_mul(1_000 * Self::SCALE) / u128::from(duration_ms.max(1)))
     }
 
+    /// Returns the attempts in `duration_ms`.
+    pub fn compute_work(self, duration_ms: u64) -> u128 {
+        self.0.saturating_mul(duration_ms.into()) / (1_000 * Self::SCALE)
+    }
+
     pub fn from_attempts_per_second(rate: f64) -> Self {
         Self((rate * Self::SCALE as f64).round() as u128)
     }

@@ -42,7 +42,7 @@ pub(super) fn check_clock_proof(
 pub(super) struct LedgerTime {
     pub time_ms: u64,
     /// The highest `timestamp_ms` of the chain's clock proofs.
-    proven_time_ms: u64,
+    pub proven_time_ms: u64,
 }
 
 impl LedgerTime {

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Parameters, Work};
+use nilvara_types::{HashRate, Parameters, Work};
 
 use super::{compute_median, push_bounded, recent_votes::VoteGroup};
 
@@ -66,6 +66,26 @@ impl Retarget {
             self.vote_work = ((estimate + WORK_SCALE / 2) / WORK_SCALE).try_into().unwrap_or(Work::MAX);
         }
         estimate
+    }
+
+    /// Returns the work to that of the `reference` hash rate if the unsettled heights show under half of the target vote
+    /// rate. The estimate would notice only after a dozen slow heights that a large miner has left. Over half of the
+    /// weight has signed that `min_time_ms` has come, and the reference is a median over the signer window, so a leader
+    /// can neither forge the evidence nor select the result.
+    pub fn revert_to_reference(&mut self, parameters: &Parameters, reference: HashRate, min_time_ms: u64) {
+        let Some(settled) = self.samples.iter().nth_back(SETTLING_BLOCK_COUNT - 1) else { return };
+        let elapsed_ms = min_time_ms.saturating_sub(settled.timestamps_ms[0]);
+        let work = self.samples.iter().rev().take(SETTLING_BLOCK_COUNT).map(|sample| sample.work).sum();
+        let to_vote_work =
+            |rate: HashRate| rate.compute_work(parameters.block_interval_ms) / u128::from(parameters.votes_per_block);
+        let (current, reference_work) = (u128::from(self.vote_work), to_vote_work(reference).max(1));
+        if elapsed_ms > 0 && to_vote_work(HashRate::from_work(work, elapsed_ms)).max(reference_work) < current / 2 {
+            self.vote_work = reference_work as Work;
+            // The settled heights would otherwise raise the work again.
+            self.samples
+                .iter_mut()
+                .for_each(|sample| sample.work = sample.work.saturating_mul(reference_work) / current);
+        }
     }
 
     /// Returns the median time of the latest heights, at most `height_count`, so that no single leader selects it.

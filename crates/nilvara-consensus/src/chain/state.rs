@@ -7,7 +7,7 @@ use nilvara_risk::SignerSample;
 use nilvara_types::{
     Block, BlockBody, Certificate, ChainOperation, Checkpoint, ClockProof, ClockReading, Domain, Genesis, Hash,
     HashRate, LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable, TableBounds,
-    UpgradeHistory, Work, encode,
+    UpgradeHistory, Vote, Work, encode,
 };
 
 use super::{
@@ -302,6 +302,15 @@ impl ChainState {
         self.get_ledger_time(genesis).build_proof(&genesis.parameters, self.height(), &self.table, find_reading)
     }
 
+    /// Returns whether `block` is a recent ancestor, and a child could still include one of the verified `votes` on it.
+    pub fn lacks_votes(&self, parameters: &Parameters, block: &Block, votes: &[Vote]) -> bool {
+        self.recent_votes.find_ancestor(block.height()).is_some_and(|ancestor| {
+            ancestor.hash == block.hash()
+                && ancestor.fingerprints.len() < parameters.get_vote_limit()
+                && votes.iter().any(|vote| ancestor.fingerprints.binary_search(&vote.get_fingerprint()).is_err())
+        })
+    }
+
     pub fn get_child_vote_work(&self) -> Work {
         self.retarget.vote_work
     }
@@ -376,7 +385,9 @@ impl ChainState {
         if version >= LEDGER_TIME_BLOCK_VERSION {
             let expected = self.get_child_version(parameters, body);
             ensure!(version == expected, BlockError::ScheduledVersion { actual: version, expected });
-            state.extension = Some(self.apply_operations(genesis, body)?);
+            let extension = state.extension.insert(self.apply_operations(genesis, body)?);
+            let (reference, time_ms) = (extension.lost_work.reference_hash_rate, extension.ledger_time.proven_time_ms);
+            state.retarget.revert_to_reference(parameters, reference, time_ms);
         }
         let smallest_votes = body.votes.first().into_iter().chain(body.late_votes.first());
         state.next_leader_seed = smallest_votes.map(|vote| vote.hash()).chain(self.next_leader_seed).min();

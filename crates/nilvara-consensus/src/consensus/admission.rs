@@ -10,7 +10,7 @@ use crate::{
     chain::{BlockError, check_format, check_transition},
 };
 
-/// Two blocks prove that their leader equivocates (rule L4).
+/// Two blocks with transactions, or two without, prove that their leader equivocates (rule L4).
 const MAX_BLOCKS_PER_LEADER: usize = 2;
 /// The limit on one peer's blocks that are neither due nor certified. Its oldest is evicted.
 const MAX_WAITING_BLOCKS_PER_PEER: usize = 16;
@@ -24,8 +24,11 @@ impl Consensus {
     /// Returns whether `block` is new and can still be prepared or committed.
     fn is_useful_block(&self, source: PeerId, block: &Block) -> bool {
         let (height, epoch) = (block.height(), self.epoch());
-        let is_same_leader =
-            |other: &&TreeBlock| other.epoch == epoch && other.block.header().leader == block.header().leader;
+        let has_transactions = block.header().payload.transaction_count > 0;
+        let is_same_leader = |other: &&TreeBlock| {
+            (other.epoch, other.block.header().leader, other.has_transactions())
+                == (epoch, block.header().leader, has_transactions)
+        };
         let is_candidate = || {
             height > self.tree.tip().height()
                 && self.tree.list_blocks(height..=height).filter(is_same_leader).count() < MAX_BLOCKS_PER_LEADER

@@ -94,8 +94,7 @@ impl Consensus {
         let mut messages = Vec::new();
         for &(height, hash, phase) in &signed {
             let statement = self.pool.build_statement(self.epoch(), height, hash, phase);
-            let entropy = self.draw_entropy();
-            let signature = self.keyring.sign_randomized(&statement.compute_signing_hash(), &entropy);
+            let signature = self.sign_statement(&statement);
             if phase == Phase::Prepare {
                 self.vote_bound.record_anchor(self.now.monotonic, &self.tree, height, extract_nonce(&signature));
             }

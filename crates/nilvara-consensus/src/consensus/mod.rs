@@ -14,6 +14,7 @@
 //! ```
 
 mod admission;
+mod approving;
 mod attesting;
 mod commit_weight;
 mod echoing;
@@ -172,7 +173,7 @@ impl Consensus {
         let ambiguous_boundaries =
             skipped_boundaries.unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length));
         let mut consensus = Self {
-            pacemaker: Pacemaker::new(first_block.state.leader_draw().clone()),
+            pacemaker: Pacemaker::new(first_block.state.leader_draw().clone(), options.variant),
             tree: BlockTree::new(&genesis.parameters, first_block),
             finality: Finality::new(timing, time, final_block),
             table_bounds: BTreeMap::new(),
@@ -359,6 +360,10 @@ impl Consensus {
         if has_restarted(&self.monitor) && !had_restarted {
             self.restart_height = self.tree.tip().height();
         }
+        // Otherwise every rank would be due when the quorum returns, and all signers would propose at once.
+        if was_cut_off && !self.is_cut_off() {
+            self.pacemaker.cancel_round();
+        }
         if was_paused || was_cut_off {
             self.start_hold();
         }
@@ -386,6 +391,7 @@ impl Engine for Consensus {
             Input::StoredBlock(block) => self.queue_message(LOCAL_PEER, ConsensusMessage::Block(block)),
             Input::PayloadBuilt { request_id, commitment } => self.record_built_payload(request_id, commitment),
             Input::PayloadChecked { block, verdict } => self.record_verdict(block, verdict),
+            Input::OmissionFound(block) => self.pacemaker.record_omission(block),
             Input::CommittedBlocks { blocks, certificate } => self.adopt_committed_blocks(blocks, certificate),
             Input::PeerConnected(peer) => self.add_peer(peer),
             Input::PeerDisconnected(peer) => {

@@ -2,17 +2,23 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, PublicKey, is_quorum};
+use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, Phase, PublicKey, is_quorum};
 
 use super::Consensus;
 use crate::{
-    Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock, Variant,
+    Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock,
     chain::DRAW_COUNT,
-    pacemaker::{Context, Pacemaker, Proposal, append_undrawn_signers, list_ticket_order},
+    pacemaker::{Context, Pacemaker, Proposal},
 };
 
 /// A leader proposes no transactions further above its committed block, and signers prepare none twice as far (rule C5).
 const MAX_UNCOMMITTED_HEIGHTS: u64 = 32;
+
+/// Returns whether `blocks` disqualify their leader (rule L4). It may replace one with transactions by one without.
+fn has_twin_blocks(blocks: &[&TreeBlock]) -> bool {
+    let empty_count = blocks.iter().filter(|block| !block.has_transactions()).count();
+    empty_count > 1 || blocks.len() - empty_count > 1
+}
 
 impl Consensus {
     pub(super) fn borrow_pacemaker(&mut self) -> (&mut Pacemaker, Context<'_>) {
@@ -21,6 +27,7 @@ impl Consensus {
             timing: &self.timing,
             parameters: &self.parameters,
             table: &self.pool.checkpoint().table,
+            pool: &self.pool,
             tree: &self.tree,
             monitor: &self.monitor,
         };
@@ -46,15 +53,15 @@ impl Consensus {
         for (index, &(leader, frozen_rank)) in round.leaders().iter().take(leader_count).enumerate() {
             let rank = frozen_rank - disqualified_count;
             let due_time = round.get_due_time(rank, is_payload_pending);
-            if !self.poll_timer(round.get_spread_time(due_time)) {
+            if !self.poll_timer(round.get_proposal_time(rank, is_payload_pending)) {
                 break;
             }
-            if leader == self.key && self.can_sign() && !self.is_abstaining(&leader, round.is_in_backoff) {
+            if leader == self.key && self.can_sign() && !self.is_abstaining(&leader) {
                 self.propose_block(rank);
             }
             let Some(block) = self.relay_blocks(&round, &leader) else {
                 let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
-                if is_expected && self.list_round_blocks(&leader).count() > 1 {
+                if is_expected && has_twin_blocks(&Vec::from_iter(self.list_round_blocks(&leader))) {
                     disqualified_count += 1;
                     self.pacemaker.backoff.record_equivocation();
                 }
@@ -66,6 +73,7 @@ impl Consensus {
             }
             if !std::mem::replace(&mut has_validated_block, true) {
                 self.pacemaker.candidate = Some(block.hash()).filter(|_| self.poll_timer(due_time));
+                self.pacemaker.approval_deadline = round.get_approval_deadline(frozen_rank, is_payload_pending);
             }
             let Some(remaining_count) = fallback_count.checked_sub(1) else { break };
             fallback_count = remaining_count;
@@ -81,8 +89,12 @@ impl Consensus {
 
     /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.
     fn check_expiry_support(&mut self) {
+        let has_honest_prepare = |block: &TreeBlock| {
+            let statement = self.pool.build_statement(block.epoch, block.height(), block.hash(), Phase::Prepare);
+            self.pool.has_honest_signer(&statement)
+        };
         let mut blocks = self.tree.list_blocks(self.tree.tip().height()..);
-        if blocks.any(|block| self.vote_expiry.find_delay_start(block).is_some() && self.has_honest_prepare(block)) {
+        if blocks.any(|block| self.vote_expiry.find_delay_start(block).is_some() && has_honest_prepare(block)) {
             self.vote_expiry.cancel_expiry();
         }
     }
@@ -91,23 +103,20 @@ impl Consensus {
     /// leader that signs.
     fn predict_proposal(&mut self, parent: Hash) {
         let height = self.tree.find_block(&parent).expect("the tree holds the parent").height() + 1;
-        if std::mem::replace(&mut self.pacemaker.predicted_parent, parent) != parent
-            && self.can_sign()
-            && self
-                .pacemaker
-                .leader_draw
-                .list_leaders(height)
-                .iter()
-                .find(|key| self.is_expected_leader(key, self.pacemaker.backoff.is_active()))
-                == Some(&self.key)
-        {
+        if std::mem::replace(&mut self.pacemaker.predicted_parent, parent) == parent || !self.can_sign() {
+            return;
+        }
+        let (pacemaker, context) = self.borrow_pacemaker();
+        let order = pacemaker.list_likely_leaders(context, parent);
+        if order.iter().find(|key| self.is_expected_leader(key)) == Some(&self.key) {
             self.effects.push(Effect::ExpectProposal { parent, height, content: self.select_content(0) });
         }
     }
 
-    /// Rules L3 and C5.
+    /// Rules L3, T3 and C5.
     fn select_content(&self, rank: usize) -> PayloadContent {
         let has_payload = rank <= MAX_PAYLOAD_RANK
+            && self.list_round_blocks(&self.key).next().is_none()
             && self.tree.tip().height() < self.pool.checkpoint().get_end_height()
             && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
         match has_payload {
@@ -120,51 +129,36 @@ impl Consensus {
         self.tree.tip().height() + 1 - self.tree.committed().height()
     }
 
-    /// Rules L1, L2, L5 and C5.
+    /// Rules L1, L2 and C5.
     fn update_round(&mut self) {
-        let (now, position) = (self.now.monotonic, (self.epoch(), self.tree.tip().height() + 1));
-        let commit_time = self.tree.committed().get_prepare_time().expect("the committed block is prepared");
-        let is_quorum_absent = self.monitor.find_suspension_reason() == Some(PendingReason::InsufficientSigners);
-        self.pacemaker.backoff.record_committed_age(&self.timing, now - commit_time, is_quorum_absent);
-        let is_in_backoff = self.pacemaker.backoff.is_active() && self.options.variant != Some(Variant::NoBackoff);
-        if self.pacemaker.round.take_if(|round| round.position != position).is_some() {
-            self.pacemaker.proposal = None;
+        let position = (self.epoch(), self.tree.tip().height() + 1);
+        if self.pacemaker.round.as_ref().is_some_and(|round| round.position == position) {
+            let (pacemaker, context) = self.borrow_pacemaker();
+            return pacemaker.update_order(context);
         }
-        let uses_tickets = self.options.variant == Some(Variant::TicketRanks) && !is_in_backoff;
-        let list_order = || {
-            let table_order = self.pacemaker.leader_draw.list_leaders(position.1);
-            if uses_tickets {
-                list_ticket_order(&self.tree, table_order)
-            } else if is_in_backoff {
-                append_undrawn_signers(self.pool.checkpoint(), table_order)
-            } else {
-                table_order
-            }
-        };
-        if let Some(round) = self.pacemaker.round.as_mut().filter(|round| round.is_in_backoff || !is_in_backoff) {
-            if uses_tickets {
-                round.set_order(&list_order());
-            }
-        } else if self.has_quorum_votes(self.tree.tip()) {
-            // After a restart, the first commit leaves two heights above the limit of rule R2.
-            let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS
-                && position.1 > self.signing.state().commit_limit.max(self.restart_height + 2) + 2;
-            let start_time = now + 2 * self.timing.delay_bound * u32::from(is_stalled);
-            // While signers resume, their heartbeats lag, and each would find itself the only leader.
-            let weights = self.monitor.weights();
-            let expects_all = uses_tickets || !is_quorum(weights.signing, weights.total);
-            let is_expected = |key: &PublicKey| expects_all || self.is_expected_leader(key, is_in_backoff);
-            self.pacemaker.round =
-                Some(Round::new(self.timing, position, start_time, is_in_backoff, &list_order(), is_expected));
+        self.pacemaker.cancel_round();
+        if !self.has_quorum_votes(self.tree.tip()) {
+            return;
         }
+        // After a restart, the first commit leaves two heights above the limit of rule R2.
+        let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS
+            && position.1 > self.signing.state().commit_limit.max(self.restart_height + 2) + 2;
+        let start_time = self.now.monotonic + 2 * self.timing.delay_bound * u32::from(is_stalled);
+        // While signers resume, their heartbeats lag, and each would find itself the only leader.
+        let weights = self.monitor.weights();
+        let expects_all = !is_quorum(weights.signing, weights.total);
+        let keys = self.table().signers.iter().map(|signer| signer.key);
+        let expected_leaders = keys.filter(|key| expects_all || self.is_expected_leader(key)).collect();
+        let (pacemaker, context) = self.borrow_pacemaker();
+        pacemaker.start_round(context, position, start_time, expected_leaders);
     }
 
-    fn is_expected_leader(&self, key: &PublicKey, is_in_backoff: bool) -> bool {
-        self.is_signing(key) && !self.is_abstaining(key, is_in_backoff)
+    fn is_expected_leader(&self, key: &PublicKey) -> bool {
+        self.is_signing(key) && !self.is_abstaining(key)
     }
 
-    fn is_abstaining(&self, key: &PublicKey, is_in_backoff: bool) -> bool {
-        !is_in_backoff && self.monitor.is_abstaining(self.now.monotonic, key)
+    fn is_abstaining(&self, key: &PublicKey) -> bool {
+        !self.pacemaker.is_in_backoff() && self.monitor.is_abstaining(self.now.monotonic, key)
     }
 
     /// Returns whether the node with `key` signs or only lacks other signers, as far as this node can tell.
@@ -186,7 +180,7 @@ impl Consensus {
         blocks.filter(move |block| block.block.header().leader == *leader && block.epoch == self.epoch())
     }
 
-    /// Relays the blocks of a `leader` that is due. Fetches and returns its block unless it has two (rule L4).
+    /// Relays the blocks of a `leader` that is due. Fetches and returns the one that counts (rule L4).
     fn relay_blocks(&mut self, round: &Round, leader: &PublicKey) -> Option<&TreeBlock> {
         // The delay of rule C7 runs only while another block can be prepared.
         let start_time = round.start_time.max(self.finality.hold_end_time);
@@ -194,14 +188,17 @@ impl Consensus {
             let get_end_time = |time: Duration| time.max(start_time) + self.timing.expired_block_delay;
             let expired_time = self.vote_expiry.find_delay_start(block).filter(|_| !block.is_relayed);
             expired_time.is_some_and(|time| self.now.monotonic < get_end_time(time))
-                || self.is_stale_block_delayed(round, block)
         };
         let is_eligible = |block: &&TreeBlock| {
             self.tree.is_descendant(block.hash(), self.tree.committed())
                 && !is_delayed(block)
                 && !(block.has_transactions() && self.count_uncommitted_heights() > 2 * MAX_UNCOMMITTED_HEIGHTS)
         };
-        let hashes: Vec<Hash> = self.list_round_blocks(leader).filter(is_eligible).map(TreeBlock::hash).collect();
+        let blocks = Vec::from_iter(self.list_round_blocks(leader).filter(is_eligible));
+        let hashes = Vec::from_iter(blocks.iter().map(|block| block.hash()));
+        let latest_block =
+            blocks.iter().min_by_key(|block| block.has_transactions()).filter(|_| !has_twin_blocks(&blocks));
+        let selected_hash = latest_block.filter(|block| !self.is_refused_as_stale(block)).map(|block| block.hash());
         for hash in &hashes {
             let entry = self.tree.get_block_mut(hash);
             if !std::mem::replace(&mut entry.is_relayed, true) {
@@ -209,7 +206,7 @@ impl Consensus {
                 self.broadcast_message(source, ConsensusMessage::Block(block));
             }
         }
-        let [hash] = hashes[..] else { return None };
+        let hash = selected_hash?;
         if self.tree.find_block(&hash)?.stage == Stage::Received {
             self.request_payload(hash);
         }
@@ -218,8 +215,11 @@ impl Consensus {
 
     /// Rule L3. Requests the payload, and publishes the block once that is built.
     fn propose_block(&mut self, rank: usize) {
-        // A block of this key from before a restart counts as its proposal.
-        if self.list_round_blocks(&self.key).next().is_some() {
+        // A block of this key from before a restart counts as its proposal. Signers that refuse its payload, or cannot
+        // fetch it in time, can still prepare an empty block.
+        let is_overdue = self.pacemaker.replacement_time.is_some_and(|time| time <= self.now.monotonic);
+        let is_replaceable = |block: &TreeBlock| block.has_transactions() && (block.is_stale || is_overdue);
+        if !self.list_round_blocks(&self.key).all(is_replaceable) {
             return;
         }
         if let Some(Proposal { request_id, draft, commitment: Some(commitment) }) =
@@ -228,6 +228,7 @@ impl Consensus {
             let block = Arc::new(draft.sign_block(&*self.keyring, commitment));
             self.insert_block(LOCAL_PEER, &block, false).expect("an assembled block is valid");
             self.tree.get_block_mut(&block.hash()).stage = Stage::Validated;
+            self.pacemaker.replacement_time = Some(self.now.monotonic + self.timing.replacement_timeout);
             self.effects.push(Effect::BlockProposed { request_id, block });
             return;
         }

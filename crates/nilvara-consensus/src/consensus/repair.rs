@@ -194,15 +194,6 @@ impl Consensus {
             });
             messages.extend(missing.map(ConsensusMessage::Attestation));
         }
-        // The peer delays a stale block until it has these prepares (rule T3).
-        if let Some(block) = self.pacemaker.candidate.and_then(|hash| self.tree.find_block(&hash))
-            && self.pacemaker.candidate != progress.candidate
-            && self.has_honest_prepare(block)
-            && self.is_stale(block)
-        {
-            let statement = self.pool.build_statement(self.epoch(), height, block.hash(), Phase::Prepare);
-            messages.extend(self.pool.list_attestations(statement).map(ConsensusMessage::Attestation));
-        }
         messages
     }
 

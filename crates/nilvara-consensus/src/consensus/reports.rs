@@ -97,8 +97,7 @@ impl Consensus {
 
     /// Rule R1. A node also asks while heartbeats seem late, since a round trip reveals a wrong clock. Unless blocks are
     /// being prepared meanwhile, congestion is the likelier cause, and it asks rarely or once that has eased. It also asks
-    /// while its quorum depends on presumed clock offsets, since a round trip reveals that they are delays, or on
-    /// signers that have been late since their start.
+    /// while clock offsets that are in doubt decide if its quorum is timely.
     pub(super) fn request_reports(&mut self) {
         let (now, table) = (self.now.monotonic, &self.pool.checkpoint().table);
         let tip_age = now - self.tree.tip().get_prepare_time().expect("the tip is prepared");
@@ -106,8 +105,7 @@ impl Consensus {
         let is_rare = tip_age.min(self.report_collector.get_request_age(now)) >= self.timing.max_request_interval;
         let excess_delay = is_delay_exceeded.then(|| self.monitor.measure_quorum_delay(now, table)).flatten();
         let has_delay_fallen = self.report_collector.record_excess_delay(excess_delay);
-        let suspects_clock = self.monitor.is_quorum_presumed()
-            || self.monitor.is_quorum_unmeasured()
+        let suspects_clock = self.monitor.needs_round_trip()
             || (is_delay_exceeded && (tip_age < self.timing.delay_bound / 2 || is_rare || has_delay_fallen));
         let is_needed = (suspects_clock || !self.signing.is_resumed()) && !self.is_syncing && self.repair.has_peers();
         let is_trusted = |key: &PublicKey| *key == self.key || self.monitor.is_trusted(now, key);
@@ -116,7 +114,10 @@ impl Consensus {
             let nonce = self.draw_entropy().get_prefix();
             self.report_collector.record_request(now, nonce);
             self.reporter.remove_credits(&self.key);
-            let (key, timestamp_ms) = (self.key, self.now.wall_ms);
+            // Peers take a request from a clock that has stepped back for a replay.
+            let timestamp_ms =
+                self.monitor.estimate_network_time_ms(self.now, self.table(), self.timing.max_request_age);
+            let key = self.key;
             let mut request = ReportRequest { key, timestamp_ms, nonce, signature: Signature([0; 64]) };
             request.signature = self.keyring.sign(&request.compute_signing_hash(&self.pool.checkpoint().network_id));
             self.broadcast_message(LOCAL_PEER, ConsensusMessage::ReportRequest(request));

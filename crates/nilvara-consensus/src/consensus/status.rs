@@ -48,7 +48,7 @@ impl Consensus {
             approval: self.build_approval_status(),
             vote_requirement: self.get_vote_requirement(),
             is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
-            is_in_backoff: self.pacemaker.backoff.is_active(),
+            is_in_backoff: self.pacemaker.is_in_backoff(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),
             recovery: self.build_recovery_status(),

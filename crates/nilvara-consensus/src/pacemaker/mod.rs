@@ -3,22 +3,32 @@
 mod backoff;
 mod order;
 mod payload_limit;
+mod reelection;
 mod round;
 mod throttle;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use nilvara_types::{Hash, Parameters, PayloadCommitment, SignerTable};
-pub(crate) use order::{append_undrawn_signers, list_ticket_order};
+use foldhash::HashSet;
+use nilvara_types::{Hash, Parameters, PayloadCommitment, PublicKey, SignerTable};
+pub use reelection::{is_approval, is_term_start};
 pub use round::{MAX_PAYLOAD_RANK, Round};
 
-use self::{backoff::Backoff, payload_limit::PayloadLimit, throttle::Throttle};
+use self::{
+    backoff::{Backoff, MAX_PENALTY},
+    order::{append_other_signers, list_ticket_holders},
+    payload_limit::PayloadLimit,
+    throttle::Throttle,
+};
 use crate::{
-    BlockTree, PayloadContent,
+    BlockTree, CertificatePool, PayloadContent, TreeBlock, Variant,
     chain::{BlockDraft, LeaderDraw},
     delay_monitor::DelayMonitor,
     timing::Timing,
 };
+
+/// More prepared heights above the committed block count toward backoff.
+const MAX_COMMIT_LAG: u64 = 8;
 
 /// What the pacemaker reads from the other components.
 #[derive(Clone, Copy)]
@@ -27,6 +37,7 @@ pub(crate) struct Context<'a> {
     pub timing: &'a Timing,
     pub parameters: &'a Parameters,
     pub table: &'a SignerTable,
+    pub pool: &'a CertificatePool,
     pub tree: &'a BlockTree,
     pub monitor: &'a DelayMonitor,
 }
@@ -39,26 +50,45 @@ pub(crate) struct Proposal {
 }
 
 pub(crate) struct Pacemaker {
+    variant: Option<Variant>,
     pub leader_draw: Arc<LeaderDraw>,
     pub round: Option<Round>,
+    /// The leaders that precede the draw in `round`.
+    preferred_leaders: Vec<PublicKey>,
     /// The best validated block of the round that is due.
     pub candidate: Option<Hash>,
+    /// Until then, a prepare on `candidate` can approve it.
+    pub approval_deadline: Duration,
+    /// For the last two rounds: the height, and the number of votes on each block when it started.
+    held_vote_counts: VecDeque<(u64, Vec<(Hash, usize)>)>,
+    /// The latest blocks that omit a transaction.
+    omitting_blocks: VecDeque<Hash>,
     pub proposal: Option<Proposal>,
+    /// When this node replaces its last block by an empty one, if that height still has no certificate.
+    pub replacement_time: Option<Duration>,
     /// The last tip for which the node has decided on [`crate::Effect::ExpectProposal`].
     pub predicted_parent: Hash,
+    last_round_duration: Duration,
     pub backoff: Backoff,
     payload_limit: PayloadLimit,
     throttle: Throttle,
 }
 
 impl Pacemaker {
-    pub fn new(leader_draw: Arc<LeaderDraw>) -> Self {
+    pub fn new(leader_draw: Arc<LeaderDraw>, variant: Option<Variant>) -> Self {
         Self {
+            variant,
+            preferred_leaders: Vec::new(),
             leader_draw,
             round: None,
             candidate: None,
+            approval_deadline: Duration::ZERO,
+            held_vote_counts: VecDeque::new(),
+            omitting_blocks: VecDeque::new(),
             proposal: None,
+            replacement_time: None,
             predicted_parent: Hash::ZERO,
+            last_round_duration: Duration::MAX,
             backoff: Backoff::default(),
             payload_limit: PayloadLimit::default(),
             throttle: Throttle::default(),
@@ -67,6 +97,84 @@ impl Pacemaker {
 
     pub fn cancel_round(&mut self) {
         (self.round, self.proposal, self.candidate) = (None, None, None);
+    }
+
+    pub fn is_in_backoff(&self) -> bool {
+        self.backoff.is_active() && self.variant != Some(Variant::NoBackoff)
+    }
+
+    /// Starts the round of the height above the tip (rule L2).
+    pub fn start_round(
+        &mut self,
+        context: Context,
+        position: (u64, u64),
+        start_time: Duration,
+        expected_leaders: HashSet<PublicKey>,
+    ) {
+        // Heartbeats can mistake a clock offset for delay. The duration of a round cannot.
+        let delay = context.monitor.measure_median_delay(context.now, context.table).min(self.last_round_duration);
+        // Payloads reach a lagging node later than heartbeats.
+        let delay = if context.monitor.is_lagging(context.now, &context.monitor.key) { Duration::MAX } else { delay };
+        self.round =
+            Some(Round::new(*context.timing, position, start_time, self.is_in_backoff(), delay, expected_leaders));
+        self.update_order(context);
+        let blocks =
+            context.tree.list_blocks(position.1.saturating_sub(context.parameters.late_vote_heights)..position.1);
+        self.held_vote_counts.retain(|(height, _)| height + 1 == position.1);
+        self.held_vote_counts
+            .push_back((position.1, blocks.map(|block| (block.hash(), block.votes().len())).collect()));
+    }
+
+    /// Returns the number of votes that this node held on each block when `height` started.
+    pub fn find_held_vote_counts(&self, height: u64) -> Option<&[(Hash, usize)]> {
+        self.held_vote_counts.iter().find(|entry| entry.0 == height).map(|entry| &entry.1[..])
+    }
+
+    pub fn is_timely_candidate(&self, now: Duration, hash: Hash) -> bool {
+        self.candidate == Some(hash) && now <= self.approval_deadline
+    }
+
+    pub fn record_omission(&mut self, block: Hash) {
+        self.omitting_blocks.retain(|other| *other != block);
+        self.omitting_blocks.truncate(2);
+        self.omitting_blocks.push_front(block);
+    }
+
+    pub fn has_omissions(&self, block: Hash) -> bool {
+        self.omitting_blocks.contains(&block)
+    }
+
+    /// Returns [`Round::get_inclusion_time`] if the tip has ended the round, and its leader can be elected again.
+    pub fn find_inclusion_time(&self, tip: &TreeBlock) -> Option<Duration> {
+        let round = self.round.as_ref().filter(|round| round.position == (tip.epoch, tip.height()))?;
+        (self.variant == Some(Variant::Reelection)).then(|| round.get_inclusion_time())
+    }
+
+    /// Rule L1.
+    pub fn update_order(&mut self, context: Context) {
+        let preferred_leaders = self.list_preferred_leaders(context);
+        let Some(round) = &mut self.round else { return };
+        if round.leaders().is_empty() || preferred_leaders != self.preferred_leaders {
+            let order = preferred_leaders.iter().copied().chain(self.leader_draw.list_leaders(round.position.1));
+            round.set_order(append_other_signers(context.table, order));
+            self.preferred_leaders = preferred_leaders;
+        }
+    }
+
+    /// Returns the best leaders of a child of `parent`, before its round has started.
+    pub fn list_likely_leaders(&self, context: Context, parent: Hash) -> Vec<PublicKey> {
+        let parent = context.tree.find_block(&parent).expect("the tree holds the parent");
+        let incumbent =
+            reelection::find_incumbent(context, parent).filter(|_| self.variant == Some(Variant::Reelection));
+        incumbent.into_iter().chain(self.leader_draw.list_leaders(parent.height() + 1)).collect()
+    }
+
+    fn list_preferred_leaders(&self, context: Context) -> Vec<PublicKey> {
+        match self.variant {
+            Some(Variant::TicketRanks) if !self.is_in_backoff() => list_ticket_holders(context.tree),
+            Some(Variant::Reelection) => reelection::list_incumbents(context, context.pool.checkpoint().epoch),
+            _ => Vec::new(),
+        }
     }
 
     /// Returns the limits on the transactions of this node's next block (rule L3).
@@ -87,20 +195,21 @@ impl Pacemaker {
         let rivals =
             Vec::from_iter(rivals.filter(|block| block.epoch == tip.epoch && block.get_prepare_time().is_none()));
         let leaders = self.round.iter().flat_map(|round| round.leaders()).map(|(key, _)| *key);
-        let has_losing_payload = leaders
-            .take_while(|key| *key != tip.block.header().leader)
+        let winner = tip.block.header().leader;
+        // The winner's own payload can have become stale.
+        let has_losing_payload = (leaders.take_while(|key| *key != winner).chain([winner]))
             .any(|key| rivals.iter().any(|block| block.block.header().leader == key && block.has_transactions()));
         let is_in_backoff = self.round.as_ref().is_some_and(|round| round.is_in_backoff);
         self.payload_limit.record_winner(timing, tip, has_losing_payload, is_in_backoff);
         if let Some(round) = self.round.as_ref().filter(|round| round.position == (tip.epoch, tip.height()))
             && let Some(start_time) = tree.find_block(&tip.block.parent()).and_then(|parent| parent.get_prepare_time())
         {
-            let winner = round.leaders().iter().find(|(key, _)| *key == tip.block.header().leader);
-            let rank = winner.map_or(usize::MAX, |(_, rank)| *rank);
-            // A minority cannot raise the median delay. Clock offsets can, but not the two delays that a round takes.
-            let median_delay = context.monitor.measure_median_delay(now, context.table).unwrap_or_default();
-            let link_delay = median_delay.min(now.saturating_sub(round.start_time) / 2);
-            self.backoff.record_height(timing, now - start_time, rank, link_delay);
+            self.last_round_duration = now.saturating_sub(round.start_time);
+            let is_slow = now - start_time > timing.slow_height_duration
+                || tip.height() - tree.committed().height() > MAX_COMMIT_LAG;
+            // Missing leaders rarely let a high rank win, whereas chosen delays usually do.
+            let entry = round.leaders().iter().find(|(key, _)| *key == winner && !is_slow);
+            self.backoff.record_height(entry.map_or(MAX_PENALTY, |(_, rank)| *rank));
         }
     }
 }

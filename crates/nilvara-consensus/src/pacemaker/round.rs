@@ -1,8 +1,8 @@
-//! The ranks and timeouts of one height (rules L2, L3 and L5).
+//! The ranks and the view timeouts of one height (rules L2 and L3). See `journal/view-timeouts.md`.
 
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::HashSet;
 use nilvara_types::PublicKey;
 
 use crate::timing::Timing;
@@ -10,44 +10,48 @@ use crate::timing::Timing;
 /// Worse ranks propose no transactions (rule L3).
 pub const MAX_PAYLOAD_RANK: usize = 2;
 
+/// The view timeout in message delays. Nodes start a height within one delay of each other, and a block takes another.
+const VIEW_TIMEOUT_FACTOR: f64 = 2.5;
+
 /// The attempt to prepare one height.
 pub struct Round {
     pub position: (u64, u64),
     pub start_time: Duration,
     pub is_in_backoff: bool,
+    /// The message delay `d` that the timeouts allow for.
+    pub delay: Duration,
     /// Each possible leader with its rank, best first. Ranks ascend, and may repeat.
     leaders: Vec<(PublicKey, usize)>,
-    /// The ranks of the leaders that were expected to propose at `start_time` (rule L2).
-    frozen_ranks: HashMap<PublicKey, usize>,
+    /// The leaders that were expected to propose at `start_time`.
+    expected_leaders: HashSet<PublicKey>,
     timing: Timing,
 }
 
 impl Round {
-    /// A key of `order` for which `is_expected` is false keeps its index in the order, but delays nobody. So nodes that
-    /// disagree on `is_expected` still agree on the best block.
-    pub(crate) fn new(
+    /// The round has no leaders until [`Self::set_order`].
+    pub(super) fn new(
         timing: Timing,
         position: (u64, u64),
         start_time: Duration,
         is_in_backoff: bool,
-        order: &[PublicKey],
-        is_expected: impl Fn(&PublicKey) -> bool,
+        measured_delay: Duration,
+        expected_leaders: HashSet<PublicKey>,
     ) -> Self {
-        let frozen_ranks = order.iter().copied().filter(is_expected).zip(0..).collect();
-        let leaders = Vec::new();
-        let mut round = Self { position, start_time, is_in_backoff, leaders, frozen_ranks, timing };
-        round.set_order(order);
-        round
+        let min_delay = if is_in_backoff { timing.delay_bound } else { timing.min_view_delay };
+        let delay = measured_delay.clamp(min_delay, timing.delay_bound);
+        Self { position, start_time, is_in_backoff, delay, leaders: Vec::new(), expected_leaders, timing }
     }
 
-    pub(crate) fn set_order(&mut self, order: &[PublicKey]) {
-        let mut rank = self.frozen_ranks.len();
-        let ranked = order.iter().rev().map(|key| {
-            rank = self.frozen_ranks.get(key).map_or(rank, |frozen_rank| rank.min(*frozen_rank));
-            (*key, rank)
-        });
-        self.leaders = ranked.collect();
-        self.leaders.reverse();
+    /// A leader that is not expected keeps its index in `order`, but delays nobody. So nodes that expect different
+    /// leaders still agree on the best block.
+    pub(super) fn set_order(&mut self, order: Vec<PublicKey>) {
+        let mut expected_count = 0;
+        let rank_leader = |key| {
+            let rank = expected_count;
+            expected_count += usize::from(self.expected_leaders.contains(&key));
+            (key, rank)
+        };
+        self.leaders = order.into_iter().map(rank_leader).collect();
     }
 
     /// Returns each possible leader with its rank, best first.
@@ -55,23 +59,34 @@ impl Round {
         &self.leaders
     }
 
-    /// Returns the time from which a block of `rank` is prepared (rules L2, L3 and L5).
-    /// `is_payload_pending` tells whether the payload of a better block is being fetched.
-    pub fn get_due_time(&self, rank: usize, is_payload_pending: bool) -> Duration {
-        if self.is_in_backoff {
-            let step_count = if rank == 0 { 0.0 } else { (2.0 + rank as f64).log(3.0) };
-            return self.start_time + self.timing.backoff_step.mul_f64(step_count);
-        }
-        let wait = match rank {
-            0 => Duration::ZERO,
-            1..=MAX_PAYLOAD_RANK => self.timing.payload_timeout * u32::from(is_payload_pending),
-            _ => self.timing.delay_bound,
-        };
-        self.start_time + self.timing.rank_step.mul_f64((1.0 + rank as f64).log2()) + wait
+    /// Returns the delay that the timeouts of `rank` allow for. A block without transactions, or one that displaces a
+    /// payload in transit, waits longer.
+    fn get_rank_delay(&self, rank: usize, is_payload_pending: bool) -> Duration {
+        let payload_delay = self.timing.payload_delay * u32::from(is_payload_pending);
+        let empty_block_delay = self.timing.delay_bound / 4 * u32::from(rank > MAX_PAYLOAD_RANK);
+        (payload_delay + empty_block_delay).clamp(self.delay, self.timing.delay_bound)
     }
 
-    /// Returns the time from which a block with `due_time` is proposed, relayed and fetched (rule L5).
-    pub(crate) fn get_spread_time(&self, due_time: Duration) -> Duration {
-        self.start_time.max(due_time.saturating_sub(self.timing.delay_bound * u32::from(self.is_in_backoff)))
+    /// Returns the time from which a block of `rank` is prepared. `is_payload_pending` tells whether the payload of a
+    /// better block is being fetched.
+    pub fn get_due_time(&self, rank: usize, is_payload_pending: bool) -> Duration {
+        let timeout_count = if rank == 0 { 0.0 } else { (2.0 + rank as f64).log(3.0) };
+        self.start_time + self.get_rank_delay(rank, is_payload_pending).mul_f64(VIEW_TIMEOUT_FACTOR * timeout_count)
+    }
+
+    /// Returns the time until which a signer approves a block of `rank` (rule L7). An honest leader meets it.
+    pub fn get_approval_deadline(&self, rank: usize, is_payload_pending: bool) -> Duration {
+        self.get_proposal_time(rank, is_payload_pending) + 2 * self.get_rank_delay(rank, is_payload_pending)
+    }
+
+    /// Returns the time since which a signer must have held a transaction to complain that a block omits it (rule L7).
+    pub fn get_inclusion_time(&self) -> Duration {
+        self.start_time.saturating_sub(2 * self.delay)
+    }
+
+    /// Returns the time from which a block of `rank` is proposed, relayed and fetched: one delay before it is due.
+    pub fn get_proposal_time(&self, rank: usize, is_payload_pending: bool) -> Duration {
+        let due_time = self.get_due_time(rank, is_payload_pending);
+        self.start_time.max(due_time.saturating_sub(self.get_rank_delay(rank, is_payload_pending)))
     }
 }

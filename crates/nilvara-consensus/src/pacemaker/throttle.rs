@@ -59,12 +59,11 @@ impl Throttle {
         let has_lagging_signers = weights.present_lagging > 0;
         let needs_them = has_lagging_signers && !is_quorum(weights.present - weights.present_lagging, weights.total);
         // A longer path, or an overload of most links, would keep every height slow at any limit.
-        let measure_median_delay = || monitor.measure_median_delay(now, context.table);
         // A wait during the absence of a quorum, or of a prompt signer, does not measure the links.
         if !is_quorum(weights.present, weights.total)
             || weights.returned > 0
             || 2 * weights.present_lagging > weights.total
-            || has_lagging_signers && measure_median_delay().is_none_or(|delay| delay > delay_bound / 3)
+            || has_lagging_signers && monitor.measure_median_delay(now, context.table) > delay_bound / 3
         {
             *self = Self::default();
             return false;

@@ -126,12 +126,11 @@ fn a_faulty_leader_cannot_keep_the_time_from_before_a_pause() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_faulty_leader_cannot_keep_the_time_although_the_other_blocks_are_slow() {
-    assert!(
-        measure_lag_after_faulty_block(false, 1, 10.0) <= 8_000,
-        "known issue: the delay ends before another block is prepared"
-    );
+    for (is_restarted, check_delay_seconds) in [(false, 10.0), (true, 10.0), (false, 40.0)] {
+        let lag_ms = measure_lag_after_faulty_block(is_restarted, 1, check_delay_seconds);
+        assert!(lag_ms <= 8_000, "is_restarted {is_restarted}, check_delay_seconds {check_delay_seconds}: {lag_ms}");
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod parameters;
 mod proof_bound;
 mod proposals;
 mod recovery;
+mod reelection;
 mod repair;
 mod request_flood;
 mod restarts;

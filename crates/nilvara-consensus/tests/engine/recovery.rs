@@ -140,8 +140,15 @@ fn the_survivors_recover_at_every_offset_from_a_boundary() {
 
         let confirmed = [proposal.compute_hash()].into();
         let table = cluster.verify_epoch_proofs(0, &confirmed).unwrap().table;
-        // The lost keys earn weight only for their votes in the first new blocks: at most 2/5 of one epoch of 24.
-        assert!(table.sum_weight(|key| proposal.reporters.contains_key(key)) * 60 >= table.compute_total_weight() * 59);
+        // The lost keys earn weight only for their votes in the first new blocks: 2/5 of one epoch of 24, or their share of
+        // the first block if that ends the epoch. Nodes that prepare a block a step sooner mine less on its parent.
+        let first_body = cluster.nodes[0].disk.stored_blocks[proposal.base_height as usize].0.body();
+        let miners = Vec::from_iter(first_body.votes.iter().chain(&first_body.late_votes).map(|vote| vote.miner()));
+        let lost_count = miners.iter().filter(|key| !proposal.reporters.contains_key(key)).count();
+        let ends_epoch = (proposal.base_height + 1).is_multiple_of(EPOCH_LENGTH);
+        let vote_share = if ends_epoch { lost_count as f64 / miners.len() as f64 } else { 0.4 };
+        let lost_weight = table.sum_weight(|key| !proposal.reporters.contains_key(key));
+        assert!(lost_weight as f64 <= (vote_share / 24.0 + 1e-9) * table.compute_total_weight() as f64, "{vote_share}");
         let result = cluster.verify_epoch_proofs(0, &ConfirmedRecoveries::new());
         assert!(matches!(result, Err(ProofError::Recovery(RecoveryError::Unconfirmed(_)))), "{result:?}");
     }

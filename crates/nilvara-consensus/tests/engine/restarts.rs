@@ -303,11 +303,9 @@ fn a_steady_delay_within_the_bound_causes_no_repeated_stall() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_delay_increase_within_the_bound_causes_no_stall() {
     let stall_seconds = measure_longest_stall(&mut start_cluster_with_delay(), 45);
-    assert!(stall_seconds < 35, "a stall of {stall_seconds} s");
-    assert!(stall_seconds < 15, "known issue: a stall of {stall_seconds} s");
+    assert!(stall_seconds < 15, "a stall of {stall_seconds} s");
 }
 
 #[test]
@@ -320,18 +318,24 @@ fn a_restart_of_required_signers_during_a_steady_delay_causes_no_repeated_stall(
         cluster.nodes[index].send_delay = Duration::from_millis(1_250);
     }
     let stall_seconds = measure_longest_stall(&mut cluster, 70);
-    assert!(stall_seconds < 60, "a stall of {stall_seconds} s");
+    assert!(stall_seconds < 20, "a stall of {stall_seconds} s");
     assert!(stall_seconds < 15, "known issue: a stall of {stall_seconds} s");
 }
 
 #[test]
-fn backoff_ends_on_fast_links_despite_a_late_quarter_or_a_clock_offset() {
+fn view_timeouts_shrink_on_fast_links_despite_a_late_quarter_or_a_clock_offset() {
+    let measure_view_delay_ms = |cluster: &mut Cluster| loop {
+        if let Some(round) = cluster.nodes[0].engine.round() {
+            break round.delay.as_millis();
+        }
+        cluster.run_steps(1);
+    };
     for (late_node_delay_ms, clock_offset_ms) in [(1_250, 0), (0, -1_250)] {
         let mut cluster = Cluster::new(4);
         cluster.run_seconds(8.0);
         cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::from_millis(1_250));
         cluster.run_seconds(45.0);
-        assert!(cluster.get_status(0).is_in_backoff);
+        assert!(measure_view_delay_ms(&mut cluster) >= 1_250);
         cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::ZERO);
         // Node 0 measures no round trip after these restarts, so it takes `clock_offset_ms` for delay.
         for index in 1..4 {
@@ -341,6 +345,7 @@ fn backoff_ends_on_fast_links_despite_a_late_quarter_or_a_clock_offset() {
         cluster.nodes[3].send_delay = Duration::from_millis(late_node_delay_ms);
         cluster.run_seconds(60.0);
         assert!(!cluster.get_status(0).is_in_backoff, "clock_offset_ms {clock_offset_ms}");
+        assert!(measure_view_delay_ms(&mut cluster) <= 500, "clock_offset_ms {clock_offset_ms}");
     }
 }
 
@@ -360,7 +365,9 @@ fn a_quorum_that_needs_a_signer_with_a_slow_clock_is_never_suspended() {
 
 #[test]
 fn a_delay_increase_within_the_bound_suspends_no_quorum_with_a_slow_clock() {
-    for (initial_delay_ms, increased_delay_ms) in [(125, 1_375), (625, 1_375), (875, 1_500)] {
+    for (initial_delay_ms, increased_delay_ms) in
+        [(125, 1_375), (625, 1_375), (875, 1_500), (625, 1_750), (1_750, 1_875)]
+    {
         let mut cluster = Cluster::new(4);
         cluster.run_seconds(8.0);
         cluster.nodes[0].clock_offset_ms = -5_000;
@@ -382,15 +389,20 @@ fn a_delay_increase_within_the_bound_suspends_no_quorum_with_a_slow_clock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_node_resumes_at_once_after_two_backward_clock_steps() {
-    let mut cluster = Cluster::new(4);
-    for offset_ms in [200_000, 100_000, -200_000] {
-        cluster.nodes[0].clock_offset_ms = offset_ms;
-        cluster.restart_node(0, None);
-        cluster.run_seconds(10.0);
+    for weight in [3_333, 1] {
+        for offsets_ms in [[200_000, 100_000, -200_000], [200_000, 200_000, -200_000]] {
+            let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
+            let mut cluster = Cluster::with_weights(&[weight, 3_333, 3_333, 3_333], parameters);
+            for offset_ms in offsets_ms {
+                cluster.nodes[0].clock_offset_ms = offset_ms;
+                cluster.restart_node(0, None);
+                cluster.nodes[0].votes_per_step = 0;
+                cluster.run_seconds(10.0);
+            }
+            assert!(cluster.get_status(0).signing.is_signing, "weight {weight}, offsets_ms {offsets_ms:?}");
+        }
     }
-    assert!(cluster.get_status(0).signing.is_signing, "known issue: peers drop the report request as a replay");
 }
 
 #[test]

@@ -93,7 +93,7 @@ fn finality_waits_for_more_signers_while_the_attacker_may_hold_a_third() {
     let status = cluster.get_status(2);
     assert!(status.final_height <= tip_height);
     assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
-    assert!(status.committed_height > status.final_height + 8);
+    assert!(status.committed_height > status.final_height + 8, "{status:?}");
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);
     cluster.run_seconds(15.0);
     assert!(is_finalizing(&mut cluster, 2));

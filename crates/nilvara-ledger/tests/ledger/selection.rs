@@ -158,3 +158,18 @@ fn overdrafts_that_pay_each_other_are_rejected_in_one_block() {
     chain.admit_at(0, &Vec::from_iter((0..400).map(create_overdraft)));
     assert_eq!(chain.append_block(8_000, u64::MAX).rejections.0.len(), 400);
 }
+
+#[test]
+fn a_block_omits_only_the_old_transactions_that_a_leader_would_select() {
+    let mut chain = create_setup().create_chain();
+    let (included, omitted) = (create_usd_transfer(0, 0, 1, 1), create_usd_transfer(0, 1, 1, 1));
+    let (rival, unfunded) = (create_usd_transfer(0, 0, 2, 1), create_usd_transfer(3, 0, 1, 1));
+    chain.admit_at(1_000, &[rival, unfunded, create_usd_transfer(4, 7, 1, 1)]);
+    chain.admit_at(2_000, std::slice::from_ref(&omitted));
+    let (block, _) = chain.propose_block(Selection::Given(&[included]));
+    for (arrived_by_ms, expected) in [(1_500, false), (2_000, true), (2_000, true)] {
+        assert_eq!(chain.ledger.has_omitted_transactions(&block, Duration::from_millis(arrived_by_ms)), expected);
+    }
+    chain.finalize_block(&block);
+    assert_eq!(*chain.append_block(2_000, u64::MAX).transactions, [omitted]);
+}

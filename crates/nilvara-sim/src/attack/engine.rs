@@ -165,6 +165,7 @@ impl AttackEngine {
                 | Effect::Send { .. }
                 | Effect::Mine(_)
                 | Effect::ExpectProposal { .. }
+                | Effect::CheckOmissions { .. }
                 | Effect::BuildPayload(_)
                 | Effect::Penalize { .. }
                 | Effect::Halt(_) => continue,

@@ -40,6 +40,7 @@ impl Cluster {
             Effect::BuildPayload(request) => self.build_payload(index, &request),
             Effect::BlockProposed { block, .. } => self.publish_payload(index, block),
             Effect::CheckPayload { block, .. } => self.check_payload(index, block),
+            Effect::CheckOmissions { block, min_age } => self.check_omissions(index, block.hash(), min_age),
             Effect::Persist { signing_state, blocks, messages } => {
                 let event = LocalEvent::SigningStateWritten { signing_state, blocks, messages };
                 self.schedule_event(index, FSYNC_TIME, event);

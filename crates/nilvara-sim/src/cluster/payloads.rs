@@ -22,6 +22,13 @@ impl Cluster {
         self.schedule_event(index, build_time, LocalEvent::Input(input));
     }
 
+    pub(super) fn check_omissions(&mut self, index: usize, hash: Hash, min_age: Duration) {
+        let mempool = &self.nodes[index].process.as_ref().expect("the node is running").mempool;
+        if mempool.has_omitted_batch(&self.workload.get_payload(&hash), self.now.saturating_sub(min_age)) {
+            self.schedule_event(index, Duration::ZERO, LocalEvent::Input(Input::OmissionFound(hash)));
+        }
+    }
+
     /// Serves the payload of an own or stored block.
     pub(super) fn publish_payload(&mut self, index: usize, block: Arc<Block>) {
         self.workload.bind_block(&block);

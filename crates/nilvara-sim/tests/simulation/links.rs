@@ -74,11 +74,10 @@ fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_t
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn finality_continues_although_a_large_payload_precedes_the_limit_for_a_slow_quorum() {
     let longest_stall_seconds =
         (1..6).map(|seed| run_slow_quorum(seed).longest_stall_seconds).find(|seconds| *seconds >= 25.0);
-    assert_eq!(longest_stall_seconds, None, "known issue");
+    assert_eq!(longest_stall_seconds, None);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Retargeting in a model of `fast` with Poisson votes. `--nocapture` prints the figures of `journal/retargeting.md`.
 
+use nilvara_types::HashRate;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,6 +13,7 @@ const WORK: f64 = 1024.0;
 type FalseClock = fn(u64, f64) -> f64;
 
 struct Model {
+    reference_rate: HashRate,
     parameters: Parameters,
     retarget: Retarget,
     estimates: WorkEstimates,
@@ -36,6 +38,7 @@ impl Model {
     fn from_profile(profile: Profile, spread_ms: f64) -> Self {
         let parameters = Parameters { epoch_length: 100, ..profile.to_parameters() };
         let mut model = Self {
+            reference_rate: HashRate::from_attempts_per_second(WORK * parameters.get_vote_rate()),
             retarget: Retarget::new(parameters.initial_vote_work),
             estimates: WorkEstimates::new(&parameters, parameters.initial_vote_work),
             parameters,
@@ -82,9 +85,13 @@ impl Model {
             .map(|(height, work, votes)| VoteGroup { height: *height, vote_work: *work, votes: votes.iter().collect() })
             .collect();
         self.estimates.add_estimate(self.retarget.add_votes(&self.parameters, self.height, &groups));
+        // The heartbeats of a clock proof are up to `3Δ` old, and it gains at least `1.5Δ`.
+        let proven_time_ms = end_ms as u64 - self.parameters.delay_bound_ms * 9 / 2;
+        self.retarget.revert_to_reference(&self.parameters, self.reference_rate, proven_time_ms);
         (self.height, self.now_ms) = (self.height + 1, end_ms);
         if self.parameters.is_epoch_boundary(self.height) {
             self.estimates.close_epoch(&self.parameters);
+            self.reference_rate = self.compute_reference_rate();
         }
         self.retarget.vote_work as f64 / (self.hash_rate * WORK)
     }
@@ -96,11 +103,14 @@ impl Model {
             .fold((f64::MAX, 0.0), |(min, max), ratio| (min.min(ratio), max.max(ratio)))
     }
 
+    fn compute_reference_rate(&self) -> HashRate {
+        let hash_rates = self.estimates.list_hash_rates(&self.parameters);
+        lost_work::LostWork::from_estimates(&create_genesis(self.parameters.clone()), u64::MAX, &hash_rates)
+            .reference_hash_rate
+    }
+
     fn compute_reference_ratio(&self) -> f64 {
-        let genesis = create_genesis(self.parameters.clone());
-        let lost_work =
-            lost_work::LostWork::from_estimates(&genesis, u64::MAX, &self.estimates.list_hash_rates(&self.parameters));
-        lost_work.reference_hash_rate.to_attempts_per_second() / (WORK * self.parameters.get_vote_rate())
+        self.compute_reference_rate().to_attempts_per_second() / (WORK * self.parameters.get_vote_rate())
     }
 }
 
@@ -135,21 +145,22 @@ fn measure_retargeting_seconds(profile: Profile, factor: f64) -> f64 {
     let start_ms = model.now_ms;
     model.hash_rate = 1.0;
     assert!((0..40).any(|_| (model.mine_height() - 1.0).abs() <= 0.25), "the work has not followed in 40 heights");
-    (model.now_ms - start_ms) / 1e3
+    let seconds = (model.now_ms - start_ms) / 1e3;
+    println!("{profile:?}, factor {factor}: {seconds:.0} s");
+    assert_within("after the fall", model.mine_heights(60), 1.3);
+    seconds
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_work_follows_a_tenfold_fall_within_ten_minutes_with_15_second_blocks() {
     let seconds = [Profile::OneBlock, Profile::K51].map(|profile| measure_retargeting_seconds(profile, 10.0));
-    assert!(seconds.iter().all(|seconds| *seconds < 600.0), "known issue: retargeting takes {seconds:.0?} s");
+    assert!(seconds.iter().all(|seconds| *seconds < 600.0), "retargeting takes {seconds:.0?} s");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_work_follows_a_hundredfold_fall_within_a_minute() {
     let seconds = measure_retargeting_seconds(Profile::Fast, 100.0);
-    assert!(seconds < 65.0, "known issue: retargeting takes {seconds:.0} s");
+    assert!(seconds < 65.0, "retargeting takes {seconds:.0} s");
 }
 
 #[test]
@@ -172,6 +183,16 @@ fn an_outage_leaves_the_work_unchanged() {
         (model.spread_ms, model.hash_rate) = (50.0, 1.0);
         assert_within("partitioned", model.mine_heights(40), 1.0);
     }
+}
+
+#[test]
+fn an_outage_above_the_reference_rate_lowers_the_work_only_to_that_rate_and_for_40_heights() {
+    let mut model = Model { hash_rate: 10.0, ..Model::new(50.0) };
+    model.mine_heights(60);
+    model.now_ms += 60e3;
+    let (min_ratio, _) = model.mine_heights(40);
+    assert!(min_ratio >= 0.099, "{min_ratio}");
+    assert_within("afterwards", model.mine_heights(40), 1.25);
 }
 
 #[test]

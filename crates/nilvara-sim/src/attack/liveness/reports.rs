@@ -26,7 +26,7 @@ const WEIGHTLESS_KEYRING: InsecureKeyring = InsecureKeyring(PublicKey([7; 32]));
 /// Lets the next heartbeat of a signer overtake each one that answers an honest request.
 pub fn delay_reports(delivery: &Delivery) -> Option<bool> {
     let ConsensusMessage::Heartbeat(heartbeat) = delivery.message else { return Some(false) };
-    Some(heartbeat.nonces.iter().any(|nonce| *nonce > MAX_OWN_NONCE))
+    Some(heartbeat.nonces.iter().any(|echo| echo.nonce > MAX_OWN_NONCE))
 }
 
 pub fn delay_requests(delivery: &Delivery) -> Option<bool> {

@@ -1,0 +1,26 @@
+//! Tells a signer whether a leader has left out a transaction that it must have had.
+
+use std::time::Duration;
+
+use nilvara_types::Block;
+
+use super::Ledger;
+use crate::{BlockContext, Selection};
+
+impl Ledger {
+    /// Returns whether an honest leader would put a transaction that has arrived by `arrived_by` into a child of the
+    /// executed `block`. A backlog of over one payload counts as such, since selecting from it is slow.
+    pub fn has_omitted_transactions(&mut self, block: &Block, arrived_by: Duration) -> bool {
+        let (parameters, height) = (&self.genesis.parameters, block.height() + 1);
+        if self.mempool.read().get_executable_payload_bytes() > parameters.max_payload_bytes {
+            return true;
+        }
+        // That child would compute a state root. The check of the next block finds the same transaction.
+        if parameters.is_snapshot_height(height) {
+            return false;
+        }
+        let context = BlockContext::new(block.hash(), height, block.header().timestamp_ms);
+        let built = self.build_payload(context, &[], Selection::Mempool { arrived_by, max_bytes: 1 });
+        built.is_ok_and(|built| !built.transactions().is_empty())
+    }
+}
