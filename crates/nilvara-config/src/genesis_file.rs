@@ -2,12 +2,12 @@
 
 use std::{
     fs,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
 };
 
-use borsh::BorshDeserialize;
-use nilvara_types::{Genesis, OpeningBalance, OpeningBalances, compute_opening_balances_hash, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{Genesis, Hash, OpeningBalance, OpeningBalances, compute_opening_balances_hash, encode};
 
 use crate::{FileError, access_file, strip_byte_order_mark};
 
@@ -25,6 +25,20 @@ impl BalancesFile {
 
     pub fn new(genesis_path: &Path) -> Self {
         Self(get_balances_path(genesis_path))
+    }
+
+    /// Replaces the file, and returns the `opening_balances_hash`.
+    pub fn write_entries(&self, balances: &dyn OpeningBalances) -> Result<Hash, FileError> {
+        access_file(&self.0, || {
+            let mut file = BufWriter::with_capacity(1 << 20, fs::File::create(&self.0)?);
+            let mut result = balances.count_entries()?.serialize(&mut file);
+            let hash = balances.hash_entries(&mut |entry| {
+                if result.is_ok() {
+                    result = entry.serialize(&mut file);
+                }
+            })?;
+            Ok(result.and_then(|()| file.flush()).map(|()| hash)?)
+        })
     }
 
     /// Passes the entry count and the rest of the file to `read`.
@@ -61,6 +75,11 @@ impl OpeningBalances for BalancesFile {
 pub fn write_genesis(path: &Path, genesis: &Genesis, balances: &[OpeningBalance]) -> Result<(), FileError> {
     let balances_path = get_balances_path(path);
     access_file(&balances_path, || Ok(fs::write(&balances_path, encode(balances))?))?;
+    write_genesis_document(path, genesis)
+}
+
+/// Writes no balances.
+pub fn write_genesis_document(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
     access_file(path, || Ok(fs::write(path, serde_json::to_string_pretty(genesis)? + "\n")?))
 }
 

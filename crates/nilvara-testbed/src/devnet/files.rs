@@ -3,9 +3,11 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_config::{NodeConfig, get_balances_path, read_genesis, write_genesis, write_key_file};
+use nilvara_config::{
+    BalancesFile, NodeConfig, get_balances_path, read_genesis, write_genesis_document, write_key_file,
+};
 use nilvara_sim::attack::derive_extra_keys;
-use nilvara_types::{Genesis, SecretKey, Signer};
+use nilvara_types::{Genesis, OpeningBalances, SecretKey, Signer};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -46,12 +48,12 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
         true => (format!("devnet-{:08x}", rand::random::<u32>()), get_unix_time().as_millis() as u64),
         false => (format!("deployment-{}", options.seed), 0),
     };
-    let balances = accounts.list_opening_balances();
-    let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &balances);
+    let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &[]);
     let genesis = Genesis { account_capacity: options.account_capacity, ..genesis };
     nilvara_risk::check_new_genesis(&genesis)?;
 
     if let Some(existing) = existing {
+        let genesis = Genesis { opening_balances_hash: accounts.hash_entries(&mut |_| {})?, ..genesis };
         check_same_network(options, &existing, &genesis)
             .with_context(|| format!("cannot resume {}", directory.display()))?;
         return Ok(existing);
@@ -67,7 +69,9 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
     }
     // The genesis file appears last, because its presence marks the other files as complete.
     let temporary_path = directory.join("genesis.new.json");
-    write_genesis(&temporary_path, &genesis, &balances)?;
+    let genesis =
+        Genesis { opening_balances_hash: BalancesFile::new(&temporary_path).write_entries(&accounts)?, ..genesis };
+    write_genesis_document(&temporary_path, &genesis)?;
     rename_durably(&get_balances_path(&temporary_path), &get_balances_path(&path))?;
     rename_durably(&temporary_path, &path)?;
     Ok(genesis)

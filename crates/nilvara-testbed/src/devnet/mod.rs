@@ -18,6 +18,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use nilvara_client::NodeClient;
 use nilvara_config::NodeConfig;
+use nilvara_types::OpeningBalances;
 pub use options::{Assignment, DevnetOptions, apply_assignments, override_parameters};
 use process::NodeProcess;
 use rayon::prelude::*;
@@ -30,6 +31,7 @@ use crate::{
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
+const STARTUP_TIMEOUT_PER_BALANCE: Duration = Duration::from_micros(10);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A devnet without a quorum of intact disks never catches up, and is announced after this time.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -193,14 +195,16 @@ impl Devnet {
     }
 
     async fn wait_until_ready(&self, index: usize) -> Result<()> {
-        let (client, deadline) = (self.create_client(index)?, Instant::now() + STARTUP_TIMEOUT);
+        let entry_count = nilvara_config::BalancesFile::new(&self.manifest.genesis_file).count_entries()?;
+        let timeout = STARTUP_TIMEOUT + STARTUP_TIMEOUT_PER_BALANCE * entry_count;
+        let (client, deadline) = (self.create_client(index)?, Instant::now() + timeout);
         let cause = loop {
             let Err(error) = client.get_status().await else { return Ok(()) };
             if let Some(status) = self.get_process(index)?.get_exit_status() {
                 break format!("ended during start-up ({status})");
             }
             if Instant::now() > deadline {
-                break format!("does not answer after {STARTUP_TIMEOUT:?} ({error})");
+                break format!("does not answer after {timeout:?} ({error})");
             }
             tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
         };

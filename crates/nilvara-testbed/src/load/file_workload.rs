@@ -44,8 +44,9 @@ fn parse_row(row: &TableRow, environment: &Environment) -> Result<Row, String> {
     };
     let send_time = Duration::from_millis(row.parse_cell("time_ms")?);
     environment.options.check_send_time(send_time).map_err(|error| error.to_string())?;
-    let (accounts, sender_offset) = (&environment.account_set.accounts, find_offset("sender_index")?);
-    let (sender, recipient) = (&accounts[sender_offset], &accounts[find_offset("recipient_index")?]);
+    let (accounts, sender_offset) = (&environment.account_set, find_offset("sender_index")?);
+    let (sender, recipient) =
+        (&accounts.get_account(sender_offset), &accounts.get_account(find_offset("recipient_index")?));
     let code = row.get_text("asset");
     let transfer = Transfer {
         recipient: recipient.address,

@@ -1,6 +1,11 @@
 //! A seeded workload with skewed senders and long-tailed amounts.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use nilvara_types::{Amount, Transfer};
@@ -12,7 +17,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{LogNormal, Zipf};
 use rayon::prelude::*;
 
-use super::plan::{Delivery, Environment, Kind, MAX_BROKER_NODE_COUNT, NodeGroup, Plan, Slot};
+use super::plan::{Delivery, Environment, Kind, NodeGroup, Plan, Slot};
+use crate::{DevnetAccount, accounts::BROKER_COUNT};
 
 const MEDIAN_AMOUNT: f64 = 25_000.0;
 const AMOUNT_LOG_DEVIATION: f64 = 2.0;
@@ -22,14 +28,11 @@ const OVERDRAFT_AMOUNT: Amount = 1 << 63;
 /// Long enough that some retries arrive after the outcome.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 
-struct Sender {
-    account_offset: usize,
-    next_sequences: [u64; MAX_BROKER_NODE_COUNT],
-}
-
 struct Broker {
-    /// From the richest down, which is also from the busiest down.
-    senders: Vec<Sender>,
+    /// The offsets of its listed senders from the richest down, which is also from the busiest down. Its derived accounts follow.
+    senders: Vec<usize>,
+    first_derived_offset: usize,
+    sender_count: usize,
     sender_ranks: Zipf<f64>,
 }
 
@@ -42,6 +45,8 @@ pub(super) struct GeneratedWorkload {
     /// From the busiest down.
     brokers: Vec<Broker>,
     broker_ranks: Zipf<f64>,
+    /// By the offset of the sender, and that of the lane.
+    next_sequences: HashMap<(usize, u8), u64>,
     amounts: LogNormal<f64>,
     next_seconds: f64,
     transfer_count: u64,
@@ -58,13 +63,15 @@ impl GeneratedWorkload {
         }
         ensure!(!funded_offsets.is_empty(), "no account of the devnet holds a currency other than the native asset");
         let options = &environment.options;
-        let create_sender = |account_offset| Sender { account_offset, next_sequences: [0; MAX_BROKER_NODE_COUNT] };
-        let create_broker = |(_, mut offsets): (u32, Vec<usize>)| {
+        let create_broker = |(broker_index, mut offsets): (u32, Vec<usize>)| {
             let get_max_balance = |offset: usize| accounts[offset].balances[1..].iter().map(|entry| entry.1).max();
             offsets.sort_by_cached_key(|&offset| Reverse(get_max_balance(offset)));
-            offsets.truncate(options.senders_per_broker.unwrap_or(usize::MAX));
-            let sender_ranks = Zipf::new(offsets.len() as f64, options.sender_skew)?;
-            Ok(Broker { senders: offsets.into_iter().map(create_sender).collect(), sender_ranks })
+            let first_derived_offset = accounts.len() + broker_index as usize;
+            let derived_count =
+                (first_derived_offset..environment.account_set.count_accounts()).step_by(BROKER_COUNT).len();
+            let sender_count = (offsets.len() + derived_count).min(options.senders_per_broker.unwrap_or(usize::MAX));
+            let sender_ranks = Zipf::new(sender_count as f64, options.sender_skew)?;
+            Ok(Broker { senders: offsets, first_derived_offset, sender_count, sender_ranks })
         };
         let mut brokers: Vec<Broker> = funded_offsets.into_par_iter().map(create_broker).collect::<Result<_>>()?;
         let mut random = ChaCha8Rng::seed_from_u64(options.seed);
@@ -77,6 +84,7 @@ impl GeneratedWorkload {
             duration,
             random,
             brokers,
+            next_sequences: HashMap::new(),
             next_seconds: 0.0,
             transfer_count: 0,
             deferred_plans: BTreeMap::new(),
@@ -119,14 +127,18 @@ impl GeneratedWorkload {
     }
 
     /// Returns the transfers of one transaction, and the nodes of the first recipient.
-    fn draw_transfers(&mut self, sender_offset: usize, kind: Kind) -> (Vec<Transfer>, NodeGroup) {
-        let accounts = &self.environment.account_set.accounts;
-        let mut first_recipient = None;
+    fn draw_transfers(
+        &mut self,
+        sender_offset: usize,
+        sender: &DevnetAccount,
+        kind: Kind,
+    ) -> (Vec<Transfer>, NodeGroup) {
+        let (accounts, mut first_nodes) = (&self.environment.account_set, None);
         let draw_transfer = |_| {
-            let distance = self.random.random_range(1..accounts.len().max(2));
-            let recipient = &accounts[(sender_offset + distance) % accounts.len()];
-            first_recipient.get_or_insert(recipient);
-            let balances = &accounts[sender_offset].balances[1..];
+            let distance = self.random.random_range(1..accounts.count_accounts().max(2));
+            let recipient = accounts.get_account((sender_offset + distance) % accounts.count_accounts());
+            first_nodes.get_or_insert_with(|| self.environment.get_node_group(&recipient));
+            let balances = &sender.balances[1..];
             let &(asset, balance) = balances.choose(&mut self.random).expect("a sender holds a currency");
             let amount = match kind {
                 Kind::Overdraft => OVERDRAFT_AMOUNT,
@@ -137,27 +149,31 @@ impl GeneratedWorkload {
             Transfer { recipient: recipient.address, asset: asset.into(), amount, reference }
         };
         let transfers = (0..self.environment.options.transfers_per_transaction).map(draw_transfer).collect();
-        let nodes = self.environment.get_node_group(first_recipient.expect("a transaction has a transfer"));
+        let nodes = first_nodes.expect("a transaction has a transfer");
         (transfers, nodes.rotate_preference(self.random.random()))
     }
 
     fn draw_plan(&mut self, send_time: Duration) -> Plan {
         let kind = self.draw_kind();
         let rank = (self.random.sample(self.broker_ranks) as usize).min(self.brokers.len());
-        let Broker { senders, sender_ranks } = &mut self.brokers[rank - 1];
-        let sender_rank = (self.random.sample(*sender_ranks) as usize).min(senders.len());
-        let sender = &mut senders[sender_rank - 1];
-        let account_offset = sender.account_offset;
-        let sender_nodes = self.environment.get_node_group(&self.environment.account_set.accounts[account_offset]);
+        let Broker { senders, first_derived_offset, sender_count, sender_ranks } = &self.brokers[rank - 1];
+        let sender_index = (self.random.sample(*sender_ranks) as usize).min(*sender_count) - 1;
+        let account_offset = senders
+            .get(sender_index)
+            .copied()
+            .unwrap_or_else(|| first_derived_offset + (sender_index - senders.len()) * BROKER_COUNT);
+        let environment = self.environment.clone();
+        let sender = environment.account_set.get_account(account_offset);
+        let sender_nodes = environment.get_node_group(&sender);
         let sender_nodes = sender_nodes.rotate_preference(self.random.random());
         let slot = self.environment.needs_slot(kind).then(|| {
             let lane_offset = sender_nodes.preferred_offset;
-            let next_sequence = &mut sender.next_sequences[usize::from(lane_offset)];
+            let next_sequence = self.next_sequences.entry((account_offset, lane_offset)).or_default();
             Slot { lane_offset, sequence: std::mem::replace(next_sequence, *next_sequence + 1) }
         });
 
         let mut build_plan = |kind| {
-            let (transfers, recipient_nodes) = self.draw_transfers(account_offset, kind);
+            let (transfers, recipient_nodes) = self.draw_transfers(account_offset, &sender, kind);
             let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes, chain_start_time: None };
             Plan::new(account_offset, slot, transfers, delivery)
         };
@@ -233,6 +249,21 @@ mod tests {
         let plans = generate_plans(|options| (options.broker_skew, options.sender_skew) = (0.0, 0.0));
         let sender_counts = count_plans(&plans, |plan| plan.sender_offset);
         assert!(sender_counts.len() == 600 && sender_counts[0] < 40, "{sender_counts:?}");
+    }
+
+    #[test]
+    fn uniform_senders_and_recipients_include_the_derived_accounts() {
+        let (rate, duration) = (1_000.0, Duration::from_secs(2));
+        let options = LoadOptions { broker_skew: 0.0, sender_skew: 0.0, ..LoadOptions::new("", rate, duration) };
+        let mut environment = Arc::into_inner(create_environment(options, 8)).unwrap();
+        environment.account_set.derived_count = 100_000_000 - 600;
+        let plans = Vec::from_iter(GeneratedWorkload::new(environment.into(), rate, duration).unwrap());
+        let counts = count_plans(&plans, |plan| plan.sender_offset / 10_000_000);
+        assert!(counts.len() == 10 && counts[9] > 150, "{counts:?}");
+        assert_eq!(
+            std::collections::HashSet::<_>::from_iter(plans.iter().map(|plan| plan.transfers[0].recipient)).len(),
+            2_000
+        );
     }
 
     #[test]

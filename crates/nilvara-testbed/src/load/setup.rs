@@ -36,6 +36,10 @@ pub(super) fn read_environment(options: &LoadOptions, node_count: usize) -> Resu
         worker_count <= account_count,
         "--account-workers is {worker_count}, but the devnet has {account_count} accounts"
     );
+    ensure!(
+        options.history_file.is_none() || accounts.derived_count == 0,
+        "--history lists every account, so it needs a devnet with an --account-count of at most 4000000"
+    );
     Ok(Environment::new(options.clone(), genesis, accounts, node_count, reserve_first_lane(directory)?))
 }
 

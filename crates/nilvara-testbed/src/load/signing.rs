@@ -14,7 +14,7 @@ impl Environment {
     /// The ids of a batch are random, so no look-up is needed for `checked_height`.
     pub fn sign_plan(&self, plan: Plan, checked_height: u64) -> Transaction {
         let Plan { sender_offset, slot, transfers, signed, .. } = plan;
-        let account = &self.account_set.accounts[sender_offset];
+        let account = &self.account_set.get_account(sender_offset);
         let (sender, fee) = (account.address, *self.operation_fee.read() * transfers.len() as u64);
         let sign_transfers = || {
             let Some(Slot { lane_offset, sequence }) = slot else {
@@ -49,7 +49,7 @@ impl Environment {
     }
 
     fn sign_body(&self, sender_offset: usize, body: TransactionBody) -> Transaction {
-        let account = &self.account_set.accounts[sender_offset];
+        let account = &self.account_set.get_account(sender_offset);
         body.sign_with(&self.network_id, |message| self.account_set.sign_message(account, message))
             .expect("a workload yields well-formed transfers")
     }
@@ -68,7 +68,7 @@ impl Environment {
     fn sign_batch(&self, sender_offset: usize, batch: Batch) -> Transaction {
         let batch = Batch { nonce: rand::random(), ..batch };
         let message = Role::Sender.compute_signing_hash(&self.network_id, &batch.compute_id());
-        let signature = self.account_set.sign_message(&self.account_set.accounts[sender_offset], &message);
+        let signature = self.account_set.sign_message(&self.account_set.get_account(sender_offset), &message);
         let sender_approvals = ApprovalList(vec![Approval { key: batch.sender, signature }]);
         Transaction::from_batch(SignedBatch { sender_approvals, ..batch.into() })
             .expect("a workload yields well-formed payments")
