@@ -140,16 +140,21 @@ pub fn recover_state(
     let (mut ledger, chain_snapshot) = load_base_state(config, genesis, store, state_store)?;
     let mut snapshots = SnapshotAssembler::default();
     let heights = ledger.final_height() + 1..=recovered.stored_height;
-    // Decoding takes as long as execution, so it runs one block ahead on its own thread.
+    // Decoding and reading the accounts take as long as execution, so they run one block ahead on their own thread.
+    let reader = ledger.reader();
     std::thread::scope(|scope| {
         let (sender, receiver) = crossbeam_channel::bounded(1);
         scope.spawn(move || {
-            heights.into_iter().try_for_each(|height| sender.send((height, store.read_executed_block(height))).ok())
+            heights.into_iter().try_for_each(|height| {
+                let lookup = store.read_executed_block(height).map(|lookup| lookup.into_option());
+                lookup.iter().flatten().for_each(|(executed, _)| reader.prefetch_records(executed.payload.iter()));
+                sender.send((height, lookup)).ok()
+            })
         });
         receiver.into_iter().try_for_each(|(height, lookup)| {
             let (executed, _) = match lookup {
                 Err(error) if error.is_damage() => Err(error).context(UnreadableBlock(height)),
-                lookup => lookup?.into_option().context(UnreadableBlock(height)),
+                lookup => lookup?.context(UnreadableBlock(height)),
             }?;
             snapshots.apply_final_block(&mut ledger, &executed)
         })

@@ -66,7 +66,7 @@ pub fn build_leaves(node: Node, records: &[PositionedRecord], additions: &[(Posi
 }
 
 /// Leaves that cover all positions, in ascending order.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Commitment(pub Vec<Leaf>);
 
 impl Commitment {
@@ -91,10 +91,6 @@ impl Commitment {
     pub fn apply_change(&mut self, position: Position, change: &Change) {
         let index = self.find_leaf(position);
         self.0[index].apply_change(change);
-    }
-
-    pub fn count_bytes(&self) -> u64 {
-        self.0.iter().map(|leaf| leaf.byte_count).sum()
     }
 
     pub fn take_unwritten_leaves(&mut self) -> Vec<Leaf> {

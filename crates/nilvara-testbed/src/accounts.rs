@@ -336,8 +336,13 @@ mod tests {
         set.write(directory.path()).unwrap();
         assert_eq!(AccountSet::read(directory.path()).unwrap(), set);
         let accounts = Vec::from_iter((0..1_300).map(|offset| set.get_account(offset).into_owned()));
-        let can_sign =
-            |account: &DevnetAccount| account.address.verify(&Hash::ZERO, &set.sign_message(account, &Hash::ZERO));
+        let can_sign = |account: &DevnetAccount| {
+            nilvara_types::verify_batch(&[nilvara_types::SignatureClaim {
+                key: account.address,
+                message: Hash::ZERO,
+                signature: set.sign_message(account, &Hash::ZERO),
+            }])
+        };
         assert!(accounts.iter().all(can_sign));
         let expected = nilvara_types::compute_opening_balances_hash(&list_opening_balances(&accounts));
         assert_eq!(set.hash_entries(&mut |_| {}).unwrap(), expected);
