@@ -62,6 +62,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Busy clients get HTTP 429, or are about to"}
+      - alert: NilvaraArchiveFailing
+        expr: nilvara_archive_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The archive is unusable or damaged, so the local disk grows; the log has the cause"}
       - alert: NilvaraLowDiskSpace
         expr: nilvara_disk_available_bytes < 50e9
         for: 5m

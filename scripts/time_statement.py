@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Times a statement of ten old heights of an account that has a million later rows, with each binary in turn."""
+"""Times a statement of ten old heights, or with `--whole` of a million transfers, with each binary in turn."""
 
 import argparse
 import json
+import os
 import subprocess
 import time
 from contextlib import ExitStack
@@ -17,7 +18,7 @@ def run_command(*arguments: object) -> str:
     return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def prepare_statement(stack: ExitStack, binary: str, transfers_per_transaction: int) -> list[object]:
+def prepare_statement(stack: ExitStack, binary: str, transfers_per_transaction: int, is_whole: bool) -> list[object]:
     """Starts a devnet of one node and two accounts, fills its history, and returns the statement's command."""
     parent_directory = Path(stack.enter_context(TemporaryDirectory()))
     directory, accounts_file = parent_directory / "devnet", parent_directory / "accounts.csv"
@@ -33,7 +34,7 @@ def prepare_statement(stack: ExitStack, binary: str, transfers_per_transaction: 
         height = json.load(response)["final_height"] // 2
     load_options = ["--rate", 20_000, "--duration", "50s", "--transfers-per-transaction", transfers_per_transaction]
     run_command(binary, "load", "--devnet", directory, *load_options)
-    heights = ["--from-height", height, "--to-height", height + 9]
+    heights = [] if is_whole else ["--from-height", height, "--to-height", height + 9]
     return [binary, "statement", "--node", url, "--key", directory / "account-keys/0.key", *heights]
 
 
@@ -41,15 +42,25 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", nargs="+")
     parser.add_argument("--transfers-per-transaction", type=int, default=1)
+    parser.add_argument("--whole", action="store_true")
     arguments = parser.parse_args()
     with ExitStack() as stack:
         commands = [
-            prepare_statement(stack, binary, arguments.transfers_per_transaction) for binary in arguments.binaries
+            prepare_statement(stack, binary, arguments.transfers_per_transaction, arguments.whole)
+            for binary in arguments.binaries
         ]
         for command in commands * RUN_COUNT:
             start_time = time.monotonic()
-            line_count = len(run_command(*command).splitlines())
-            print(f"{command[0]}: {line_count} lines in {time.monotonic() - start_time:.3f} s")
+            with subprocess.Popen(
+                list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+            ) as process:
+                line_count = sum(chunk.count(b"\n") for chunk in iter(lambda: process.stdout.read(1 << 16), b""))
+                _, status, usage = os.wait4(process.pid, 0)
+            assert status == 0
+            print(
+                f"{command[0]}: {line_count} lines in {time.monotonic() - start_time:.3f} s, "
+                f"{usage.ru_utime + usage.ru_stime:.1f} s of CPU, {usage.ru_maxrss // 1024} MiB"
+            )
 
 
 if __name__ == "__main__":

@@ -31,6 +31,13 @@ def reserve_host(stack: ExitStack) -> str:
     return f"127.{port >> 8}.{port & 255}.1"
 
 
+def format_value(value: object) -> str:
+    """Returns the TOML form of a setting."""
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{name} = {format_value(field)}" for name, field in value.items()) + "}"
+    return f"[{', '.join(map(format_value, value))}]" if isinstance(value, list) else json.dumps(value)
+
+
 class Node:
     def __init__(self, stack: ExitStack, directory: Path, binary: str) -> None:
         directory.mkdir(exist_ok=True)
@@ -50,7 +57,9 @@ class Node:
         }
 
     def start(self) -> None:
-        self.config_file.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in self.settings.items()))
+        self.config_file.write_text(
+            "".join(f"{name} = {format_value(value)}\n" for name, value in self.settings.items())
+        )
         self.process = self.stack.enter_context(subprocess.Popen([self.binary, "node", "--config", self.config_file]))
         self.stack.callback(self.process.kill)
 

@@ -2,7 +2,7 @@
 
 use nilvara_types::{Genesis, Hash, NetworkId, Parameters, PublicKey};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::Reason;
 
@@ -24,6 +24,15 @@ pub struct NodeStatus {
     pub first_stored_height: u64,
     /// Whether the node has signer weight and signs.
     pub is_signing: bool,
+}
+
+/// Ignores other parameters, which some load balancers add.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct ReadinessQuery {
+    /// Succeeds also while the node is fetching old blocks. For a load balancer, and never before erasing another node's disk.
+    pub ignore_history: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

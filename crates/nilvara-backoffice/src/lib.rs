@@ -1,6 +1,7 @@
 //! Bulk payments from CSV, and account statements.
 
 mod funds_check;
+mod history_scan;
 mod payment_file;
 mod payment_results;
 mod payment_run;

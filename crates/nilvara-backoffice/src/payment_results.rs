@@ -95,5 +95,11 @@ pub(crate) fn create_csv_writer<W: Write>(mut output: W, format: ReferenceFormat
         // Without a byte order mark, Excel decodes the file with a legacy code page.
         write!(output, "\u{feff}")?;
     }
-    Ok(csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).buffer_capacity(1 << 16).from_writer(output))
+    Ok(configure_csv_writer().from_writer(output))
+}
+
+pub(crate) fn configure_csv_writer() -> csv::WriterBuilder {
+    let mut builder = csv::WriterBuilder::new();
+    builder.quote_style(csv::QuoteStyle::NonNumeric).buffer_capacity(1 << 16);
+    builder
 }

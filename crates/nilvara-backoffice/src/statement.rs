@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io::Write,
+    io::{self, Seek, Write},
     ops::RangeInclusive,
     time::{Duration, UNIX_EPOCH},
 };
@@ -12,10 +12,16 @@ use nilvara_api::{Event, Freshness, Reason, Status, TransferKind};
 use nilvara_client::{Client, NodeClient};
 use nilvara_types::{Amount, Asset, Genesis, ISSUED_ASSET_TAG, OpeningBalance, PaymentId, PublicKey};
 use serde::Serialize;
+use tempfile::SpooledTempFile;
 
-use crate::{ReferenceFormat, payment_results::create_csv_writer};
+use crate::{
+    ReferenceFormat,
+    history_scan::scan_history,
+    payment_results::{configure_csv_writer, create_csv_writer},
+};
 
-const MAX_STATEMENT_ROW_COUNT: usize = 5_000_000;
+/// Further rows wait in a temporary file.
+const MAX_BUFFERED_BYTES: usize = 8 << 20;
 /// The end of the year 9999, the last that RFC 3339 can express.
 const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
 /// A node derives a past balance from every later block.
@@ -27,9 +33,13 @@ pub struct Statement {
     genesis: Genesis,
     address: PublicKey,
     heights: RangeInclusive<u64>,
-    events: Vec<Event>,
+    format: ReferenceFormat,
+    /// The rows of the events. They follow the opening balance of each of their assets, and are shown only if they add up.
+    event_rows: SpooledTempFile,
     /// Has an entry for the asset of every row.
     opening_balances: Totals,
+    /// Without `vote_rewards`.
+    closing_balances: Totals,
     vote_rewards: i128,
     /// Whether every requested height is final, so that the statement never changes.
     pub is_closed: bool,
@@ -73,7 +83,12 @@ impl Statement {
 
     /// Reads the part of `heights` that is final. The history does not list vote rewards, so they are the native
     /// balance's change less that of the rows.
-    pub async fn read(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Result<Self> {
+    pub async fn read(
+        client: &Client,
+        address: PublicKey,
+        heights: RangeInclusive<u64>,
+        format: ReferenceFormat,
+    ) -> Result<Self> {
         let (genesis, account) = (client.genesis().clone(), client.get_account(&address).await?);
         let (from_height, to_height) = (1.max(*heights.start()), account.height.min(*heights.end()));
         ensure!(from_height <= to_height + 1, "from_height is {from_height}, but the statement ends at {to_height}");
@@ -86,21 +101,15 @@ impl Statement {
         };
         let mut opening_balances = read_balances(from_height - 1).await?;
         let mut remainders = read_balances(to_height).await?;
-        opening_balances.iter().for_each(|(asset, amount)| add_amount(&mut remainders, asset, -amount));
-        let (mut events, mut row_count) = (Vec::new(), 0);
-        let scan = client.scan_history(&address, from_height, to_height, |event| {
-            let entries = list_entries(&genesis, address, &event)?;
-            entries.iter().for_each(|entry| add_amount(&mut remainders, &entry.asset, -entry.change));
-            row_count += entries.len();
-            ensure!(
-                row_count <= MAX_STATEMENT_ROW_COUNT,
-                "the statement exceeds {MAX_STATEMENT_ROW_COUNT} rows at height {}; choose fewer heights",
-                event.position.height
-            );
-            events.push(event);
-            Ok(())
-        });
-        scan.await.context("cannot read the account's history")?;
+        let writer = configure_csv_writer().has_headers(false).from_writer(SpooledTempFile::new(MAX_BUFFERED_BYTES));
+        let mut rows = RowWriter { genesis: &genesis, writer, balances: opening_balances.clone() };
+        let write_event = |event: &Event| rows.write_event(address, event, format);
+        scan_history(client, address, from_height..=to_height, write_event)
+            .await
+            .context("cannot read the account's history")?;
+        let (event_rows, closing_balances) =
+            (rows.writer.into_inner().map_err(|error| error.into_error())?, rows.balances);
+        closing_balances.iter().for_each(|(asset, amount)| add_amount(&mut remainders, asset, -amount));
         let vote_rewards = remainders.get(&Asset::NATIVE).map_or(0, |&remainder| remainder.max(0));
         add_amount(&mut remainders, &Asset::NATIVE, -vote_rewards);
         remainders.keys().for_each(|asset| add_amount(&mut opening_balances, asset, 0));
@@ -114,8 +123,10 @@ impl Statement {
             address,
             is_closed: to_height == *heights.end(),
             heights: from_height..=to_height,
-            events,
+            format,
+            event_rows,
             opening_balances,
+            closing_balances,
             vote_rewards,
             freshness: account.freshness,
         })
@@ -137,47 +148,68 @@ impl Statement {
         check_differences(&self.genesis, &differences, "the balance differs from the genesis balance plus the history")
     }
 
-    pub fn write_csv(&self, output: impl Write, format: ReferenceFormat) -> Result<()> {
-        let (mut writer, mut balances) = (create_csv_writer(output, format)?, self.opening_balances.clone());
-        let mut write_row = |asset: &Asset, change: i128, row: StatementRow| {
-            let currency = self.genesis.get_currency(asset);
-            add_amount(&mut balances, asset, change);
-            let (change, balance) = (&currency.format_total(change), &currency.format_total(balances[asset]));
-            writer.serialize(StatementRow { asset: &currency.code, change, balance, ..row })
-        };
-        let create_row = |kind, height| StatementRow { kind, height, ..StatementRow::default() };
+    pub fn write_csv(&mut self, mut output: impl Write) -> Result<()> {
+        let (genesis, create_row) =
+            (&self.genesis, |kind, height| StatementRow { kind, height, ..StatementRow::default() });
+        let writer = create_csv_writer(&mut output, self.format)?;
+        let mut rows = RowWriter { genesis, writer, balances: self.opening_balances.clone() };
         for asset in self.opening_balances.keys() {
-            write_row(asset, 0, create_row("opening_balance", self.heights.start() - 1))?;
+            rows.write_row(asset, 0, create_row("opening_balance", self.heights.start() - 1))?;
         }
-        for event in &self.events {
-            let (time, transaction_id) = (&format_timestamp(event.timestamp_ms), &event.id.to_string());
-            for entry in list_entries(&self.genesis, self.address, event)? {
-                let row = StatementRow {
-                    height: event.position.height,
-                    time,
-                    kind: entry.kind,
-                    status: Some(event.status),
-                    reason: entry.reason,
-                    amount: &self.genesis.get_currency(&entry.asset).format_amount(entry.amount),
-                    counterparty: entry.counterparty,
-                    reference: &format.format_reference(entry.reference),
-                    // A node's own figure keeps falling below the network's bound, and would change the statement.
-                    risk: Some(event.risk.risk.max(self.genesis.parameters.risk_bound)),
-                    transaction_id,
-                    payment_id: entry.payment_id,
-                    ..StatementRow::default()
-                };
-                write_row(&entry.asset, entry.change, row)?;
-            }
-        }
+        rows.writer.flush()?;
+        drop(rows);
+        self.event_rows.rewind()?;
+        io::copy(&mut io::BufReader::with_capacity(1 << 16, &mut self.event_rows), &mut output)?;
+
+        let writer = configure_csv_writer().has_headers(false).from_writer(output);
+        let mut rows = RowWriter { genesis, writer, balances: self.closing_balances.clone() };
         if self.vote_rewards > 0 {
-            write_row(&Asset::NATIVE, self.vote_rewards, create_row("vote_rewards", *self.heights.end()))?;
+            rows.write_row(&Asset::NATIVE, self.vote_rewards, create_row("vote_rewards", *self.heights.end()))?;
         }
         let reason = self.freshness.withheld_reason.filter(|_| !self.is_closed);
         for asset in self.opening_balances.keys() {
-            write_row(asset, 0, StatementRow { reason, ..create_row("closing_balance", *self.heights.end()) })?;
+            rows.write_row(asset, 0, StatementRow { reason, ..create_row("closing_balance", *self.heights.end()) })?;
         }
-        Ok(writer.flush()?)
+        Ok(rows.writer.flush()?)
+    }
+}
+
+/// Adds the running balance to each row.
+struct RowWriter<'a, W: Write> {
+    genesis: &'a Genesis,
+    writer: csv::Writer<W>,
+    balances: Totals,
+}
+
+impl<W: Write> RowWriter<'_, W> {
+    fn write_row(&mut self, asset: &Asset, change: i128, row: StatementRow) -> Result<()> {
+        let currency = self.genesis.get_currency(asset);
+        add_amount(&mut self.balances, asset, change);
+        let (change, balance) = (&currency.format_total(change), &currency.format_total(self.balances[asset]));
+        Ok(self.writer.serialize(StatementRow { asset: &currency.code, change, balance, ..row })?)
+    }
+
+    fn write_event(&mut self, address: PublicKey, event: &Event, format: ReferenceFormat) -> Result<()> {
+        let (time, transaction_id) = (&format_timestamp(event.timestamp_ms), &event.id.to_string());
+        for entry in list_entries(self.genesis, address, event)? {
+            let row = StatementRow {
+                height: event.position.height,
+                time,
+                kind: entry.kind,
+                status: Some(event.status),
+                reason: entry.reason,
+                amount: &self.genesis.get_currency(&entry.asset).format_amount(entry.amount),
+                counterparty: entry.counterparty,
+                reference: &format.format_reference(entry.reference),
+                // A node's own figure keeps falling below the network's bound, and would change the statement.
+                risk: Some(event.risk.risk.max(self.genesis.parameters.risk_bound)),
+                transaction_id,
+                payment_id: entry.payment_id,
+                ..StatementRow::default()
+            };
+            self.write_row(&entry.asset, entry.change, row).context("cannot write the rows to a file in TMPDIR")?;
+        }
+        Ok(())
     }
 }
 

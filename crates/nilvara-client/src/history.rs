@@ -1,6 +1,8 @@
 //! Reads the history of an account completely, or fails.
 
-use nilvara_api::{Account, Cursor, Event, Freshness, HistoryQuery, MAX_BATCH_LENGTH, Status, unquote_reference};
+use nilvara_api::{
+    Account, Cursor, Event, EventPage, Freshness, HistoryQuery, MAX_BATCH_LENGTH, Status, unquote_reference,
+};
 use nilvara_types::PublicKey;
 
 use crate::{Client, NodeClient, RequestError};
@@ -52,6 +54,27 @@ impl Client {
         Ok(ReferenceMatches { events, freshness: account.freshness })
     }
 
+    /// Returns the page at `cursor`, from a node whose final height reaches it.
+    pub async fn read_history_page(
+        &self,
+        address: &PublicKey,
+        cursor: Cursor,
+        to_height: u64,
+    ) -> Result<EventPage, RequestError> {
+        let query = HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(MAX_BATCH_LENGTH) };
+        let read_page = |node: NodeClient| {
+            let query = query.clone();
+            async move {
+                let page = node.get_history(address, query).await?;
+                if (page.next_cursor.height, page.next_cursor.index) <= (cursor.height, cursor.index) {
+                    return Err(RequestError::Behind { url: node.url().to_owned(), height: to_height });
+                }
+                Ok(page)
+            }
+        };
+        self.call_with_retries(read_page).await
+    }
+
     /// Passes every event from `from_height` through `to_height` to `visit_event`, oldest first. A node whose final height
     /// is below `to_height` counts as failed.
     pub async fn scan_history<E: From<RequestError>>(
@@ -63,16 +86,7 @@ impl Client {
     ) -> Result<(), E> {
         let mut cursor = Cursor::from_height(from_height.max(1)).with_network(self.network_id());
         while cursor.height <= to_height {
-            let mut query = HistoryQuery::default();
-            (query.cursor, query.to_height, query.limit) = (Some(cursor), Some(to_height), Some(MAX_BATCH_LENGTH));
-            let read_page = async |node: NodeClient| {
-                let page = node.get_history(address, query.clone()).await?;
-                if (page.next_cursor.height, page.next_cursor.index) <= (cursor.height, cursor.index) {
-                    return Err(RequestError::Behind { url: node.url().to_owned(), height: to_height });
-                }
-                Ok(page)
-            };
-            let page = self.call_with_retries(read_page).await?;
+            let page = self.read_history_page(address, cursor, to_height).await?;
             page.events.into_iter().try_for_each(&mut visit_event)?;
             cursor = page.next_cursor;
         }

@@ -1,6 +1,7 @@
 //! Key, genesis and node configuration files.
 
 mod amount_text;
+mod archive_config;
 mod genesis_file;
 mod genesis_tables;
 mod key_file;
@@ -13,6 +14,7 @@ mod table_syntax;
 use std::path::{Path, PathBuf};
 
 pub use amount_text::*;
+pub use archive_config::*;
 pub use genesis_file::*;
 pub use genesis_tables::*;
 pub use key_file::*;

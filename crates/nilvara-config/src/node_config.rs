@@ -10,7 +10,7 @@ use std::{
 use nilvara_types::{FinalityLevel, Hash};
 use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 
-use crate::{FileError, NetworkConfig, access_file};
+use crate::{ArchiveConfig, FileError, NetworkConfig, access_file};
 
 /// Relative paths are relative to the configuration file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -121,9 +121,19 @@ const SEGMENT_BYTES_RANGE: std::ops::RangeInclusive<u64> = 32 << 10..=1 << 30;
 pub struct StorageConfig {
     /// One address per line. The whole history of these accounts stays on the local disk.
     pub served_accounts_file: Option<PathBuf>,
-    /// Deletes blocks more than this many heights below the final block, which bounds disk use. Off because outcomes,
-    /// receipts and statements of deleted blocks are no longer served. Turn it on if another node keeps the history.
-    /// See `journal/storage.md`.
+    /// `None` is a directory inside `data_directory`, or no archive if `retained_heights` or `min_free_bytes` is set.
+    pub archive: Option<ArchiveConfig>,
+    /// Other brokers' archives, from which the node copies missing blocks.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archive_sources: Vec<ArchiveConfig>,
+    /// `None` is 5 s.
+    #[serde(with = "humantime_serde")]
+    pub archive_timeout: Option<Duration>,
+    /// The size of the recent blocks that stay in the log after they are archived. `None` is 8 GiB.
+    pub recent_bytes: Option<u64>,
+    /// Deletes blocks more than this many heights below the final block: once `archive` has them, and without that setting
+    /// for good. Off because their outcomes, receipts and statements are then no longer served. Turn it on if another node
+    /// keeps the history. See `journal/storage.md`.
     pub retained_heights: Option<u64>,
     /// The node deletes its oldest blocks while the disk has less free space than this. Off because equal disks would
     /// delete the same history at once. Turn it on if another node keeps the history.
@@ -159,6 +169,12 @@ impl NodeConfig {
             for field in fields.into_iter().chain(optional_fields.into_iter().flatten()) {
                 *field = directory.join(&*field);
             }
+            let storage = &mut config.storage;
+            storage
+                .archive
+                .iter_mut()
+                .chain(&mut storage.archive_sources)
+                .for_each(|archive| archive.resolve_directory(directory));
             Ok(config)
         })
     }

@@ -50,7 +50,8 @@ pub struct Context {
     pub body_bytes: Limit,
     pub decoded_bytes: Limit,
     response_bytes: Limit,
-    pub block_reader_permits: Semaphore,
+    block_reader_permits: Semaphore,
+    archive_reader_permits: Semaphore,
     pub lookup_ids: Limit,
     pub waiters: Limit,
     pub streams: Limit,
@@ -74,6 +75,7 @@ impl Context {
             decoded_bytes: Limit::new(MAX_DECODED_BYTES, "bytes of decoded transactions"),
             response_bytes: Limit::new(MAX_BUFFERED_RESPONSE_BYTES, "bytes of unsent responses"),
             block_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
+            archive_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
             lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),
             waiters: Limit::new(connection_count / 2, "waiting requests"),
             streams: Limit::new(connection_count / 4, "streams"),
@@ -91,6 +93,15 @@ impl Context {
         (byte_count > MAX_UNCOUNTED_BYTES)
             .then(|| self.response_bytes.acquire_permit(byte_count).map(Arc::new))
             .transpose()
+    }
+
+    /// Limits the pages in memory. A page that starts at an archived `height` counts separately, because it may wait long.
+    pub async fn acquire_reader_permits(&self, height: u64) -> impl Sized + use<'_> {
+        if height < self.backend.store().get_first_local_height() {
+            return (None, self.archive_reader_permits.acquire().await);
+        }
+        let client_permit = CONNECTION.get().client.block_reader_permits.clone().acquire_owned().await;
+        (Some(client_permit), self.block_reader_permits.acquire().await)
     }
 
     /// Runs `work` in `pool`. If it needs the archive, its result is discarded, and a clone runs in [`Pool::Archive`].

@@ -12,7 +12,6 @@ use nilvara_types::PublicKey;
 use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
-    limits::CONNECTION,
     payload_reader::PayloadReader,
 };
 
@@ -103,11 +102,12 @@ pub async fn read_page(
         let filter = filter.clone();
         let find_heights = move |context: &Context| find_heights(context, &filter, cursor.height, last_height);
         let (heights, covered_height) = context.run_blocking(Pool::Scans, find_heights).await?;
-        let connection = CONNECTION.get();
-        let _client_permit = connection.client.block_reader_permits.acquire().await;
-        let _permit = context.block_reader_permits.acquire().await;
+        let _permits = context.acquire_reader_permits(cursor.height).await;
         for height in heights {
-            page = context.run_blocking(Pool::Scans, move |context| page.add_block(context, height)).await?;
+            page = page
+                .run_step(context, move |context, page| page.add_block(context, height).map(|page| (page, ())))
+                .await?
+                .0;
             if page.is_full() {
                 break;
             }
@@ -153,6 +153,8 @@ pub struct PageBuilder {
     pub cursor: Cursor,
     limit: usize,
     events: Vec<Event>,
+    /// Includes the events that [`Self::run_step`] has set aside.
+    event_count: usize,
     transfer_count: usize,
 }
 
@@ -163,11 +165,23 @@ impl PageBuilder {
             return Err(HttpError::from_malformed(format!("limit is {limit}, expected 1 to {MAX_BATCH_LENGTH}")));
         }
         let cursor = Cursor::new(cursor.height, cursor.index);
-        Ok(Self { filter, cursor, limit, events: Vec::new(), transfer_count: 0 })
+        Ok(Self { filter, cursor, limit, events: Vec::new(), event_count: 0, transfer_count: 0 })
     }
 
     pub fn is_full(&self) -> bool {
-        self.events.len() >= self.limit || self.transfer_count >= self.limit * TRANSFERS_PER_EVENT
+        self.event_count >= self.limit || self.transfer_count >= self.limit * TRANSFERS_PER_EVENT
+    }
+
+    /// Runs `step` in a pool. That clones the page, so the earlier events are set aside meanwhile.
+    pub async fn run_step<T: Send + 'static>(
+        mut self,
+        context: &Arc<Context>,
+        step: impl FnOnce(&Context, Self) -> Result<(Self, T)> + Clone + Send + 'static,
+    ) -> Result<(Self, T)> {
+        let mut events = std::mem::take(&mut self.events);
+        let (mut page, value) = context.run_blocking(Pool::Scans, move |context| step(context, self)).await?;
+        events.append(&mut page.events);
+        Ok((Self { events, ..page }, value))
     }
 
     pub async fn into_page(self, context: &Arc<Context>, final_height: u64, has_more: bool) -> Result<EventPage> {
@@ -184,11 +198,13 @@ impl PageBuilder {
     ) -> Result<Option<Event>> {
         let (block, index) = (payload.summary, self.cursor.index);
         let position = Position { height: block.height, index, block_hash: Some(block.hash) };
-        Ok(self.filter.build_event(context, payload.read_transaction(index)?, position, block.timestamp_ms, risk))
+        let result = payload.read_account_transaction(&self.filter.accounts, index)?;
+        Ok(result.and_then(|result| self.filter.build_event(context, result, position, block.timestamp_ms, risk)))
     }
 
     pub fn add_event(&mut self, event: Event) {
         self.transfer_count += event.transfers.len().max(event.payments.len());
+        self.event_count += 1;
         self.events.push(event);
     }
 

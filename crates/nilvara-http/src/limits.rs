@@ -40,7 +40,7 @@ pub struct Client {
     address: IpAddr,
     /// By [`Pool`](crate::context::Pool).
     pub job_permits: [Semaphore; 3],
-    pub block_reader_permits: Semaphore,
+    pub block_reader_permits: Arc<Semaphore>,
     /// In the unit of [`compute_backlog_charge`](crate::compute_backlog_charge).
     pub submission_permits: Arc<Semaphore>,
 }
@@ -58,7 +58,7 @@ impl ClientTable {
             let client = Arc::new(Client {
                 address,
                 job_permits: MAX_CLIENT_JOB_COUNTS.map(Semaphore::new),
-                block_reader_permits: Semaphore::new(MAX_CLIENT_BLOCK_READER_COUNT),
+                block_reader_permits: Semaphore::new(MAX_CLIENT_BLOCK_READER_COUNT).into(),
                 submission_permits: Semaphore::new(MAX_CLIENT_SUBMISSION_BYTES).into(),
             });
             self.0.retain(|_, client| client.strong_count() > 0);

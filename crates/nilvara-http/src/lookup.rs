@@ -244,7 +244,7 @@ fn read_outcome(context: &Context, id: &TransactionId, was_held: bool) -> Result
     let store = context.backend.store();
     // Read before and after the look-up, because the history can grow downward or be pruned meanwhile.
     let first_height = store.get_first_contiguous_height();
-    let Some(found) = store.find_transaction(&id.lane_key, id.sequence)? else {
+    let Some(found) = store.find_transaction_in_slot(id)? else {
         let last_missing_height = first_height.max(store.get_first_contiguous_height()) - 1;
         if id.is_batch() && id.sequence >= last_missing_height {
             return Ok(None);

@@ -18,7 +18,7 @@ const VARIED_DIGIT_COUNT: u32 = 6;
 /// The number of slots that the searches of one request may read.
 pub const SLOT_BUDGET: usize = 1 << 14;
 
-/// Searches the pending and stored transactions for the original of `id`, and deducts the reads from `slot_budget`.
+/// Searches the pending and locally stored transactions for the original of `id`, and deducts the reads from `slot_budget`.
 pub fn find_similar_id(
     context: &Context,
     id: &TransactionId,
@@ -51,7 +51,7 @@ pub fn find_similar_id(
             *slot_budget = remainder;
         }
         if is_final {
-            transactions.extend(store.find_transaction(&lane_key, sequence)?.map(|found| found.transaction));
+            transactions.extend(store.find_local_transaction(&lane_key, sequence)?.map(|found| found.transaction));
         }
         let mut ids = transactions.iter().map(|transaction| *transaction.id());
         if let Some(similar_id) =

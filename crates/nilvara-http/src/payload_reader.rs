@@ -1,12 +1,12 @@
 //! Reads the transactions of stored blocks in chunks, because one decoded block can take over 100 MiB.
 //!
-//! Only the threads of [`Pool::Scans`](crate::context::Pool::Scans) read, and each holds one chunk besides the cache.
+//! Only the threads of the pools for scans and for the archive read, and each holds one chunk besides the cache.
 
 use std::{num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
 use nilvara_api::TransactionResult;
-use nilvara_storage::{BlockSummary, ExecutedTransaction};
+use nilvara_storage::{AccountSet, BlockSummary, ExecutedTransaction};
 use nilvara_types::{Hash, Rejections};
 
 use crate::{context::Context, error::Result};
@@ -57,15 +57,26 @@ impl ChunkCache {
 pub struct PayloadReader<'a> {
     context: &'a Context,
     pub summary: BlockSummary,
+    /// Whether the log has the block.
+    is_recent: bool,
     /// The current chunk, and the index of its first transaction.
     chunk: Option<(u32, Chunk)>,
+    /// Like `chunk`, with only the transactions of some accounts.
+    filtered_chunk: Option<(u32, Vec<(u32, ExecutedTransaction)>)>,
 }
 
 impl<'a> PayloadReader<'a> {
     /// Also opens a block that is not reported final yet.
     pub fn open_block(context: &'a Context, height: u64) -> Result<Self> {
         let lookup = context.backend.store().read_payload_summary(height)?;
-        Ok(Self { context, summary: context.require_held(height, lookup)?, chunk: None })
+        let is_recent = height >= context.backend.store().get_first_local_height();
+        Ok(Self {
+            context,
+            is_recent,
+            summary: context.require_held(height, lookup)?,
+            chunk: None,
+            filtered_chunk: None,
+        })
     }
 
     /// `index` must be below the block's `transaction_count`.
@@ -77,6 +88,27 @@ impl<'a> PayloadReader<'a> {
         };
         let (transaction, rejections) = &self.chunk.insert(chunk).1[(index - first_index) as usize];
         Ok(TransactionResult { transaction, rejections })
+    }
+
+    /// Like [`Self::read_transaction`], but may return `None` if the transaction names none of `accounts`, which must not change
+    /// between calls. So the history of served accounts needs no archive. An empty set selects all accounts.
+    pub fn read_account_transaction(
+        &mut self,
+        accounts: &AccountSet,
+        index: u32,
+    ) -> Result<Option<TransactionResult<'_>>> {
+        let (store, height) = (self.context.backend.store(), self.summary.height);
+        if accounts.is_empty() || self.is_recent {
+            return self.read_transaction(index).map(Some);
+        }
+        let first_index = index - index % CHUNK_LENGTH;
+        if self.filtered_chunk.as_ref().is_none_or(|chunk| chunk.0 != first_index) {
+            let lookup = store.read_account_transactions(accounts, height, first_index..first_index + CHUNK_LENGTH)?;
+            self.filtered_chunk = Some((first_index, self.context.require_held(height, lookup)?.1));
+        }
+        let transactions = self.filtered_chunk.as_ref().map_or(&[][..], |chunk| &chunk.1);
+        let found = transactions.binary_search_by_key(&index, |entry| entry.0).ok().map(|found| &transactions[found].1);
+        Ok(found.map(|(transaction, rejections)| TransactionResult { transaction, rejections }))
     }
 
     /// Has its own cache, because a scan of more than `MAX_CACHED_BYTES` misses on every chunk.

@@ -1,6 +1,6 @@
 //! Reads an account's final history backwards, optionally by payment reference.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use nilvara_api::{Cursor, EventPage, RecentEventsQuery, unquote_reference};
 use nilvara_types::PublicKey;
@@ -10,7 +10,6 @@ use crate::{
     cursor::validate_cursor,
     error::Result,
     history::{AccountFilter, PageBuilder},
-    limits::CONNECTION,
     payload_reader::PayloadReader,
 };
 
@@ -48,15 +47,16 @@ pub async fn read_recent_page(
     context.check_final(newest_height)?;
     let mut page = PageBuilder::new(AccountFilter::new([account]), cursor, query.limit)?;
     let filter = query.reference.map(|reference| ReferenceFilter::new(reference, query.normalize));
-    let (connection, mut transaction_count) = (CONNECTION.get(), 0);
-    let _client_permit = connection.client.block_reader_permits.acquire().await;
-    let _permit = context.block_reader_permits.acquire().await;
+    let (mut transaction_count, is_recent) = (0, newest_height >= context.backend.store().get_first_local_height());
+    let _permits = context.acquire_reader_permits(newest_height).await;
     for _ in 0..MAX_SCANNED_BLOCK_COUNT {
         let (last_height, filter) = (get_last_height(page.cursor), filter.clone());
         let find_height = move |context: &Context| {
             let find_first_height = || context.find_held_range(last_height).map(|range| *range.start());
-            let (previous_first_height, height) =
-                (find_first_height()?, find_last_height(context, &account, last_height)?);
+            // A page that starts in the log ends with it, so that the newest events never wait for the archive.
+            let min_height = if is_recent { context.backend.store().get_first_local_height() } else { 1 };
+            let previous_first_height = find_first_height()?.max(min_height);
+            let height = find_last_height(context, &account, previous_first_height..=last_height)?;
             // Pruning and fetching old blocks change the index concurrently, so it was complete only above both heights.
             Ok((height, find_first_height()?.max(previous_first_height)))
         };
@@ -75,13 +75,13 @@ pub async fn read_recent_page(
         if page.is_full() || transaction_count >= MAX_SCANNED_TRANSACTION_COUNT {
             break;
         }
-        let add_block = move |context: &Context| {
+        let add_block = move |context: &Context, page| {
             context.check_final(height)?;
             let payload = PayloadReader::open_block(context, height)?;
             let transaction_count = transaction_count + payload.summary.transaction_count as usize;
             Ok((add_block(context, page, payload, filter.as_ref())?, transaction_count))
         };
-        (page, transaction_count) = context.run_blocking(Pool::Scans, add_block).await?;
+        (page, transaction_count) = page.run_step(context, add_block).await?;
     }
     context.check_not_withdrawn(newest_height)?;
     let has_more = get_last_height(page.cursor) > 0;
@@ -94,14 +94,15 @@ fn get_last_height(cursor: Cursor) -> u64 {
     cursor.height - u64::from(cursor.index == 0)
 }
 
-/// Returns the highest height up to `last_height` whose block may name `account`. The index searches only forwards,
+/// Returns the highest of `heights` whose block may name `account`. The index searches only forwards,
 /// so this doubles a range until it has a match, and then bisects.
-fn find_last_height(context: &Context, account: &PublicKey, mut last_height: u64) -> Result<Option<u64>> {
+fn find_last_height(context: &Context, account: &PublicKey, heights: RangeInclusive<u64>) -> Result<Option<u64>> {
     let (store, mut found_height, mut range_length) = (context.backend.store(), None::<u64>, 1);
-    while last_height > found_height.unwrap_or(0) {
+    let (excluded_height, mut last_height) = (heights.start() - 1, *heights.end());
+    while last_height > found_height.unwrap_or(excluded_height) {
         let start_height = match found_height {
             Some(height) => height.midpoint(last_height),
-            None => last_height.saturating_sub(range_length),
+            None => last_height.saturating_sub(range_length).max(excluded_height),
         };
         match store.find_account_heights(account, start_height + 1..=last_height, 1)?.first() {
             Some(&height) => found_height = Some(height),

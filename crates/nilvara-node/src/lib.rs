@@ -24,6 +24,7 @@ mod state_loading;
 mod state_store;
 mod status_age;
 mod storage_worker;
+mod store_options;
 mod stored_history;
 mod sync_server;
 mod sync_worker;

@@ -59,6 +59,12 @@ pub fn encode_metrics(context: &Context, network: &Network, is_congested: bool) 
     let rival_count = status.blocks.iter().filter(|block| !block.is_on_best_chain).count();
     let available_bytes = nilvara_storage::read_available_bytes(&context.config.data_directory);
     let gauges = [
+        ("nilvara_archived_height", "The highest height in the archive", context.store.get_archived_height() as f64),
+        (
+            "nilvara_archive_failing",
+            "1 while the archive is unusable, or a part of it awaits its repair",
+            f64::from(u8::from(context.store.is_archive_failing())),
+        ),
         (
             "process_resident_memory_bytes",
             "Resident memory",

@@ -4,13 +4,13 @@ use std::{sync::Arc, thread, time::Duration};
 
 use anyhow::Context as _;
 use crossbeam_channel::bounded;
-use nilvara_config::{NodeConfig, read_genesis, read_key_file, read_served_accounts};
+use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_index::{IndexOptions, PaymentIndex};
 use nilvara_migration::{ServedItems, UpgradeWorker, apply_retirement, has_retired_log, open_store};
 use nilvara_network::{ActionHook, Event, NetworkSetup};
-use nilvara_storage::{Recovered, StoreOptions, get_address_path};
+use nilvara_storage::{Recovered, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use tokio::{
     net::TcpListener,
@@ -35,6 +35,7 @@ use crate::{
     state_loading::{UnreadableBlock, recover_state},
     state_store::StateStore,
     storage_worker::{StorageTask, StorageWorker},
+    store_options::build_store_options,
     stored_history::StoredHistory,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
@@ -49,7 +50,7 @@ const MAX_DEFAULT_THREADS: usize = 8;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Lets the consensus, network and ledger threads preempt the calling thread. Only Linux has per-thread priorities.
-fn lower_thread_priority() {
+pub(crate) fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
         rustix::process::nice(5).ok();
     }
@@ -78,19 +79,6 @@ fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event
         }
     }
     true
-}
-
-pub fn build_store_options(config: &NodeConfig, previous_key: Option<&SecretKey>) -> StoreOptions {
-    let default_options = StoreOptions::default();
-    StoreOptions {
-        segment_bytes: config.storage.segment_bytes.unwrap_or(default_options.segment_bytes),
-        certificate_heights: config.storage.certificate_heights.unwrap_or(default_options.certificate_heights),
-        retained_heights: config.storage.retained_heights,
-        min_free_bytes: config.storage.min_free_bytes.unwrap_or(0),
-        previous_key: previous_key.map(SecretKey::public_key),
-        initialize_thread: lower_thread_priority,
-        ..default_options
-    }
 }
 
 pub(crate) fn build_engine_setup(
@@ -140,9 +128,7 @@ pub fn run_node(
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
-    let served_accounts = config.storage.served_accounts_file.as_deref().map(read_served_accounts).transpose()?;
-    let served_accounts = served_accounts.map(|accounts| Arc::new(accounts.into_iter().collect()));
-    let store_options = StoreOptions { served_accounts, ..build_store_options(&config, previous_key.as_ref()) };
+    let store_options = build_store_options(&config, previous_key.as_ref())?;
     let (min_free_bytes, index_options) =
         (store_options.min_free_bytes, IndexOptions::new(&config.data_directory, &store_options));
     let key_state_directories = list_key_state_directories(&config)?;

@@ -146,7 +146,9 @@ pub fn recover_state(
         let (sender, receiver) = crossbeam_channel::bounded(1);
         scope.spawn(move || {
             heights.into_iter().try_for_each(|height| {
-                let lookup = store.read_executed_block(height).map(|lookup| lookup.into_option());
+                // Without an intact snapshot, the replay starts at the genesis.
+                let lookup = nilvara_storage::allow_archive_reads(|| store.read_executed_block(height));
+                let lookup = lookup.map(|lookup| lookup.into_option());
                 lookup.iter().flatten().for_each(|(executed, _)| reader.prefetch_records(executed.payload.iter()));
                 sender.send((height, lookup)).ok()
             })

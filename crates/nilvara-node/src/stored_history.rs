@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::Context as _;
 use nilvara_core::sync::{History, Piece, read_checkpoint};
-use nilvara_storage::{Result, StoreReader};
-use nilvara_types::{Block, BlockHeader, Checkpoint, EpochProof, FinalityProof, Genesis};
+use nilvara_storage::{Result, StorageError, StoreReader};
+use nilvara_types::{Block, BlockHeader, Checkpoint, EpochProof, FinalityProof, Genesis, Hash};
 
 pub struct StoredHistory<'a>(pub &'a StoreReader);
 
@@ -25,7 +25,12 @@ pub fn read_stored_checkpoint(genesis: &Genesis, store: &StoreReader, epoch: u64
 }
 
 fn log_failure<T>(result: Result<T>) -> Option<T> {
-    result.inspect_err(|error| tracing::warn!(%error, "sync cannot read the store")).ok()
+    if let Err(error) = &result
+        && !matches!(error, StorageError::Archived)
+    {
+        tracing::warn!(%error, "sync cannot read the store");
+    }
+    result.ok()
 }
 
 impl History for StoredHistory<'_> {
@@ -55,6 +60,22 @@ impl History for StoredHistory<'_> {
 
     fn find_oldest_missing_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {
         self.0.find_oldest_missing_heights(min_height)
+    }
+
+    fn find_missing_heights_below(&self, height: u64) -> Option<RangeInclusive<u64>> {
+        self.0.find_missing_heights_below(height)
+    }
+
+    fn find_recorded_hash(&self, height: u64) -> Option<Hash> {
+        self.0.find_cataloged_hash(height)
+    }
+
+    fn get_last_old_height(&self) -> u64 {
+        self.0.get_last_old_height()
+    }
+
+    fn is_importing(&self) -> bool {
+        self.0.is_importing()
     }
 
     fn list_damaged_epochs(&self) -> Vec<u64> {

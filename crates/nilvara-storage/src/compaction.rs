@@ -33,7 +33,7 @@ const MAX_BYTES_PER_SECOND: f64 = 16e6;
 
 impl StoreReader {
     /// Returns the highest height that need not keep its certificates.
-    pub(crate) fn get_last_old_height(&self) -> u64 {
+    pub fn get_last_old_height(&self) -> u64 {
         self.get_stored_height().saturating_sub(self.options.certificate_heights)
     }
 }

@@ -10,7 +10,7 @@ use nilvara_types::{BlockRisk, CommittedBatch, FinalityProof, encode};
 use crate::{
     Result, StorageError, StoreReader,
     block_record::{StoredBlock, encode_pruned_record, encode_record},
-    directory::require_available_bytes,
+    directory::{remove_file, require_available_bytes},
     log::FinalizationRecord,
     record::{AtomicFile, RecordKind},
     segment::{LOG_EXTENSION, Location, SegmentId, list_segments},
@@ -25,10 +25,11 @@ const BACKFILL_RESERVE_DIVISOR: u64 = 8;
 
 impl StoreReader {
     /// Returns the lowest height that pruning would keep.
-    fn get_min_kept_height(&self) -> u64 {
+    pub(crate) fn get_min_kept_height(&self) -> u64 {
         let view = self.history.view.read();
-        let retained_height = self.options.get_retained_height(view.get_stored_height());
-        view.get_first_height().max(retained_height).max(view.min_fetched_height)
+        let retained_height =
+            if view.has_archive { 0 } else { self.options.get_retained_height(view.get_stored_height()) };
+        view.get_min_height().max(retained_height).max(view.min_fetched_height)
     }
 
     /// Fails if the disk has no space for further blocks in the fetched tier.
@@ -46,9 +47,21 @@ impl StoreReader {
         // The repair of lost blocks reads them itself, and would otherwise always precede the gap.
         let damaged_height = damaged_height.filter(|height| gap_height < min_height || !self.is_repair_queued(*height));
         damaged_height.map(|height| self.compute_segment_heights(height)).or_else(|| {
-            let gap_heights = (gap_height >= min_height).then(|| self.compute_segment_heights(gap_height));
+            let gap_heights = self.find_missing_heights_below(gap_height + 1).filter(|_| gap_height >= min_height);
             self.rotate_repair_queue(min_height, gap_heights)
         })
+    }
+
+    /// Returns the heights of the segment that contains the block below `height`, if pruning would keep that block and no tier
+    /// has it. They end below a pack, whose catalog entry then names the last block.
+    pub fn find_missing_heights_below(&self, height: u64) -> Option<RangeInclusive<u64>> {
+        let is_missing = height == self.get_first_contiguous_height() || !self.history.holds_height(height - 1);
+        (height > self.get_min_kept_height() && is_missing).then_some(())?;
+        let (first_height, last_height) = self.compute_segment_heights(height - 1).into_inner();
+        let view = self.history.view.read();
+        let pack_height =
+            view.packed_heights.overlapping(height..last_height + 1).next().map(|packed| packed.start.max(height));
+        Some(first_height..=pack_height.map_or(last_height, |pack_height| pack_height - 1))
     }
 
     /// Returns the heights, from `min_height` on, of the segment with the lowest missing block that lies above a held one
@@ -111,6 +124,20 @@ impl StoreReader {
         result
     }
 
+    /// Deletes `segments`, whose blocks the archive has.
+    pub(crate) fn remove_fetched_segments(&self, segments: &[SegmentId]) -> Result<()> {
+        let (history, _guard) = (&self.history, self.fetched_index.coverage_lock.lock());
+        history.view.write().fetched_segments.retain(|_, segment| !segments.contains(segment));
+        let files = &history.fetched_files;
+        for segment in segments {
+            for extension in [HEIGHTS_EXTENSION, LOG_EXTENSION] {
+                remove_file(&segment.get_path(&files.directory, extension))?;
+            }
+            files.close_segment(*segment);
+        }
+        Ok(())
+    }
+
     /// Deletes the fetched segments that end below `height`.
     pub(crate) fn prune_fetched_segments(&self, height: u64) -> Result<()> {
         // The next call repeats the pruning, so the log's writer need not wait for the index.
@@ -118,7 +145,7 @@ impl StoreReader {
         let mut view = self.history.view.write();
         let pruned = view.fetched_segments.extract_if(..height, |_, segment| segment.number < height);
         let Some(last_height) = pruned.map(|(_, segment)| segment.number).max() else { return Ok(()) };
-        view.first_contiguous_height = view.first_contiguous_height.max(last_height + 1);
+        view.raise_contiguous_height(last_height + 1);
         drop(view);
         self.history.fetched_files.remove_files_below(height, HEIGHTS_EXTENSION)?;
         self.history.fetched_files.remove_files_below(height, LOG_EXTENSION)

@@ -2,33 +2,39 @@
 
 use std::ops::RangeInclusive;
 
+use rangemap::RangeSet;
+
 use crate::{StoreReader, history::History};
 
 impl StoreReader {
-    /// Returns the maximal ranges in which every block is held with its payload and indexed, ascending. The last one starts
-    /// at the first contiguous height, and ends at `u64::MAX`. Reads a few entries of each segment below it.
+    /// Returns the maximal ranges in which every block is held with its payload and indexed, in any tier, ascending. The last
+    /// one ends at `u64::MAX`. Reads a few entries of each log segment below the recent heights.
     pub fn list_held_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let ranges = self.list_held_heights().into_iter();
+        ranges.map(|range| range.start..=if range.end == u64::MAX { u64::MAX } else { range.end - 1 }).collect()
+    }
+
+    pub(crate) fn list_held_heights(&self) -> RangeSet<u64> {
+        let mut heights = self.list_local_ranges();
         let view = self.history.view.read();
-        let (first_height, first_contiguous_height) = (view.get_first_height(), view.first_contiguous_height);
+        heights.remove(0..view.get_min_height());
+        heights.extend(view.packed_heights.iter().cloned());
+        heights.insert(view.first_contiguous_height..u64::MAX);
+        heights
+    }
+
+    /// Like [`Self::list_held_ranges`], without the archive.
+    pub(crate) fn list_local_ranges(&self) -> RangeSet<u64> {
+        let view = self.history.view.read();
+        let (min_height, first_recent_height) = (view.get_min_height(), view.first_recent_height);
         let fetched = view.fetched_segments.values().filter(|segment| Some(**segment) != view.unindexed_segment);
-        let mut parts: Vec<_> =
-            fetched.map(|segment| segment.first_height.max(first_height)..segment.number + 1).collect();
+        let mut parts = Vec::from_iter(fetched.map(|segment| segment.first_height.max(min_height)..segment.number + 1));
         let logged = view.segments.windows(2).map(|pair| pair[0].first_height..pair[1].first_height);
-        let logged: Vec<_> = logged.filter(|heights| heights.start < first_contiguous_height).collect();
+        let logged = Vec::from_iter(logged.filter(|heights| heights.start < first_recent_height));
         drop(view);
         parts.extend(logged.into_iter().map(|heights| find_logged_heights(&self.history, heights)));
-        parts.retain(|part| !part.is_empty());
-        parts.sort_unstable_by_key(|part| part.start);
-
-        let mut ranges: Vec<RangeInclusive<u64>> = Vec::new();
-        let parts = parts.into_iter().filter(|part| part.start < first_contiguous_height);
-        for part in parts.map(|part| part.start..=part.end - 1).chain([first_contiguous_height..=u64::MAX]) {
-            match ranges.last_mut() {
-                Some(last) if *part.start() <= last.end() + 1 => *last = *last.start()..=*last.end().max(part.end()),
-                _ => ranges.push(part),
-            }
-        }
-        ranges
+        parts.push(first_recent_height..u64::MAX);
+        parts.into_iter().filter(|part| !part.is_empty()).collect()
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use nilvara_types::{BlockRisk, ExecutedBlock};
 use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
 
 use crate::{
     Lookup, Result,
@@ -25,7 +26,12 @@ pub struct HistoryView {
     pub fetched_segments: BTreeMap<u64, SegmentId>,
     /// The fetched segment that the index does not cover yet.
     pub unindexed_segment: Option<SegmentId>,
-    /// From this height on, every block is held with its payload and indexed.
+    /// Whether old blocks go to an archive. Fetched segments below the log then stay until it has them.
+    pub has_archive: bool,
+    /// The heights in the archive's catalog, and those of them whose packs await a repair.
+    pub packed_heights: RangeSet<u64>,
+    pub damaged_pack_heights: RangeSet<u64>,
+    /// From this height on, every block is held with its payload and indexed, in any tier.
     pub first_contiguous_height: u64,
     /// From this height on, the log itself has every block.
     pub first_recent_height: u64,
@@ -46,6 +52,35 @@ impl HistoryView {
 
     pub fn get_first_height(&self) -> u64 {
         self.segments[0].first_height
+    }
+
+    /// Returns the lowest height that any tier may hold.
+    pub fn get_min_height(&self) -> u64 {
+        if self.has_archive { 1 } else { self.get_first_height() }
+    }
+
+    pub fn list_intact_packed_heights(&self) -> RangeSet<u64> {
+        let mut heights = self.packed_heights.clone();
+        self.damaged_pack_heights.iter().for_each(|damaged| heights.remove(damaged.clone()));
+        heights
+    }
+
+    /// Returns the start of the packs or of the indexed fetched segment that contain `height`.
+    fn find_unlogged_start(&self, height: u64) -> Option<u64> {
+        let mut segments =
+            self.list_fetched_segments(height).filter(|segment| Some(*segment) != self.unindexed_segment);
+        let fetched_start = segments.next().map(|segment| segment.first_height.max(self.get_min_height()));
+        self.packed_heights.get(&height).map(|heights| heights.start).or(fetched_start).filter(|start| *start <= height)
+    }
+
+    /// Records that the log, or the fetched tier, has deleted its blocks below `height`.
+    pub fn raise_contiguous_height(&mut self, height: u64) {
+        self.first_contiguous_height = self.first_contiguous_height.max(height);
+        while self.has_archive
+            && let Some(start) = self.find_unlogged_start(self.first_contiguous_height - 1)
+        {
+            self.first_contiguous_height = start;
+        }
     }
 
     /// Returns the number of log segments that start at or below `height`.
@@ -169,6 +204,12 @@ impl History {
         entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.to_summary().encoded_length.is_some()))
     }
 
+    /// Returns whether any tier has the block at `height` with its payload.
+    pub fn holds_height(&self, height: u64) -> bool {
+        let is_unlogged = self.view.read().find_unlogged_start(height).is_some();
+        is_unlogged || self.has_logged_payload(height)
+    }
+
     /// Returns the heights from `first_height` on that the log has, without the gaps of installed snapshots.
     pub fn list_log_heights(&self, first_height: u64) -> impl Iterator<Item = u64> {
         let find_next_height = |height: u64| {
@@ -182,15 +223,15 @@ impl History {
         std::iter::successors(find_next_height(first_height), move |height| find_next_height(height + 1))
     }
 
-    /// Lowers `first_contiguous_height` across the fetched tier and the earlier parts of the log.
+    /// Lowers `first_contiguous_height` across the archive, the fetched tier and the earlier parts of the log.
     pub fn extend_contiguous_heights(&self) {
         loop {
             let height = self.view.read().first_contiguous_height - 1;
             let is_logged = self.has_logged_payload(height);
             let mut view = self.view.write();
-            let first_height = match (view.find_fetched_segment(height), view.find_log_segment(height)) {
-                _ if view.first_contiguous_height != height + 1 => return,
-                (Some(segment), Some(_)) => segment.first_height.max(view.get_first_height()),
+            let first_height = match (view.find_unlogged_start(height), view.find_log_segment(height)) {
+                _ if view.first_contiguous_height != height + 1 => continue,
+                (Some(start), _) => start,
                 // The first block of a segment may be that of an installed snapshot.
                 (None, Some(segment)) if is_logged => height.min(segment.first_height + 1),
                 _ => return,

@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use siphasher::sip::SipHasher13;
 
 use crate::{
-    Result,
+    AccountSet, Result,
     directory::{list_files, remove_file},
     index_run::{Entry, MAX_HEIGHT, RUN_EXTENSION, Run, select_entries},
 };
@@ -84,6 +84,12 @@ pub(crate) fn collect_accounts(transaction: &Transaction, accounts: &mut Vec<Pub
             accounts.extend(recipients.chain(signed.batch.fee_payer));
         }
     }
+}
+
+/// `buffer` must be empty.
+pub fn names_any_account(transaction: &Transaction, accounts: &AccountSet, buffer: &mut Vec<PublicKey>) -> bool {
+    collect_accounts(transaction, buffer);
+    buffer.drain(..).any(|account| accounts.contains(&account))
 }
 
 type EntryBuilder = Box<dyn FnOnce() -> Box<[Entry]> + Send>;

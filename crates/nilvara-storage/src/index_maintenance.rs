@@ -149,11 +149,11 @@ impl Index {
         Ok(())
     }
 
-    /// Deletes the runs below `first_height`, and performs every merge of intact runs that fits on the disk.
-    fn compact_runs(&self, first_height: u64, options: &StoreOptions) -> Result<()> {
-        let runs = self.get_view().runs.clone();
-        self.replace_runs(&runs[..runs.partition_point(|run| run.header.last_height < first_height)], Vec::new())?;
-        drop(runs);
+    /// Deletes the runs that satisfy `is_unused`, and performs every merge of intact runs that fits on the disk.
+    fn compact_runs(&self, is_unused: impl Fn(&RunHeader) -> bool, options: &StoreOptions) -> Result<()> {
+        let unused_runs = self.get_view().runs.iter().filter(|run| is_unused(&run.header)).cloned().collect_vec();
+        self.replace_runs(&unused_runs, Vec::new())?;
+        drop(unused_runs);
         loop {
             let usable_bytes = read_available_bytes(&self.directory)?.saturating_sub(options.reserved_bytes);
             let runs = self.get_view().runs.clone();
@@ -226,8 +226,15 @@ fn maintain_indexes(StoreReader { history, index, fetched_index, options, .. }: 
         let _guard = fetched_index.coverage_lock.lock();
         postpone_failure(fetched_index.repair_runs(history, |height| height.., options))?;
     }
-    postpone_failure(index.compact_runs(first_height, options))?;
-    postpone_failure(fetched_index.compact_runs(first_height, options))
+    postpone_failure(index.compact_runs(|run| run.last_height < first_height, options))?;
+    let is_unused = |run: &RunHeader| {
+        let view = history.view.read();
+        let is_packed = view.packed_heights.gaps(&(run.first_height..run.last_height + 1)).next().is_none();
+        let last_segment = view.fetched_segments.range(..=run.last_height).next_back();
+        run.last_height < view.get_min_height().max(view.min_fetched_height.min(first_height))
+            || is_packed && last_segment.is_none_or(|(_, segment)| segment.number < run.first_height)
+    };
+    postpone_failure(fetched_index.compact_runs(is_unused, options))
 }
 
 /// Adds blocks to the log's [`Index`], and owns the threads of both indexes.

@@ -6,7 +6,7 @@
 //!
 //! A *finalization* stores blocks that have a commit certificate. Which of them the node reports final is a separate record.
 
-mod archive_access;
+mod archive;
 mod block_record;
 mod compaction;
 mod directory;
@@ -38,7 +38,9 @@ mod span_cache;
 mod store;
 mod worker;
 
-pub use archive_access::{allow_archive_reads, try_without_archive};
+pub use archive::{
+    ArchiveOptions, BucketLocation, S3Credentials, S3Location, allow_archive_reads, try_without_archive,
+};
 pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, read_legacy_creation_time_ms};
 pub use error::{Result, StorageError};
 pub use fetched::FetchedWriter;

@@ -411,7 +411,7 @@ impl Log {
         let mut view = self.history.view.write();
         view.segments.drain(..pruned_count);
         view.first_recent_height = view.first_recent_height.max(first_readable.first_height);
-        view.first_contiguous_height = view.first_contiguous_height.max(first_readable.first_height);
+        view.raise_contiguous_height(first_readable.first_height);
         drop(view);
         // On a full disk this frees the space for the bound. After a crash, start-up rebuilds these files.
         files.remove_files_below(first_readable.number, HEIGHTS_EXTENSION)?;

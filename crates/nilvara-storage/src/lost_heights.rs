@@ -1,7 +1,10 @@
 //! The heights of the log segments that start-up has found missing, truncated or unreadable. They are requested until
 //! they are readable.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{
+    collections::VecDeque,
+    ops::{Range, RangeInclusive},
+};
 
 use itertools::Itertools;
 
@@ -40,14 +43,24 @@ impl StoreReader {
                 Ok(entry) => entry.is_some_and(|entry| entry.block.location.segment.number <= segment.number),
                 Err(_) => *height < next_segment.first_height,
             });
-            for (_, mut chunk) in &heights.chunk_by(|height| self.compute_segment_heights(*height)) {
-                let first_height = chunk.next().expect("a chunk is not empty");
-                let heights = first_height..=chunk.last().unwrap_or(first_height);
-                queue.push_back(RepairRequest::Lost { heights, attempt_count: 0 });
-            }
+            queue.extend(self.list_repair_requests(heights));
         }
         queue.extend(std::iter::repeat_n(RepairRequest::Gap, GAP_REQUEST_COUNT));
         *self.repair_queue.lock() = queue;
+    }
+
+    fn list_repair_requests(&self, heights: impl Iterator<Item = u64>) -> Vec<RepairRequest> {
+        let chunks = heights.chunk_by(|height| self.compute_segment_heights(*height));
+        let create_request = |(_, mut chunk): (_, itertools::Group<_, _, _>)| {
+            let first_height = chunk.next().expect("a chunk is not empty");
+            RepairRequest::Lost { heights: first_height..=chunk.last().unwrap_or(first_height), attempt_count: 0 }
+        };
+        chunks.into_iter().map(create_request).collect()
+    }
+
+    pub(crate) fn enqueue_damaged_pack(&self, heights: Range<u64>) {
+        let requests = self.list_repair_requests(heights);
+        self.repair_queue.lock().extend(requests);
     }
 
     /// Returns the lost ranges from `min_height` on, oldest first, and `gap_heights`, even if that is `None`, in
@@ -65,7 +78,11 @@ impl StoreReader {
             };
             let height = heights.clone().find(|height| *height >= min_height && self.is_block_lost(*height))?;
             if attempt_count >= MIN_WARNING_ATTEMPT_COUNT && attempt_count.is_power_of_two() {
-                tracing::warn!(?heights, attempt_count, "no peer has replaced these blocks; restore their log segment");
+                tracing::warn!(
+                    ?heights,
+                    attempt_count,
+                    "no peer has replaced these blocks; restore their log segment or archive"
+                );
             }
             queue.push_back(RepairRequest::Lost { heights, attempt_count: attempt_count + 1 });
             Some(Some(height..=*self.compute_segment_heights(height).end()))
@@ -78,11 +95,15 @@ impl StoreReader {
         self.repair_queue.lock().iter().any(has_height) && self.is_block_lost(height)
     }
 
-    /// Returns whether a log segment of `height` cannot be opened or ends before its records, and the fetched tier lacks the block.
-    /// Requests no repair.
+    /// Returns whether a log segment of `height` cannot be opened or ends before its records, or its pack is damaged, and no other
+    /// tier has the block. Requests no repair.
     pub fn is_block_lost(&self, height: u64) -> bool {
         let history = &self.history;
-        let is_fetched = history.view.read().find_fetched_segment(height).is_some();
+        let view = history.view.read();
+        let is_pack_damaged = view.damaged_pack_heights.contains(&height);
+        let has_copy =
+            view.find_fetched_segment(height).is_some() || view.packed_heights.contains(&height) && !is_pack_damaged;
+        drop(view);
         let open_segments = || {
             let mut locations = history
                 .find_log_entry(height)?
@@ -94,6 +115,6 @@ impl StoreReader {
                 result.inspect_err(|_| history.log_files.close_segment(location.segment))
             })
         };
-        !is_fetched && open_segments().is_err()
+        !has_copy && (open_segments().is_err() || is_pack_damaged && !history.has_logged_payload(height))
     }
 }

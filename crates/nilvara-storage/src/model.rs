@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, PublicKey, Rejection, Transaction};
 
+use crate::ArchiveOptions;
+
 pub type AccountSet = foldhash::HashSet<PublicKey>;
 
 #[derive(Clone, Debug)]
@@ -26,6 +28,8 @@ pub struct StoreOptions {
     pub retained_heights: Option<u64>,
     /// It also deletes the oldest blocks while the file system has less free space than this.
     pub min_free_bytes: u64,
+    /// With an archive, only `min_free_bytes` deletes a block that the archive lacks.
+    pub archive: Option<Arc<ArchiveOptions>>,
     /// The accounts whose whole history stays on the local disk.
     pub served_accounts: Option<Arc<AccountSet>>,
     /// The key whose signing state the store's key takes over.
@@ -52,6 +56,7 @@ impl Default for StoreOptions {
             reserved_bytes: 256 << 20,
             retained_heights: None,
             min_free_bytes: 0,
+            archive: None,
             served_accounts: None,
             previous_key: None,
             is_complete_state: |_| true,

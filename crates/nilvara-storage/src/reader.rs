@@ -10,14 +10,16 @@ use std::{
 use itertools::Itertools;
 use nilvara_types::{
     Block, BlockHeader, BlockRisk, EpochProof, ExecutedBlock, FinalityProof, LaneKey, PublicKey, Transaction,
+    TransactionId,
 };
 use parking_lot::Mutex;
 
 use crate::{
     AccountSet, AccountTransactions, BlockSummary, ExecutedTransaction, FinalTransaction, Lookup, Result, Snapshot,
     StoreOptions,
+    archive::Archive,
     history::History,
-    index::{Index, collect_accounts},
+    index::{Index, names_any_account},
     index_run::Entry,
     lost_heights::RepairRequest,
     record::{read_value_file, write_value_file},
@@ -27,12 +29,14 @@ use crate::{
 /// Transactions per read, because one decoded block can take over 100 MiB.
 const CHUNK_LENGTH: u32 = 128;
 
-/// A handle that reads only durable data, and never waits for the writer's I/O. Every read verifies checksums.
+/// A handle that reads only durable data, and never waits for the writer's I/O. Every read verifies checksums. A read
+/// of an old block may need [`allow_archive_reads`](crate::allow_archive_reads).
 #[derive(Clone)]
 pub struct StoreReader {
     pub(crate) history: Arc<History>,
     pub(crate) index: Arc<Index>,
     pub(crate) fetched_index: Arc<Index>,
+    pub(crate) archive: Option<Arc<Archive>>,
     pub(crate) options: StoreOptions,
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
@@ -69,39 +73,48 @@ impl StoreReader {
     }
 
     pub fn read_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
-        self.history.read_height(height, |entry, _| Ok(Some(entry.to_summary())))
+        let result = self.history.read_height(height, |entry, _| Ok(Some(entry.to_summary())));
+        self.continue_in_archive(height, result, |block| block.read_summary())
     }
 
-    /// Like [`Self::read_summary`], for a block whose payload is held. Only the fetched tier has that of an installed snapshot.
+    /// Like [`Self::read_summary`], for a block whose payload is held. The log lacks that of an installed snapshot.
     pub fn read_payload_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
-        self.history.read_payload(height, |entry, _| Ok(entry.to_summary()))
+        let result = self.history.read_payload(height, |entry, _| Ok(entry.to_summary()));
+        self.continue_in_archive(height, result, |block| block.read_summary())
     }
 
     pub fn read_header(&self, height: u64) -> Result<Lookup<BlockHeader>> {
-        self.history.read_height(height, |entry, file| entry.block.read_header(file).map(Some))
+        let result = self.history.read_height(height, |entry, file| entry.block.read_header(file).map(Some));
+        self.continue_in_archive(height, result, |block| block.read_header())
     }
 
     /// Reads the header and the body, but not the payload.
     pub fn read_block(&self, height: u64) -> Result<Lookup<Arc<Block>>> {
-        self.history.read_height(height, |entry, file| entry.block.read_block(file).map(Some))
+        let result = self.history.read_height(height, |entry, file| entry.block.read_block(file).map(Some));
+        self.continue_in_archive(height, result, |block| block.read_block())
     }
 
     pub fn read_executed_block(&self, height: u64) -> Result<Lookup<(ExecutedBlock, BlockRisk)>> {
-        self.history.read_executed_block(height)
+        self.continue_in_archive(height, self.history.read_executed_block(height), |block| block.read_executed_block())
     }
 
     /// Returns the length of the encoded [`ExecutedBlock`], and the part of `range` that lies within it. Two reads are from the
     /// same encoding if their lengths are equal.
     pub fn read_block_bytes(&self, height: u64, range: Range<u64>) -> Result<Lookup<(u64, Vec<u8>)>> {
-        self.history.read_height(height, |entry, file| {
+        let result = self.history.read_height(height, |entry, file| {
             let read_bytes = |length| Ok((length, entry.block.read_bytes(file, range.clone())?));
             entry.block.layout.get_encoded_length().map(read_bytes).transpose()
+        });
+        self.continue_in_archive(height, result, |block| {
+            let bytes = block.read_encoding()?;
+            let [start, end] = [range.start, range.end].map(|offset| offset.min(bytes.len() as u64) as usize);
+            Ok((bytes.len() as u64, bytes[start.min(end)..end].to_vec()))
         })
     }
 
     /// Returns a proof whose first header is at `height`.
     pub fn read_finality_proof(&self, height: u64) -> Result<Lookup<FinalityProof>> {
-        self.history.read_entry(height, |entry, files| {
+        let result = self.history.read_entry(height, |entry, files| {
             let (proven_height, mut proof) = files.open_segment(entry.finalization.segment)?.read_proof(&entry)?;
             let headers: Option<Vec<_>> = (height..proven_height)
                 .map(|height| self.read_header(height).map(Lookup::into_option))
@@ -110,24 +123,28 @@ impl StoreReader {
                 proof.headers.splice(..0, headers);
                 proof
             }))
-        })
+        });
+        self.continue_in_archive(height, result, |block| block.read_finality_proof())
     }
 
     /// Reads one transaction without the rest of its block. An `index` beyond the block is not held.
     pub fn read_transaction(&self, height: u64, index: u32) -> Result<Lookup<Transaction>> {
-        self.history.read_height(height, |entry, file| {
-            let layout = entry.block.layout;
-            let is_held = layout.get_encoded_length().is_some() && index < layout.transaction_count;
-            is_held.then(|| Ok(entry.block.read_transaction(file, index)?.0)).transpose()
+        Ok(match self.read_transactions(height, index..index.saturating_add(1))? {
+            Lookup::Found(mut transactions) => {
+                transactions.pop().map_or(Lookup::NotHeld, |found| Lookup::Found(found.0))
+            }
+            Lookup::NotHeld => Lookup::NotHeld,
+            Lookup::NotFinal => Lookup::NotFinal,
         })
     }
 
     /// Reads the transactions at `indexes` with their results. Omits the indexes beyond the block.
     pub fn read_transactions(&self, height: u64, indexes: Range<u32>) -> Result<Lookup<Vec<ExecutedTransaction>>> {
-        self.history.read_payload(height, |entry, file| {
+        let result = self.history.read_payload(height, |entry, file| {
             let end = indexes.end.min(entry.block.layout.transaction_count);
             entry.block.read_transactions(file, indexes.start.min(end)..end)
-        })
+        });
+        self.continue_in_archive(height, result, |block| block.read_transactions(indexes))
     }
 
     /// Like [`Self::read_transactions`], for the transactions that name one of `accounts`, as in
@@ -138,18 +155,20 @@ impl StoreReader {
         height: u64,
         indexes: Range<u32>,
     ) -> Result<Lookup<AccountTransactions>> {
-        self.history.read_payload(height, |entry, file| {
+        let result = self.history.read_payload(height, |entry, file| {
             let end = indexes.end.min(entry.block.layout.transaction_count);
-            let (mut transactions, mut names) = (Vec::new(), Vec::new());
+            let (mut transactions, mut buffer) = (Vec::new(), Vec::new());
             for start in (indexes.start..end).step_by(CHUNK_LENGTH as usize) {
                 let chunk = entry.block.read_transactions(file, start..end.min(start + CHUNK_LENGTH))?;
-                transactions.extend((start..).zip(chunk).filter(|(_, (transaction, _))| {
-                    collect_accounts(transaction, &mut names);
-                    names.drain(..).any(|name| accounts.contains(&name))
-                }));
+                transactions.extend(
+                    (start..)
+                        .zip(chunk)
+                        .filter(|(_, (transaction, _))| names_any_account(transaction, accounts, &mut buffer)),
+                );
             }
             Ok((entry.to_summary(), transactions))
-        })
+        });
+        self.continue_in_archive(height, result, |block| block.read_account_transactions(accounts, indexes))
     }
 
     pub(crate) fn get_epoch_path(&self, epoch: u64) -> PathBuf {
@@ -181,6 +200,19 @@ impl StoreReader {
 
     /// Returns the transaction that consumed the slot, if a held final block contains it.
     pub fn find_transaction(&self, lane_key: &LaneKey, sequence: u64) -> Result<Option<FinalTransaction>> {
+        let found = self.find_local_transaction(lane_key, sequence)?;
+        found.map_or_else(|| self.find_archived_transaction(*lane_key, sequence, None), |found| Ok(Some(found)))
+    }
+
+    /// Like [`Self::find_transaction`] for the slot of `id`, whose kind narrows the search of the archive.
+    pub fn find_transaction_in_slot(&self, id: &TransactionId) -> Result<Option<FinalTransaction>> {
+        let found = self.find_local_transaction(&id.lane_key, id.sequence)?;
+        found
+            .map_or_else(|| self.find_archived_transaction(id.lane_key, id.sequence, Some(id)), |found| Ok(Some(found)))
+    }
+
+    /// Like [`Self::find_transaction`], without the archive.
+    pub fn find_local_transaction(&self, lane_key: &LaneKey, sequence: u64) -> Result<Option<FinalTransaction>> {
         let resolve = |candidate: Entry| {
             let found = self.history.read_payload(candidate.height(), |entry, file| {
                 let (transaction, rejections) = entry.block.read_transaction(file, candidate.index())?;
@@ -204,11 +236,14 @@ impl StoreReader {
         max_count: usize,
     ) -> Result<Vec<u64>> {
         let view = self.history.view.read();
-        let heights = view.get_first_height().max(*heights.start())..=view.get_stored_height().min(*heights.end());
+        let last_height = view.get_stored_height().min(*heights.end());
+        let [logged_heights, heights] =
+            [view.get_first_height(), view.get_min_height()].map(|min| min.max(*heights.start())..=last_height);
         drop(view);
-        let logged = self.index.find_account_heights(account, heights.clone(), max_count)?;
-        let fetched = self.fetched_index.find_account_heights(account, heights, max_count)?;
-        Ok(logged.into_iter().merge(fetched).dedup().take(max_count).collect())
+        let logged = self.index.find_account_heights(account, logged_heights, max_count)?;
+        let fetched = self.fetched_index.find_account_heights(account, heights.clone(), max_count)?;
+        let archived = self.find_archived_account_heights(account, heights, max_count)?;
+        Ok(logged.into_iter().merge(fetched).merge(archived).dedup().take(max_count).collect())
     }
 
     pub fn get_latest_snapshot(&self) -> Option<Arc<Snapshot>> {

@@ -13,6 +13,7 @@ use nilvara_types::{
 
 use crate::{
     Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
+    archive::{Archive, ArchiverThread},
     compaction::Compactor,
     directory::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, HEADER_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY,
@@ -57,10 +58,11 @@ pub struct Store {
     snapshot_height: u64,
     /// The lowest height whose header this process has not copied for pruning.
     uncopied_height: u64,
-    /// Declared before `snapshot_writer` and `compactor`, so that dropping it ends their pacing before the joins.
+    /// Declared before the threads below, so that dropping it ends their pacing before the joins.
     _close_sender: Sender<()>,
     snapshot_writer: Worker<SnapshotJob>,
     compactor: Compactor,
+    _archiver: ArchiverThread,
     /// Deletes the segments below a number.
     segment_remover: Worker<u64>,
     /// Declared last, so that the lock outlives the background threads.
@@ -115,15 +117,26 @@ impl Store {
         }?;
         let signers = Signers::open(&directory.path, &log, genesis, *key, &options, key_state_directories)?;
         let stored_height = log.state.stored_height;
-        let heights = log.history.view.read().get_first_height()..=stored_height;
-        let open_index = |name, allows_gaps| {
-            Index::open(directory.path.join(name), log.state.index_key, heights.clone(), allows_gaps).map(Arc::new)
+        let served_accounts = options.served_accounts.clone().unwrap_or_default();
+        let open_archive = |options: &Arc<_>| {
+            Archive::open(&directory.path, log.state.network_id, options, stored_height, &served_accounts)
+        };
+        let archive = options.archive.as_ref().map(open_archive).transpose()?.map(Arc::new);
+        let mut view = log.history.view.write();
+        view.has_archive = archive.is_some();
+        view.packed_heights = archive.iter().flat_map(|archive| archive.list_packed_heights()).collect();
+        let (first_logged_height, min_height) = (view.get_first_height(), view.get_min_height());
+        drop(view);
+        let open_index = |name, first_height, allows_gaps| {
+            Index::open(directory.path.join(name), log.state.index_key, first_height..=stored_height, allows_gaps)
+                .map(Arc::new)
         };
         let snapshot_set = Arc::new(SnapshotSet::open(directory.path.join(SNAPSHOT_DIRECTORY), stored_height)?);
         let reader = StoreReader {
             history: log.history.clone(),
-            index: open_index(INDEX_DIRECTORY, false)?,
-            fetched_index: open_index(ARCHIVE_DIRECTORY, true)?,
+            index: open_index(INDEX_DIRECTORY, first_logged_height, false)?,
+            fetched_index: open_index(ARCHIVE_DIRECTORY, min_height, true)?,
+            archive,
             options: options.clone(),
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
@@ -138,6 +151,7 @@ impl Store {
         let failure = WriteFailure::default();
         let (close_sender, close_signal) = crossbeam_channel::bounded(0);
         let compactor = Compactor::spawn(&reader, &failure, close_signal.clone());
+        let archiver = ArchiverThread::spawn(&reader, genesis, close_signal.clone());
         let divisor = if options.min_free_bytes == 0 { STOP_RESERVE_DIVISOR / 2 } else { SNAPSHOT_RESERVE_DIVISOR };
         let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes / divisor);
         let write_snapshot = move |(metadata, chunks): SnapshotJob| {
@@ -154,6 +168,7 @@ impl Store {
             _close_sender: close_sender,
             snapshot_writer: Worker::spawn("snapshot", 1, &options, failure.clone(), write_snapshot),
             compactor,
+            _archiver: archiver,
             segment_remover: Worker::spawn("prune", 1, &options, failure.clone(), remove_segments),
             log,
             reader,
@@ -514,12 +529,29 @@ impl Store {
         })
     }
 
-    /// Applies `retained_heights`, and deletes the oldest segment if the disk has less than `min_free_bytes`. Must follow a
+    /// A halt may withdraw reported blocks, and its certificates show which keys have signed both histories.
+    fn get_max_archived_height(&self) -> u64 {
+        let state = &self.log.state;
+        let is_halted = state.evidence.is_some() && state.reporting.conflict_height < u64::MAX;
+        if is_halted || self.directory.has_legacy_format {
+            0
+        } else {
+            state.get_reported_block().0.min(self.reader.get_last_old_height())
+        }
+    }
+
+    /// Lets the archive advance, deletes what it has released or `retained_heights` excludes, and deletes the oldest segment if the disk has less than `min_free_bytes`. Must follow a
     /// commit. If `min_free_bytes` is 0, fails before the disk is full.
     pub fn prune_history(&mut self) -> Result<()> {
         let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
         let pruning_limit = self.log.history.pruning_limit.read().unwrap_or(u64::MAX);
-        let mut height = options.get_retained_height(self.log.state.stored_height).min(pruning_limit);
+        let mut height = match &self.reader.archive {
+            Some(archive) => {
+                archive.max_height.store(self.get_max_archived_height(), Ordering::SeqCst);
+                0
+            }
+            None => options.get_retained_height(self.log.state.stored_height).min(pruning_limit),
+        };
         let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
         // History is not deleted for space that a merge returns. The merge itself ends before the disk is full.
         let merging_bytes: u64 = [&self.reader.index, &self.reader.fetched_index]
@@ -582,9 +614,14 @@ impl Store {
     fn prune_segments(&mut self, height: u64, keeps_headers: bool) -> Result<Option<u64>> {
         let snapshot_height = self.reader.snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
         self.guard_write(|store| {
+            let pruning_limit = store.log.history.pruning_limit.read().unwrap_or(u64::MAX);
+            let released_height =
+                store.reader.archive.as_ref().map_or(0, |archive| archive.released_height.load(Ordering::SeqCst));
             let view = store.log.history.view.read();
+            let fetched_end = view.find_pruning_end(height.min(snapshot_height));
+            let released_segment = view.find_log_segment(released_height.min(pruning_limit).min(snapshot_height));
             let (first_height, end_height) =
-                (view.get_first_height(), view.find_pruning_end(height.min(snapshot_height)));
+                (view.get_first_height(), fetched_end.max(released_segment.map_or(0, |segment| segment.first_height)));
             let first_height =
                 view.fetched_segments.keys().next().map_or(first_height, |first| first_height.min(*first));
             drop(view);
@@ -593,7 +630,7 @@ impl Store {
                 store.uncopied_height = store.reader.copy_headers(store.uncopied_height.max(first_height), end_height);
                 height = height.min(store.uncopied_height);
             }
-            store.reader.prune_fetched_segments(height)?;
+            store.reader.prune_fetched_segments(height.min(fetched_end))?;
             store.log.prune_below(height)
         })
     }

@@ -1,14 +1,18 @@
 //! The rows of a statement.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use nilvara_backoffice::{ReferenceFormat, Statement};
-use nilvara_types::{OpeningBalance, Role, SignedBatch, Trade};
+use nilvara_types::{OpeningBalance, PublicKey, Role, SignedBatch, Trade};
 
 use super::*;
 
+async fn read_statement(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Statement {
+    Statement::read(client, address, heights, ReferenceFormat::Spreadsheet).await.unwrap()
+}
+
 /// Returns the kind, asset, change and reference of each row, apart from the balance rows.
-fn list_statement_rows(statement: &Statement) -> Vec<String> {
+fn list_statement_rows(statement: &mut Statement) -> Vec<String> {
     list_cells(statement, &["kind", "asset", "change", "reference"])
 }
 
@@ -22,9 +26,9 @@ async fn finalize_sponsored_batch(node: &TestNode, actions: impl IntoIterator<It
     assert_eq!(node.finalize_transactions(&[Transaction::from_batch(signed).unwrap()]).payload.len(), 1);
 }
 
-fn list_cells(statement: &Statement, columns: &[&str]) -> Vec<String> {
+fn list_cells(statement: &mut Statement, columns: &[&str]) -> Vec<String> {
     let mut bytes = Vec::new();
-    statement.write_csv(&mut bytes, ReferenceFormat::Spreadsheet).unwrap();
+    statement.write_csv(&mut bytes).unwrap();
     assert!(bytes.starts_with(format!("\u{feff}{}", Statement::PREFIX).as_bytes()));
     let rows = csv::Reader::from_reader(&bytes[..]).into_deserialize::<BTreeMap<String, String>>().map(Result::unwrap);
     let rows = rows.filter(|row| !row["kind"].ends_with("balance"));
@@ -60,18 +64,18 @@ async fn statement_leads_from_the_genesis_to_the_balance() {
         "fee NIL -0.000010 ",
         "incoming USD 90071992547409.93 '=1",
     ];
-    let statement = Statement::read(&client, address, 1..=u64::MAX).await.unwrap();
+    let mut statement = read_statement(&client, address, 1..=u64::MAX).await;
     let mut balances = [0, USD, EUR].map(|asset| OpeningBalance { account: address, asset, amount: OPENING_BALANCE });
     statement.reconcile_with_genesis(&balances).unwrap();
-    assert_eq!(list_statement_rows(&statement), expected);
-    assert_eq!(list_statement_rows(&Statement::read(&client, address, 1..=1).await.unwrap()), expected[..2]);
-    assert_eq!(list_statement_rows(&Statement::read(&client, address, 2..=9).await.unwrap()), expected[2..]);
+    assert_eq!(list_statement_rows(&mut statement), expected);
+    assert_eq!(list_statement_rows(&mut read_statement(&client, address, 1..=1).await), expected[..2]);
+    assert_eq!(list_statement_rows(&mut read_statement(&client, address, 2..=9).await), expected[2..]);
     balances[1].amount += 1;
     assert!(statement.reconcile_with_genesis(&balances).unwrap_err().to_string().ends_with("by -0.01 USD"));
 
-    let statement = Statement::read(&client, node.genesis().founders[0].key, 1..=u64::MAX).await.unwrap();
+    let mut statement = read_statement(&client, node.genesis().founders[0].key, 1..=u64::MAX).await;
     statement.reconcile_with_genesis(&balances).unwrap();
-    assert_eq!(list_statement_rows(&statement), ["vote_rewards NIL 0.002000 "]);
+    assert_eq!(list_statement_rows(&mut statement), ["vote_rewards NIL 0.002000 "]);
 }
 
 #[tokio::test]
@@ -97,7 +101,21 @@ async fn statement_lists_the_settled_payments_of_a_batch_and_charges_its_fee_pay
         (1, vec!["fee final  -0.000040 ".into()]),
         (2, vec![format!("incoming final  0.05 {first}"), format!("incoming {rejection} 0.00 {fourth}")]),
     ] {
-        let statement = Statement::read(&create_client(&[&node]), derive_address(index), 1..=u64::MAX).await.unwrap();
-        assert_eq!(list_cells(&statement, &["kind", "status", "reason", "change", "payment_id"]), expected);
+        let mut statement = read_statement(&create_client(&[&node]), derive_address(index), 1..=u64::MAX).await;
+        assert_eq!(list_cells(&mut statement, &["kind", "status", "reason", "change", "payment_id"]), expected);
     }
+}
+
+#[tokio::test]
+async fn concurrent_slices_keep_the_order_of_sparse_and_dense_heights() {
+    let node = TestNode::start();
+    let mut transfers = nilvara_http::test_node::create_unsigned_transfers(10_000).into_iter();
+    let mut expected = Vec::new();
+    for height in 1..=300 {
+        let count = if height % 140 == 0 { 4_500 } else { usize::from(height % 3 == 0) };
+        let block = node.finalize_transactions(&Vec::from_iter(transfers.by_ref().take(count)));
+        expected.extend(block.payload.iter().map(|transaction| format!("{height} {}", transaction.id())));
+    }
+    let mut statement = read_statement(&create_client(&[&node]), derive_address(1), 1..=u64::MAX).await;
+    assert!(expected.len() > 9_000 && list_cells(&mut statement, &["height", "transaction_id"]) == expected);
 }

@@ -37,6 +37,26 @@ pub trait History {
         None
     }
 
+    /// Like [`Self::take_missing_heights`], for the block below `height` if that is missing.
+    fn find_missing_heights_below(&self, _height: u64) -> Option<RangeInclusive<u64>> {
+        None
+    }
+
+    /// Returns the hash of a block that is not readable, if the history has recorded it otherwise.
+    fn find_recorded_hash(&self, _height: u64) -> Option<Hash> {
+        None
+    }
+
+    /// Returns the highest height that need not keep its certificates.
+    fn get_last_old_height(&self) -> u64 {
+        0
+    }
+
+    /// Returns whether the missing blocks arrive from an archive.
+    fn is_importing(&self) -> bool {
+        false
+    }
+
     /// Returns whether the disk has space for further old blocks.
     fn has_backfill_space(&self) -> bool {
         true
@@ -103,7 +123,8 @@ pub(super) fn read_hash(genesis: &Genesis, history: &dyn History, height: u64) -
         return Some(genesis.build_block().hash());
     }
     let header = read_headers(history, height..height.saturating_add(1)).and_then(|mut headers| headers.pop());
-    Some(header.or_else(|| read_boundary_proof(genesis, history, height)?.headers.into_iter().next())?.compute_hash())
+    let header = header.or_else(|| read_boundary_proof(genesis, history, height)?.headers.into_iter().next());
+    header.map(|header| header.compute_hash()).or_else(|| history.find_recorded_hash(height))
 }
 
 /// Compares `history` with consecutive `headers` of one epoch, as far as the verified `certificate` commits them.

@@ -18,6 +18,7 @@ const MAX_PROOF_BYTES: u64 = 4 << 20;
 /// Space for a block's votes, certificates and rejections, beyond its payload.
 const MAX_BLOCK_OVERHEAD_BYTES: u64 = 16 << 20;
 const MAX_SNAPSHOT_METADATA_BYTES: u64 = 64 << 20;
+pub const MAX_RUN_BYTES: usize = 4 << 20;
 const MAX_STATUS_BYTES: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -36,6 +37,8 @@ pub enum Item {
     SnapshotChunk { height: u64, index: u32 },
     /// A `Vec<BlockHeader>` of exactly these heights, also of pruned blocks.
     Headers { first_height: u64, last_height: u64 },
+    /// A frame of `nilvara-columns` with an `ExecutedBlock` per height. It ends early once the blocks have [`MAX_RUN_BYTES`].
+    Blocks { first_height: u64, last_height: u64, prunes_signatures: bool },
 }
 
 impl Item {
@@ -44,6 +47,7 @@ impl Item {
             Self::Status { .. } => MAX_STATUS_BYTES,
             Self::Proof { .. } | Self::Headers { .. } | Self::EpochProof { .. } => MAX_PROOF_BYTES,
             Self::Block { .. } => max_payload_bytes.saturating_add(MAX_BLOCK_OVERHEAD_BYTES),
+            Self::Blocks { .. } => max_payload_bytes.saturating_add(MAX_BLOCK_OVERHEAD_BYTES + MAX_RUN_BYTES as u64),
             Self::SnapshotMetadata { .. } => MAX_SNAPSHOT_METADATA_BYTES,
             Self::SnapshotChunk { .. } => nilvara_ledger::MAX_CHUNK_BYTES as u64,
         }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
     task::{Poll, ready},
 };
 
@@ -24,8 +23,6 @@ use super::{
 
 /// The next range is proven while the blocks of the current one arrive.
 const MAX_RANGE_COUNT: usize = 2;
-/// A backfill shares the link with consensus.
-const MAX_BACKFILL_FETCHES: usize = 4;
 /// These two bound the memory of the blocks that are fetched ahead.
 const MAX_PREFETCHED_BLOCKS: usize = 128;
 const MAX_PREFETCHED_BYTES: usize = 96 << 20;
@@ -58,13 +55,11 @@ pub enum ReplayOutput {
 pub struct Replay {
     /// The last height of `ranges`.
     pub proven_height: u64,
-    pub proven_hash: Option<Hash>,
+    proven_hash: Option<Hash>,
     /// While present, one block at a time is fetched, and only from this peer.
     pub probed_peer: Option<PeerId>,
     /// Each range ends at the next of these, so that no block of another branch is stored below the highest.
     pub required_hashes: AncestorHashes,
-    /// The last height of a backfill. `None` follows the peers that are ahead.
-    max_height: Option<u64>,
     /// Of the epoch that contains the height after `proven_height`.
     checkpoint: Checkpoint,
     /// A verified proof of the next range. At an epoch boundary it waits here for the next signer table.
@@ -88,7 +83,6 @@ impl Replay {
             checkpoint: read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?,
             probed_peer: None,
             required_hashes: AncestorHashes::default(),
-            max_height: None,
             next_proof: None,
             is_exhausted: false,
             ranges: VecDeque::new(),
@@ -98,16 +92,12 @@ impl Replay {
         })
     }
 
-    pub fn for_heights(setup: &SyncSetup, history: &dyn History, heights: RangeInclusive<u64>) -> Option<Self> {
-        Some(Self { max_height: Some(*heights.end()), ..Self::new(setup, history, heights.start() - 1)? })
-    }
-
     fn find_required_block(&self) -> Option<(u64, Hash)> {
         self.required_hashes.0.range(self.proven_height + 1..).next().map(|(height, hash)| (*height, *hash))
     }
 
     fn get_end_height(&self) -> u64 {
-        let max_height = self.max_height.or(self.find_required_block().map(|(height, _)| height));
+        let max_height = self.find_required_block().map(|(height, _)| height);
         self.checkpoint.get_end_height().min(max_height.unwrap_or(u64::MAX))
     }
 
@@ -150,7 +140,7 @@ impl Replay {
         let first_height = self.proven_height + 1;
         let last_height = self.get_end_height().min(self.proven_height + MAX_PROOF_HEIGHTS);
         let get_priority = |source @ Source { status, is_ahead, .. }: &Source| {
-            (self.max_height.map_or(*is_ahead, |height| status.holds_block(height))
+            (*is_ahead
                 && self.find_required_block().is_none_or(|(height, _)| status.stored_height >= height)
                 && self.has_block(source, first_height))
             .then_some(status.stored_height.min(last_height))
@@ -215,11 +205,7 @@ impl Replay {
     fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
         let (mut pending_count, mut byte_count) = (0, 0);
         let mut held_bytes: usize = self.blocks.values().map(|(_, byte_count)| byte_count).sum();
-        let fetch_count = match (self.probed_peer, self.max_height) {
-            (Some(_), _) => 1,
-            (None, Some(_)) => MAX_BACKFILL_FETCHES,
-            (None, None) => MAX_CONCURRENT_FETCHES,
-        };
+        let fetch_count = if self.probed_peer.is_some() { 1 } else { MAX_CONCURRENT_FETCHES };
         let headers = self.ranges.iter().flat_map(|range| {
             range.proof.headers.iter().filter(|header| (self.next_height..=range.last_height).contains(&header.height))
         });

@@ -154,9 +154,12 @@ impl History for TestHistory {
         if let Some(height) = self.lost_heights.clone().find(|height| self.is_block_lost(*height)) {
             return Some(height..=height.next_multiple_of(self.genesis.parameters.epoch_length));
         }
-        let height = self.get_first_height() - 1;
-        (self.fetches_old_blocks && height > 0)
-            .then(|| height - (height - 1) % self.genesis.parameters.epoch_length..=height)
+        self.find_missing_heights_below(self.get_first_height()).filter(|_| self.fetches_old_blocks)
+    }
+
+    fn find_missing_heights_below(&self, height: u64) -> Option<RangeInclusive<u64>> {
+        let last_height = height.checked_sub(1).filter(|height| *height > 0 && !self.blocks.contains_key(height))?;
+        Some(last_height - (last_height - 1) % self.genesis.parameters.epoch_length % MAX_PROOF_HEIGHTS..=last_height)
     }
 
     fn find_oldest_missing_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {

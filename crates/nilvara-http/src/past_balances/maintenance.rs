@@ -51,13 +51,16 @@ impl Progress {
         // Pruning raises the first height, and fetching old blocks lowers it.
         let first_height = store.get_first_contiguous_height();
         if first_height != self.first_height && previous_height / SPAN_LENGTH != final_height / SPAN_LENGTH {
-            let skipped_height = (first_height - 1).next_multiple_of(SPAN_LENGTH);
-            self.counted_height =
-                skipped_height.max(if first_height < self.first_height { 0 } else { self.counted_height });
+            if first_height < self.first_height {
+                self.counted_height = 0;
+            }
             self.first_height = first_height;
             store.remove_span_values_below(*store.list_held_ranges()[0].start())?;
             context.backend.closing_states().remove_unneeded_states(store);
         }
+        // The votes in the archive are counted on demand.
+        let first_counted_height = first_height.max(store.get_first_local_height());
+        self.counted_height = self.counted_height.max((first_counted_height - 1).next_multiple_of(SPAN_LENGTH));
         // Counting one missing span per call spreads the backlog after a sync or an upgrade.
         while self.counted_height + SPAN_LENGTH <= final_height {
             self.counted_height += SPAN_LENGTH;

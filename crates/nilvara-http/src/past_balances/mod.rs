@@ -15,6 +15,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 pub use closing_state::ClosingStates;
 use closing_state::find_closing_sample;
 pub use maintenance::maintain_caches;
+use nilvara_storage::AccountSet;
 use nilvara_types::{Amount, Asset, PublicKey};
 pub use opening_state::OpeningState;
 use opening_state::read_opening_account;
@@ -137,9 +138,9 @@ fn add_next_block(
     let Some(height) = store.find_account_heights(account, heights.clone(), 1)?.pop() else {
         return Ok(*heights.end());
     };
-    let mut payload = PayloadReader::open_block(context, height)?;
+    let (mut payload, accounts) = (PayloadReader::open_block(context, height)?, AccountSet::from_iter([*account]));
     for index in 0..payload.summary.transaction_count {
-        let result = payload.read_transaction(index)?;
+        let Some(result) = payload.read_account_transaction(&accounts, index)? else { continue };
         if result.transaction.get_paying_account() == account {
             *changes.entry(Asset::NATIVE).or_default() -= i128::from(result.transaction.fee());
         }

@@ -6,7 +6,7 @@ use nilvara_api::ErrorCode;
 use nilvara_types::{Amount, MAX_VOTE_LIMIT, MAX_VOTES_PER_BLOCK, PublicKey};
 
 use super::{
-    SPAN_LENGTH,
+    SPAN_LENGTH, get_span,
     opening_state::read_opening_supply,
     vote_counts::{SPAN_LENGTHS, count_votes, split_heights},
 };
@@ -19,8 +19,16 @@ use crate::{
 /// Assumes that `miner` had an account, or that the ledger could create one.
 pub async fn sum_rewards(context: &Arc<Context>, miner: PublicKey, heights: RangeInclusive<u64>) -> Result<i128> {
     let (genesis, mut vote_count) = (context.backend.genesis(), 0);
-    for part in split_heights(heights.clone(), SPAN_LENGTHS[0]) {
-        vote_count += context.run_blocking(Pool::Scans, move |context| count_votes(context, &miner, part)).await?;
+    let (mut first_height, last_height) = heights.clone().into_inner();
+    while first_height <= last_height {
+        let count_part = move |context: &Context| {
+            let start_height =
+                context.backend.store().skip_heights_without_votes(&miner, first_height..=last_height)?;
+            let end_height = last_height.min(*get_span(start_height, SPAN_LENGTHS[0]).end());
+            Ok((count_votes(context, &miner, start_height..=end_height)?, end_height))
+        };
+        let (part_count, end_height) = context.run_blocking(Pool::Scans, count_part).await?;
+        (vote_count, first_height) = (vote_count + part_count, end_height + 1);
     }
     if vote_count == 0 || genesis.vote_reward == 0 {
         return Ok(0);

@@ -69,11 +69,17 @@ pub async fn submit_finality_proof(
     Ok(Json(HistoryComparison { relation }))
 }
 
+/// A client asks this before each payment, so the headers on the local disk precede the archive.
 fn read_own_hash(store: &StoreReader, height: u64) -> Result<Option<Hash>> {
-    let header = match store.read_header(height)?.into_option() {
-        None if height <= store.get_stored_height() => store.read_pruned_headers(height)?.into_iter().next(),
-        header => header,
-    };
+    let read_pruned_header = || store.read_pruned_headers(height).map(|headers| headers.into_iter().next());
+    let mut header =
+        if height < store.get_first_local_height() { read_pruned_header().unwrap_or_default() } else { None };
+    if header.is_none() {
+        header = store.read_header(height)?.into_option();
+    }
+    if header.is_none() && height <= store.get_stored_height() {
+        header = read_pruned_header()?;
+    }
     Ok(header.map(|header| header.compute_hash()))
 }
 

@@ -3,7 +3,7 @@
 use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use nilvara_api::{
     AwaitedVoteBound, ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, ParametersView,
-    ScheduledFee, ScheduledVersion, ScheduledVoteRate, SigningView, TentativeBlockView,
+    ReadinessQuery, ScheduledFee, ScheduledVersion, ScheduledVoteRate, SigningView, TentativeBlockView,
 };
 use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus, VoteRequirement};
 use nilvara_types::{BackfillState, PendingReason};
@@ -13,6 +13,7 @@ use super::SharedContext;
 use crate::{
     context::Context,
     error::{HttpError, Result},
+    extract::Query,
 };
 
 /// The durable final block, and why finality is withheld if it is.
@@ -22,11 +23,14 @@ pub async fn get_status(State(context): SharedContext) -> Json<NodeStatus> {
 }
 
 /// Succeeds while finality advances on this node.
-#[utoipa::path(get, path = "/v1/ready", responses(
+#[utoipa::path(get, path = "/v1/ready", params(ReadinessQuery), responses(
     (status = OK, body = NodeStatus),
     (status = SERVICE_UNAVAILABLE, body = ErrorResponse),
 ))]
-pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeStatus>> {
+pub async fn check_readiness(
+    State(context): SharedContext,
+    Query(query): Query<ReadinessQuery>,
+) -> Result<Json<NodeStatus>> {
     let consensus = context.backend.get_consensus_status();
     let status = build_status(&context, &consensus);
     match status.withheld_reason {
@@ -38,6 +42,7 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
         None if consensus.signing.own_weight_share > 0.0 && !consensus.signing.is_disk_trusted => {
             Err(HttpError::new(ErrorCode::NotReady, "the node has signer weight and its disk is not trusted yet"))
         }
+        None if query.ignore_history => Ok(Json(status)),
         // A rolling disk replacement would otherwise erase the last copy of those blocks.
         None if status.first_stored_height > 1 && context.backend.get_backfill_state() == BackfillState::Fetching => {
             let message = format!("the node is fetching the blocks below height {}", status.first_stored_height);

@@ -158,7 +158,7 @@ pub async fn get_transaction_content(
         None => {
             find_typed_records(&context, &[id]).await?.remove(0).require_inclusion(&context, id)?;
             let read_transaction = move |context: &Context| {
-                let found = context.backend.store().find_transaction(&id.lane_key, id.sequence)?;
+                let found = context.backend.store().find_transaction_in_slot(&id)?;
                 Ok(found.ok_or_else(|| context.create_history_error("this transaction"))?.transaction)
             };
             context.run_blocking(Pool::PointReads, read_transaction).await?

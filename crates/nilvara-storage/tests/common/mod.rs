@@ -20,6 +20,7 @@ pub const EPOCH_LENGTH: u64 = 20;
 
 /// A few blocks per segment, and about one block per index run.
 pub const SMALL_FILES: StoreOptions = StoreOptions {
+    archive: None,
     served_accounts: None,
     previous_key: None,
     segment_bytes: 16 << 10,
@@ -148,6 +149,43 @@ impl Fixture {
             };
             parent = Arc::new(Block::new(header, body, Signature([1; 64])).unwrap());
             fixture.chain.push(ExecutedBlock { block: parent.clone(), ..executed });
+        }
+        fixture
+    }
+
+    /// Returns a chain whose headers commit to their payloads, with a batch at the end of each block. It has 12 accounts besides
+    /// the recipients. From `fork_height` on, the blocks differ from those of a chain without a fork.
+    pub fn with_commitments(block_count: u64, fork_height: Option<u64>, options: StoreOptions) -> Self {
+        let (mut fixture, key) = (Self::new(0, 0, options), create_key());
+        let mut parent = Arc::new(fixture.genesis.build_block());
+        for height in 1..=block_count {
+            let ExecutedBlock { block, payload, rejections } = create_block(&parent, 12);
+            let payment = Payment {
+                id: PaymentId([height as u8; 16]),
+                secondary_id: None,
+                deadline_ms: None,
+                action: Action::Cancel,
+            };
+            let batch = Batch {
+                sender: key.public_key(),
+                fee_payer: None,
+                // One batch lies far above its checked height.
+                checked_height: if height == 1_100 { 3 } else { height - 1 },
+                fee: 1,
+                nonce: height,
+                is_atomic: false,
+                is_long_lived: false,
+                payments: vec![payment],
+            };
+            let payload = Arc::new([&payload[..], &[batch.sign(&Hash::ZERO, &key).unwrap()]].concat());
+            let mut header = BlockHeader { leader: key.public_key(), ..block.header().clone() };
+            header.vote_work = (Some(height) == fork_height).into();
+            header.payload.transaction_count = payload.len() as u32;
+            header.payload.transactions_root = compute_transactions_root(&payload);
+            header.payload.rejections_hash = rejections.compute_hash();
+            let signature = key.sign(&header.compute_signing_hash());
+            parent = Arc::new(Block::new(header, block.body().clone(), signature).unwrap());
+            fixture.chain.push(ExecutedBlock { block: parent.clone(), payload, rejections });
         }
         fixture
     }

@@ -1,5 +1,6 @@
 //! The store, on real files.
 
+mod archive;
 #[path = "../common/mod.rs"]
 mod common;
 mod compaction;

@@ -46,7 +46,7 @@ pub struct Arguments {
     nodes: NodeArguments,
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main(worker_threads = 3)]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let check_output_file = |path| CsvFile::check_path(path, Statement::PREFIX);
     let output_file = arguments.output_file.as_deref().map(check_output_file).transpose()?;
@@ -82,7 +82,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         to_height = to_height.min(view.height);
         is_period_over &= view.is_closed;
     }
-    let mut statement = Statement::read(&client, address, from_height..=to_height).await?;
+    let mut statement =
+        Statement::read(&client, address, from_height..=to_height, arguments.references.to_format()).await?;
     statement.is_closed &= is_period_over;
     if let Some(path) = &arguments.genesis_file {
         statement.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
@@ -93,15 +94,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let mut fields = vec![("Heights", format!("{range} ({state})"))];
     fields.extend(list_freshness_fields(&statement.freshness));
     eprintln!("{}", format_fields(&fields));
-    let format = arguments.references.to_format();
     match output_file {
-        Some(file) => file.replace_content(|output| statement.write_csv(output, format)),
-        None => {
-            let mut bytes = Vec::new();
-            statement.write_csv(&mut bytes, format)?;
-            print!("{}", str::from_utf8(&bytes)?);
-            Ok(())
-        }
+        Some(file) => file.replace_content(|output| statement.write_csv(output)),
+        None => statement.write_csv(std::io::stdout().lock()),
     }
 }
 

@@ -334,19 +334,89 @@ fn a_node_replays_from_the_only_peer_that_holds_its_next_block_unless_that_stall
     }
 }
 
+/// Counts a run of blocks at its first piece.
+fn count_requested_blocks(request: Request) -> u32 {
+    match request.item {
+        Item::Blocks { first_height, last_height, .. } if request.offset == 0 => {
+            (last_height - first_height + 1) as u32
+        }
+        _ => 0,
+    }
+}
+
 #[test]
 fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
     let (_, source) = build_pruned_pair(0, None);
     let empty = TestHistory { fetches_old_blocks: true, ..TestHistory::new(300, 16, 1) };
     let block_request_count = std::cell::Cell::new(0);
     let peer: Peer = Box::new(|request| {
-        block_request_count.update(|count| count + u32::from(matches!(request.item, Item::Block { .. })));
+        block_request_count.update(|count| count + count_requested_blocks(request));
         (ROUND_TRIP, read_response(&source, request))
     });
     let mut driver = Driver::new(empty, vec![peer], |_| ());
     driver.run_until(60, |_| false);
     assert_eq!((driver.history.get_first_height(), block_request_count.get()), (351, 50));
     assert_eq!(driver.synchronizer.get_backfill_state(), nilvara_types::BackfillState::NoSource);
+}
+
+#[test]
+fn backfill_fills_the_link_from_peers_at_a_round_trip_of_100_ms() {
+    let source = TestHistory { block_shape: (60, 1), ..TestHistory::new(3_000, 3_000, 1) }.with_blocks(2_000, None);
+    let mut own = TestHistory { fetches_old_blocks: true, ..source.clone() };
+    own.prune_below(2_000);
+    own.pruned_headers.clear();
+    for bytes_per_second in [250e3, 1e6] {
+        let mut driver = Driver::new(own.clone(), (0..3).map(|_| create_honest_peer(&source)).collect(), |_| ());
+        driver.bytes_per_second = bytes_per_second;
+        assert!(driver.run_until(10, |driver| driver.received_bytes > 1_000));
+        let start_time = driver.now;
+        assert!(driver.run_until(100, |driver| driver.history.get_first_height() == 1));
+        assert!(driver.history.blocks == source.blocks && driver.received_bytes < 2_000 * (60 * 70 + 600));
+        let link_share = driver.received_bytes as f64 / bytes_per_second / (driver.now - start_time).as_secs_f64();
+        assert!(link_share > 0.8, "{link_share} of {bytes_per_second} bytes per second");
+    }
+}
+
+#[test]
+fn a_returning_node_fetches_the_headers_of_a_long_gap_concurrently_and_refuses_those_of_a_rival() {
+    let empty = TestHistory { block_shape: (0, 1), ..TestHistory::new(4, 1_000, 1) };
+    let (source, rival) = (empty.clone().with_blocks(1_200, None), empty.with_blocks(1_200, Some(500)));
+    let mut own = TestHistory { fetches_old_blocks: true, ..source.clone() };
+    own.blocks.retain(|height, _| !(5..1_200).contains(height));
+    own.proofs.retain(|height, _| own.blocks.contains_key(height));
+    let faulty_peer: Peer = Box::new(|request| {
+        (
+            ROUND_TRIP / 2,
+            read_response(if matches!(request.item, Item::Headers { .. }) { &rival } else { &source }, request),
+        )
+    });
+    let peers = [faulty_peer].into_iter().chain((0..3).map(|_| create_honest_peer(&source))).collect();
+    let mut driver = Driver::new(own, peers, |_| ());
+    // One range after another, the headers alone take 30 s.
+    assert!(driver.run_until(12, |driver| driver.history.get_first_height() == 1));
+    assert!(driver.history.blocks == source.blocks && driver.penalized_peers.iter().all(|peer| *peer == PeerId(0)));
+}
+
+#[test]
+fn backfill_stores_only_true_blocks_despite_any_altered_byte_of_a_run() {
+    let source = TestHistory::new(3, 4, 1).with_blocks(7, None);
+    let mut own = TestHistory { fetches_old_blocks: true, ..source.clone() };
+    own.prune_below(7);
+    for (first_height, last_height) in [(4, 6), (1, 3)] {
+        let item = Item::Blocks { first_height, last_height, prunes_signatures: false };
+        for offset in 0..read_response(&source, Request { item, offset: 0, max_length: u32::MAX }).len() {
+            let faulty_peer: Peer = Box::new(|request| {
+                let mut response = read_response(&source, request);
+                if request.item == item && offset < response.len() {
+                    response[offset] ^= 2;
+                }
+                (Duration::ZERO, response)
+            });
+            let mut driver = Driver::new(own.clone(), vec![faulty_peer, create_honest_peer(&source)], |_| ());
+            assert!(driver.run_until(8, |driver| driver.history.get_first_height() == 1), "offset {offset}");
+            assert!(driver.history.blocks == source.blocks && !driver.penalized_peers.contains(&PeerId(1)));
+        }
+    }
 }
 
 #[test]
@@ -357,7 +427,8 @@ fn the_backfill_state_is_failing_while_a_peer_withholds_the_blocks_that_it_claim
     pruned.prune_below(101);
     let is_damaged = std::cell::Cell::new(true);
     let peer: Peer = Box::new(|request| {
-        let is_lost = is_damaged.get() && matches!(request.item, Item::Block { height } if height < 101);
+        let is_lost =
+            is_damaged.get() && matches!(request.item, Item::Blocks { first_height, .. } if first_height < 101);
         (ROUND_TRIP, read_response(if is_lost { &pruned } else { &complete }, request))
     });
     let mut driver = Driver::new(pruned.clone(), vec![peer], |_| ());
@@ -412,7 +483,7 @@ fn a_repair_fetches_once_the_lost_blocks_that_a_peer_holds() {
         source.prune_below(first_height);
         let request_count = std::cell::Cell::new(0);
         let peer: Peer = Box::new(|request| {
-            request_count.update(|count| count + u32::from(matches!(request.item, Item::Block { .. })));
+            request_count.update(|count| count + count_requested_blocks(request));
             (ROUND_TRIP, read_response(&source, request))
         });
         let mut driver = Driver::new(own, vec![peer], |_| ());
@@ -426,7 +497,7 @@ fn a_repair_fetches_once_the_lost_blocks_that_a_peer_holds() {
 fn a_repair_leaves_the_backfill_state_complete() {
     let (source, own) = build_repair_pair();
     let peer: Peer = Box::new(|request| {
-        (if matches!(request.item, Item::Block { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
+        (if matches!(request.item, Item::Blocks { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
     });
     let mut driver = Driver::new(source.clone(), vec![peer], |_| ());
     let is_complete =
@@ -437,8 +508,8 @@ fn a_repair_leaves_the_backfill_state_complete() {
 }
 
 /// Returns the first height of a returning node after backfill. The only holder of its oldest missed blocks connects after the
-/// snapshot, and prunes them once it has served `item_count` items for which `is_counted` holds.
-fn backfill_from_pruning_holder(item_count: u32, is_counted: fn(Item) -> bool) -> u64 {
+/// snapshot, and prunes them once it has served `item_count` items according to `count_items`.
+fn backfill_from_pruning_holder(item_count: u32, count_items: fn(Request) -> u32) -> u64 {
     let empty = TestHistory::new(50, 16, 1);
     let complete = empty.clone().with_blocks(400, None);
     let mut pruned = complete.clone();
@@ -447,7 +518,7 @@ fn backfill_from_pruning_holder(item_count: u32, is_counted: fn(Item) -> bool) -
     driver.reach_height(400, 30);
     let served_count = std::cell::Cell::new(0);
     let holder: Peer = Box::new(|request| {
-        served_count.update(|count| count + u32::from(is_counted(request.item)));
+        served_count.update(|count| count + count_items(request));
         (ROUND_TRIP, read_response(if served_count.get() <= item_count { &complete } else { &pruned }, request))
     });
     let mut driver = Driver::new(TestHistory { fetches_old_blocks: true, ..driver.history }, vec![holder], |_| ());
@@ -457,12 +528,12 @@ fn backfill_from_pruning_holder(item_count: u32, is_counted: fn(Item) -> bool) -
 
 #[test]
 fn backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_them() {
-    assert_eq!(backfill_from_pruning_holder(100, |item| matches!(item, Item::Block { .. })), 1);
+    assert_eq!(backfill_from_pruning_holder(100, count_requested_blocks), 1);
 }
 
 #[test]
 fn backfill_fetches_blocks_that_their_only_holder_prunes_during_the_header_download() {
-    assert_eq!(backfill_from_pruning_holder(3, |item| matches!(item, Item::Proof { .. })), 1);
+    assert_eq!(backfill_from_pruning_holder(3, |request| matches!(request.item, Item::Proof { .. }).into()), 1);
 }
 
 #[test]
@@ -544,8 +615,9 @@ fn an_old_certificate_is_a_conflict_only_if_it_is_valid_and_names_a_rival() {
     assert_eq!(heights, [Some(4), None, None, None]);
 }
 
-fn list_items(height: u64) -> [Item; 5] {
+fn list_items(height: u64) -> [Item; 6] {
     [
+        Item::Blocks { first_height: height, last_height: height, prunes_signatures: true },
         Item::Proof { first_height: height, last_height: height },
         Item::Block { height },
         Item::EpochProof { epoch: height.max(1) },

@@ -35,6 +35,8 @@ pub async fn find_height(State(context): SharedContext, Query(query): Query<Heig
             store.list_held_ranges().into_iter().map(|range| *range.start()..range.end().saturating_add(1)),
         );
         ranges.push(store.get_first_contiguous_height()..final_height + 1);
+        // This range is searched first, so a recent time needs no archive.
+        ranges.push(store.get_first_local_height().max(store.get_first_contiguous_height())..final_height + 1);
         let read_vote_time = |height| context.read_timestamp_ms(height);
         search_ranges(&ranges, final_height, timestamp_ms, &read_block_time, &read_vote_time)?.ok_or_else(create_error)
     };

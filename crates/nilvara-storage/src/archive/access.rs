@@ -27,7 +27,6 @@ pub fn try_without_archive<T>(work: impl FnOnce() -> T) -> Option<T> {
     (!IS_REFUSED.take()).then_some(result)
 }
 
-#[allow(dead_code)]
 pub(crate) fn check_archive_access() -> Result<()> {
     if IS_ALLOWED.get() {
         return Ok(());

@@ -1,0 +1,130 @@
+//! Finds the packs that the archive has lost, and replaces them.
+//!
+//! An archive that is not mounted also lacks every object. So a pack counts as damaged, and a new one is written, only while
+//! the archive has the marker that preceded its first pack.
+
+use std::time::{Duration, Instant};
+
+use super::{
+    archiver::{Archiver, RETRY_INTERVAL, create_bucket_error},
+    bucket::{BucketError, BucketLocation, BucketResult},
+    format::PackEntry,
+    read_frame,
+};
+use crate::{Result, StorageError};
+
+const MARKER_NAME: &str = "marker";
+const MARKER_CONTENT: &str = "Nilvara's archive. Do not delete or change these objects.\n";
+/// Between the checks of two packs that no read has asked for.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct InspectionState {
+    scrub_height: u64,
+    scrub_time: Option<Instant>,
+    repair_height: u64,
+    repair_time: Option<Instant>,
+    /// The log's first height when the span cache was last cleaned.
+    pub span_removal_height: u64,
+}
+
+impl Archiver {
+    /// Fails unless the archive is the one that the catalog describes, or the catalog is empty.
+    pub fn check_identity(&self) -> Result<()> {
+        let result = match self.bucket.read_length(MARKER_NAME) {
+            Err(BucketError::Missing) if self.reader.get_archived_height() == 0 => {
+                self.bucket.write_object(MARKER_NAME, MARKER_CONTENT.into())
+            }
+            Err(BucketError::Missing) => {
+                return Err(StorageError::Archive(format!(
+                    "the archive {:?} is missing, so the node deletes no further block; mount or restore it, or stop the node \
+                     and delete {} to fetch the history again",
+                    self.bucket.location,
+                    self.archive.catalog.directory.display()
+                )));
+            }
+            result => result.map(drop),
+        };
+        result.map_err(|error| create_bucket_error(&self.bucket, MARKER_NAME, error))
+    }
+
+    fn check_objects(&self, entry: &PackEntry, reads_content: bool) -> BucketResult<()> {
+        for (name, object) in entry.list_names(&entry.objects).iter().zip([entry.objects.blocks, entry.objects.index]) {
+            let length = self.bucket.read_length(name)?;
+            if length != u64::from(object.length) {
+                return Err(BucketError::Mismatch(format!("it has {length} bytes, expected {}", object.length)));
+            }
+            reads_content.then(|| read_frame(&self.bucket, name, &object)).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the pack is intact, and otherwise starts its repair.
+    fn inspect_pack(&self, entry: &PackEntry, reads_content: bool) -> Result<bool> {
+        let (heights, name) = (entry.get_heights(), &entry.list_names(&entry.objects)[0]);
+        match self.check_objects(entry, reads_content) {
+            Ok(()) => return Ok(true),
+            Err(error) if !error.is_damage() => return Err(create_bucket_error(&self.bucket, name, error)),
+            Err(_) if self.reader.history.view.read().damaged_pack_heights.contains(&heights.start) => {}
+            Err(error) => {
+                self.check_identity()?;
+                tracing::warn!(name, %error, "a pack of the archive is damaged; peers or other archives can replace it");
+                self.reader.history.view.write().damaged_pack_heights.insert(heights.clone());
+                self.reader.enqueue_damaged_pack(heights);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Reads a directory's pack back. S3 has compared the upload with its signed digest, and a download would double the traffic.
+    pub fn confirm_pack(&self, entry: &PackEntry) -> Result<bool> {
+        self.inspect_pack(entry, matches!(*self.bucket.location, BucketLocation::Directory(_)))
+    }
+
+    /// Checks a pack whose read has failed, or else the lengths of all packs in turn.
+    pub fn inspect_next_pack(&mut self) -> Result<bool> {
+        let (catalog, now) = (&self.archive.catalog, Instant::now());
+        let suspect_height = self.archive.suspect_packs.lock().pop_first();
+        if let Some(entry) = suspect_height.and_then(|height| catalog.find_pack(height)) {
+            return self.inspect_pack(&entry, true).map(|_| true);
+        }
+        if self.inspection.scrub_time.is_some_and(|time| now < time) {
+            return Ok(false);
+        }
+        let find_next = |height| catalog.list_packs(height..u64::MAX).next();
+        let Some(entry) = find_next(self.inspection.scrub_height).or_else(|| find_next(0)) else { return Ok(false) };
+        let was_intact = !self.reader.history.view.read().damaged_pack_heights.contains(&entry.first_height);
+        // Damage is rarely alone, so the next pack follows at once.
+        let has_new_damage = !self.inspect_pack(&entry, false)? && was_intact;
+        self.inspection.scrub_height = entry.last_height + 1;
+        self.inspection.scrub_time = (!has_new_damage).then_some(now + SCRUB_INTERVAL);
+        Ok(has_new_damage)
+    }
+
+    /// Tries the damaged packs in turn. Meanwhile sync fetches their blocks from peers.
+    pub fn repair_next_pack(&mut self) -> Result<bool> {
+        if self.inspection.repair_time.is_some_and(|time| Instant::now() < time) {
+            return Ok(false);
+        }
+        let damaged = self.reader.history.view.read().damaged_pack_heights.clone();
+        let next_height = self.inspection.repair_height;
+        let height =
+            damaged.iter().find(|heights| heights.end > next_height).map(|heights| heights.start.max(next_height));
+        let Some(entry) = height.and_then(|height| self.archive.catalog.find_pack(height)) else {
+            self.inspection.repair_height = 0;
+            self.inspection.repair_time = (!damaged.is_empty()).then(|| Instant::now() + RETRY_INTERVAL);
+            return Ok(false);
+        };
+        let heights = entry.get_heights();
+        self.inspection.repair_height = heights.end;
+        self.check_identity()?;
+        if self.inspect_pack(&entry, true)? {
+            self.reader.history.view.write().damaged_pack_heights.remove(heights);
+        } else if self.reader.list_local_ranges().gaps(&heights).next().is_none() {
+            self.store_pack(self.build_pack(heights, &mut self.reader.clone())?, None)?;
+        } else {
+            self.import_replacement(&entry)?;
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,437 @@
+//! Old blocks in an archive: their reads, the deletion of local copies, imports, and an archive that fails.
+
+use std::{
+    fs,
+    net::TcpListener,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use nilvara_storage::*;
+use nilvara_types::{Domain, Hash, PublicKey};
+
+use crate::{common::*, fetched::fetch_missing_range};
+
+const HEIGHT: u64 = 100;
+/// `create_block` pays this account at every seventh height.
+const RECIPIENT: u64 = 1_003;
+
+fn get_archive_path(fixture: &Fixture) -> PathBuf {
+    fixture.path().join("archive/packs")
+}
+
+fn configure_archive(fixture: &mut Fixture, change_options: impl FnOnce(&mut ArchiveOptions)) {
+    let mut options = ArchiveOptions { recent_bytes: 0, ..ArchiveOptions::new(fixture.path()) };
+    change_options(&mut options);
+    fixture.options.archive = Some(options.into());
+}
+
+fn serve_accounts(fixture: &mut Fixture, numbers: &[u64]) {
+    fixture.options.served_accounts = Some(Arc::new(numbers.iter().copied().map(create_account).collect()));
+}
+
+fn create_fixture(height: u64, fork_height: Option<u64>) -> Fixture {
+    let mut fixture =
+        Fixture::with_commitments(height + 20, fork_height, StoreOptions { certificate_heights: 0, ..SMALL_FILES });
+    configure_archive(&mut fixture, |_| ());
+    fixture
+}
+
+/// Stores and reports `heights`, and allows pruning up to their end.
+fn finalize_heights(fixture: &Fixture, store: &mut Store, heights: RangeInclusive<u64>) {
+    let last_height = *heights.end();
+    fixture.commit_heights(store, heights).unwrap();
+    store.append_reported_block(last_height, fixture.get_block(last_height).block.hash()).unwrap();
+    for height in [last_height - 1, last_height] {
+        store.write_snapshot(fixture.create_metadata(height), create_chunks(height).into_iter()).unwrap();
+        wait_until(|| store.create_reader().get_snapshot(height).is_some());
+    }
+}
+
+fn prune_until(store: &mut Store, is_met: impl Fn(&StoreReader) -> bool) {
+    wait_until(|| store.prune_history().map(|()| is_met(&store.create_reader())).unwrap());
+}
+
+/// Gives the archiver several passes.
+fn prune_for_a_second(store: &mut Store) {
+    let end_time = Instant::now() + Duration::from_secs(1);
+    prune_until(store, |_| Instant::now() >= end_time);
+}
+
+/// Leaves only the last few of `height` blocks on the local disk.
+fn archive_history(fixture: &Fixture, height: u64) -> Store {
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(fixture, &mut store, 1..=height);
+    prune_until(&mut store, |reader| {
+        reader.get_first_recent_height() > height - 8 && reader.get_archived_height() == height
+    });
+    store
+}
+
+fn list_objects(directory: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let expand_path = |path: PathBuf| if path.is_dir() { list_objects(&path, extension) } else { vec![path] };
+    let mut paths = Vec::from_iter(
+        paths.flat_map(expand_path).filter(|path| path.extension().is_some_and(|found| found == extension)),
+    );
+    paths.sort();
+    paths
+}
+
+fn list_heights(reader: &StoreReader, account_number: u64) -> Result<Vec<u64>> {
+    reader.find_account_heights(&create_account(account_number), 0..=u64::MAX, usize::MAX)
+}
+
+fn list_recipient_heights(last_height: u64) -> Vec<u64> {
+    (RECIPIENT % 1_000..=last_height).step_by(7).collect()
+}
+
+/// Compares everything but the risks, which an import does not copy.
+fn assert_complete(fixture: &Fixture, reader: &StoreReader, last_height: u64) {
+    assert_eq!((reader.get_first_contiguous_height(), reader.list_held_ranges()), (1, vec![1..=u64::MAX]));
+    allow_archive_reads(|| {
+        for height in 1..=last_height {
+            assert_eq!(
+                &reader.read_executed_block(height).unwrap().into_option().unwrap().0,
+                fixture.get_block(height)
+            );
+            fixture.assert_proven(reader, height);
+            fixture.assert_indexed(reader, height);
+        }
+        assert_eq!(list_heights(reader, RECIPIENT).unwrap(), list_recipient_heights(last_height));
+    });
+}
+
+#[test]
+fn every_read_gives_the_same_answer_after_the_local_copy_is_deleted() {
+    let fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&fixture, HEIGHT));
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    assert_complete(&fixture, &reader, HEIGHT);
+    allow_archive_reads(|| {
+        fixture.assert_held(&reader, 1..=HEIGHT);
+        assert_eq!(reader.find_account_heights(&create_account(0), 17..=90, 30).unwrap(), Vec::from_iter(17..47));
+        assert!(list_heights(&reader, 999).unwrap().is_empty());
+        let mut id = *fixture.get_block(5).payload[0].id();
+        id.sequence = 1_000;
+        assert_eq!(reader.find_transaction_in_slot(&id).unwrap(), None);
+        assert_eq!(reader.read_transaction(5, 13).unwrap(), Lookup::NotHeld);
+        assert_eq!(reader.skip_heights_without_votes(&create_account(0), 7..=50).unwrap(), 7);
+        assert_eq!(reader.skip_heights_without_votes(&create_account(1), 7..=50).unwrap(), 51);
+    });
+    assert!(fixture.list_files("log", "log").len() <= 4 && reader.take_missing_heights().is_none());
+    wait_until(|| fixture.list_files("index", "run").len() <= 16);
+}
+
+#[test]
+fn a_batch_is_found_far_above_its_checked_height() {
+    let mut fixture = create_fixture(1_120, None);
+    fixture.options.segment_bytes = 1 << 20;
+    let (mut store, _) = fixture.open_store().unwrap();
+    for first_height in (1..1_100).step_by(20) {
+        fixture.append_finalization(&mut store, first_height..=first_height + 19).unwrap();
+    }
+    finalize_heights(&fixture, &mut store, 1_101..=1_120);
+    prune_until(&mut store, |reader| reader.get_archived_height() == 1_120 && reader.get_first_recent_height() > 1_100);
+    for height in [4, 1_099, 1_100] {
+        let id = fixture.get_block(height).payload[12].id();
+        let found = allow_archive_reads(|| store.create_reader().find_transaction_in_slot(id)).unwrap();
+        assert_eq!(found.map(|found| found.block.height), Some(height));
+    }
+}
+
+#[test]
+fn a_thread_that_has_not_opted_in_never_reads_the_archive() {
+    let fixture = create_fixture(HEIGHT, None);
+    let reader = archive_history(&fixture, HEIGHT).create_reader();
+    assert!(matches!(reader.read_header(1), Err(StorageError::Archived)));
+    assert!(matches!(list_heights(&reader, RECIPIENT), Err(StorageError::Archived)));
+    assert!(try_without_archive(|| reader.read_header(1).ok()).is_none());
+    // Clients poll the ids of new batches all the time.
+    let new_id = fixture.get_block(HEIGHT + 1).payload[12].id();
+    assert_eq!(try_without_archive(|| reader.find_transaction_in_slot(new_id).unwrap()), Some(None));
+}
+
+fn is_served_locally(fixture: &Fixture, reader: &StoreReader, account_number: u64, expected_heights: &[u64]) -> bool {
+    let Ok(heights) = list_heights(reader, account_number) else { return false };
+    assert_eq!(heights, expected_heights);
+    let (account, is_local) = (create_account(account_number), |result: Result<()>| result.is_ok());
+    heights.into_iter().all(|height| {
+        let payload = &fixture.get_block(height).payload;
+        let indexes =
+            if account_number == RECIPIENT { 0..12 } else { account_number as u32..account_number as u32 + 1 };
+        is_local((|| {
+            let lookup = reader.read_account_transactions(&AccountSet::from_iter([account]), height, 0..u32::MAX)?;
+            let transactions =
+                lookup.into_option().unwrap().1.into_iter().map(|(index, (transaction, _))| (index, transaction));
+            assert!(transactions.eq(indexes.clone().map(|index| (index, payload[index as usize].clone()))));
+            let found = reader.find_transaction_in_slot(payload[indexes.start as usize].id())?.unwrap();
+            assert_eq!((found.block.height, found.block.risk), (height, create_risk(height)));
+            Ok(())
+        })())
+    })
+}
+
+#[test]
+fn the_history_of_served_accounts_needs_no_archive() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    let (all_heights, recipient_heights) = (Vec::from_iter(1..=HEIGHT), list_recipient_heights(HEIGHT));
+    serve_accounts(&mut fixture, &[RECIPIENT]);
+    let store = archive_history(&fixture, HEIGHT);
+    assert!(is_served_locally(&fixture, &store.create_reader(), RECIPIENT, &recipient_heights));
+    assert!(!is_served_locally(&fixture, &store.create_reader(), 5, &all_heights));
+    drop(store);
+
+    // An account that is added later, also after it was removed, is never answered from an older extract.
+    for (numbers, added_number, expected) in
+        [(&[5, 999][..], 5, &all_heights), (&[5, RECIPIENT], RECIPIENT, &recipient_heights)]
+    {
+        serve_accounts(&mut fixture, numbers);
+        let (store, _) = fixture.open_store().unwrap();
+        wait_until(|| is_served_locally(&fixture, &store.create_reader(), added_number, expected));
+    }
+    let extracts = list_objects(&fixture.path().join("served"), "blocks");
+    assert_eq!(extracts.len(), list_objects(&get_archive_path(&fixture), "blocks").len());
+    fs::write(&extracts[0], "damaged").and_then(|()| fs::remove_file(&extracts[1])).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    assert_eq!(allow_archive_reads(|| list_heights(&store.create_reader(), 5)).unwrap(), all_heights);
+    wait_until(|| is_served_locally(&fixture, &store.create_reader(), 5, &all_heights));
+}
+
+#[test]
+fn an_altered_byte_of_the_archive_gives_an_error_and_never_another_answer() {
+    let fixture = create_fixture(20, None);
+    drop(archive_history(&fixture, 20));
+    let mut error_count = 0;
+    for path in ["blocks", "index"].map(|extension| list_objects(&get_archive_path(&fixture), extension).remove(0)) {
+        let bytes = fs::read(&path).unwrap();
+        for offset in (0..bytes.len()).step_by(bytes.len() / 30) {
+            let mut altered = bytes.clone();
+            altered[offset] ^= 1;
+            let reader = fixture.open_store().unwrap().0.create_reader();
+            fs::write(&path, altered).unwrap();
+            let id = fixture.get_block(3).payload[0].id();
+            let results = allow_archive_reads(|| {
+                [
+                    reader
+                        .read_executed_block(3)
+                        .map(|found| found == Lookup::Found((fixture.get_block(3).clone(), create_risk(3)))),
+                    reader.find_transaction_in_slot(id).map(|found| found.is_some_and(|found| found.block.height == 3)),
+                    list_heights(&reader, RECIPIENT).map(|heights| heights == list_recipient_heights(20)),
+                ]
+            });
+            fs::write(&path, &bytes).unwrap();
+            for result in &results {
+                assert!(
+                    result
+                        .as_ref()
+                        .map_or_else(|error| error.to_string().contains("damaged or forged"), |is_right| *is_right),
+                    "{result:?}"
+                );
+            }
+            error_count += usize::from(results.iter().any(Result::is_err));
+        }
+    }
+    assert!(error_count > 50, "{error_count} errors");
+}
+
+#[test]
+fn a_missing_archive_stops_the_deletion_until_it_is_back() {
+    let fixture = create_fixture(HEIGHT, None);
+    let mut store = archive_history(&fixture, HEIGHT);
+    let (reader, moved_path) = (store.create_reader(), fixture.path().join("moved"));
+    fs::rename(get_archive_path(&fixture), &moved_path).unwrap();
+    finalize_heights(&fixture, &mut store, HEIGHT + 1..=HEIGHT + 20);
+    prune_until(&mut store, StoreReader::is_archive_failing);
+    prune_for_a_second(&mut store);
+    let error = allow_archive_reads(|| list_heights(&reader, RECIPIENT)).unwrap_err();
+    assert!(error.to_string().contains("archive, which lacks them"), "{error}");
+    assert!(reader.get_first_recent_height() <= HEIGHT + 1 && !get_archive_path(&fixture).exists());
+    assert!((0..20).all(|_| reader.take_missing_heights().is_none()));
+
+    fs::rename(&moved_path, get_archive_path(&fixture)).unwrap();
+    prune_until(&mut store, |reader| reader.get_first_recent_height() > HEIGHT + 10 && !reader.is_archive_failing());
+    assert_complete(&fixture, &reader, HEIGHT + 20);
+}
+
+#[test]
+fn a_pack_that_is_damaged_before_the_deletion_is_written_again() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    configure_archive(&mut fixture, |options| options.recent_bytes = u64::MAX);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=HEIGHT);
+    prune_until(&mut store, |reader| reader.get_archived_height() == HEIGHT);
+    prune_for_a_second(&mut store);
+    assert_eq!(store.create_reader().get_first_recent_height(), 1);
+    drop(store);
+    let paths = list_objects(&get_archive_path(&fixture), "blocks");
+    fs::write(&paths[5], vec![0; fs::read(&paths[5]).unwrap().len()])
+        .and_then(|()| fs::remove_file(&paths[9]))
+        .unwrap();
+
+    configure_archive(&mut fixture, |_| ());
+    let (mut store, _) = fixture.open_store().unwrap();
+    prune_until(&mut store, |reader| reader.get_first_recent_height() > HEIGHT - 8);
+    assert_complete(&fixture, &store.create_reader(), HEIGHT);
+}
+
+#[test]
+fn a_lost_pack_is_fetched_from_peers_and_a_lost_index_or_catalog_is_rebuilt() {
+    let fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&fixture, HEIGHT));
+    let list_paths = |extension| list_objects(&get_archive_path(&fixture), extension);
+    let blocks_paths = list_paths("blocks");
+    fs::remove_file(&blocks_paths[0]).and_then(|()| fs::remove_file(&list_paths("index")[1])).unwrap();
+    let (mut store, _) = fixture.open_store().unwrap();
+    let (reader, mut fetched_heights) = (store.create_reader(), Vec::new());
+    wait_until(|| {
+        store.prune_history().unwrap();
+        fetched_heights.extend(fetch_missing_range(&fixture, &reader));
+        !fetched_heights.is_empty() && !reader.is_archive_failing() && fixture.list_files("archive", "log").is_empty()
+    });
+    assert_eq!(*fetched_heights[0].start(), 1);
+    assert_complete(&fixture, &reader, HEIGHT);
+    drop(store);
+
+    // A power loss can also leave objects that the catalog lacks.
+    fs::write(&fixture.list_files("catalog", "packs-1")[2], "damaged").unwrap();
+    let (mut store, _) = fixture.open_store().unwrap();
+    assert_eq!(store.create_reader().list_held_ranges(), [1..=40, 61..=u64::MAX]);
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() == 1);
+    assert_complete(&fixture, &store.create_reader(), HEIGHT);
+}
+
+/// Returns a store that starts at a snapshot of `height`.
+fn open_joiner(fixture: &Fixture, height: u64) -> Store {
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.install_snapshot(&mut store, height, height / EPOCH_LENGTH).unwrap();
+    finalize_heights(fixture, &mut store, height + 1..=HEIGHT);
+    store
+}
+
+#[test]
+fn blocks_from_peers_leave_the_local_disk_while_a_gap_remains() {
+    let fixture = create_fixture(HEIGHT, None);
+    let mut store = open_joiner(&fixture, 70);
+    let reader = store.create_reader();
+    prune_until(&mut store, |reader| reader.get_first_recent_height() > HEIGHT - 8);
+    assert_eq!(reader.find_cataloged_hash(70), Some(fixture.get_block(70).block.hash()));
+    for expected in [61..=70, 41..=60, 21..=40, 1..=20] {
+        assert_eq!(fetch_missing_range(&fixture, &reader), Some(expected.clone()));
+        prune_until(&mut store, |reader| {
+            assert_eq!(reader.get_first_contiguous_height(), *expected.start());
+            fixture.list_files("archive", "log").is_empty()
+        });
+    }
+    assert_complete(&fixture, &reader, HEIGHT);
+    // The runs go with the next block.
+    fixture.commit_heights(&mut store, HEIGHT + 1..=HEIGHT + 1).unwrap();
+    wait_until(|| fixture.list_files("archive", "run").is_empty());
+}
+
+#[test]
+fn a_new_disk_adopts_the_own_archive_without_a_second_copy() {
+    let (old, mut new) = (create_fixture(HEIGHT, None), create_fixture(HEIGHT, None));
+    drop(archive_history(&old, HEIGHT));
+    let list_old_objects = || {
+        list_objects(&get_archive_path(&old), "blocks")
+            .into_iter()
+            .filter(|path| !path.parent().unwrap().ends_with("0000000004"))
+    };
+    let objects = Vec::from_iter(list_old_objects());
+    configure_archive(&mut new, |options| options.location = BucketLocation::Directory(get_archive_path(&old)));
+    let mut store = open_joiner(&new, 90);
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() == 1);
+    assert_complete(&new, &store.create_reader(), HEIGHT);
+    assert!(list_old_objects().eq(objects));
+}
+
+#[test]
+fn a_joiner_copies_only_the_true_history_from_other_brokers() {
+    let [honest, rival, forger, mut joiner] =
+        [None, Some(30), None, None].map(|fork_height| create_fixture(HEIGHT, fork_height));
+    [&honest, &rival, &forger].into_iter().for_each(|fixture| drop(archive_history(fixture, HEIGHT)));
+    // The rival's certificates are valid up to the end of its second epoch.
+    let locate_archive = |fixture: &&Fixture| BucketLocation::Directory(get_archive_path(fixture));
+    let forged_path = list_objects(&get_archive_path(&forger), "blocks")
+        .into_iter()
+        .rfind(|path| path.parent().unwrap().ends_with("0000000001"))
+        .unwrap();
+    let mut bytes = fs::read(&forged_path).unwrap();
+    // Keys are stored as they are, so this replaces a recipient or a sender.
+    let is_key = |window: &[u8]| (1_000..1_007).any(|number| create_account(number).0 == window);
+    let offset = bytes.windows(32).rposition(is_key).unwrap();
+    bytes[offset..offset + 32].copy_from_slice(&PublicKey(Hash::compute(Domain::KeyDerivation, &"thief").0).0);
+    fs::write(&forged_path, bytes).unwrap();
+
+    configure_archive(&mut joiner, |options| options.sources = [&rival, &forger].iter().map(locate_archive).collect());
+    let mut store = open_joiner(&joiner, 40);
+    prune_for_a_second(&mut store);
+    assert_eq!(store.create_reader().get_first_contiguous_height(), 41);
+    drop(store);
+    configure_archive(&mut joiner, |options| options.sources = [&forger, &honest].iter().map(locate_archive).collect());
+    let (mut store, _) = joiner.open_store().unwrap();
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() == 1);
+    assert_complete(&joiner, &store.create_reader(), HEIGHT);
+}
+
+#[test]
+fn an_archive_that_never_answers_fails_reads_and_delays_neither_commits_nor_the_stop() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&fixture, HEIGHT));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (endpoint, credentials) = (format!("http://{}", listener.local_addr().unwrap()), None);
+    let location =
+        S3Location { endpoint, region: "test".into(), bucket: "test".into(), prefix: "".into(), credentials };
+    let use_silent_archive = |fixture: &mut Fixture, timeout| {
+        configure_archive(fixture, |options| {
+            (options.location, options.timeout) = (BucketLocation::S3(location.clone()), timeout)
+        })
+    };
+    use_silent_archive(&mut fixture, Duration::from_secs(100_000));
+    let (mut store, _) = fixture.open_store().unwrap();
+    let _connection = listener.accept().unwrap();
+    finalize_heights(&fixture, &mut store, HEIGHT + 1..=HEIGHT + 20);
+    prune_for_a_second(&mut store);
+    assert!(store.create_reader().get_first_recent_height() <= HEIGHT + 1);
+    drop(store);
+
+    use_silent_archive(&mut fixture, Duration::from_millis(100));
+    let reader = fixture.open_store().unwrap().0.create_reader();
+    let error = allow_archive_reads(|| reader.read_header(1)).unwrap_err();
+    assert!(error.to_string().contains("has not answered within 100ms"), "{error}");
+}
+
+#[test]
+fn nothing_is_archived_above_the_reported_block_or_without_space() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=40);
+    fixture.commit_heights(&mut store, 41..=HEIGHT).unwrap();
+    prune_until(&mut store, |reader| reader.get_archived_height() >= 40);
+    prune_for_a_second(&mut store);
+    assert_eq!(store.create_reader().get_archived_height(), 40);
+    drop(store);
+
+    fixture.options.reserved_bytes = read_available_bytes(fixture.path()).unwrap().saturating_mul(4);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, HEIGHT + 1..=HEIGHT + 2);
+    prune_until(&mut store, StoreReader::is_archive_failing);
+    assert_eq!(store.create_reader().get_archived_height(), 40);
+    assert_complete(&fixture, &store.create_reader(), HEIGHT + 2);
+}
+
+#[test]
+fn short_spans_move_to_the_archive() {
+    let fixture = create_fixture(HEIGHT, None);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=HEIGHT);
+    let reader = store.create_reader();
+    [1..=8, 8..=8].iter().for_each(|heights| reader.write_span_value("test-1", heights, &7_u8));
+    prune_until(&mut store, |reader| !reader.has_span_value("test-1", &(1..=8)));
+    assert!(reader.has_span_value("test-1", &(8..=8)));
+    assert_eq!(allow_archive_reads(|| reader.read_span_value("test-1", &(1..=8))), Some(7_u8));
+}
