@@ -79,9 +79,11 @@ Each entry records a problem, the options with their figures, and the choice, as
 
 ## Storage and sync
 
+- [The bytes of an archived transfer](archive-format.md)
 - [The disk use of an idle network](compaction.md)
 - [Disk identity](disk-identity.md)
 - [Old blocks, damage and full disks](history-archive.md)
+- [History in tiers](history-tiers.md)
 - [Repairing the log, and keeping history through replacements](log-repair.md)
 - [Snapshots at the same height on every node](snapshot-pacing.md)
 - [Storage: a log with a watermark, and an index of merged runs](storage.md)

@@ -12,7 +12,7 @@ use crate::{
     Column, ColumnSelector, FIRST_INDEX_CODE, FIRST_KEY_CODE, KEY_BYTES, KEY_CODE_BYTES, Key, NEW_KEY_CODE, WINDOW_LOG,
 };
 
-/// Higher levels find short matches that cost more than the literals. See `journal/archive-format.md`.
+/// Most bytes are random, and the rest need only entropy coding.
 const COMPRESSION_LEVEL: i32 = 1;
 /// A plane of at least this length gets its own entropy table.
 const MIN_SEPARATE_PLANE_BYTES: usize = 128;

@@ -1,4 +1,4 @@
-//! Old blocks fetched from peers: those that an installed snapshot skipped, and replacements of damaged ones.
+//! The *fetched tier*, which has old blocks from peers: those that an installed snapshot skipped, and replacements of damaged ones.
 //!
 //! The log only grows upward, so these go into immutable segments beside it. Their heights follow a fixed grid. A
 //! segment starts later if no peer holds its first blocks, and a longer one may then contain it. See `journal/history-archive.md`.

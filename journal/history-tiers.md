@@ -1,0 +1,45 @@
+# History in tiers
+
+**Problem.** A transfer took over 200 bytes of local disk for ever: 80 TB a year at 10,000/s (computed). Pruning bounded that, and lost statements and receipts.
+
+## What is trusted
+
+Headers prove what a block contains, and not that an index lists every block. An index from an archive could omit a height, and a statement would silently lack a row.
+
+| Option | Result |
+|---|---|
+| Verify each block that a query reads, and trust the archive's index | Rejected: omissions are invisible |
+| Scan all heights of a query | Rejected: 90 GB per day of a statement at 10,000/s (computed) |
+| Keep the index local | Rejected: 28 to 47 bytes per transfer for ever |
+| Build the index from verified blocks, store it in the archive, and keep its digest | Chosen. 250 local bytes per pack |
+
+The price: a node with a new disk, or one that uses another broker's archive, downloads every pack once. From its own archive it uploads only new indexes, because equal blocks give
+an equal `.blocks` object. A catalog that the node's key has signed would avoid that download, and is not built.
+
+An import follows parent hashes down from a block that the node has. A certificate alone is not enough, because leaked keys of an old epoch can certify another branch.
+
+## Who may wait
+
+A status query and a statement shared a pool of two threads, and sync read old headers on its own thread. Choosing a pool at each call site would fail at the first forgotten one.
+So a thread must opt in, and elsewhere the read fails at once. The API runs a job locally first, and repeats it in the archive's pool if it has touched the archive, even if it has ignored the error.
+
+The scenario with a stopped S3 server found one dependency that this rule had only isolated: before a payment, a client shows the node its last final block, and the node read that header from the
+archive. It now uses the local headers of deleted blocks.
+
+## Deleting
+
+- `object_store` does not fsync a directory's objects by default. A model-run review found that before the first line was written.
+- Days can pass between the upload and the deletion, so the pack is checked again then. Reading S3 back in full would halve the rate of a backfill.
+- An unmounted directory lacks every object. Treating that as damage would fetch years of history onto the root disk. So a marker object must exist before anything is marked or written.
+- The default archive is inside the data directory. The review preferred a sibling, which survives "move `data` aside". But a container with one volume would then delete blocks whose only copy is on its temporary layer.
+- The library's default credential chain ends at the instance metadata service, and its client follows redirects. The node passes its own client and static credentials, and has no default endpoint.
+
+## Served accounts
+
+An extract is a pack with only their transactions, so one writer and one reader serve both. A table in the payment index's database would answer with one seek instead of one probe per pack,
+but would need its own rules for gaps, repairs and added accounts.
+
+## Not solved
+
+A plain transaction's id names no height, so its search probes the packs from the newest on. Merged slot indexes need 48-bit keys in every pack and about 4 bytes per level (computed), which would
+cost much of the saving. The search remembers its progress instead.
