@@ -71,6 +71,8 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Answers that a client cannot misread](api-answers.md)
 - [Limits per HTTP client](api-limits.md)
 - [Unpayable fees and mempool policy](fees-and-mempool.md)
+- [The base fee](base-fee.md)
+- [Fair sharing among paying accounts](fair-sharing.md)
 - [Hash-chaining a lane](hash-chained-lanes.md)
 - [HTTP API: streams without queues, and the cost of a status query](http-api.md)
 - [Final and tentative state](ledger-state.md)

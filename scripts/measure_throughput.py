@@ -76,6 +76,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         command = [options.program, "devnet", "--data-directory", directory, f"--nodes={options.nodes}", "--no-proxy"]
         command += ["--account-count=1000000", f"--set=ledger.verifier_thread_count={options.cores}"]
+        # Earlier releases have no base fee.
+        if b"--target-rate" in subprocess.check_output([options.program, "devnet", "--help"]):
+            command.append("--target-rate=1000000000")
         command += [f"--set={setting}" for setting in options.set]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as devnet:
             try:

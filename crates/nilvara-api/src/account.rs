@@ -41,6 +41,11 @@ pub struct Account {
     #[serde(default)]
     #[schema(value_type = Option<String>)]
     pub operation_fee: Option<Amount>,
+    /// What a plain transaction should sign per fee unit: `operation_fee`, or more while the base fee is above it.
+    #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub plain_fee: Option<u64>,
     #[schema(value_type = SigningPolicySchema)]
     pub signing_policy: SigningPolicy,
     /// The lanes in use. Every other lane starts at sequence number 0.
@@ -113,10 +118,15 @@ pub struct SigningPolicySchema {
 #[serde_as]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Prices {
-    /// Burned for each operation, and for each signature after the first.
+    /// The floor of `base_fee`, and the unit of the reserves.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub operation_fee: Amount,
+    /// Burned for each payment, and for each signature after the first. Nodes of earlier releases omit it.
+    #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub base_fee: Option<Amount>,
     pub accounts: PoolUsage,
     /// The balances after an account's first eight cells.
     pub balances: PoolUsage,

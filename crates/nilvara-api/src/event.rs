@@ -50,7 +50,7 @@ pub struct Event {
     #[serde_as(as = "Option<DisplayFromStr>")]
     #[schema(value_type = Option<String>)]
     pub nonce: Option<u64>,
-    /// In minor units of the native asset.
+    /// What the block has charged, in minor units of the native asset.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub fee: Amount,

@@ -10,9 +10,9 @@ pub struct HeightRate {
     pub tip_height: u64,
     /// The time per height, measured over recent final blocks.
     pub height_interval_ms: u64,
-    /// The fee in force, in minor units, for the transaction whose expiry the caller computes. Earlier releases omit it.
+    /// The `plain_fee` of an account, for the transaction whose expiry the caller computes. Earlier releases omit it.
     #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
     #[serde(default)]
     #[schema(value_type = Option<String>)]
-    pub operation_fee: Option<u64>,
+    pub plain_fee: Option<u64>,
 }

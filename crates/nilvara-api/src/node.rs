@@ -48,16 +48,21 @@ pub struct NetworkInfo {
     #[serde(default)]
     #[schema(value_type = Object)]
     pub parameters: Option<ParametersView>,
+    /// The price of one fee unit in the next block, in minor units. Nodes of earlier releases omit it.
+    #[serde(default)]
+    pub base_fee: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ParametersView {
-    /// In attempts per second. Null until the node has a chain state of block version 3 or later. Earlier releases omit this field and the next three.
+    /// In attempts per second. Null until the node has a chain state of block version 3 or later. Earlier releases omit this field and the next four.
     pub reference_hash_rate: Option<f64>,
     /// In minor units.
     pub operation_fee: Option<u64>,
     /// In minor units.
     pub vote_reward: Option<u64>,
+    /// The payments per second above which the base fee rises.
+    pub target_rate: Option<u32>,
     pub block_version: Option<u8>,
     /// Present while a recorded block version is not in force yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -194,10 +194,15 @@ pub struct TransactionContent {
     /// The final height that the signer had read, as its guard states. Null without a guard.
     #[schema(required)]
     pub read_height: Option<u64>,
-    /// In minor units of the native asset.
+    /// What its final block has charged, or until then what the next block would, in minor units of the native asset.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub fee: Amount,
+    /// The signed maximum. Nodes of earlier releases omit it.
+    #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub max_fee: Option<Amount>,
     /// Empty for a no-op.
     pub transfers: Vec<TransferView>,
     /// Present for a batch.

@@ -202,7 +202,7 @@ impl Client {
     fn build_cancellation(&self, sender: PublicKey, id: &TransactionId) -> Result<TransactionBody, CancellationError> {
         let lane = (0..=u16::MAX).find(|&lane| LaneKey::new(&sender, lane) == id.lane_key);
         let lane = lane.ok_or(CancellationError::ForeignTransaction(sender))?;
-        Ok(TransactionBody::create_cancellation(sender, lane, id.sequence, self.get_operation_fee()))
+        Ok(TransactionBody::create_cancellation(sender, lane, id.sequence, self.get_plain_fee()))
     }
 
     async fn check_known_transaction(&self, id: &TransactionId) -> Result<(), Error> {

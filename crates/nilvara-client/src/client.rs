@@ -61,7 +61,7 @@ struct Shared {
     network_id: NetworkId,
     nodes: Vec<NodeState>,
     current_index: AtomicUsize,
-    operation_fee: AtomicU64,
+    plain_fee: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -102,8 +102,8 @@ impl Client {
             timed_out_at: None.into(),
         };
         let nodes = nodes.into_iter().map(create_state).collect();
-        let operation_fee = genesis.operation_fee.into();
-        let shared = Shared { network_id, genesis, nodes, operation_fee, current_index: current_index.into() };
+        let plain_fee = genesis.operation_fee.into();
+        let shared = Shared { network_id, genesis, nodes, plain_fee, current_index: current_index.into() };
         Self {
             shared: Arc::new(shared),
             failover_timeout: DEFAULT_FAILOVER_TIMEOUT,
@@ -166,20 +166,20 @@ impl Client {
     /// Returns the answer of each reachable node, and at least one.
     pub async fn list_account_views(&self, address: &PublicKey) -> Result<Vec<Account>> {
         let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
-        self.record_operation_fee(
-            accounts.iter().max_by_key(|account| account.height).and_then(|account| account.operation_fee),
+        self.record_plain_fee(
+            accounts.iter().max_by_key(|account| account.height).and_then(|account| account.plain_fee),
         );
         Ok(accounts)
     }
 
-    /// Returns the fee in force at the last read of an account or of the height rate, and before that the fee of the genesis.
-    pub fn get_operation_fee(&self) -> Amount {
-        self.shared.operation_fee.load(Ordering::Relaxed)
+    /// Returns the fee per unit of a plain transaction at the last read of an account or of the height rate, and before that the fee of the genesis.
+    pub fn get_plain_fee(&self) -> Amount {
+        self.shared.plain_fee.load(Ordering::Relaxed)
     }
 
-    fn record_operation_fee(&self, operation_fee: Option<Amount>) {
-        if let Some(operation_fee) = operation_fee {
-            self.shared.operation_fee.store(operation_fee, Ordering::Relaxed);
+    fn record_plain_fee(&self, plain_fee: Option<Amount>) {
+        if let Some(plain_fee) = plain_fee {
+            self.shared.plain_fee.store(plain_fee, Ordering::Relaxed);
         }
     }
 
@@ -218,7 +218,7 @@ impl Client {
     pub async fn get_height_rate(&self) -> Result<HeightRate> {
         let rates = self.call_all_nodes(|node| async move { node.get_height_rate().await }).await?;
         let rate = rates.into_iter().max_by_key(|rate| rate.tip_height).expect("at least one node has answered");
-        self.record_operation_fee(rate.operation_fee);
+        self.record_plain_fee(rate.plain_fee);
         Ok(rate)
     }
 

@@ -309,7 +309,7 @@ impl Client {
     pub(crate) async fn create_plain_draft(&self, mut body: TransactionBody) -> Result<Draft, Error> {
         list_legs(&body).try_for_each(|leg| leg.recipient.check_validity())?;
         let (genesis, policy) = (self.genesis().clone(), self.get_account(&body.sender).await?.signing_policy);
-        body.fee = self.get_operation_fee().saturating_mul(body.count_fee_units(policy.threshold.into()));
+        body.fee = self.get_plain_fee().saturating_mul(body.count_fee_units(policy.threshold.into()));
         let (body, approvals) = (DraftBody::Plain(Encoded(body)), Encoded(Default::default()));
         let draft = Draft { version: 1, kind: DraftKind::Transaction, policy, body, approvals, genesis };
         draft.verify_signers().map(|_| draft)
@@ -322,10 +322,12 @@ impl Client {
         mut batch: Batch,
         maker_approvals: ApprovalList,
     ) -> Result<Draft, Error> {
-        let policy = self.get_account(&find_signing_account(kind, &batch)).await?.signing_policy;
+        let account = self.get_account(&find_signing_account(kind, &batch)).await?;
+        let (policy, operation_fee) =
+            (account.signing_policy, account.operation_fee.unwrap_or(self.genesis().operation_fee));
         // The maker has signed the fee of an acceptance.
         if kind != DraftKind::Acceptance {
-            batch.fee = self.get_operation_fee().saturating_mul(batch.count_fee_units(policy.threshold.into()));
+            batch.fee = batch.compute_default_fee(operation_fee, policy.threshold.into());
         }
         let (body, approvals) = (DraftBody::Batch(Encoded(batch)), Encoded((maker_approvals, ApprovalList::default())));
         let draft = Draft { version: 2, kind, policy, body, approvals, genesis: self.genesis().clone() };

@@ -41,6 +41,7 @@ pub struct Offer {
     pub checked_height: u64,
     #[serde_as(as = "DisplayFromStr")]
     pub nonce: u64,
+    /// The maximum. The taker pays only the base fee of the block that settles the offer.
     #[serde_as(as = "DisplayFromStr")]
     pub fee: Amount,
     pub maker_approvals: Encoded<ApprovalList>,
@@ -70,10 +71,6 @@ pub enum OfferError {
     WrongNetwork { actual: NetworkId, expected: NetworkId },
     #[error("the maker's signature does not match the offer's terms")]
     InvalidSignature,
-    #[error(
-        "the offer's fee is {actual}, expected the network's fee of {expected}; ask the maker for a new offer with the same id"
-    )]
-    Fee { actual: Amount, expected: Amount },
     #[error("only the taker {0} can accept the offer")]
     WrongTaker(PublicKey),
 }
@@ -187,21 +184,10 @@ impl Client {
         self.prepare_payment(maker, None, request.to_action(), Some(request.validity)).await
     }
 
-    /// Like [`Self::check_batch`]. Also fails unless the offer has the fee in force, or a block or a mempool has it already.
-    async fn check_offer(&self, batch: &Batch) -> Result<(), Error> {
-        self.check_batch(batch).await?;
-        let from_height = Some(batch.checked_height.saturating_add(1));
-        let list = self.look_up_payments(&batch.sender, &[batch.payments[0].id], from_height).await?;
-        if batch.fee != list.operation_fee && list.results[0].transaction_id != Some(batch.compute_id()) {
-            return Err(OfferError::Fee { actual: batch.fee, expected: list.operation_fee }.into());
-        }
-        Ok(())
-    }
-
     /// Like [`Self::sign_acceptance`], for keys on other machines.
     pub async fn prepare_acceptance(&self, offer: &Offer) -> Result<Draft, Error> {
         let batch = offer.verify(self.genesis())?;
-        self.check_offer(&batch).await?;
+        self.check_batch(&batch).await?;
         self.create_batch_draft(DraftKind::Acceptance, batch, offer.maker_approvals.0.clone()).await
     }
 
@@ -219,7 +205,7 @@ impl Client {
         if offer.taker.address != taker_key.address() {
             return Err(OfferError::WrongTaker(offer.taker.address).into());
         }
-        self.check_offer(&batch).await?;
+        self.check_batch(&batch).await?;
         let mut signed = SignedBatch { sender_approvals: offer.maker_approvals.0.clone(), ..batch.into() };
         signed.add_signature(self.network_id(), Role::Taker, taker_key);
         Ok(Transaction::from_batch(signed)?)

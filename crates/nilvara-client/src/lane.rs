@@ -180,7 +180,7 @@ impl Wallet {
             operations,
             nonce,
         };
-        body.fee = self.client.get_operation_fee().saturating_mul(body.count_fee_units(1));
+        body.fee = self.client.get_plain_fee().saturating_mul(body.count_fee_units(1));
         body.sign(self.client.network_id(), &self.signer.key)
     }
 }

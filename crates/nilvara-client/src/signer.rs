@@ -24,7 +24,7 @@ impl Signer {
         let fee_payer = fee_payer_key.map(SecretKey::address);
         let signature_count = 1 + usize::from(fee_payer.is_some());
         let mut batch = create_batch(sender, fee_payer, checked_height, payments);
-        batch.fee = operation_fee.saturating_mul(batch.count_fee_units(signature_count));
+        batch.fee = batch.compute_default_fee(operation_fee, signature_count);
         let mut signed = SignedBatch::from(batch);
         signed.add_signature(client.network_id(), Role::Sender, &self.key);
         if let Some(key) = fee_payer_key {

@@ -279,7 +279,7 @@ pub struct PayloadRequest {
     /// The ledger time that the block will have.
     pub timestamp_ms: u64,
     /// The `operation_fee` that the block will record.
-    pub proposed_fee: Option<nilvara_types::Amount>,
+    pub fee_change: nilvara_types::FeeChange,
     pub rewarded_miners: Vec<PublicKey>,
     pub content: PayloadContent,
 }

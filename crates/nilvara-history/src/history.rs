@@ -278,6 +278,8 @@ pub struct Block {
     pub version: u8,
     pub timestamp_ms: u64,
     pub fee_change: Option<crate::record::FeeChange>,
+    pub target_rate: Option<std::num::NonZeroU32>,
+    pub base_fee: Option<u64>,
     /// Pairs of miner and vote count.
     pub rewards: Vec<(Symbol, u32)>,
     pub entries: Vec<(TransactionIndex, ExecutionResult)>,

@@ -17,6 +17,7 @@ mod history;
 mod reader;
 mod record;
 mod replay {
+    pub mod base_fee;
     pub mod batches;
     pub mod execution;
     pub mod state;

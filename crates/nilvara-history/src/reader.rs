@@ -127,6 +127,8 @@ impl History {
                 rewards,
                 has_recovery,
                 fee_change,
+                target_rate,
+                base_fee,
                 transactions,
             } => {
                 ensure!(height > 0, "a `block` record has height 0");
@@ -148,6 +150,8 @@ impl History {
                     version,
                     timestamp_ms,
                     fee_change,
+                    target_rate,
+                    base_fee,
                     rewards,
                     entries,
                     payment_results,

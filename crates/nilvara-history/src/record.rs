@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use std::num::NonZeroU32;
+
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -59,6 +61,10 @@ pub enum Record<'a> {
         has_recovery: bool,
         #[serde(default)]
         fee_change: Option<FeeChange>,
+        #[serde(default)]
+        target_rate: Option<NonZeroU32>,
+        #[serde(default)]
+        base_fee: Option<u64>,
         #[serde(default)]
         rewards: Vec<(&'a str, u32)>,
         transactions: Vec<StatusAnswer<'a>>,
@@ -121,6 +127,8 @@ pub struct Header {
     pub nodes: Vec<Node>,
     #[serde(default)]
     pub operation_fee: u64,
+    #[serde(default)]
+    pub target_rate: Option<NonZeroU32>,
     #[serde(default)]
     pub vote_reward: u64,
     #[serde(default)]

@@ -10,6 +10,7 @@ struct Fixture {
     /// Each transaction with its height and the reason of each payment.
     batches: Vec<(u64, Value, Value)>,
     answers: Vec<(u64, Value)>,
+    base_fee: u64,
 }
 
 fn create_batch(id: &str, checked_height: u64, payments: &[(u8, Value)]) -> Value {
@@ -44,6 +45,7 @@ impl Fixture {
                 (5, create_batch("retain", 4, &[(9, retain)]), json!([null])),
                 (OFFER_HEIGHT, offer, json!(["insufficient_funds"])),
             ],
+            base_fee: 0,
             answers: vec![
                 (0, create_answer(1, "not_found", None)),
                 (2, create_answer(1, "final", Some(("first", 1)))),
@@ -66,7 +68,7 @@ impl Fixture {
             let entries = self.batches.iter().filter(|entry| entry.0 == height);
             let entries = entries.map(|entry| json!({"id": entry.1["id"], "status": "final", "payment_reasons": entry.2}));
             json!({"type": "block", "time_us": 2, "node": 0, "height": height, "hash": format!("h{height}"), "version": 4,
-                "parent_hash": format!("h{}", height - 1), "timestamp_ms": 1_000 * height, "transactions": Vec::from_iter(entries)})
+                "parent_hash": format!("h{}", height - 1), "timestamp_ms": 1_000 * height, "base_fee": self.base_fee, "transactions": Vec::from_iter(entries)})
         }));
         records.extend(self.answers.iter().map(|(checked_height, answer)| {
             json!({"type": "payment_lookup", "time_us": 4, "request_time_us": 3, "node": 0, "account": "a",
@@ -146,4 +148,9 @@ fn lookup_that_differs_from_the_blocks_fails() {
             fixture.answers.push((checked_height, answer))
         });
     }
+}
+
+#[test]
+fn base_fee_that_the_use_does_not_give_fails() {
+    assert_violation("balance_replay", "base_fee is reported with 1, expected 0", |fixture| fixture.base_fee = 1);
 }

@@ -146,6 +146,11 @@ impl Context {
         lookup.into_option().ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
     }
 
+    /// Returns the price with which `Transaction::compute_charge` gives the charges of the stored block at `height`.
+    pub fn read_base_fee(&self, height: u64) -> Result<u64> {
+        Ok(self.require_held(height, self.backend.store().read_header(height)?)?.payload.base_fee)
+    }
+
     /// Returns the maximal range around `height` in which the store holds every final block. Reads the store if `height` is
     /// below a gap.
     pub fn find_held_range(&self, height: u64) -> Result<RangeInclusive<u64>> {

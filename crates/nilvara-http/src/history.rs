@@ -48,6 +48,7 @@ impl AccountFilter {
         result: TransactionResult,
         position: Position,
         timestamp_ms: u64,
+        base_fee: u64,
         risk: &Risk,
     ) -> Option<Event> {
         let (transaction, sender) = (result.transaction, *result.transaction.sender());
@@ -75,7 +76,7 @@ impl AccountFilter {
             lane: body.map_or(0, |body| body.lane),
             sequence: body.map_or(0, |body| body.sequence),
             nonce: body.and_then(|body| body.nonce).or(batch.map(|batch| batch.nonce)),
-            fee: transaction.fee(),
+            fee: transaction.compute_charge(base_fee),
             payments: result.list_payment_outcomes().filter(is_listed).collect(),
             transfers,
             risk: risk.clone(),
@@ -196,10 +197,11 @@ impl PageBuilder {
         payload: &mut PayloadReader,
         risk: &Risk,
     ) -> Result<Option<Event>> {
-        let (block, index) = (payload.summary, self.cursor.index);
+        let (block, base_fee, index) = (payload.summary, payload.base_fee, self.cursor.index);
         let position = Position { height: block.height, index, block_hash: Some(block.hash) };
         let result = payload.read_account_transaction(&self.filter.accounts, index)?;
-        Ok(result.and_then(|result| self.filter.build_event(context, result, position, block.timestamp_ms, risk)))
+        Ok(result
+            .and_then(|result| self.filter.build_event(context, result, position, block.timestamp_ms, base_fee, risk)))
     }
 
     pub fn add_event(&mut self, event: Event) {

@@ -30,6 +30,11 @@ const MAX_CLIENT_BLOCK_READER_COUNT: usize = 3;
 /// A client's further submissions wait outside the backend, so they do not cause the refusal of those of others.
 const MAX_CLIENT_SUBMISSION_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
 
+/// A search for a mistyped id takes milliseconds, and most unknown ids are merely in transit. So a client's searches that find
+/// nothing are limited to one per this interval, in bursts of [`SEARCH_BURST_LENGTH`].
+const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
+const SEARCH_BURST_LENGTH: u32 = 32;
+
 tokio::task_local! {
     /// The connection that the current task serves.
     pub static CONNECTION: Arc<Connection>;
@@ -43,6 +48,24 @@ pub struct Client {
     pub block_reader_permits: Arc<Semaphore>,
     /// In the unit of [`compute_backlog_charge`](crate::compute_backlog_charge).
     pub submission_permits: Arc<Semaphore>,
+    /// When the client's budget of searches is full again.
+    search_refill_time: Mutex<Instant>,
+}
+
+impl Client {
+    /// Returns `false` if the client has used up its budget.
+    pub fn reserve_search(&self) -> bool {
+        let (mut refill_time, now) = (self.search_refill_time.lock(), Instant::now());
+        let has_budget = *refill_time < now + SEARCH_INTERVAL * SEARCH_BURST_LENGTH;
+        if has_budget {
+            *refill_time = now.max(*refill_time) + SEARCH_INTERVAL;
+        }
+        has_budget
+    }
+
+    pub fn refund_search(&self) {
+        *self.search_refill_time.lock() -= SEARCH_INTERVAL;
+    }
 }
 
 #[derive(Default)]
@@ -60,6 +83,7 @@ impl ClientTable {
                 job_permits: MAX_CLIENT_JOB_COUNTS.map(Semaphore::new),
                 block_reader_permits: Semaphore::new(MAX_CLIENT_BLOCK_READER_COUNT).into(),
                 submission_permits: Semaphore::new(MAX_CLIENT_SUBMISSION_BYTES).into(),
+                search_refill_time: Instant::now().into(),
             });
             self.0.retain(|_, client| client.strong_count() > 0);
             self.0.insert(address, Arc::downgrade(&client));
@@ -244,6 +268,19 @@ mod tests {
         assert_eq!(["192.0.2.3", "192.0.2.4"].map(acquire_all).map(|permits| permits.len()), [1, 0]);
         assert_eq!(permits.map(|permits| permits.len()), [48, 0, 12, 0, 3]);
         assert!(limit.usage.lock().clients.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_searches_without_a_result_use_up_the_budget() {
+        let client = ClientTable::default().add_connection([192, 0, 2, 1].into()).client.clone();
+        for _ in 0..100 {
+            assert!(client.reserve_search());
+            client.refund_search();
+        }
+        let count_searches = || (0..100).filter(|_| client.reserve_search()).count();
+        assert_eq!(count_searches(), 32);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!(count_searches(), 4);
     }
 
     #[tokio::test(start_paused = true)]

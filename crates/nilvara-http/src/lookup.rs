@@ -16,6 +16,7 @@ use crate::{
     FinalityState,
     context::{Context, Pool},
     error::{HttpError, Result},
+    limits::CONNECTION,
     mistyped_id::{SLOT_BUDGET, create_mistyped_error, find_similar_id},
 };
 
@@ -220,12 +221,19 @@ async fn verify_ids(
         if slot_budget == 0 || !(is_unknown || matches!(record, Record::Unverified { .. })) {
             continue;
         }
+        let connection = CONNECTION.get();
+        if is_unknown && !connection.client.reserve_search() {
+            continue;
+        }
         let search_id = move |context: &Context| Ok((find_similar_id(context, &id, &mut slot_budget)?, slot_budget));
         let similar_id;
         (similar_id, slot_budget) = context.run_blocking(Pool::Scans, search_id).await?;
         // The search finds `id` itself if that transaction has just arrived.
         if let Some(similar_id) = similar_id.filter(|similar_id| *similar_id != id) {
             *record = Record::Mistyped { similar_id };
+            if is_unknown {
+                connection.client.refund_search();
+            }
         }
     }
     Ok(())

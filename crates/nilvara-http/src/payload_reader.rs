@@ -57,6 +57,7 @@ impl ChunkCache {
 pub struct PayloadReader<'a> {
     context: &'a Context,
     pub summary: BlockSummary,
+    pub base_fee: u64,
     /// Whether the log has the block.
     is_recent: bool,
     /// The current chunk, and the index of its first transaction.
@@ -74,6 +75,7 @@ impl<'a> PayloadReader<'a> {
             context,
             is_recent,
             summary: context.require_held(height, lookup)?,
+            base_fee: context.read_base_fee(height)?,
             chunk: None,
             filtered_chunk: None,
         })

@@ -414,7 +414,11 @@ impl TestNode {
         let (version, timestamp_ms) = (*self.block_version.lock(), height * 1_000 + *self.time_offset_ms.lock());
         let built = ledger
             .build_payload(
-                BlockContext { version, proposed_fee, ..BlockContext::new(parent, height, timestamp_ms) },
+                BlockContext {
+                    version,
+                    fee_change: body.get_fee_change(),
+                    ..BlockContext::new(parent, height, timestamp_ms)
+                },
                 &body.list_rewarded_miners(),
                 selection,
             )

@@ -1,8 +1,10 @@
 //! The heap memory of queries. The allocator counts the whole process, so this binary has one test.
 
+use std::num::NonZeroU32;
+
 use nilvara_client::create_http_client;
-use nilvara_http::test_node::{TestNode, create_unsigned_transfers, derive_address};
-use nilvara_types::{MAX_OPERATIONS, Operation, Signature, Transaction, TransactionBody};
+use nilvara_http::test_node::{TestNode, build_signer_table, create_unsigned_transfers, derive_address};
+use nilvara_types::{Genesis, MAX_OPERATIONS, Operation, Signature, Transaction, TransactionBody};
 use peak_alloc::PeakAlloc;
 use serde_json::Value;
 
@@ -14,7 +16,10 @@ const BLOCK_LENGTH: usize = 3_000;
 
 #[tokio::test]
 async fn queries_of_the_largest_blocks_take_bounded_memory() {
-    let (node, account, mut ids) = (TestNode::start(), derive_address(0), Vec::new());
+    let edit_genesis = |genesis| Genesis { target_rate: Some(NonZeroU32::MAX), ..genesis };
+    let node =
+        TestNode::start_with_genesis("large", Default::default(), build_signer_table(0).signers, &[], edit_genesis);
+    let (account, mut ids) = (derive_address(0), Vec::new());
     for transfers in create_unsigned_transfers(2 * BLOCK_LENGTH as u64).chunks(BLOCK_LENGTH) {
         let transactions = Vec::from_iter(transfers.iter().map(|transfer| {
             let (fee, operations) =

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nilvara_types::{
-    Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, PAYMENT_WINDOW_HEIGHTS, PaymentId, Transaction,
+    Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, MAX_BASE_FEE_FACTOR, PAYMENT_WINDOW_HEIGHTS,
+    PaymentId, Priority, Transaction,
 };
 
 use crate::{
@@ -77,7 +78,7 @@ pub enum Admission {
 pub enum AdmissionError {
     #[error("fee is {fee}, the minimum for this number of operations and signatures is {minimum}")]
     FeeTooLow { fee: Amount, minimum: u128 },
-    #[error("an exchange must have a fee of exactly operation_fee, and the expiry_height of its terms")]
+    #[error("a plain exchange must have a fee of exactly operation_fee, and the expiry_height of its terms")]
     NoncanonicalExchange,
     /// Replaces the two errors above once the signers have changed the fee, since it then depends on the height.
     #[error(
@@ -85,6 +86,11 @@ pub enum AdmissionError {
          payment has an outcome, sign it again, or prepare a new offer or draft with the same id"
     )]
     OutdatedFee { fee: Amount, operation_fee: Amount },
+    #[error(
+        "the network is busy: base_fee is {base_fee}, so the node needs a fee of {required}, but the transaction offers {fee}; \
+         it stays valid, so retry later"
+    )]
+    BaseFeeTooHigh { fee: Amount, base_fee: Amount, required: u128 },
     #[error("asset {0} is not defined in this network")]
     UnknownAsset(AssetId),
     #[error(transparent)]
@@ -122,6 +128,8 @@ pub enum AdmissionError {
     RetiredFormat,
     #[error("the sender's waiting transactions exceed its share of the mempool; retry later")]
     SenderLimit,
+    #[error("the node's links are congested for transactions of priority {0:?}; retry later")]
+    Congested(Priority),
     #[error("the mempool is full; retry later")]
     Full,
 }
@@ -153,7 +161,15 @@ impl AdmissionError {
 
     /// Returns whether the same transaction is likely to be admitted once blocks have drained the mempool.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::SenderLimit | Self::Full | Self::CheckedHeightAhead { .. } | Self::TooManyAttempts(_))
+        matches!(
+            self,
+            Self::SenderLimit
+                | Self::Congested(_)
+                | Self::BaseFeeTooHigh { .. }
+                | Self::Full
+                | Self::CheckedHeightAhead { .. }
+                | Self::TooManyAttempts(_)
+        )
     }
 }
 
@@ -246,9 +262,53 @@ fn check_height_range(tables: &Tables, batch: &Batch) -> Result<(), AdmissionErr
     Ok(())
 }
 
-pub fn has_valid_fee(operation_fee: Amount, transaction: &Transaction) -> bool {
-    u128::from(transaction.fee()) >= compute_minimum_fee(operation_fee, transaction)
-        && !is_noncanonical_exchange(operation_fee, transaction)
+/// The prices of one fee unit in the children of the final block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fees {
+    /// The floor of `base_fee`.
+    pub operation_fee: Amount,
+    pub base_fee: Amount,
+}
+
+impl Fees {
+    pub(crate) fn read(genesis: &Genesis, tables: &Tables) -> Self {
+        Self { operation_fee: tables.get_operation_fee(genesis), base_fee: tables.get_base_fee(genesis) }
+    }
+
+    /// Returns what a plain transaction should sign per fee unit. It burns all of that, so it has a margin only above the floor.
+    pub fn compute_plain_fee(self) -> Amount {
+        self.base_fee.saturating_add((self.base_fee - self.operation_fee).saturating_mul(3))
+    }
+
+    /// Refuses a transaction that the next blocks may price out. It would pay nothing, so excess traffic needs a margin above the
+    /// base fee. That of gossip is smaller, because the peer that has admitted it may have another final block.
+    #[inline]
+    pub(crate) fn check_margin(
+        self,
+        transaction: &Transaction,
+        priority: Priority,
+        origin: Origin,
+    ) -> Result<(), AdmissionError> {
+        let Self { operation_fee, base_fee } = self;
+        let margin = match (priority, origin) {
+            _ if base_fee == operation_fee => return Ok(()),
+            (Priority::Normal, _) => 0,
+            (Priority::Excess, Origin::Peer) => (base_fee - operation_fee) / 2,
+            (Priority::Excess, Origin::Local) => base_fee - operation_fee,
+        };
+        let unit_price = base_fee.saturating_add(margin).min(operation_fee.saturating_mul(MAX_BASE_FEE_FACTOR));
+        let (fee, required) = (transaction.fee(), compute_minimum_fee(unit_price, transaction));
+        if u128::from(fee) < required {
+            Err(AdmissionError::BaseFeeTooHigh { fee, base_fee, required })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub fn has_valid_fee(fees: Fees, transaction: &Transaction) -> bool {
+    u128::from(transaction.fee()) >= compute_minimum_fee(fees.base_fee, transaction)
+        && !is_noncanonical_exchange(fees.operation_fee, transaction)
 }
 
 /// Checks the rules for which the final state suffices, apart from the signers and the funds.
@@ -278,10 +338,11 @@ pub fn check_includable(
     check_fee(genesis, tables, transaction).map(|()| state)
 }
 
+/// Checks the floor. The base fee can fall again, so [`Fees::check_margin`] refuses only for now.
 #[inline]
 fn check_fee(genesis: &Genesis, tables: &Tables, transaction: &Transaction) -> Result<(), AdmissionError> {
     let (fee, operation_fee) = (transaction.fee(), tables.get_operation_fee(genesis));
-    if has_valid_fee(operation_fee, transaction) {
+    if has_valid_fee(Fees { operation_fee, base_fee: operation_fee }, transaction) {
         Ok(())
     } else if tables.get_final_fee_schedule(genesis).has_proposal() {
         Err(AdmissionError::OutdatedFee { fee, operation_fee })

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use nilvara_types::{Amount, BLOCK_VERSION, Block, Hash};
+use nilvara_types::{BLOCK_VERSION, Block, FeeChange, Hash};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockContext {
@@ -11,14 +11,13 @@ pub struct BlockContext {
     pub version: u8,
     /// From version 4, the ledger time.
     pub timestamp_ms: u64,
-    /// The `operation_fee` that the block records for a later epoch.
-    pub proposed_fee: Option<Amount>,
+    pub fee_change: FeeChange,
 }
 
 impl BlockContext {
     /// Returns the context of a block of [`BLOCK_VERSION`].
     pub fn new(parent: Hash, height: u64, timestamp_ms: u64) -> Self {
-        Self { parent, height, version: BLOCK_VERSION, timestamp_ms, proposed_fee: None }
+        Self { parent, height, version: BLOCK_VERSION, timestamp_ms, fee_change: FeeChange::default() }
     }
 
     pub fn from_block(block: &Block) -> Self {
@@ -28,7 +27,7 @@ impl BlockContext {
             height: header.height,
             version: header.version,
             timestamp_ms: header.timestamp_ms,
-            proposed_fee: block.body().find_proposed_fee(),
+            fee_change: block.body().get_fee_change(),
         }
     }
 }

@@ -80,6 +80,8 @@ pub enum PayloadError {
     Transaction { index: usize, cause: InclusionError },
     #[error("the execution results do not match the header's rejections_hash")]
     RejectionsHash,
+    #[error("the header's base_fee is {stated}, expected {expected}")]
+    BaseFee { stated: Amount, expected: Amount },
     #[error("the header's state_root is {stated:?}, expected {expected:?}")]
     StateRoot { stated: Option<Hash>, expected: Option<Hash> },
 }

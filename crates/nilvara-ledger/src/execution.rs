@@ -7,6 +7,7 @@ use std::{borrow::Borrow, ops::RangeInclusive};
 use nilvara_types::{
     Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, Operation, PlainTransaction, PublicKey,
     RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction, TransactionBody, TransactionId,
+    compute_max_use_units,
 };
 
 use crate::{
@@ -15,6 +16,7 @@ use crate::{
     block_context::LedgerClock,
     cells::CellKey,
     delta_writer::{AccountIndex, DeltaWriter, Savepoint},
+    globals::Globals,
     operations::Failure,
     prefetch::{append_other_keys, list_addresses, split_batches},
     pricing::{
@@ -44,15 +46,13 @@ pub fn check_signer_order(transaction: &Transaction) -> Result<(), InvalidKey> {
     list_authorizers(transaction).try_for_each(PublicKey::check_order)
 }
 
-/// Returns whether `transaction` is an exchange that its terms do not fully determine. A plain variant has another id, so the
-/// maker would see a conflict for an exchange that has settled. In a batch, the maker sets the fee that the taker pays.
+/// Returns whether `transaction` is a plain exchange that its terms do not fully determine. A variant has another id, so the
+/// maker would see a conflict for an exchange that has settled.
 pub fn is_noncanonical_exchange(operation_fee: Amount, transaction: &Transaction) -> bool {
-    match transaction.content() {
-        Content::Plain(PlainTransaction { body, .. }) => body
-            .find_exchange()
-            .is_some_and(|exchange| (body.fee, body.expiry_height) != (operation_fee, exchange.terms.expiry_height)),
-        Content::Batch(signed) => signed.batch.find_trade().is_some() && signed.batch.fee != operation_fee,
-    }
+    transaction.as_plain().is_some_and(|PlainTransaction { body, .. }| {
+        body.find_exchange()
+            .is_some_and(|exchange| (body.fee, body.expiry_height) != (operation_fee, exchange.terms.expiry_height))
+    })
 }
 
 pub fn find_unknown_asset(genesis: &Genesis, transaction: &Transaction) -> Option<AssetId> {
@@ -136,8 +136,11 @@ pub enum Execution<'a> {
 pub struct ExecutionResults {
     pub delta: Delta,
     pub rejections: Rejections,
-    /// The ledger times with which the block has the same results.
+    /// The ledger times with which the block has the same results, apart from the demand.
     pub equivalent_times: RangeInclusive<u64>,
+    /// As the header states it.
+    pub base_fee: Amount,
+    pub use_unit_count: u64,
 }
 
 /// Executes one child of the tip.
@@ -148,6 +151,12 @@ pub struct Executor<'a> {
     height: u64,
     clock: LedgerClock,
     prices: PriceSchedule,
+    /// `operation_fee` before block version 4.
+    base_fee: Amount,
+    parent_globals: Globals,
+    time_ms: u64,
+    use_unit_count: u64,
+    max_use_units: u64,
     balance_price: Amount,
     /// The limit on [`Self::count_growth_units`].
     max_growth_units: u64,
@@ -166,14 +175,15 @@ impl<'a> Executor<'a> {
         context: BlockContext,
         rewarded_miners: &[PublicKey],
     ) -> Self {
-        let BlockContext { height, version, timestamp_ms, proposed_fee, .. } = context;
+        let BlockContext { height, version, timestamp_ms, fee_change, .. } = context;
         let (mut writer, has_current_rules) = (state.begin_delta(genesis, version), version >= RULES_VERSION);
         if version >= BATCH_RULES_VERSION {
             writer.begin_payments(height);
         }
         let counts = writer.get_priced_counts();
         let capacity = writer.update_capacity(genesis, has_current_rules && parent_version < RULES_VERSION);
-        let operation_fee = writer.globals.get_fee_schedule(genesis).get_fee(height);
+        let parent_globals = writer.globals;
+        let operation_fee = parent_globals.get_fee_schedule(genesis).get_fee(height);
         let prices = PriceSchedule { operation_fee, capacity, counts };
         writer.prefetch_records(rewarded_miners.iter(), Vec::new());
         for miner in rewarded_miners {
@@ -189,8 +199,11 @@ impl<'a> Executor<'a> {
                 writer.mint_reward(miner, genesis.vote_reward);
             }
         }
-        if let Some(fee) = proposed_fee.filter(|_| version >= BATCH_RULES_VERSION) {
-            writer.globals.record_proposed_fee(genesis, height, fee);
+        let mut max_use_units = u64::MAX;
+        if version >= BATCH_RULES_VERSION {
+            writer.globals.record_fee_change(genesis, height, fee_change);
+            let target_rate = parent_globals.get_target_rate(genesis);
+            max_use_units = compute_max_use_units(target_rate, genesis.parameters.block_interval_ms);
         }
         let (max_growth_units, free_operation_count) = if has_current_rules {
             (
@@ -207,6 +220,11 @@ impl<'a> Executor<'a> {
             height,
             clock: LedgerClock::new(timestamp_ms),
             prices,
+            base_fee: parent_globals.demand.compute_base_fee(operation_fee),
+            parent_globals,
+            time_ms: timestamp_ms,
+            use_unit_count: 0,
+            max_use_units,
             balance_price: prices.compute_row_price(RowKind::Balance),
             max_growth_units,
             free_operation_count,
@@ -252,6 +270,7 @@ impl<'a> Executor<'a> {
         };
         if matches!(result, Ok(Execution::Included { .. })) {
             self.transaction_count += 1;
+            self.use_unit_count += transaction.count_use_units();
             self.free_operation_count -= transaction.count_operations() as u64;
             return result;
         }
@@ -263,6 +282,11 @@ impl<'a> Executor<'a> {
         result
     }
 
+    /// Returns how many more use units the block can hold, if they are payments.
+    pub fn count_free_units(&self) -> u64 {
+        self.free_payment_count.min(self.max_use_units - self.use_unit_count)
+    }
+
     /// Yields for each transfer of `transaction` whether the sender's balance covers it by itself.
     pub fn list_debit_coverage(&self, transaction: &Transaction) -> impl Iterator<Item = bool> {
         list_credits(transaction)
@@ -270,9 +294,21 @@ impl<'a> Executor<'a> {
     }
 
     /// Returns the block's results. Its delta remains applied.
-    pub fn into_results(self) -> ExecutionResults {
-        let equivalent_times = self.clock.get_equivalent_times();
-        ExecutionResults { delta: self.writer.into_delta(), rejections: self.rejections, equivalent_times }
+    pub fn into_results(mut self) -> ExecutionResults {
+        let (equivalent_times, use_unit_count, mut base_fee) =
+            (self.clock.get_equivalent_times(), self.use_unit_count, 0);
+        if self.version >= BATCH_RULES_VERSION {
+            self.writer.globals.demand =
+                self.parent_globals.compute_next_demand(self.genesis, use_unit_count, self.time_ms);
+            base_fee = self.base_fee;
+        }
+        ExecutionResults {
+            delta: self.writer.into_delta(),
+            rejections: self.rejections,
+            equivalent_times,
+            base_fee,
+            use_unit_count,
+        }
     }
 
     fn check_stateless_rules(&self, transaction: &Transaction) -> Result<(), InclusionError> {
@@ -282,14 +318,16 @@ impl<'a> Executor<'a> {
         if self.version >= RULES_VERSION {
             check_signer_order(transaction)?;
         }
-        let (fee, minimum) = (transaction.fee(), compute_minimum_fee(self.prices.operation_fee, transaction));
+        let (fee, minimum) = (transaction.fee(), compute_minimum_fee(self.base_fee, transaction));
         if u128::from(fee) < minimum {
             return Err(InclusionError::FeeTooLow { fee, minimum });
         }
         if is_noncanonical_exchange(self.prices.operation_fee, transaction) {
             return Err(InclusionError::NoncanonicalExchange);
         }
-        if transaction.count_operations() as u64 > self.free_operation_count {
+        if transaction.count_operations() as u64 > self.free_operation_count
+            || self.use_unit_count + transaction.count_use_units() > self.max_use_units
+        {
             return Err(InclusionError::OperationLimit);
         }
         find_unknown_asset(self.genesis, transaction).map_or(Ok(()), |asset| Err(InclusionError::UnknownAsset(asset)))

@@ -9,15 +9,15 @@ use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use nilvara_state::{Backend, MemoryBackend};
 use nilvara_types::{
-    Amount, Block, BlockHeader, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment, PublicKey,
-    Transaction, compute_transactions_root,
+    Block, BlockHeader, FeeChange, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment,
+    Priority, PublicKey, Transaction, TransactionId, compute_transactions_root,
 };
 use parking_lot::RwLock;
 
 use crate::{
     Admission, AdmissionError, BlockContext, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin,
     PastState, PayloadError, Selection, SnapshotError, SnapshotExport, SnapshotImporter,
-    admission::{WINDOW_MARGIN_HEIGHTS, check_includable, is_admissible_signer},
+    admission::{Fees, WINDOW_MARGIN_HEIGHTS, check_includable, is_admissible_signer},
     arrival_order::Arrival,
     block_tree::{BlockTree, TentativeBlock},
     execution::{ExecutionResults, Executor, count_payload_bytes},
@@ -38,16 +38,18 @@ const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct BuiltPayload {
     commitment: PayloadCommitment,
     rewarded_miners: Vec<PublicKey>,
-    /// The ledger times with which the block has the same results.
+    /// The ledger times with which the block has the same results, apart from the demand.
     equivalent_times: RangeInclusive<u64>,
-    proposed_fee: Option<Amount>,
+    fee_change: FeeChange,
+    time_ms: u64,
+    use_unit_count: u64,
     block: TentativeBlock,
 }
 
 impl BuiltPayload {
     fn fits_context(&self, context: BlockContext) -> bool {
         (context.parent, context.height, context.version) == (self.block.parent, self.block.height, self.block.version)
-            && context.proposed_fee == self.proposed_fee
+            && context.fee_change == self.fee_change
             && self.equivalent_times.contains(&context.timestamp_ms)
     }
 
@@ -113,7 +115,7 @@ impl Ledger {
     fn new(genesis: Arc<Genesis>, state: State, final_header: &BlockHeader, limits: MempoolLimits) -> Self {
         let tree = BlockTree::new(final_header);
         let mut mempool = Mempool::new(limits, &genesis);
-        mempool.set_operation_fee(state.tables.read().get_operation_fee(&genesis));
+        mempool.set_fees(Fees::read(&genesis, &state.tables.read()));
         let mempool = Arc::new(RwLock::new(mempool));
         Self {
             genesis,
@@ -140,7 +142,7 @@ impl Ledger {
         self.final_summary = None;
         let old_tree = std::mem::replace(&mut self.tree, tree);
         self.release_blocks(old_tree.into_blocks());
-        self.update_operation_fee();
+        self.update_fees();
         let consumed: Vec<Transaction> = {
             let (tables, mempool) = (self.state.tables.read(), self.mempool.read());
             let transactions = mempool.list_transactions();
@@ -216,10 +218,25 @@ impl Ledger {
         mempool.admit_transaction(transaction, origin, sender_state, now)
     }
 
-    /// Keeps the transactions of local clients that arrived at or after `unsent_time` out of built payloads, because no peer
-    /// has them yet.
-    pub fn exclude_unsent(&mut self, unsent_time: Option<Duration>) {
-        self.mempool.write().unsent_time = unsent_time;
+    /// Keeps the traffic around `now` from raising any account's fair share.
+    pub fn record_congestion(&mut self, now: Duration) {
+        self.mempool.write().traffic.record_congestion(now);
+    }
+
+    /// Returns the priority that the pending transaction `id` got at its admission.
+    pub fn get_priority(&self, id: &TransactionId) -> Priority {
+        self.mempool.read().get_priority(id)
+    }
+
+    /// Keeps the transactions of local clients that arrived at or after the time of their priority out of built payloads, because
+    /// no peer has them yet.
+    pub fn exclude_unsent(&mut self, unsent_times: [Option<Duration>; 2]) {
+        self.mempool.write().unsent_times = unsent_times;
+    }
+
+    /// Keeps the excess transactions that arrived at or after `excess_time` out of built payloads. Congested links carry them last.
+    pub fn exclude_excess(&mut self, excess_time: Option<Duration>) {
+        self.mempool.write().excess_time = excess_time;
     }
 
     /// Returns up to `max_count` transactions of local clients that arrived by `arrived_by`, and that no validated block
@@ -282,7 +299,7 @@ impl Ledger {
         rewarded_miners: &[PublicKey],
         selection: Selection,
     ) -> Result<BuiltPayload, PayloadError> {
-        let BlockContext { parent, height, version, timestamp_ms, proposed_fee } = context;
+        let BlockContext { parent, height, version, timestamp_ms, fee_change } = context;
         let parent_version = self.tree.check_context(context)?;
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
@@ -292,10 +309,12 @@ impl Ledger {
             Selection::Given(transactions) => Candidates::from_given(transactions),
         };
         let max_payload_bytes = self.genesis.parameters.max_payload_bytes;
-        let limits = SelectionLimits::new(selection, &candidates, max_payload_bytes, mempool.limits.funding_timeout);
+        let limits = SelectionLimits::new(selection, max_payload_bytes, mempool.limits.funding_timeout);
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);
         let transactions = select_transactions(&mut executor, &candidates, limits);
-        let ExecutionResults { delta, rejections, equivalent_times } = executor.into_results();
+        let ExecutionResults { delta, rejections, equivalent_times, base_fee, use_unit_count } =
+            executor.into_results();
+        drop(candidates);
         drop(mempool);
         let summary = self.build_summary_if_due(height);
         let delta = Arc::new(delta);
@@ -305,6 +324,7 @@ impl Ledger {
             transactions_root: compute_transactions_root(&transactions),
             rejections_hash: rejections.compute_hash(),
             state_root: summary.as_ref().map(StateSummary::compute_root),
+            base_fee,
         };
         let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
         let block = TentativeBlock { hash: Hash::ZERO, parent, height, version, timestamp_ms, payload, delta, summary };
@@ -312,7 +332,9 @@ impl Ledger {
             commitment,
             rewarded_miners: rewarded_miners.to_vec(),
             equivalent_times,
-            proposed_fee,
+            fee_change,
+            time_ms: context.timestamp_ms,
+            use_unit_count,
             block,
         })
     }
@@ -326,6 +348,7 @@ impl Ledger {
     ) -> Result<ExecutedPayload, PayloadError> {
         let context = BlockContext::from_block(block);
         if !built.fits_context(context)
+            || built.time_ms != context.timestamp_ms
             || block.header().payload != built.commitment
             || block.body().list_rewarded_miners() != built.rewarded_miners
         {
@@ -387,7 +410,7 @@ impl Ledger {
         self.final_summary = block.summary;
         self.remove_slots(&block.payload.transactions);
         self.release_blocks(conflicting_blocks);
-        self.update_operation_fee();
+        self.update_fees();
         self.remove_invalid_batches(&block.payload.transactions);
         self.remove_policy_changes(&block.hash);
         BTreeSet::from_iter(&block.delta.policy_changes).into_iter().for_each(|sender| self.evict_unauthorized(sender));
@@ -460,8 +483,10 @@ impl Ledger {
         let rewarded_miners = block.body().list_rewarded_miners();
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, &rewarded_miners);
         let result = executor.execute_transactions(&transactions);
-        let ExecutionResults { delta, rejections, .. } = executor.into_results();
+        let ExecutionResults { delta, rejections, base_fee, .. } = executor.into_results();
+        let fee_error = PayloadError::BaseFee { stated: stated.base_fee, expected: base_fee };
         let summary = result
+            .and((stated.base_fee == base_fee).then_some(()).ok_or(fee_error))
             .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };

@@ -17,6 +17,7 @@ mod delta_writer;
 mod dropped_ids;
 mod error;
 mod execution;
+mod fair_share;
 mod globals;
 mod hashed_slab;
 mod ledger;
@@ -40,7 +41,7 @@ mod tables;
 
 pub use account_state::{AccountState, PastState};
 pub use admission::{
-    Admission, AdmissionError, MAX_PAYMENT_ATTEMPTS, MAX_SLOT_CANDIDATES, MempoolLimits, Origin, estimate_memory,
+    Admission, AdmissionError, Fees, MAX_PAYMENT_ATTEMPTS, MAX_SLOT_CANDIDATES, MempoolLimits, Origin, estimate_memory,
 };
 pub use block_context::BlockContext;
 pub use block_tree::ExecutedPayload;

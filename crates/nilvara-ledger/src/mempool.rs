@@ -12,17 +12,20 @@ mod limits;
 use std::{collections::BTreeSet, hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::quality::RandomState;
-use nilvara_types::{Amount, Content, Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
+use nilvara_types::{
+    Content, Genesis, Hash, LaneKey, Priority, PublicKey, Transaction, TransactionBody, TransactionId,
+};
 use smallvec::SmallVec;
 
 use self::accounting::{Indexes, Sender};
 use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
-    admission::{MAX_SLOT_CANDIDATES, SenderState},
+    admission::{Fees, MAX_SLOT_CANDIDATES, SenderState},
     arrival_order::Arrival,
     batch_index::BatchIndex,
     block_tree::BlockTree,
     dropped_ids::DroppedIds,
+    fair_share::TrafficMeter,
     hashed_slab::HashedSlab,
     pricing::compute_byte_reserve,
     selection::Candidates,
@@ -63,6 +66,7 @@ struct Entry {
     arrival: Arrival,
     /// `None` for a transaction that is known from blocks only.
     origin: Option<Origin>,
+    priority: Priority,
     /// Whether it followed no gap and its fee was covered, on arrival or when its gap was filled.
     was_executable: bool,
     /// Whether a block that contained it was discarded.
@@ -84,8 +88,11 @@ fn find_body(transaction: &Transaction) -> Option<&TransactionBody> {
 #[derive(Default)]
 pub struct Mempool {
     pub limits: MempoolLimits,
-    /// Local transactions that arrived at or after this time are no candidates.
-    pub unsent_time: Option<Duration>,
+    /// Local transactions that arrived at or after the time of their priority are no candidates.
+    pub unsent_times: [Option<Duration>; 2],
+    /// Neither are excess transactions of any origin that arrived at or after this time.
+    pub excess_time: Option<Duration>,
+    pub traffic: TrafficMeter,
     pub dropped_ids: DroppedIds,
     /// Each account whose policy a tentative block changes, with the hash of that block.
     pub policy_changes: BTreeSet<(PublicKey, Hash)>,
@@ -106,18 +113,22 @@ impl Mempool {
         Self { limits, indexes: Indexes::new(limits, genesis), ..Self::default() }
     }
 
-    /// Prices the bytes of the pending transactions with `operation_fee`. Returns whether it differs from the previous one.
-    pub fn set_operation_fee(&mut self, operation_fee: Amount) -> bool {
-        let previous_fee = std::mem::replace(&mut self.indexes.operation_fee, operation_fee);
-        if previous_fee == operation_fee {
-            return false;
+    pub fn get_fees(&self) -> Fees {
+        self.indexes.fees
+    }
+
+    /// Prices the pending transactions with `fees`, and returns the previous ones.
+    pub fn set_fees(&mut self, fees: Fees) -> Fees {
+        let previous = std::mem::replace(&mut self.indexes.fees, fees);
+        if previous.operation_fee == fees.operation_fee {
+            return previous;
         }
         for entry in self.entries.list_values() {
             let sender = &mut self.indexes.senders[entry.sender];
-            sender.pending_byte_reserve -= compute_byte_reserve(previous_fee, &entry.transaction);
-            sender.pending_byte_reserve += compute_byte_reserve(operation_fee, &entry.transaction);
+            sender.pending_byte_reserve -= compute_byte_reserve(previous.operation_fee, &entry.transaction);
+            sender.pending_byte_reserve += compute_byte_reserve(fees.operation_fee, &entry.transaction);
         }
-        true
+        previous
     }
 
     /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].
@@ -136,7 +147,7 @@ impl Mempool {
             black_box((
                 sender.key.0[0],
                 sender.get_waiting_bytes(),
-                sender.pending_fees,
+                sender.pending_plain_fees,
                 sender.new_lane_count,
                 sender.sequences.is_empty(),
             ));
@@ -168,7 +179,9 @@ impl Mempool {
         }
         let sender_index = self.find_sender_index(transaction.get_paying_account());
         let sender = sender_index.map_or(&self.new_sender, |index| &self.indexes.senders[index]);
-        sender.check_funds(transaction, state)?;
+        let priority = self.traffic.predict_priority(transaction, state.native_balance);
+        self.indexes.fees.check_margin(transaction, priority, origin)?;
+        sender.check_funds(transaction, state, self.indexes.fees.base_fee)?;
         let is_executable = self.check_sender_capacity(transaction, sender, rival_count, state)?;
         if origin == Origin::Local {
             // The precheck counts neither the rest of the request nor concurrent requests.
@@ -184,7 +197,10 @@ impl Mempool {
         };
         // Selection is oldest first, so this puts a cancellation before the transactions that it cancels.
         let arrival_time = cancelled_time.map_or(now, |time| time.saturating_sub(Duration::from_micros(1)));
-        self.insert_entry(transaction, sender_index, Some(origin), None, is_executable, arrival_time);
+        let index = self.insert_entry(transaction, sender_index, Some(origin), None, is_executable, arrival_time);
+        self.entries[index].priority = priority;
+        self.indexes.senders[self.entries[index].sender].native_balance = state.native_balance;
+        self.traffic.record_transaction(transaction, state.native_balance, now);
         Ok(Admission::Admitted)
     }
 
@@ -192,7 +208,8 @@ impl Mempool {
     pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) -> Duration {
         let Some(index) = self.find_entry_index(transaction.id()) else {
             let sender_index = self.find_sender_index(transaction.get_paying_account());
-            return self.insert_entry(transaction, sender_index, None, Some(block.clone()), true, now).to_time();
+            let index = self.insert_entry(transaction, sender_index, None, Some(block.clone()), true, now);
+            return self.entries[index].arrival.to_time();
         };
         let entry = &mut self.entries[index];
         if entry.blocks.is_empty() {
@@ -267,19 +284,41 @@ impl Mempool {
         })
     }
 
+    /// Returns whether too few peers can have `entry` yet.
+    fn is_withheld(&self, entry: &Entry, arrival_time: Duration) -> bool {
+        let has_reached = |time: Option<Duration>| time.is_some_and(|time| arrival_time >= time);
+        (has_reached(self.excess_time) && entry.priority == Priority::Excess)
+            || (self.unsent_times != [None; 2]
+                && entry.origin == Some(Origin::Local)
+                && has_reached(self.unsent_times[entry.priority as usize]))
+    }
+
     /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks.
     pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Candidates<'_> {
+        let mut withheld_time = Duration::MAX;
         let waiting = self.indexes.waiting.list_until(arrived_by).filter(|&(arrival, index)| {
-            self.unsent_time
-                .is_none_or(|time| arrival.to_time() < time || self.entries[index].origin != Some(Origin::Local))
+            let is_withheld = self.is_withheld(&self.entries[index], arrival.to_time());
+            if is_withheld {
+                withheld_time = withheld_time.min(arrival.to_time());
+            }
+            !is_withheld
         });
-        let mut candidates: Vec<_> =
-            waiting.map(|(arrival, index)| (arrival, &self.entries[index].transaction)).collect();
-        candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, &entry.transaction)));
+        let mut candidates = Vec::from_iter(waiting.map(|(arrival, index)| (arrival, &self.entries[index])));
+        candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, entry)));
         candidates.sort_by_key(|candidate| candidate.0);
-        let (arrival_times, transactions) =
-            candidates.into_iter().map(|(arrival, transaction)| (arrival.to_time(), transaction)).unzip();
-        Candidates { transactions, arrival_times, backlog_bytes: self.get_executable_payload_bytes() }
+        let (arrival_times, transactions, payer_indexes) = candidates
+            .into_iter()
+            .map(|(arrival, entry)| (arrival.to_time(), &entry.transaction, entry.sender))
+            .collect();
+        let get_balance = Box::new(|index| self.indexes.senders[index].native_balance);
+        Candidates {
+            transactions,
+            arrival_times,
+            payer_indexes,
+            get_balance,
+            withheld_time,
+            backlog_bytes: self.get_executable_payload_bytes(),
+        }
     }
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
@@ -351,6 +390,10 @@ impl Mempool {
             && self.find_entry(transaction.id()).is_some_and(is_replaceable)
     }
 
+    pub fn get_priority(&self, id: &TransactionId) -> Priority {
+        self.find_entry(id).map_or(Priority::Excess, |entry| entry.priority)
+    }
+
     pub fn is_local(&self, id: &TransactionId) -> bool {
         self.find_entry(id).is_some_and(|entry| entry.origin == Some(Origin::Local))
     }
@@ -413,7 +456,7 @@ impl Mempool {
         block: Option<BlockReference>,
         was_executable: bool,
         now: Duration,
-    ) -> Arrival {
+    ) -> EntryIndex {
         self.arrival_count += 1;
         let arrival = Arrival::new(now, self.arrival_count);
         let key = *transaction.get_paying_account();
@@ -425,6 +468,7 @@ impl Mempool {
             sender,
             arrival,
             origin,
+            priority: Priority::Excess,
             was_executable,
             has_discarded_block: false,
             blocks: block.into_iter().collect(),
@@ -438,7 +482,7 @@ impl Mempool {
         if was_executable && has_successors {
             self.mark_successors_executable(slot);
         }
-        arrival
+        index
     }
 
     /// Counts the entries that waited for `slot` as executable. Gossip and parallel verification often reorder a lane.

@@ -5,7 +5,7 @@
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Amount, Content, Genesis, MAX_OPERATIONS, PAYLOAD_BYTES_PER_OPERATION, Transaction};
+use nilvara_types::{Amount, Genesis, MAX_OPERATIONS, PAYLOAD_BYTES_PER_OPERATION, Transaction};
 
 use crate::{
     account::{Account, Field},
@@ -34,19 +34,16 @@ const UNPRICED_BYTE_COUNT: usize = 208;
 /// Each started multiple of this many further bytes costs one operation fee. A further signature has this length.
 const BYTES_PER_FEE: usize = 96;
 
-/// Returns the part of the price of the transaction's bytes that its fee does not pay, and that its sender's reserve gains.
+/// Returns the part of the price of the transaction's bytes that its lowest charge does not pay, and that its payer's reserve
+/// gains.
 #[inline]
 pub fn compute_byte_reserve(operation_fee: Amount, transaction: &Transaction) -> Amount {
     let fee_count = transaction.encoded_length().saturating_sub(UNPRICED_BYTE_COUNT).div_ceil(BYTES_PER_FEE);
-    operation_fee.saturating_mul(fee_count as u64).saturating_sub(transaction.fee())
+    operation_fee.saturating_mul(fee_count as u64).saturating_sub(transaction.compute_charge(operation_fee))
 }
 
-pub fn compute_minimum_fee(operation_fee: Amount, transaction: &Transaction) -> u128 {
-    let unit_count = match transaction.content() {
-        Content::Plain(plain) => plain.body.count_fee_units(plain.approvals().map_or(1, |list| list.sender.0.len())),
-        Content::Batch(signed) => signed.batch.count_fee_units(signed.count_signatures()),
-    };
-    u128::from(operation_fee) * u128::from(unit_count)
+pub fn compute_minimum_fee(unit_price: Amount, transaction: &Transaction) -> u128 {
+    u128::from(unit_price) * u128::from(transaction.count_fee_units())
 }
 
 pub fn compute_max_payment_count(genesis: &Genesis) -> u64 {

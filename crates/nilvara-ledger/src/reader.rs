@@ -13,7 +13,7 @@ use nilvara_types::{
 use parking_lot::RwLock;
 
 use crate::{
-    AccountState, Admission, AdmissionError, MempoolUsage, PendingTransaction,
+    AccountState, Admission, AdmissionError, Fees, MempoolUsage, Origin, PendingTransaction,
     account::Field,
     account_state::read_final_account,
     admission::{SenderState, check_includable},
@@ -163,6 +163,15 @@ impl LedgerReader {
         })
     }
 
+    pub fn get_fees(&self) -> Fees {
+        Fees::read(&self.genesis, &self.tables.read())
+    }
+
+    /// In use units per second.
+    pub fn get_target_rate(&self) -> u32 {
+        self.tables.read().globals.get_target_rate(&self.genesis).get()
+    }
+
     pub fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
         self.mempool.read().find_pending(id)
     }
@@ -207,12 +216,24 @@ impl LedgerReader {
     /// Returns [`Admission::Duplicate`] only if a client has already submitted this id here, so that admitting it again
     /// would have no effect.
     pub fn precheck_transactions(&self, transactions: &[Transaction]) -> Vec<Result<Admission, AdmissionError>> {
+        self.precheck_with_limits(transactions, [usize::MAX; 2])
+    }
+
+    /// Like [`Self::precheck_transactions`], but refuses those of each [`Priority`](nilvara_types::Priority) once they have its `free_bytes`.
+    pub fn precheck_with_limits(
+        &self,
+        transactions: &[Transaction],
+        mut free_bytes: [usize; 2],
+    ) -> Vec<Result<Admission, AdmissionError>> {
         let mut gapless_slots = HashSet::default();
         let batches = split_batches(transactions).inspect(|batch| {
             self.prefetch_records(*batch);
             self.mempool.read().prefetch_batch(batch);
         });
-        batches.flatten().map(|transaction| self.precheck_transaction(transaction, &mut gapless_slots)).collect()
+        batches
+            .flatten()
+            .map(|transaction| self.precheck_transaction(transaction, &mut gapless_slots, &mut free_bytes))
+            .collect()
     }
 
     /// `gapless_slots` collects the slots of the request that have passed and that follow no gap.
@@ -220,6 +241,7 @@ impl LedgerReader {
         &self,
         transaction: &Transaction,
         gapless_slots: &mut HashSet<Slot>,
+        free_bytes: &mut [usize; 2],
     ) -> Result<Admission, AdmissionError> {
         let state @ SenderState { next_sequence, native_balance: balance, .. } = {
             let tables = self.tables.read();
@@ -233,15 +255,22 @@ impl LedgerReader {
         let follows_gap = mempool.follows_gap(transaction, state) && !gapless_slots.contains(&(lane_key, sequence - 1));
         let is_pending = mempool.is_pending(transaction.id());
         if !is_pending {
+            let (fees, priority) = (mempool.get_fees(), mempool.traffic.predict_priority(transaction, balance));
+            fees.check_margin(transaction, priority, Origin::Local)?;
             // During a finalization the pending fees include some that `balance` has already paid, so only the
             // admission itself compares their sum.
-            let fee = transaction.fee();
+            let fee = transaction.compute_charge(fees.base_fee);
             if fee > balance {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
             mempool.check_congestion(transaction, follows_gap)?;
             let next_sequence = if follows_gap { next_sequence } else { sequence };
             mempool.check_capacity(transaction, SenderState { next_sequence, ..state })?;
+            let free_bytes = &mut free_bytes[priority as usize];
+            if *free_bytes == 0 {
+                return Err(AdmissionError::Congested(priority));
+            }
+            *free_bytes = free_bytes.saturating_sub(transaction.encoded_length());
         }
         if !follows_gap {
             gapless_slots.insert((lane_key, sequence));

@@ -2,23 +2,22 @@
 //!
 //! Selection replays the candidates in arrival order. One that follows a sequence gap or lacks funds is deferred until
 //! the transaction that it depends on has executed. Timeouts run on the arrival times of that replay, so a backlog does
-//! not shorten them.
+//! not shorten them. If the candidates do not fit, those beyond their payer's fair share come last.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_types::{PublicKey, Transaction};
+use nilvara_types::{Amount, PAYLOAD_BYTES_PER_OPERATION, PublicKey, Transaction};
 use smallvec::SmallVec;
 
 use crate::{
     InclusionError,
     execution::{Execution, Executor, Overdraft, list_credits},
+    fair_share::{Claim, divide_capacity},
     mempool::{Slot, get_slot},
     prefetch::split_batches,
 };
 
-/// While other senders' transactions do not fit, one sender gets this fraction of a payload.
-const SENDER_SHARE_DIVISOR: u64 = 4;
 /// An unfunded transaction that delays a funded payment of its lane or batch waits for this fraction of the funding timeout.
 const BLOCKING_TIMEOUT_DIVISOR: u32 = 6;
 /// How many later sequences are searched for such a funded transaction.
@@ -50,41 +49,77 @@ pub enum Selection<'a> {
 pub struct Candidates<'a> {
     pub transactions: Vec<&'a Transaction>,
     pub arrival_times: Vec<Duration>,
+    /// Identifies the paying account of each transaction.
+    pub payer_indexes: Vec<u32>,
+    /// Returns the native balance for an entry of `payer_indexes`.
+    pub get_balance: Box<dyn Fn(u32) -> Amount + 'a>,
     /// The encoded length of the mempool's executable transactions that no block contains.
     pub backlog_bytes: u64,
+    /// The arrival of the oldest transaction that is left out for now. It may hold the funds of another, so no timeout expires after it.
+    pub withheld_time: Duration,
 }
 
 impl<'a> Candidates<'a> {
     pub fn from_given(transactions: &'a [Transaction]) -> Self {
         let arrival_times = vec![Duration::ZERO; transactions.len()];
-        Self { transactions: transactions.iter().collect(), arrival_times, backlog_bytes: 0 }
+        let (payer_indexes, get_balance) = (Vec::new(), Box::new(|_| 0));
+        Self {
+            transactions: transactions.iter().collect(),
+            arrival_times,
+            payer_indexes,
+            get_balance,
+            backlog_bytes: 0,
+            withheld_time: Duration::MAX,
+        }
     }
 }
 
 pub struct SelectionLimits {
     max_bytes: u64,
     max_transaction_bytes: u64,
-    /// `None` if the backlog fits.
-    max_sender_bytes: Option<u64>,
     funding_timeout: Duration,
     end_time: Duration,
 }
 
 impl SelectionLimits {
-    pub fn new(
-        selection: Selection,
-        candidates: &Candidates,
-        max_payload_bytes: u64,
-        funding_timeout: Duration,
-    ) -> Self {
+    pub fn new(selection: Selection, max_payload_bytes: u64, funding_timeout: Duration) -> Self {
         let (max_bytes, funding_timeout, end_time) = match selection {
             Selection::Mempool { arrived_by, max_bytes } => {
                 (max_bytes.min(max_payload_bytes), funding_timeout, arrived_by)
             }
             Selection::Given(_) => (max_payload_bytes, Duration::ZERO, Duration::ZERO),
         };
-        let max_sender_bytes = (candidates.backlog_bytes > max_bytes).then_some(max_bytes / SENDER_SHARE_DIVISOR);
-        Self { max_bytes, max_transaction_bytes: max_payload_bytes, max_sender_bytes, funding_timeout, end_time }
+        Self { max_bytes, max_transaction_bytes: max_payload_bytes, funding_timeout, end_time }
+    }
+}
+
+/// What each paying account may still add to a block that cannot hold all candidates.
+struct PayerShares {
+    /// A use unit counts as this many bytes if that is more, so that the shares apply to whichever limit the block reaches.
+    bytes_per_unit: u64,
+    /// By the entries of [`Candidates::payer_indexes`].
+    free_bytes: HashMap<u32, u64>,
+}
+
+impl PayerShares {
+    /// Returns `None` if the candidates fit.
+    fn divide_block(candidates: &Candidates, max_bytes: u64, max_units: u64) -> Option<Self> {
+        if candidates.backlog_bytes <= max_bytes.min(max_units.saturating_mul(PAYLOAD_BYTES_PER_OPERATION)) {
+            return None;
+        }
+        let mut shares = Self { bytes_per_unit: max_bytes / max_units.max(1), free_bytes: HashMap::default() };
+        let mut claims = HashMap::<u32, Claim>::default();
+        for (transaction, &payer) in candidates.transactions.iter().zip(&candidates.payer_indexes) {
+            let create_claim = || Claim { cost: 0, balance: (candidates.get_balance)(payer) };
+            claims.entry(payer).or_insert_with(create_claim).cost += shares.compute_cost(transaction);
+        }
+        let (payers, claims): (Vec<_>, Vec<_>) = claims.into_iter().unzip();
+        shares.free_bytes.extend(payers.into_iter().zip(divide_capacity(&claims, max_bytes)?));
+        Some(shares)
+    }
+
+    fn compute_cost(&self, transaction: &Transaction) -> u64 {
+        (transaction.count_use_units() * self.bytes_per_unit).max(transaction.encoded_length() as u64)
     }
 }
 
@@ -117,7 +152,7 @@ struct Selector<'a, 'b> {
     over_sender_share: Vec<CandidateIndex>,
     /// Set once a limit of the block has excluded a candidate. It may hold the funds of another, so no timeout expires after it.
     is_clock_stopped: bool,
-    sender_bytes: HashMap<PublicKey, u64>,
+    shares: Option<PayerShares>,
     free_bytes: u64,
     selected: Vec<Transaction>,
 }
@@ -128,6 +163,7 @@ pub fn select_transactions(
     candidates: &Candidates,
     limits: SelectionLimits,
 ) -> Vec<Transaction> {
+    let shares = PayerShares::divide_block(candidates, limits.max_bytes, executor.count_free_units());
     let mut selector = Selector {
         executor,
         candidates,
@@ -141,7 +177,7 @@ pub fn select_transactions(
         deadlines: BTreeSet::new(),
         over_sender_share: Vec::new(),
         is_clock_stopped: false,
-        sender_bytes: HashMap::default(),
+        shares,
         free_bytes: limits.max_bytes,
         selected: Vec::new(),
         limits,
@@ -169,7 +205,7 @@ impl Selector<'_, '_> {
     }
 
     fn fill_remaining_bytes(&mut self) {
-        self.limits.max_sender_bytes = None;
+        self.shares = None;
         for index in std::mem::take(&mut self.over_sender_share) {
             self.execute_with_dependents(index);
         }
@@ -208,7 +244,7 @@ impl Selector<'_, '_> {
             self.is_clock_stopped = true;
             return;
         }
-        if self.limits.max_sender_bytes.is_some_and(|limit| self.sender_bytes.get(sender) >= Some(&limit)) {
+        if self.shares.as_ref().is_some_and(|shares| shares.free_bytes[&self.candidates.payer_indexes[index]] == 0) {
             self.is_clock_stopped = true;
             return self.over_sender_share.push(index);
         }
@@ -239,8 +275,10 @@ impl Selector<'_, '_> {
         self.progress[index].is_selected = true;
         self.selected.push(transaction.clone());
         self.free_bytes = self.free_bytes.saturating_sub(byte_count);
-        if self.limits.max_sender_bytes.is_some() {
-            *self.sender_bytes.entry(*transaction.get_paying_account()).or_default() += byte_count;
+        if let Some(shares) = &mut self.shares {
+            let cost = shares.compute_cost(transaction);
+            let payer = self.candidates.payer_indexes[index];
+            shares.free_bytes.entry(payer).and_modify(|free_bytes| *free_bytes = free_bytes.saturating_sub(cost));
         }
         if !self.awaiting_predecessor.is_empty() {
             self.ready.extend(self.awaiting_predecessor.remove(&(lane_key, sequence + 1)).into_iter().flatten().rev());
@@ -278,7 +316,7 @@ impl Selector<'_, '_> {
 
     fn expire_deadlines(&mut self, time: Duration) {
         while let Some(&(deadline, index)) = self.deadlines.first()
-            && deadline <= time
+            && deadline <= time.min(self.candidates.withheld_time)
             && !self.is_clock_stopped
         {
             self.deadlines.pop_first();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use nilvara_state::{Change, Overlay, RecordSet};
-use nilvara_types::{Amount, BlockHeader, Genesis, OpeningBalances, PAYMENT_WINDOW_HEIGHTS, PublicKey};
+use nilvara_types::{Amount, BlockHeader, Demand, Genesis, OpeningBalances, PAYMENT_WINDOW_HEIGHTS, PublicKey};
 use parking_lot::RwLock;
 
 use crate::{
@@ -111,7 +111,8 @@ impl State {
 
     /// Adds one `reward` per miner to the tip and to its `delta`. Returns `false`, and changes nothing, unless the parent's
     /// state has each miner's native balance, and a supply to which all rewards can be added.
-    pub fn append_rewards(&mut self, delta: &mut Delta, miners: &[PublicKey], reward: Amount) -> bool {
+    /// `demand` replaces that of `delta`.
+    pub fn append_rewards(&mut self, delta: &mut Delta, miners: &[PublicKey], reward: Amount, demand: Demand) -> bool {
         let free_supply = Amount::MAX - delta.parent_globals.native_supply;
         if delta.legacy.is_some()
             || reward.checked_mul(miners.len() as u64).is_none_or(|total| total > free_supply)
@@ -124,6 +125,7 @@ impl State {
             return false;
         }
         miners.iter().for_each(|miner| writer.mint_reward(miner, reward));
+        writer.globals.demand = demand;
         let rewards = writer.into_delta();
         delta.changes.extend(rewards.changes);
         delta.globals = rewards.globals;

@@ -33,6 +33,11 @@ impl Tables {
     pub fn get_operation_fee(&self, genesis: &Genesis) -> Amount {
         self.get_final_fee_schedule(genesis).get_fee(self.final_height + 1)
     }
+
+    #[inline]
+    pub fn get_base_fee(&self, genesis: &Genesis) -> Amount {
+        self.globals.demand.compute_base_fee(self.get_operation_fee(genesis))
+    }
 }
 
 impl StateReader for Tables {

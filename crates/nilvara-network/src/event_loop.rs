@@ -38,8 +38,8 @@ pub enum Instruction {
 pub struct Status {
     pub peers: Vec<PeerInfo>,
     pub statistics: Statistics,
-    pub backlog: Duration,
-    /// By priority.
+    /// This and the next field are by priority.
+    pub backlogs: [Duration; 2],
     pub admission_limits: [Option<usize>; 2],
     pub is_congested: bool,
     pub utilization: Utilization,
@@ -90,7 +90,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             let statistics = self.merge_statistics();
             status.lock().statistics = statistics;
             status.lock().is_congested = self.protocol.is_congested();
-            status.lock().backlog = self.protocol.get_backlog();
+            status.lock().backlogs = self.protocol.get_backlogs();
             status.lock().admission_limits =
                 [Priority::Normal, Priority::Excess].map(|priority| self.protocol.get_admission_limit(priority));
             if now >= peer_list_time {

@@ -469,6 +469,11 @@ impl Protocol {
         self.transactions.get_backlog(self.context.now)
     }
 
+    /// Like [`Self::get_backlog`], by priority.
+    pub fn get_backlogs(&self) -> [Duration; 2] {
+        self.transactions.get_backlogs(self.context.now)
+    }
+
     /// See [`Network::get_admission_limit`](crate::Network::get_admission_limit).
     pub fn get_admission_limit(&self, priority: Priority) -> Option<usize> {
         self.transactions.get_admission_limit(self.context.now, priority)

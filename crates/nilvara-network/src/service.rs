@@ -194,9 +194,9 @@ impl Network {
         self.status.lock().utilization.is_overloaded
     }
 
-    /// Returns how long the oldest local transaction has waited for capacity, or zero if none waits.
-    pub fn get_backlog(&self) -> Duration {
-        self.status.lock().backlog
+    /// Returns how long the oldest local transaction of each priority has waited for capacity, or zero if none waits.
+    pub fn get_backlogs(&self) -> [Duration; 2] {
+        self.status.lock().backlogs
     }
 
     /// Returns how many bytes of `priority` the node accepts from a client's request, if that backlog has recently been full.

@@ -81,7 +81,9 @@ impl NodeBackend {
         if self.context.get_current_status().withheld_reason == Some(PendingReason::Syncing) {
             return vec![Err(SubmitError::Syncing); transactions.len()];
         }
-        let prechecks = self.ledger().precheck_transactions(&transactions);
+        let max_bytes = [Priority::Normal, Priority::Excess]
+            .map(|priority| self.network.get_admission_limit(priority).unwrap_or(usize::MAX));
+        let prechecks = self.ledger().precheck_with_limits(&transactions, max_bytes);
         let new_transactions =
             transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
         let mut results = self.verify_and_admit(new_transactions.map(|entry| entry.0).collect()).await.into_iter();
@@ -93,16 +95,8 @@ impl NodeBackend {
         prechecks.into_iter().map(get_result).collect()
     }
 
-    /// Returns no results if the backlog of the network or of the verifier is at its limit.
-    /// Returns only those of the first transactions if the others exceed the network's admission limit.
-    async fn verify_and_admit(&self, mut transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
-        if let Some(mut remaining_bytes) = self.network.get_admission_limit(Priority::Excess) {
-            transactions.retain(|transaction| {
-                let is_admitted = remaining_bytes > 0;
-                remaining_bytes = remaining_bytes.saturating_sub(transaction.encoded_length());
-                is_admitted
-            });
-        }
+    /// Returns no results if the backlog of the verifier is at its limit.
+    async fn verify_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
         let (reply, results) = oneshot::channel();
         if transactions.is_empty()
             || !self.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) })

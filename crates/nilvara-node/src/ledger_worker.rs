@@ -14,7 +14,7 @@ use nilvara_ledger::{
     Admission, AdmissionError, BlockContext, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection,
 };
 use nilvara_network::{Network, Priority};
-use nilvara_types::{Block, CommittedBatch, Hash, Payload, PublicKey, Transaction};
+use nilvara_types::{Block, CommittedBatch, Hash, Payload, PeerId, PublicKey, Transaction};
 
 use crate::{
     consensus_worker::ConsensusTask,
@@ -37,6 +37,10 @@ const MAX_EARLY_PAYLOAD_AGE: Duration = Duration::from_secs(1);
 /// The network queues a request after the mempool has admitted it. Without this margin, the unsent rest of a partly sent
 /// request would be older than the backlog, and be proposed before any peer has it.
 const BACKLOG_MARGIN: Duration = Duration::from_millis(250);
+/// On congested links, an excess transaction must be this much older than a normal one, or its fetch would delay the block.
+const EXCESS_AGE: Duration = Duration::from_millis(1_500);
+/// Congestion comes in episodes, so that age applies for this long after the last.
+const EXCESS_AGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(strum::IntoStaticStr)]
 pub enum LedgerTask {
@@ -91,6 +95,7 @@ pub struct LedgerWorker {
     early_payload: Option<EarlyPayload>,
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
     regossip_policy: RegossipPolicy,
+    excess_age_end_time: Duration,
 }
 
 impl LedgerWorker {
@@ -103,6 +108,7 @@ impl LedgerWorker {
             early_payload: None,
             unchecked_blocks: HashMap::default(),
             regossip_policy: RegossipPolicy::default(),
+            excess_age_end_time: Duration::ZERO,
         }
     }
 
@@ -209,17 +215,9 @@ impl LedgerWorker {
     }
 
     fn answer_payload_request(&mut self, request: PayloadRequest) {
-        let PayloadRequest {
-            request_id,
-            parent,
-            height,
-            version,
-            timestamp_ms,
-            proposed_fee,
-            rewarded_miners,
-            content,
-        } = request;
-        let block_context = BlockContext { parent, height, version, timestamp_ms, proposed_fee };
+        let PayloadRequest { request_id, parent, height, version, timestamp_ms, fee_change, rewarded_miners, content } =
+            request;
+        let block_context = BlockContext { parent, height, version, timestamp_ms, fee_change };
         let built = (self.early_payload.take())
             .filter(|early| early.content == content && self.get_time() < early.expiry_time)
             .and_then(|early| self.ledger.add_rewards(early.built, block_context, &rewarded_miners))
@@ -243,9 +241,13 @@ impl LedgerWorker {
                 max_bytes,
             },
         };
-        let backlog = self.network.get_backlog();
-        self.ledger
-            .exclude_unsent((!backlog.is_zero()).then(|| self.get_time().saturating_sub(backlog + BACKLOG_MARGIN)));
+        let now = self.get_time();
+        if let Selection::Mempool { arrived_by, .. } = selection {
+            self.ledger.exclude_excess((now < self.excess_age_end_time).then(|| arrived_by.saturating_sub(EXCESS_AGE)));
+        }
+        let compute_unsent_time =
+            |backlog: Duration| (!backlog.is_zero()).then(|| now.saturating_sub(backlog + BACKLOG_MARGIN));
+        self.ledger.exclude_unsent(self.network.get_backlogs().map(compute_unsent_time));
         let start_time = Instant::now();
         let result = self.ledger.build_payload(block_context, rewarded_miners, selection);
         match &result {
@@ -359,9 +361,7 @@ impl LedgerWorker {
             .filter(|entry| *entry.1 == Ok(Admission::Admitted))
             .map(|entry| entry.0)
             .collect();
-        if !admitted.is_empty() {
-            self.network.publish_transactions(admitted, source, Priority::Excess);
-        }
+        self.publish_transactions(admitted, source);
         match submitter {
             Submitter::Peer(peer) if results.len() < transactions.len() => {
                 self.network.penalize_peer(peer, "invalid transaction signature")
@@ -388,10 +388,29 @@ impl LedgerWorker {
         }
     }
 
+    fn publish_transactions(&self, transactions: Vec<Transaction>, source: Option<PeerId>) {
+        let (normal, excess): (Vec<_>, Vec<_>) = transactions
+            .into_iter()
+            .partition(|transaction| self.ledger.get_priority(transaction.id()) == Priority::Normal);
+        for (transactions, priority) in [(normal, Priority::Normal), (excess, Priority::Excess)] {
+            if !transactions.is_empty() {
+                self.network.publish_transactions(transactions, source, priority);
+            }
+        }
+    }
+
     fn regossip_transactions(&mut self) {
         let (now, reason) = (self.get_time(), self.context.consensus_status.read().withheld_reason);
-        let is_congested =
-            self.network.is_overloaded() || self.network.is_congested() || !self.network.get_backlog().is_zero();
+        let is_congested = self.network.is_overloaded()
+            || self.network.is_congested()
+            || self.network.get_backlogs() != [Duration::ZERO; 2];
+        if self.network.is_congested() {
+            self.excess_age_end_time = now + EXCESS_AGE_TIMEOUT;
+        }
+        let fees = self.context.ledger.get_fees();
+        if is_congested || self.context.ledger.limits_any_sender() || fees.base_fee > fees.operation_fee {
+            self.ledger.record_congestion(now);
+        }
         let expected_wait =
             REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
         let Some(arrived_by) = self.regossip_policy.poll_arrival_limit(now, reason, is_congested, expected_wait) else {
@@ -400,7 +419,7 @@ impl LedgerWorker {
         let mut waiting = self.ledger.list_local_waiting(arrived_by, MAX_REGOSSIP_COUNT);
         if !waiting.is_empty() {
             waiting.truncate(compute_regossip_count(waiting.len(), self.ledger.count_regossip_candidates()));
-            self.network.publish_transactions(waiting, None, Priority::Excess);
+            self.publish_transactions(waiting, None);
         }
     }
 }

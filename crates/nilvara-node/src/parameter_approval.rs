@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use nilvara_consensus::{ConsensusStatus, Input};
 use nilvara_risk::{check_proposed_parameters, check_reference_hash_rate};
-use nilvara_types::{BLOCK_VERSION, ParameterChange, check_fee_change};
+use nilvara_types::{BLOCK_VERSION, MIN_APPROVED_TARGET_RATE, ParameterChange, check_fee_change};
 use serde::{Deserialize, Serialize};
 
 use crate::{consensus_worker::ConsensusTask, context::Context, storage_worker::StorageTask};
@@ -43,6 +43,12 @@ fn check_change(context: &Context, change: ParameterChange) -> Result<()> {
     }
     if let Some(fee) = change.operation_fee {
         check_fee_change(context.ledger.get_operation_fee(), fee)?;
+    }
+    if let Some(rate) = change.target_rate {
+        ensure!(
+            rate.get() >= MIN_APPROVED_TARGET_RATE,
+            "target_rate is {rate}, expected at least {MIN_APPROVED_TARGET_RATE}"
+        );
     }
     if let Some(version) = change.block_version {
         let max_version = status.max_block_version.max(BLOCK_VERSION);
@@ -94,7 +100,8 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
                 is_recorded: change.reference_hash_rate.is_none_or(|rate| status.reference_hash_rate == rate)
                     && change.block_version.is_none_or(|version| status.schedules.version.latest == version)
                     && change.apply_vote_rate(&latest).is_none_or(|proposed| proposed == latest)
-                    && change.operation_fee.is_none_or(|fee| context.ledger.get_fee_schedule().fee == fee),
+                    && change.operation_fee.is_none_or(|fee| context.ledger.get_fee_schedule().fee == fee)
+                    && change.target_rate.is_none_or(|rate| context.ledger.get_target_rate() == rate.get()),
                 approved_weight_share: approval.approved_weight_share,
                 required_weight_share: approval.required_weight_share,
                 last_epoch: approval.last_epoch,

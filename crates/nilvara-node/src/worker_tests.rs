@@ -554,7 +554,7 @@ async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an
             height,
             version: nilvara_types::BLOCK_VERSION,
             timestamp_ms: 0,
-            proposed_fee: None,
+            fee_change: Default::default(),
             rewarded_miners: vec![key.public_key()],
             content: content.clone(),
         };

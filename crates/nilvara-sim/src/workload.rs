@@ -234,7 +234,7 @@ impl Workload {
         self.payloads.push(payload);
         let transactions_root = compute_transactions_root(&self.list_transactions(&rejections_hash));
         let transaction_count = payload.transaction_count;
-        PayloadCommitment { transaction_count, transactions_root, rejections_hash, state_root: None }
+        PayloadCommitment { transaction_count, transactions_root, rejections_hash, ..PayloadCommitment::default() }
     }
 
     /// Links `block` to the payload that it commits to.

@@ -18,7 +18,7 @@ pub struct Batch {
     /// Asserts that no id of `payments` was settled or cancelled at this height. A payment whose id has an outcome above it is
     /// skipped.
     pub checked_height: u64,
-    /// The fee for the whole transaction, in the native asset.
+    /// The maximum fee for the whole transaction, in the native asset. A block charges only its base fee for each fee unit.
     pub fee: Amount,
     /// Random, so that a caller can tell the outcome of its own attempt from that of an equal one.
     pub nonce: u64,
@@ -99,8 +99,8 @@ impl Batch {
         self.checked_height.saturating_add(PAYMENT_WINDOW_HEIGHTS)
     }
 
-    /// Returns the minimum fee in operation fees, if `signature_count` keys sign in both roles together. A maker fixes the
-    /// fee of an exchange, so that fee cannot depend on the taker's policy.
+    /// Returns the charge in base fees, if `signature_count` keys sign in both roles together. A maker fixes the
+    /// maximum fee of an exchange, so that fee cannot depend on the taker's policy.
     pub fn count_fee_units(&self, signature_count: usize) -> u64 {
         if self.find_trade().is_some() {
             return 1;

@@ -9,11 +9,14 @@ use crate::{
     hash::Hash,
 };
 
-/// The latest version that this build has. All versions have one header layout, and a block's version is at least its parent's.
+/// The latest version that this build has. A header only gains fields at its end, and a block's version is at least its parent's.
 pub const BLOCK_VERSION: u8 = 4;
 
 /// The first version with [`BlockBody::operations`], and whose `timestamp_ms` is the ledger time.
 pub const LEDGER_TIME_BLOCK_VERSION: u8 = 4;
+
+/// The first version whose header ends with [`PayloadCommitment::base_fee`].
+pub const BASE_FEE_BLOCK_VERSION: u8 = 4;
 
 /// The oldest version that the consensus engine validates. Only a commit certificate validates an earlier one.
 pub const MIN_ENGINE_BLOCK_VERSION: u8 = 3;
@@ -24,7 +27,7 @@ const EXTENDED_BODY_VERSION: u8 = 3;
 /// The version of every genesis block.
 pub const FIRST_BLOCK_VERSION: u8 = 1;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BlockHeader {
     pub version: u8,
     pub height: u64,
@@ -41,6 +44,40 @@ pub struct BlockHeader {
     pub chain_state_hash: Option<Hash>,
     /// The hash of the next epoch's signer table. Present exactly at epoch boundaries.
     pub next_table_hash: Option<Hash>,
+}
+
+impl BorshSerialize for BlockHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.height, self.parent, self.timestamp_ms, self.vote_work).serialize(writer)?;
+        (self.leader, self.body_hash, self.payload, self.chain_state_hash, self.next_table_hash).serialize(writer)?;
+        if self.version >= BASE_FEE_BLOCK_VERSION {
+            self.payload.base_fee.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for BlockHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, height, parent, timestamp_ms, vote_work) = BorshDeserialize::deserialize_reader(reader)?;
+        let (leader, body_hash, mut payload, chain_state_hash, next_table_hash): (_, _, PayloadCommitment, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if version >= BASE_FEE_BLOCK_VERSION {
+            payload.base_fee = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(Self {
+            version,
+            height,
+            parent,
+            timestamp_ms,
+            vote_work,
+            leader,
+            body_hash,
+            payload,
+            chain_state_hash,
+            next_table_hash,
+        })
+    }
 }
 
 impl BlockHeader {

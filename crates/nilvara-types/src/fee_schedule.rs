@@ -1,6 +1,8 @@
 //! Rule P5: the `operation_fee` of each height.
 
-use crate::{Amount, BlockBody, ChainOperation};
+use std::num::NonZeroU32;
+
+use crate::{Amount, BlockBody, ChainOperation, ParameterChange};
 
 /// Signers approve no higher fee, so that no price of the ledger saturates.
 pub const MAX_OPERATION_FEE: Amount = 1 << 32;
@@ -66,12 +68,21 @@ pub fn check_fee_change(current_fee: Amount, fee: Amount) -> Result<(), FeeChang
     }
 }
 
+/// The parameters of the ledger that a block records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FeeChange {
+    pub operation_fee: Option<Amount>,
+    pub target_rate: Option<NonZeroU32>,
+}
+
 impl BlockBody {
-    pub fn find_proposed_fee(&self) -> Option<Amount> {
-        self.operations.iter().find_map(|operation| match operation {
-            ChainOperation::Parameters(certificate) => certificate.proposal.change.operation_fee,
+    pub fn get_fee_change(&self) -> FeeChange {
+        let change = self.operations.iter().find_map(|operation| match operation {
+            ChainOperation::Parameters(certificate) => Some(certificate.proposal.change),
             _ => None,
-        })
+        });
+        let ParameterChange { operation_fee, target_rate, .. } = change.unwrap_or_default();
+        FeeChange { operation_fee, target_rate }
     }
 }
 

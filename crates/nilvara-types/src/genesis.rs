@@ -45,6 +45,8 @@ pub struct Genesis {
     pub opening_balances_hash: Hash,
     /// Replaces [`DEFAULT_ACCOUNT_CAPACITY`], which scales every limit on the size of the state in block version 3.
     pub account_capacity: Option<NonZeroU32>,
+    /// Replaces [`DEFAULT_TARGET_RATE`](crate::DEFAULT_TARGET_RATE) until the signers change it.
+    pub target_rate: Option<NonZeroU32>,
 }
 
 pub fn compute_opening_balances_hash(balances: &[OpeningBalance]) -> Hash {
@@ -72,6 +74,7 @@ impl Genesis {
             founders,
             opening_balances_hash: compute_opening_balances_hash(balances),
             account_capacity: None,
+            target_rate: None,
         }
     }
 

@@ -91,9 +91,17 @@ pub(crate) struct GenesisDocument<P> {
     #[borsh(serialize_with = "encode_if_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
     account_capacity: Option<NonZeroU32>,
+    #[borsh(serialize_with = "encode_target_rate")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    target_rate: Option<NonZeroU32>,
 }
 
-/// The last field needs no tag, and a genesis without it keeps its network id.
+/// Has 8 bytes, so the length of the encoding tells it from `account_capacity`.
+fn encode_target_rate(value: &Option<NonZeroU32>, writer: &mut impl std::io::Write) -> std::io::Result<()> {
+    value.map_or(Ok(()), |value| BorshSerialize::serialize(&u64::from(value.get()), writer))
+}
+
+/// A trailing field needs no tag, and a genesis without it keeps its network id.
 fn encode_if_present(value: &Option<NonZeroU32>, writer: &mut impl std::io::Write) -> std::io::Result<()> {
     value.map_or(Ok(()), |value| BorshSerialize::serialize(&value, writer))
 }
@@ -115,6 +123,7 @@ impl From<Genesis> for GenesisDocument<StoredParameters> {
             founders: genesis.founders,
             opening_balances_hash: genesis.opening_balances_hash,
             account_capacity: genesis.account_capacity,
+            target_rate: genesis.target_rate,
         }
     }
 }
@@ -144,6 +153,7 @@ impl TryFrom<GenesisDocument<serde_json::Value>> for Genesis {
             founders: document.founders,
             opening_balances_hash: document.opening_balances_hash,
             account_capacity: document.account_capacity,
+            target_rate: document.target_rate,
         })
     }
 }

@@ -6,6 +6,7 @@
 mod amount;
 mod asset;
 mod authorization;
+mod base_fee;
 mod batch;
 mod block;
 mod certificate;
@@ -41,6 +42,7 @@ mod vote;
 pub use amount::*;
 pub use asset::*;
 pub use authorization::*;
+pub use base_fee::*;
 pub use batch::*;
 pub use block::*;
 pub use certificate::*;

@@ -1,6 +1,6 @@
 //! Changes of a parameter, and the signers' approvals of them.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, num::NonZeroU32, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,6 +15,8 @@ pub struct ParameterChange {
     pub operation_fee: Option<Amount>,
     pub votes_per_block: Option<u32>,
     pub block_interval_ms: Option<u64>,
+    /// The ledger applies it from the next block on. See [`crate::Demand`].
+    pub target_rate: Option<NonZeroU32>,
 }
 
 impl ParameterChange {
@@ -47,9 +49,12 @@ impl ParameterChange {
             "block_interval_ms" => {
                 self.block_interval_ms.replace(value.parse().map_err(|_| create_range_error("2^64"))?).is_some()
             }
+            "target_rate" => {
+                let rate = value.parse().map_err(|_| create_range_error("2^32 and above 0"))?;
+                self.target_rate.replace(rate).is_some()
+            }
             _ => {
-                let expected =
-                    "operation_fee, votes_per_block, block_interval_ms, reference_hash_rate or block_version";
+                let expected = "operation_fee, target_rate, votes_per_block, block_interval_ms, reference_hash_rate or block_version";
                 return Err(create_error(format!("{name:?} cannot be changed, expected {expected}")));
             }
         };
@@ -65,6 +70,7 @@ impl fmt::Display for ParameterChange {
             self.operation_fee.map(|fee| format!("operation_fee={fee}")),
             self.votes_per_block.map(|count| format!("votes_per_block={count}")),
             self.block_interval_ms.map(|interval_ms| format!("block_interval_ms={interval_ms}")),
+            self.target_rate.map(|rate| format!("target_rate={rate}")),
         ];
         formatter.write_str(&Vec::from_iter(assignments.into_iter().flatten()).join(" "))
     }

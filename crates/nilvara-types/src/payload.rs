@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Domain, Outcome, Payment, Transaction, hash::Hash, merkle};
+use crate::{Amount, Batch, Domain, Outcome, Payment, Transaction, hash::Hash, merkle};
 
 /// The transactions of one block, in execution order.
 pub type Payload = Arc<Vec<Transaction>>;
@@ -123,4 +123,7 @@ pub struct PayloadCommitment {
     pub rejections_hash: Hash,
     /// The root of the ledger snapshot after this block. Present exactly at snapshot heights.
     pub state_root: Option<Hash>,
+    /// The price of one fee unit in this block. 0 before block version 4, whose header lacks it, so the header encodes it.
+    #[borsh(skip)]
+    pub base_fee: Amount,
 }

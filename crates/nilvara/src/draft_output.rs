@@ -34,7 +34,7 @@ pub fn print_draft(output: Output, draft: &Draft) -> Result<()> {
     }
     let Description { mut fields, result, .. } = description;
     fields.extend([
-        ("Fee", format_funds(genesis, &Asset::NATIVE, body.get_fee())?),
+        ("Maximum fee", format_funds(genesis, &Asset::NATIVE, body.get_fee())?),
         ("Transaction", id.to_string()),
         ("Signatures", format!("{} of {threshold}", signers.len())),
     ]);

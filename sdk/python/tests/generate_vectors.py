@@ -102,7 +102,9 @@ def build_computed_vectors(genesis: Genesis) -> dict[str, Any]:
         batch = create_batch(
             KEY.account_key, fee_payer, 2**53 + 1, payments, genesis.operation_fee, 1 + bool(fee_payer)
         )
-        return batch._replace(nonce=2**63 + 5)
+        # The vectors have the lowest valid fee.
+        factor = 65_536 if set(actions) <= {CANCEL, CLOSE} else 1_024
+        return batch._replace(nonce=2**63 + 5, fee=batch.fee // factor)
 
     ids, offer = list(map(derive_payment_id, IDEMPOTENCY_KEYS)), build_offer(genesis)
     transfers = [

@@ -271,11 +271,11 @@ def test_offer_expires_by_ledger_time(node: ScriptedNode) -> None:
 def test_payment_is_signed_again_with_a_raised_fee(node: ScriptedNode, is_refused: bool) -> None:
     def handle_batch(batch: Batch) -> None:
         node.head["operation_fee"], node.refusal = "30", {}
-        if batch.fee == 30:
+        if batch.fee == 30 * 1_024:
             node.record_outcome("final", batch)
 
     if is_refused:
         node.refusal = {"status": "unknown", "error": {"code": "outdated_fee", "message": "", "retryable": False}}
     node.on_batch = handle_batch
     assert node.send_transfer().is_final
-    assert [batch.fee for batch in node.batches] == [10, 30]
+    assert [batch.fee for batch in node.batches] == [10 * 1_024, 30 * 1_024]

@@ -164,7 +164,7 @@ def test_a_table_states_its_thresholds(
         header = BLOCK_HEADER_LAYOUT.pack(
             4, (checkpoint.epoch + 1) * checkpoint.epoch_length, b"", 0, 1, b"", b"", *payload
         )
-        header += b"\0\0\1" + compute_hash(Domain.SIGNER_TABLE, next_table.to_bytes())
+        header += b"\0\0\1" + compute_hash(Domain.SIGNER_TABLE, next_table.to_bytes()) + bytes(8)
         finality = certify_header(checkpoint, header, signer_count)
         epoch_proofs.append((finality + next_table.to_bytes()).hex())
         anchor, _ = anchor.verify_epochs(checkpoint.epoch, epoch_proofs[-1:])

@@ -16,10 +16,10 @@ fn list_statement_rows(statement: &mut Statement) -> Vec<String> {
     list_cells(statement, &["kind", "asset", "change", "reference"])
 }
 
-/// Account 1 pays the fee.
+/// Account 1 pays the fee, which is far below the signed maximum.
 async fn finalize_sponsored_batch(node: &TestNode, actions: impl IntoIterator<Item = (PaymentId, Action)>, role: Role) {
     let batch = Batch { fee_payer: Some(derive_address(1)), ..create_batch(node, actions).await };
-    let fee = node.genesis().operation_fee * batch.count_fee_units(2);
+    let fee = batch.compute_default_fee(node.genesis().operation_fee, 2);
     let (mut signed, network_id) = (SignedBatch::from(Batch { fee, ..batch }), node.genesis().compute_network_id());
     signed.add_signature(&network_id, Role::Sender, &derive_account_key(0));
     signed.add_signature(&network_id, role, &derive_account_key(1));

@@ -118,10 +118,6 @@ async fn altered_misdirected_or_dishonest_offers_are_refused() {
     let sign_forgery = async |change: &dyn Fn(Batch) -> Batch| {
         client.sign_acceptance(&derive_account_key(1), &forge_offer(&node, offer.clone(), change)).await.unwrap_err()
     };
-    assert!(matches!(
-        sign_forgery(&|batch| Batch { fee: OPENING_BALANCE, ..batch }).await,
-        Error::Offer(OfferError::Fee { .. })
-    ));
     assert!(
         sign_forgery(&|batch| Batch { checked_height: 1_000, ..batch }).await.to_string().contains("is below 1000")
     );
@@ -184,21 +180,31 @@ async fn drafts_and_calls_with_one_key_pay_once_and_any_account_can_retain_a_dra
 }
 
 #[tokio::test]
-async fn a_changed_fee_refuses_open_offers_and_keeps_settled_ones_final() {
+async fn the_taker_pays_the_fee_in_force_whatever_maximum_the_maker_has_signed() {
     let node = start_node();
     let client = create_client(&[&node]);
-    let settled = sign_offer(&node, None, create_request(92, LONG_VALIDITY)).await.unwrap();
-    assert_eq!(accept_offer(&node, &settled).await, "final");
-    let open = sign_offer(&node, Some("deal"), create_request(92, LONG_VALIDITY)).await.unwrap();
-    let acceptance = client.sign_acceptance(&derive_account_key(1), &open).await.unwrap();
-    node.change_operation_fee(3 * open.fee);
-
-    assert_eq!(accept_offer(&node, &settled).await, "final");
-    let result = client.sign_acceptance(&derive_account_key(1), &open).await;
-    assert!(matches!(result, Err(Error::Offer(OfferError::Fee { expected, .. })) if expected == 3 * open.fee));
-    let error = node.finalize_until(client.settle_transaction(&acceptance, WAIT)).await.unwrap_err();
-    assert!(error.to_string().contains("does not match the operation_fee"), "{error}");
-    let renewed = sign_offer(&node, Some("deal"), create_request(92, LONG_VALIDITY)).await.unwrap();
-    assert_eq!(accept_offer(&node, &renewed).await, "final");
+    let settled = sign_offer(&node, None, create_request(92, SHORT_VALIDITY)).await.unwrap();
+    let forged = forge_offer(&node, settled, |batch| Batch { fee: OPENING_BALANCE, ..batch });
+    assert_eq!(accept_offer(&node, &forged).await, "final");
+    assert_eq!(get_balance_change(&client, 1, "NIL").await, -10);
+    let open = sign_offer(&node, None, create_request(92, LONG_VALIDITY)).await.unwrap();
+    node.change_operation_fee(30);
+    for offer in [forged, open] {
+        assert_eq!(accept_offer(&node, &offer).await, "final");
+    }
+    assert_eq!(get_balance_change(&client, 1, "NIL").await, -40);
     assert_eq!(list_balance_changes(&client).await, [-200, 184, 200, -184]);
+}
+
+#[tokio::test]
+async fn an_offer_below_the_fee_in_force_is_unresolved_and_settles_once_the_fee_has_fallen() {
+    let node = start_node();
+    let client = create_client(&[&node]);
+    let offer = sign_offer(&node, None, create_request(92, LONG_VALIDITY)).await.unwrap();
+    node.change_operation_fee(offer.fee + 1);
+    let acceptance = client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap();
+    let error = node.finalize_until(client.settle_transaction(&acceptance, WAIT)).await.unwrap_err();
+    assert!(error.is_unresolved(true) && error.to_string().contains("operation_fee"), "{error}");
+    node.change_operation_fee(offer.fee);
+    assert_eq!(accept_offer(&node, &offer).await, "final");
 }

@@ -1,8 +1,9 @@
-//! The signers change `operation_fee` while calls are running.
+//! The fees change while calls are running.
 
 use nilvara_client::{
     NodeClient, Wallet,
     api::{ErrorCode, PaymentState, Status},
+    types::{DEFAULT_MAX_FEE_FACTOR, Genesis},
 };
 use nilvara_http::test_node::*;
 
@@ -24,7 +25,7 @@ async fn pending_payment_is_signed_again_with_a_raised_fee() {
             break (attempt.clone(), attempt.as_batch().unwrap().checked_height);
         }
     };
-    assert_eq!(second_attempt.fee(), 3 * first_attempt.fee());
+    assert_eq!(second_attempt.fee(), 3 * first_attempt.fee() * DEFAULT_MAX_FEE_FACTOR);
     assert!(height < first_attempt.as_batch().unwrap().get_last_window_height());
     let outcome = node.finalize_until(call).await.unwrap();
     assert_eq!((outcome.status, outcome.id), (PaymentState::Final, *second_attempt.id()));
@@ -49,4 +50,27 @@ async fn plain_transactions_pay_the_fee_in_force_and_final_ones_stay_final() {
     );
     let signed = wallet.sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap();
     assert_eq!(signed[0].fee(), 3 * transactions[0].fee());
+}
+
+#[tokio::test]
+async fn payments_and_plain_transactions_settle_above_the_floor_and_report_their_charge() {
+    let edit_genesis = |genesis| Genesis { target_rate: std::num::NonZeroU32::new(1), ..genesis };
+    let node =
+        TestNode::start_with_genesis("busy", Default::default(), build_signer_table(0).signers, &[], edit_genesis);
+    let flood = (0..101).map(|index| create_payment(&index.to_string(), 1)).collect();
+    node.finalize_transactions(&[node.sign_batch(2, 0, flood)]);
+    let (client, node_client) = (create_client(&[&node]), NodeClient::new(&node.url()).unwrap());
+    assert_eq!(client.get_prices().await.unwrap().base_fee, Some(160));
+    let floor_transaction = node.sign_transfer(3, 0, create_transfer(1, 5));
+    let refusal = node_client.submit_transactions(&[floor_transaction]).await.unwrap().remove(0).error.unwrap();
+    assert!(refusal.retryable && refusal.message.contains("base_fee is 160"), "{refusal:?}");
+
+    let wallet = Wallet::open(client.clone(), derive_account_key(0), 1).await.unwrap();
+    let outcome = node.finalize_until(wallet.send_payment(create_payment("a", 5), WAIT.into())).await.unwrap();
+    let charge = get_balance_change(&client, 0, "NIL").await.unsigned_abs();
+    assert!((11..=160).contains(&charge), "{charge}");
+    let content = node_client.get_transaction_content(&outcome.id).await.unwrap();
+    assert_eq!((content.fee, content.max_fee), (charge, Some(10 * DEFAULT_MAX_FEE_FACTOR)));
+    let signed = wallet.sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap();
+    assert_eq!(node_client.submit_transactions(&signed).await.unwrap()[0].status, Status::Pending);
 }

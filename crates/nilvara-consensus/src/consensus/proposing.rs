@@ -244,7 +244,7 @@ impl Consensus {
             height,
             version: draft.version(),
             timestamp_ms: draft.timestamp_ms(),
-            proposed_fee: draft.body().find_proposed_fee(),
+            fee_change: draft.body().get_fee_change(),
             rewarded_miners: draft.body().list_rewarded_miners(),
             content: self.select_content(rank),
         }));

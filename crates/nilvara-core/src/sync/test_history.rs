@@ -79,14 +79,19 @@ impl TestHistory {
                         TransactionBody { sender, lane: 0, sequence, expiry_height: 2, fee, operations, nonce: None };
                     body.sign(&genesis.compute_network_id(), &key).unwrap()
                 }));
+            let timestamp_ms = (Some(height) == fork_height).into();
             let built = ledger
-                .build_payload(BlockContext::new(ledger.final_hash(), height, 0), &[], Selection::Given(&transactions))
+                .build_payload(
+                    BlockContext::new(ledger.final_hash(), height, timestamp_ms),
+                    &[],
+                    Selection::Given(&transactions),
+                )
                 .unwrap();
             let header = BlockHeader {
                 version: BLOCK_VERSION,
                 height,
                 parent: ledger.final_hash(),
-                timestamp_ms: (Some(height) == fork_height).into(),
+                timestamp_ms,
                 vote_work: genesis.parameters.initial_vote_work,
                 leader: sender,
                 body_hash: BlockBody::default().compute_hash(),

@@ -74,6 +74,10 @@ impl Comparison<'_> {
             self.balances.add_violation(format!("line {}: the ledger time is below that of the parent", block.line));
         }
         self.replay.begin_block(block);
+        if let Some(base_fee) = block.base_fee.filter(|_| block.version >= 4) {
+            let subject = format!("line {}: the base_fee", block.line);
+            compare_values(&mut self.balances, &subject, base_fee, self.replay.base_fee);
+        }
         for (&(index, result), payment_results) in block.entries.iter().zip(&block.payment_results) {
             let (line, id, transaction) = (block.line, self.history.get_id(index), &self.history.transactions[index]);
             let details = transaction.get_details();

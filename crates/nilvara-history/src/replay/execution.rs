@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 
 use super::{
+    base_fee::Demand,
     batches::PaymentMemory,
     state::{Cell, Counts, Pool, State},
 };
@@ -33,6 +34,8 @@ pub struct Replay<'a> {
     pub version: u8,
     pub time_ms: u64,
     operation_fee: u64,
+    pub base_fee: u64,
+    demand: Demand,
     pending_fee_change: Option<crate::record::FeeChange>,
     /// The counts that determine the prices in this block. `None` before block version 3, which has no reserves.
     parent_counts: Option<Counts>,
@@ -58,6 +61,8 @@ impl<'a> Replay<'a> {
             version: 0,
             time_ms: 0,
             operation_fee: history.header.operation_fee,
+            base_fee: 0,
+            demand: Demand::new(history.header.target_rate),
             pending_fee_change: None,
             parent_counts: None,
         }
@@ -76,8 +81,11 @@ impl<'a> Replay<'a> {
             self.operation_fee = change.operation_fee;
         }
         self.pending_fee_change = block.fee_change.or(self.pending_fee_change);
+        self.base_fee = self.demand.compute_base_fee(self.operation_fee);
         if block.version < 4 {
             self.payments.upgrade_height = block.height;
+        } else {
+            self.demand.add_block(block, block.entries.iter().map(|&(index, _)| &self.history.transactions[index]));
         }
         let parent_account_count = self.state.counts[Pool::Accounts as usize];
         for &(miner, vote_count) in &block.rewards {
@@ -158,10 +166,11 @@ impl<'a> Replay<'a> {
         payer: Symbol,
         fee_unit_count: u64,
     ) -> Result<(), InclusionError> {
-        let (fee, operation_fee) = (transaction.fee, self.operation_fee);
-        if fee < operation_fee.saturating_mul(fee_unit_count) {
+        if transaction.fee < self.base_fee.saturating_mul(fee_unit_count) {
             return Err(InclusionError::FeeBelowMinimum);
         }
+        let compute_charge = |price: u64| transaction.as_batch().map_or(transaction.fee, |_| price * fee_unit_count);
+        let (fee, operation_fee) = (compute_charge(self.base_fee), self.operation_fee);
         self.state.depositor = self
             .parent_counts
             .filter(|_| self.version >= 4)
@@ -175,7 +184,8 @@ impl<'a> Replay<'a> {
             self.state.set_value(slot.sender, Cell::Lane(slot.lane), slot.sequence);
         }
         let byte_price = operation_fee.saturating_mul(transaction.byte_count.saturating_sub(208).div_ceil(96).into());
-        let Err(rejection) = self.charge_reserve(payer, byte_price.saturating_sub(fee)) else {
+        let Err(rejection) = self.charge_reserve(payer, byte_price.saturating_sub(compute_charge(operation_fee)))
+        else {
             self.state.commit_changes();
             return Ok(());
         };

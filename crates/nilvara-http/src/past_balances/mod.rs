@@ -139,10 +139,11 @@ fn add_next_block(
         return Ok(*heights.end());
     };
     let (mut payload, accounts) = (PayloadReader::open_block(context, height)?, AccountSet::from_iter([*account]));
+    let base_fee = payload.base_fee;
     for index in 0..payload.summary.transaction_count {
         let Some(result) = payload.read_account_transaction(&accounts, index)? else { continue };
         if result.transaction.get_paying_account() == account {
-            *changes.entry(Asset::NATIVE).or_default() -= i128::from(result.transaction.fee());
+            *changes.entry(Asset::NATIVE).or_default() -= i128::from(result.transaction.compute_charge(base_fee));
         }
         for leg in result.list_settled_legs() {
             let sign = i128::from(leg.recipient == *account) - i128::from(leg.sender == *account);

@@ -71,8 +71,9 @@ async fn count_paid_votes(
                     supply = new_supply;
                     vote_count += u64::from(voter == miner && height >= first_counted_height);
                 }
+                let base_fee = payload.base_fee;
                 for index in 0..payload.summary.transaction_count {
-                    supply -= payload.read_transaction(index)?.transaction.fee();
+                    supply -= payload.read_transaction(index)?.transaction.compute_charge(base_fee);
                 }
             }
             Ok((supply, vote_count))

@@ -62,6 +62,7 @@ pub async fn get_account(
         supplies: state.supplies.into_iter().collect(),
         reserve: state.reserve,
         operation_fee: Some(context.backend.ledger().get_operation_fee()),
+        plain_fee: Some(context.backend.ledger().get_fees().compute_plain_fee()),
         signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
         lanes: lanes.into_values().collect(),
         oldest_pending_checked_height,

@@ -2,7 +2,7 @@
 
 use axum::{Json, extract::State};
 use nilvara_api::{CurrencySupply, ErrorResponse, Holder, HolderQuery, MAX_BATCH_LENGTH, PoolUsage, Prices};
-use nilvara_ledger::{CurrencyState, StatePrices};
+use nilvara_ledger::{CurrencyState, Fees, StatePrices};
 use nilvara_types::IssuedCurrency;
 
 use super::SharedContext;
@@ -38,11 +38,18 @@ pub async fn get_supply(
 pub async fn get_prices(State(context): SharedContext) -> Result<Json<Prices>> {
     context.check_current()?;
     let StatePrices { accounts, balances, sender_cells, currencies } = context.backend.ledger().get_state_prices();
-    let operation_fee = context.backend.ledger().get_operation_fee();
+    let Fees { operation_fee, base_fee } = context.backend.ledger().get_fees();
     let [accounts, balances, sender_cells] = [accounts, balances, sender_cells].map(|pool| PoolUsage {
         count: pool.row_count,
         capacity: PoolUsage::UNLIMITED_CAPACITY,
         reserve: Some(pool.price),
     });
-    Ok(Json(Prices { operation_fee, accounts, balances, sender_cells, currency_reserve: currencies.price }))
+    Ok(Json(Prices {
+        operation_fee,
+        base_fee: Some(base_fee),
+        accounts,
+        balances,
+        sender_cells,
+        currency_reserve: currencies.price,
+    }))
 }

@@ -23,8 +23,8 @@ pub async fn get_height_rate(State(context): SharedContext) -> Result<Json<Heigh
     context.check_current()?;
     let height_interval_ms = context.run_blocking(Pool::PointReads, measure_height_interval).await?;
     let tip_height = context.backend.get_consensus_status().tip_height.max(context.get_final_height());
-    let operation_fee = Some(context.backend.ledger().get_operation_fee());
-    Ok(Json(HeightRate { tip_height, height_interval_ms, operation_fee }))
+    let plain_fee = Some(context.backend.ledger().get_fees().compute_plain_fee());
+    Ok(Json(HeightRate { tip_height, height_interval_ms, plain_fee }))
 }
 
 fn measure_height_interval(context: &Context) -> Result<u64> {

@@ -84,6 +84,7 @@ pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
     let next_operation_fee = (schedule.fee != operation_fee)
         .then_some(ScheduledFee { operation_fee: schedule.fee, first_height: schedule.first_height });
     Json(NetworkInfo {
+        base_fee: Some(context.backend.ledger().get_fees().base_fee),
         network_id: context.network_id,
         software_version: env!("CARGO_PKG_VERSION").into(),
         genesis: context.backend.genesis().clone(),
@@ -91,6 +92,7 @@ pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
             reference_hash_rate: reference_hash_rate.map(|rate| rate.to_attempts_per_second()),
             operation_fee: Some(operation_fee),
             vote_reward: Some(genesis.vote_reward),
+            target_rate: Some(context.backend.ledger().get_target_rate()),
             block_version: Some(block_version),
             next_block_version,
             next_operation_fee,

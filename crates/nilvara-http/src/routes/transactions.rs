@@ -153,13 +153,14 @@ pub async fn get_transaction_content(
     State(context): SharedContext,
     Path(id): Path<TransactionId>,
 ) -> Result<Json<TransactionContent>> {
-    let transaction = match context.backend.ledger().find_pending(&id) {
-        Some(pending) => pending.transaction,
+    let (transaction, base_fee) = match context.backend.ledger().find_pending(&id) {
+        Some(pending) => (pending.transaction, context.backend.ledger().get_fees().base_fee),
         None => {
             find_typed_records(&context, &[id]).await?.remove(0).require_inclusion(&context, id)?;
             let read_transaction = move |context: &Context| {
                 let found = context.backend.store().find_transaction_in_slot(&id)?;
-                Ok(found.ok_or_else(|| context.create_history_error("this transaction"))?.transaction)
+                let found = found.ok_or_else(|| context.create_history_error("this transaction"))?;
+                Ok((found.transaction, context.read_base_fee(found.block.height)?))
             };
             context.run_blocking(Pool::PointReads, read_transaction).await?
         }
@@ -181,7 +182,8 @@ pub async fn get_transaction_content(
         sequence: body.map_or(0, |body| body.sequence),
         expiry_height: body.map(|body| body.expiry_height).or(last_window_height).filter(|&height| height < u64::MAX),
         read_height: body.and_then(|body| body.find_guard()).map(|guard| guard.read_height),
-        fee: transaction.fee(),
+        fee: transaction.compute_charge(base_fee),
+        max_fee: Some(transaction.fee()),
         transfers: convert_legs(&context, list_legs(&transaction)),
         payments: batch.into_iter().flat_map(|batch| &batch.payments).map(convert_payment).collect(),
         is_atomic: batch.is_some_and(|batch| batch.is_atomic),

@@ -75,8 +75,9 @@ impl Executor<'_> {
             return Err(InclusionError::Unauthorized);
         }
         let payer = batch.fee_payer.as_ref().map_or(sender, |fee_payer| self.writer.find_account(fee_payer));
-        let payer = payer.filter(|&payer| self.writer.burn_fee(payer, batch.fee));
-        let payer = payer.ok_or(InclusionError::CannotPayFee { fee: batch.fee })?;
+        let fee = transaction.compute_charge(self.base_fee);
+        let payer = payer.filter(|&payer| self.writer.burn_fee(payer, fee));
+        let payer = payer.ok_or(InclusionError::CannotPayFee { fee })?;
         let sender = sender.unwrap_or_else(|| self.writer.find_or_create_account(&batch.sender));
         let byte_reserve = compute_byte_reserve(self.prices.operation_fee, transaction);
         self.raise_reserve(payer, before_fee, byte_reserve).or(Err(InclusionError::CannotCoverReserve))?;

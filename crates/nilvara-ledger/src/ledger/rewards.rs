@@ -28,14 +28,16 @@ impl Ledger {
         }
         self.tree.unbound_delta.take_if(|delta| Arc::ptr_eq(delta, &built.block.delta))?;
         let delta = Arc::get_mut(&mut built.block.delta).expect("only the tree shares the delta of a built payload");
-        let is_rewarded = self.state.append_rewards(delta, rewarded_miners, self.genesis.vote_reward);
+        let demand =
+            delta.parent_globals.compute_next_demand(&self.genesis, built.use_unit_count, context.timestamp_ms);
+        let is_rewarded = self.state.append_rewards(delta, rewarded_miners, self.genesis.vote_reward, demand);
         self.tree.unbound_delta = Some(built.block.delta.clone());
         if !is_rewarded {
             return None;
         }
         built.block.summary = self.build_summary_if_due(built.block.height);
         built.commitment.state_root = built.block.summary.as_ref().map(StateSummary::compute_root);
-        Some(BuiltPayload { rewarded_miners: rewarded_miners.to_vec(), ..built })
+        Some(BuiltPayload { rewarded_miners: rewarded_miners.to_vec(), time_ms: context.timestamp_ms, ..built })
     }
 }
 

@@ -7,7 +7,7 @@ use nilvara_types::{Amount, PublicKey, Transaction, TransactionBody};
 use super::{Entry, EntryIndex, find_body};
 use crate::{
     AdmissionError,
-    admission::{SenderState, estimate_memory, sum_native_payments},
+    admission::{Fees, SenderState, estimate_memory, sum_native_payments},
     arrival_order::ArrivalOrder,
     hashed_slab::HashedSlab,
     pricing::compute_byte_reserve,
@@ -23,7 +23,11 @@ pub struct Sender {
     pub executable_payload_bytes: usize,
     pub unexecutable_bytes: usize,
     pub pending_bytes: usize,
-    pub pending_fees: u128,
+    /// At its last admission.
+    pub native_balance: Amount,
+    pub pending_plain_fees: u128,
+    /// The fee units of its pending batches.
+    pub pending_batch_units: u64,
     pub pending_native_payments: u128,
     /// Only the transactions of rival blocks can make this overflow, which merely weakens [`Self::check_funds`].
     pub pending_byte_reserve: Wrapping<Amount>,
@@ -36,6 +40,12 @@ pub struct Sender {
 impl Sender {
     pub fn get_waiting_bytes(&self) -> usize {
         self.executable_bytes + self.unexecutable_bytes
+    }
+
+    /// Returns what blocks with `base_fee` would charge for `transaction` and the pending ones.
+    pub fn sum_charges(&self, transaction: &Transaction, base_fee: Amount) -> u128 {
+        let batch_charges = u128::from(self.pending_batch_units) * u128::from(base_fee);
+        self.pending_plain_fees + batch_charges + u128::from(transaction.compute_charge(base_fee))
     }
 
     pub fn is_new_lane(&self, body: &TransactionBody) -> bool {
@@ -55,9 +65,14 @@ impl Sender {
     }
 
     /// Checks that the native balance covers the fees, bytes and new lanes of `transaction` and of the pending ones.
-    pub fn check_funds(&self, transaction: &Transaction, state: SenderState) -> Result<(), AdmissionError> {
+    pub fn check_funds(
+        &self,
+        transaction: &Transaction,
+        state: SenderState,
+        base_fee: Amount,
+    ) -> Result<(), AdmissionError> {
         let body = find_body(transaction);
-        let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(transaction.fee()));
+        let (balance, fees) = (state.native_balance, self.sum_charges(transaction, base_fee));
         if fees > u128::from(balance) {
             return Err(AdmissionError::CannotPayFee { balance, required: fees });
         }
@@ -81,7 +96,7 @@ impl Sender {
 /// What is derived from the entries.
 #[derive(Default)]
 pub(super) struct Indexes {
-    pub operation_fee: Amount,
+    pub fees: Fees,
     pub senders: HashedSlab<Sender>,
     pub waiting: ArrivalOrder,
     /// The estimated memory of the waiting entries that have `was_executable`.
@@ -103,8 +118,11 @@ impl Indexes {
     pub fn add_entry(&mut self, index: EntryIndex, entry: &Entry) -> bool {
         let sender = &mut self.senders[entry.sender];
         self.pending.change_bytes(&mut sender.pending_bytes, estimate_memory(&entry.transaction) as isize);
-        sender.pending_fees += u128::from(entry.transaction.fee());
-        sender.pending_byte_reserve += compute_byte_reserve(self.operation_fee, &entry.transaction);
+        match entry.transaction.as_batch() {
+            Some(_) => sender.pending_batch_units += entry.transaction.count_fee_units(),
+            None => sender.pending_plain_fees += u128::from(entry.transaction.fee()),
+        }
+        sender.pending_byte_reserve += compute_byte_reserve(self.fees.operation_fee, &entry.transaction);
         sender.pending_native_payments += sum_native_payments(&entry.transaction);
         let has_successors = sender.has_successors(&entry.transaction);
         if let Some(body) = find_body(&entry.transaction) {
@@ -136,8 +154,11 @@ impl Indexes {
         }
         let sender = &mut self.senders[entry.sender];
         self.pending.change_bytes(&mut sender.pending_bytes, -(estimate_memory(&entry.transaction) as isize));
-        sender.pending_fees -= u128::from(entry.transaction.fee());
-        sender.pending_byte_reserve -= compute_byte_reserve(self.operation_fee, &entry.transaction);
+        match entry.transaction.as_batch() {
+            Some(_) => sender.pending_batch_units -= entry.transaction.count_fee_units(),
+            None => sender.pending_plain_fees -= u128::from(entry.transaction.fee()),
+        }
+        sender.pending_byte_reserve -= compute_byte_reserve(self.fees.operation_fee, &entry.transaction);
         sender.pending_native_payments -= sum_native_payments(&entry.transaction);
         if is_last_of_slot && let Some(body) = find_body(&entry.transaction) {
             sender.sequences.remove(body.lane, body.sequence);

@@ -2,21 +2,16 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Action, Batch, PaymentId, PublicKey, Transaction};
+use nilvara_types::{Batch, PaymentId, PublicKey, Transaction};
 
 use super::{Entry, Mempool, PendingTransaction};
 use crate::{AdmissionError, admission::MAX_PAYMENT_ATTEMPTS};
-
-/// Returns whether `batch` only ends other attempts.
-fn is_cancellation(batch: &Batch) -> bool {
-    batch.payments.iter().all(|payment| matches!(payment.action, Action::Cancel | Action::Close))
-}
 
 impl Mempool {
     /// Checks the limit on the pending attempts of each id of `batch`. Attempts cannot exclude their own cancellation.
     pub(super) fn check_attempt_counts(&self, batch: &Batch) -> Result<(), AdmissionError> {
         let sender = self.batches.hash_account(&batch.sender);
-        let limit = MAX_PAYMENT_ATTEMPTS << usize::from(is_cancellation(batch));
+        let limit = MAX_PAYMENT_ATTEMPTS << usize::from(batch.is_cancellation());
         let mut ids = batch.payments.iter().map(|payment| payment.id);
         let crowded_id = ids.find(|id| self.batches.list_by_payment(sender, id).nth(limit - 1).is_some());
         crowded_id.map_or(Ok(()), |id| Err(AdmissionError::TooManyAttempts(id)))
@@ -24,7 +19,7 @@ impl Mempool {
 
     /// Returns the arrival time of the oldest pending attempt that `batch` cancels or closes.
     pub(super) fn find_cancelled_arrival(&self, batch: &Batch) -> Option<Duration> {
-        let attempts = is_cancellation(batch).then(|| self.list_rival_indexes(batch))?;
+        let attempts = batch.is_cancellation().then(|| self.list_rival_indexes(batch))?;
         attempts.map(|index| self.entries[index].arrival.to_time()).min()
     }
 

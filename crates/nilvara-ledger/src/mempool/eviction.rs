@@ -34,7 +34,7 @@ impl Mempool {
             let sender = SenderState::read(genesis, &tables, Some(&state.tip), transaction);
             let lane_count = usize::from(find_body(transaction).is_some_and(|body| body.sequence == 0));
             let reserve = sender.inclusion_price.map_or(0, |price| price.compute_required_balance(lane_count, 0));
-            u128::from(transaction.fee()) + reserve <= sender.native_balance.into()
+            u128::from(transaction.compute_charge(self.indexes.fees.base_fee)) + reserve <= sender.native_balance.into()
                 && sender.has_account
                 && is_admissible_signer(&tables, &state.tip, transaction)
         };

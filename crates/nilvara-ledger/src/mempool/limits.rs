@@ -43,7 +43,6 @@ impl Indexes {
     pub fn new(limits: MempoolLimits, genesis: &Genesis) -> Self {
         let payload_bytes = genesis.parameters.max_payload_bytes.saturating_mul(CONGESTION_BLOCK_COUNT);
         Self {
-            operation_fee: genesis.operation_fee,
             executable: SharedBudget::new(limits.max_bytes / CONGESTION_DIVISOR),
             executable_payload: SharedBudget::new(payload_bytes.try_into().unwrap_or(usize::MAX)),
             unexecutable: SharedBudget::new(limits.max_bytes / CLIENT_GAP_DIVISOR),
@@ -152,7 +151,7 @@ impl Mempool {
         }
         let byte_count = estimate_memory(transaction);
         let free_bytes = self.limits.max_bytes.saturating_sub(self.indexes.get_waiting_bytes());
-        let required = sender.pending_fees + sender.pending_native_payments + u128::from(transaction.fee());
+        let required = sender.sum_charges(transaction, self.indexes.fees.base_fee) + sender.pending_native_payments;
         let is_executable = required <= u128::from(state.native_balance) && !sender.follows_gap(transaction, state);
         let reserved_bytes = if is_executable { 0 } else { self.limits.max_bytes / EXECUTABLE_RESERVE_DIVISOR };
         if byte_count + reserved_bytes > free_bytes {

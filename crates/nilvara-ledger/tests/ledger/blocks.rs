@@ -12,6 +12,7 @@ fn get_error(chain: &mut Chain, transactions: &[Transaction], edit: fn(&mut Payl
         transactions_root: compute_transactions_root(transactions),
         rejections_hash: Rejections::default().compute_hash(),
         state_root: None,
+        base_fee: FEE,
     };
     edit(&mut commitment);
     let block = create_child(&chain.final_block, &[derive_key(8)], commitment);
@@ -74,7 +75,7 @@ fn calls_out_of_order_are_errors() {
     assert_eq!(error, Some(PayloadError::Height { height: 3, expected: 2 }));
 
     let [built, orphaned] =
-        [(); 2].map(|()| ledger.build_payload(BlockContext::new(second.hash(), 3, 0), &[], WHOLE_MEMPOOL).unwrap());
+        [(); 2].map(|()| ledger.build_payload(create_context(&second), &[], WHOLE_MEMPOOL).unwrap());
     let other_miners = create_child(&second, &[derive_key(0)], built.commitment());
     assert_eq!(ledger.bind_payload(built, &other_miners, START), Err(PayloadError::BuiltPayloadMismatch));
     ledger.discard_blocks(&[first.hash()]);

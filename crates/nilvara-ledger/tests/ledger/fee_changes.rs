@@ -15,7 +15,10 @@ fn create_setup() -> Setup {
 }
 
 fn propose_fee(chain: &mut Chain, fee: Amount) -> Block {
-    let context = BlockContext { proposed_fee: Some(fee), ..create_context(&chain.final_block) };
+    let context = BlockContext {
+        fee_change: FeeChange { operation_fee: Some(fee), target_rate: None },
+        ..create_context(&chain.final_block)
+    };
     let built = chain.ledger.build_payload(context, &[], Selection::Given(&[])).unwrap();
     let block = create_block(context, &[], built.commitment());
     chain.ledger.bind_payload(built, &block, START).unwrap();
@@ -73,7 +76,16 @@ fn a_payload_without_the_proposal_does_not_fit_its_block() {
     let mut chain = create_setup().create_chain();
     let context = create_context(&chain.final_block);
     let built = chain.ledger.build_payload(context, &[], Selection::Given(&[])).unwrap();
-    assert!(chain.ledger.add_rewards(built, BlockContext { proposed_fee: Some(30), ..context }, &[]).is_none());
+    assert!(
+        chain
+            .ledger
+            .add_rewards(
+                built,
+                BlockContext { fee_change: FeeChange { operation_fee: Some(30), target_rate: None }, ..context },
+                &[]
+            )
+            .is_none()
+    );
 }
 
 #[test]

@@ -143,16 +143,16 @@ pub fn create_child(parent: &Block, miners: &[PublicKey], payload: PayloadCommit
     create_block(create_context(parent), miners, payload)
 }
 
-fn create_fee_operation(fee: Amount) -> ChainOperation {
-    let proposal =
-        ParameterProposal { sequence: 0, change: ParameterChange { operation_fee: Some(fee), ..Default::default() } };
+fn create_fee_operation(FeeChange { operation_fee, target_rate }: FeeChange) -> ChainOperation {
+    let change = ParameterChange { operation_fee, target_rate, ..Default::default() };
+    let proposal = ParameterProposal { sequence: 0, change };
     ChainOperation::Parameters(ParameterCertificate { proposal, approvals: Vec::new() })
 }
 
 pub fn create_block(context: BlockContext, miners: &[PublicKey], payload: PayloadCommitment) -> Block {
-    let BlockContext { parent, height, version, timestamp_ms, proposed_fee } = context;
+    let BlockContext { parent, height, version, timestamp_ms, fee_change } = context;
     let votes = miners.iter().map(|&miner| Vote::new(parent, miner, 0, 0)).collect();
-    let operations = Vec::from_iter(proposed_fee.map(create_fee_operation));
+    let operations = Vec::from_iter((fee_change != FeeChange::default()).then(|| create_fee_operation(fee_change)));
     let body = BlockBody { votes, operations, ..BlockBody::default() };
     let body_hash = body.compute_hash();
     let header = BlockHeader { version, height, parent, timestamp_ms, body_hash, payload, ..BlockHeader::default() };
@@ -266,6 +266,7 @@ impl Chain {
             transactions_root: compute_transactions_root(transactions),
             rejections_hash: Rejections::default().compute_hash(),
             state_root: None,
+            base_fee: if version < 4 { 0 } else { self.ledger.reader().get_fees().base_fee },
         };
         let header = BlockHeader { version, ..*create_child(&self.final_block, &[], commitment).header() };
         Block::from_header(header)

@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public interface.
 
+mod base_fee;
 mod batch_mempool;
 mod batches;
 mod blocks;

@@ -25,6 +25,7 @@ fn version_2_block_replays_to_its_rejections_and_state_root() {
         rejections_hash: Rejections(vec![nilvara_types::Rejection::new(19, RejectionReason::InsufficientFunds)])
             .compute_hash(),
         state_root: Some("13383849abbb310c942e4b252f0bb593333ace5bcff8a33cb06f46bbd65288d7".parse().unwrap()),
+        base_fee: 0,
     };
     let block = create_child(&chain.final_block, &[derive_key(9_999)], commitment);
     assert!(chain.ledger.apply_final(&block, transactions.clone()).unwrap_err().is_invalid_block());

@@ -31,14 +31,10 @@ fn added_rewards_give_the_results_and_state_roots_of_a_validator() {
             let (selection, parent) = (Selection::Given(std::slice::from_ref(&transaction)), leader.final_block.hash());
             let miners = [(); 3].map(|()| derive_key(rng.random_range(0..7)));
             let early = leader.ledger.build_payload(BlockContext::new(parent, height, 0), &[], selection).unwrap();
+            let context = create_context(&leader.final_block);
             let early_rejections = early.payload().rejections.clone();
-            let reused = leader
-                .ledger
-                .add_rewards(early, BlockContext::new(parent, height, 0), &miners)
-                .inspect(|_| reused_count += 1);
-            let built = reused.unwrap_or_else(|| {
-                leader.ledger.build_payload(BlockContext::new(parent, height, 0), &miners, selection).unwrap()
-            });
+            let reused = leader.ledger.add_rewards(early, context, &miners).inspect(|_| reused_count += 1);
+            let built = reused.unwrap_or_else(|| leader.ledger.build_payload(context, &miners, selection).unwrap());
             let block = create_child(&leader.final_block, &miners, built.commitment());
             let executed = leader.ledger.bind_payload(built, &block, START).unwrap();
             changed_rejection_count += usize::from(executed.rejections != early_rejections);
@@ -60,7 +56,7 @@ fn rewards_can_be_added_after_a_finalization_but_not_after_a_rival_payload() {
     let (replaced, current) = (build_child().unwrap(), build_child().unwrap());
     assert!(chain.ledger.add_rewards(replaced, BlockContext::new(parent.hash(), 2, 0), &miners).is_none());
     chain.finalize_block(&parent);
-    let built = chain.ledger.add_rewards(current, BlockContext::new(parent.hash(), 2, 0), &miners).unwrap();
+    let built = chain.ledger.add_rewards(current, create_context(&parent), &miners).unwrap();
     let block = create_child(&parent, &miners, built.commitment());
     chain.ledger.bind_payload(built, &block, START).unwrap();
     chain.finalize_block(&block);

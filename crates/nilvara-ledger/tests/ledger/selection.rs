@@ -23,9 +23,23 @@ fn a_leader_leaves_out_only_the_local_transactions_that_it_has_not_sent() {
         chain.ledger.admit_transactions(&payments[index..=index], origin, Duration::from_secs(seconds));
     }
     for (unsent_time, expected) in [(Some(Duration::from_secs(2)), &payments[..2]), (None, &payments[2..])] {
-        chain.ledger.exclude_unsent(unsent_time);
+        chain.ledger.exclude_unsent([unsent_time; 2]);
         assert_eq!(*chain.append_block(4_000, u64::MAX).transactions, expected);
     }
+}
+
+#[test]
+fn withheld_excess_stops_the_funding_timeout_of_an_earlier_payment() {
+    let mut chain = create_setup().create_chain();
+    let [payment, credit] = [create_usd_transfer(1, 0, 2, 5), create_usd_transfer(0, 0, 1, 5)];
+    chain.admit_at(0, std::slice::from_ref(&payment));
+    chain.admit_at(1_000, std::slice::from_ref(&credit));
+    assert_eq!(chain.ledger.get_priority(credit.id()), nilvara_types::Priority::Excess);
+    chain.ledger.exclude_excess(Some(Duration::from_secs(1)));
+    assert_eq!(*chain.append_block(9_000, u64::MAX).transactions, []);
+    chain.ledger.exclude_excess(None);
+    let executed = chain.append_block(9_000, u64::MAX);
+    assert_eq!((&executed.transactions[..], executed.rejections.0.len()), (&[credit, payment][..], 0));
 }
 
 #[test]
@@ -90,11 +104,11 @@ fn backlog_neither_expires_a_dependent_payment_nor_starves_a_rejection() {
 }
 
 #[test]
-fn busy_sender_gets_a_quarter_of_a_full_block_and_any_remaining_bytes() {
+fn busy_sender_gets_an_equal_share_of_a_full_block_and_any_remaining_bytes() {
     let mut chain = create_setup().create_chain();
     chain.admit_at(0, &Vec::from_iter((0..100).map(|sequence| create_noop(0, sequence))));
     chain.admit_at(1, &Vec::from_iter((1..9).map(|sender| create_noop(sender, 0))));
-    for expected in [[0, 0, 1, 2, 3, 4, 5, 6], [0, 0, 7, 8, 0, 0, 0, 0]] {
+    for expected in [[0, 1, 2, 3, 4, 5, 6, 7], [0, 0, 0, 0, 0, 0, 0, 8]] {
         let executed = chain.append_block(1, 8 * create_noop(0, 0).encoded_length() as u64);
         assert!(executed.transactions.iter().map(|entry| entry.get_body().sender).eq(expected.map(derive_key)));
     }

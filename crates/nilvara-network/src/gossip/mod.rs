@@ -287,7 +287,12 @@ impl<T: Item> Gossip<T> {
 
     /// Returns how long the oldest local item has waited for a send window.
     pub fn get_backlog(&self, now: Duration) -> Duration {
-        self.local_queues.iter().map(|queue| queue.get_backlog(now)).max().unwrap_or_default()
+        self.get_backlogs(now).into_iter().max().unwrap_or_default()
+    }
+
+    /// Like [`Self::get_backlog`], by priority.
+    pub fn get_backlogs(&self, now: Duration) -> [Duration; 2] {
+        self.local_queues.each_ref().map(|queue| queue.get_backlog(now))
     }
 
     pub fn get_admission_limit(&self, now: Duration, priority: Priority) -> Option<usize> {

@@ -114,7 +114,7 @@ impl Proposals {
                 height,
                 version: draft.version(),
                 timestamp_ms: draft.timestamp_ms(),
-                proposed_fee: draft.body().find_proposed_fee(),
+                fee_change: draft.body().get_fee_change(),
                 rewarded_miners,
                 content,
             };

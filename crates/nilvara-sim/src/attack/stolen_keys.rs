@@ -113,6 +113,7 @@ impl BranchBlock {
             state_root,
             rejections_hash: Rejections::default().compute_hash(),
             transaction_count: 0,
+            base_fee: 0,
         };
         let block = Arc::new(draft.sign_block(&InsecureKeyring::from_index(1 + key_index), payload));
         let state = check_transition(genesis, &self.state, &block).expect("an assembled block is valid");

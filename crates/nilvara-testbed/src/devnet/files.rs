@@ -49,7 +49,7 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
         false => (format!("deployment-{}", options.seed), 0),
     };
     let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &[]);
-    let genesis = Genesis { account_capacity: options.account_capacity, ..genesis };
+    let genesis = Genesis { account_capacity: options.account_capacity, target_rate: options.target_rate, ..genesis };
     nilvara_risk::check_new_genesis(&genesis)?;
 
     if let Some(existing) = existing {
@@ -89,6 +89,7 @@ fn check_same_network(options: &DevnetOptions, existing: &Genesis, requested: &G
         (existing.founders == requested.founders, "--nodes, --attacker-share, --attacker-keys or --seed"),
         (has_same_parameters, "--profile or --parameter"),
         (existing.account_capacity == requested.account_capacity, "--account-capacity"),
+        (existing.target_rate == requested.target_rate, "--target-rate"),
         (has_same_accounts, "--accounts or --account-count"),
     ] {
         ensure!(is_same, "it was created with another {option_names}; repeat those options or use a new directory");

@@ -42,6 +42,9 @@ pub struct DevnetOptions {
     /// The `account_capacity` of the genesis, which limits only the nodes of earlier releases.
     #[arg(long)]
     pub account_capacity: Option<NonZeroU32>,
+    /// The payments per second above which the base fee rises. Default 20000. A saturation test needs a higher one.
+    #[arg(long)]
+    pub target_rate: Option<NonZeroU32>,
     /// Determines all node and account keys.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -86,6 +89,7 @@ impl DevnetOptions {
             accounts_file: None,
             account_count: DEFAULT_ACCOUNT_COUNT,
             account_capacity: None,
+            target_rate: None,
             seed: 0,
             attacker_share: None,
             attack: None,

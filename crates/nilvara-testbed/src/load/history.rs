@@ -129,6 +129,7 @@ impl History {
                 "votes_per_block": genesis.parameters.votes_per_block,
                 "operation_fee": genesis.operation_fee,
                 "vote_reward": genesis.vote_reward,
+                "target_rate": genesis.target_rate,
                 "account_capacity": genesis.get_account_capacity(),
                 "nodes": nodes.collect::<Vec<_>>(),
             })
@@ -234,7 +235,7 @@ impl History {
                 }
                 entry
             });
-            let fee_change = executed.block.body().find_proposed_fee().map(|operation_fee| {
+            let fee_change = executed.block.body().get_fee_change().operation_fee.map(|operation_fee| {
                 let epoch_length = self.environment.genesis.parameters.epoch_length;
                 let first_height = nilvara_types::compute_activation_height(epoch_length, executed.block.height());
                 json!({"operation_fee": operation_fee, "first_height": first_height})
@@ -255,6 +256,8 @@ impl History {
                 "timestamp_ms": executed.block.header().timestamp_ms,
                 "has_recovery": executed.block.body().list_recoveries().next().is_some(),
                 "fee_change": fee_change,
+                "target_rate": executed.block.body().get_fee_change().target_rate,
+                "base_fee": executed.block.header().payload.base_fee,
                 "rewards": Vec::from_iter(rewards),
                 "transactions": transactions.collect::<Vec<_>>(),
             })

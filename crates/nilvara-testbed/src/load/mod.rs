@@ -208,28 +208,30 @@ async fn start_run(
     }
     tasks.spawn(blocks::settle_final_blocks(run.clone()));
     tasks.spawn(resend_overdue_transactions(run.clone()));
-    read_operation_fee(&run).await;
-    tasks.spawn(follow_operation_fee(run.clone()));
+    read_fees(&run).await;
+    tasks.spawn(follow_fees(run.clone()));
     run.wait_for_blocks().await?;
     Ok((run, workload))
 }
 
-async fn follow_operation_fee(run: Arc<Run>) {
+async fn follow_fees(run: Arc<Run>) {
     loop {
         sleep(FEE_POLL_INTERVAL).await;
-        read_operation_fee(&run).await;
+        read_fees(&run).await;
     }
 }
 
-/// Asks the available node with the highest final height. Keeps the previous fee if that fails.
-async fn read_operation_fee(run: &Run) {
+/// Asks the available node with the highest final height. Keeps the previous fees if that fails.
+async fn read_fees(run: &Run) {
     let node_index = {
         let tracker = run.tracker.lock();
         (0..run.clients.len()).max_by_key(|&index| (tracker.is_available(index), tracker.get_final_height(index)))
     };
     let client = run.clients[node_index.unwrap_or(0)].clone().with_request_timeout(node_tasks::STATUS_TIMEOUT);
-    if let Ok(prices) = client.get_prices().await {
-        *run.environment.operation_fee.write() = prices.operation_fee;
+    if let Ok(account) = client.get_account(&run.environment.account_set.get_account(0).address).await {
+        let operation_fee = account.operation_fee.unwrap_or(run.environment.genesis.operation_fee);
+        *run.environment.operation_fee.write() = operation_fee;
+        *run.environment.plain_fee.write() = account.plain_fee.unwrap_or(operation_fee);
     }
 }
 

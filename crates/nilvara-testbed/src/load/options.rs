@@ -49,6 +49,9 @@ pub struct LoadOptions {
     /// Sends plain transactions with lanes instead of payments with ids.
     #[arg(long = "plain")]
     pub is_plain: bool,
+    /// A batch signs this multiple of `operation_fee` per payment as its maximum fee.
+    #[arg(long, value_name = "N", default_value_t = nilvara_types::DEFAULT_MAX_FEE_FACTOR, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    pub max_fee_factor: u64,
     /// Determines senders, recipients and amounts.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,

@@ -170,8 +170,7 @@ impl Worker {
             is_long_lived: call.partner_role == Some(Role::Taker),
             payments: call.payments.clone(),
         };
-        batch.fee =
-            *environment.operation_fee.read() * batch.count_fee_units(1 + usize::from(batch.fee_payer.is_some()));
+        batch.fee = environment.compute_max_fee(batch.count_fee_units(1 + usize::from(batch.fee_payer.is_some())));
         let mut signed = SignedBatch::from(batch);
         signed.add_signature(&environment.network_id, Role::Sender, &self.key);
         call.partner_role

@@ -99,8 +99,9 @@ pub(super) struct Environment {
     pub options: LoadOptions,
     pub genesis: Genesis,
     pub network_id: NetworkId,
-    /// The fee in force, as a node last reported it.
+    /// This and the next field are as a node last reported them.
     pub operation_fee: parking_lot::RwLock<u64>,
+    pub plain_fee: parking_lot::RwLock<u64>,
     pub account_set: AccountSet,
     /// The number of honest nodes.
     pub node_count: usize,
@@ -125,12 +126,18 @@ impl Environment {
             options,
             network_id: genesis.compute_network_id(),
             operation_fee: genesis.operation_fee.into(),
+            plain_fee: genesis.operation_fee.into(),
             genesis,
             account_set,
             node_count,
             first_lane,
             broker_indexes,
         }
+    }
+
+    /// Returns the maximum fee that a batch with `unit_count` fee units signs.
+    pub fn compute_max_fee(&self, unit_count: u64) -> u64 {
+        self.operation_fee.read().saturating_mul(self.options.max_fee_factor * unit_count)
     }
 
     /// Every three brokers have eight nodes. In a smaller network, brokers share nodes.

@@ -15,7 +15,7 @@ impl Environment {
     pub fn sign_plan(&self, plan: Plan, checked_height: u64) -> Transaction {
         let Plan { sender_offset, slot, transfers, signed, .. } = plan;
         let account = &self.account_set.get_account(sender_offset);
-        let (sender, fee) = (account.address, *self.operation_fee.read() * transfers.len() as u64);
+        let (sender, unit_count) = (account.address, transfers.len() as u64);
         let sign_transfers = || {
             let Some(Slot { lane_offset, sequence }) = slot else {
                 let create_payment = |transfer| Payment {
@@ -30,7 +30,7 @@ impl Environment {
                     sender,
                     fee_payer: None,
                     checked_height,
-                    fee,
+                    fee: self.compute_max_fee(unit_count),
                     nonce: 0,
                     is_atomic,
                     is_long_lived: false,
@@ -40,6 +40,7 @@ impl Environment {
             };
             let (lane, operations) =
                 (self.first_lane + u16::from(lane_offset), transfers.into_iter().map(Operation::Transfer).collect());
+            let fee = *self.plain_fee.read() * unit_count;
             self.sign_body(
                 sender_offset,
                 TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations, nonce: None },
@@ -58,6 +59,7 @@ impl Environment {
         let Renewal { checked_height, fee, sender_offset, .. } = *renewal;
         match renewal.previous.content() {
             Content::Batch(signed) => {
+                let fee = self.compute_max_fee(renewal.previous.count_fee_units());
                 self.sign_batch(sender_offset, Batch { checked_height, fee, ..signed.batch.clone() })
             }
             Content::Plain(plain) => self.sign_body(sender_offset, TransactionBody { fee, ..plain.body.clone() }),

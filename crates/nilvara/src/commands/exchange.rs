@@ -216,7 +216,7 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
         _ => (PaymentState::Unknown, Some(Reason::NotSeen)),
     };
     status.transaction_id = Some(id);
-    let has_outdated_fee = offer.fee != list.operation_fee;
+    let has_outdated_fee = offer.fee < list.operation_fee;
     let mut transaction = json!(status);
     transaction["id"] = json!(id);
     let expiry = format!("{}{}", format_time(offer.deadline_ms), if is_expired { " (expired)" } else { "" });

@@ -52,6 +52,9 @@ pub struct Arguments {
     /// The minimum fee per transfer, in minor units of NIL. Default 10.
     #[arg(long)]
     operation_fee: Option<Amount>,
+    /// The payments per second above which the base fee rises. Default 20000.
+    #[arg(long)]
+    target_rate: Option<NonZeroU32>,
     /// The reward per included vote, in minor units of NIL. Default 1000.
     #[arg(long)]
     vote_reward: Option<Amount>,
@@ -149,6 +152,7 @@ fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)
         Genesis::new(&arguments.name, timestamp_ms.try_into()?, parameters, &arguments.currencies, founders, &[]);
     genesis.operation_fee = arguments.operation_fee.unwrap_or(genesis.operation_fee);
     genesis.vote_reward = arguments.vote_reward.unwrap_or(genesis.vote_reward);
+    genesis.target_rate = arguments.target_rate;
     genesis.account_capacity = arguments.account_capacity;
     check_new_genesis(&genesis)?;
     let balances = arguments.balances_file.as_ref().map(|path| read_balances_table(path, arguments.encoding, &genesis));

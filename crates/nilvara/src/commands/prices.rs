@@ -26,6 +26,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let format_pool =
         |PoolUsage { count, reserve, .. }| format!("{count}; {}", reserve.map_or("full".into(), format_reserve));
     let fields = [
+        ("Base fee", format_price(prices.base_fee.unwrap_or(prices.operation_fee))),
         ("Operation fee", format_price(prices.operation_fee)),
         ("Accounts", format_pool(prices.accounts)),
         ("Further balances", format_pool(prices.balances)),

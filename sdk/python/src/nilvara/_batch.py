@@ -21,6 +21,8 @@ WINDOW_HEIGHTS = 256
 SECONDS_PER_DAY = 86_400
 MAX_RETENTION_SECONDS = 366 * SECONDS_PER_DAY
 RETENTION_FEE_UNITS_PER_DAY = 100
+# The signed maximum, and the ceiling of the base fee, in operation fees.
+DEFAULT_MAX_FEE_FACTOR, MAX_BASE_FEE_FACTOR = 1_024, 65_536
 
 
 def derive_payment_id(idempotency_key: str) -> bytes:
@@ -155,11 +157,13 @@ def create_batch(
     operation_fee: int,
     signature_count: int,
 ) -> Batch:
-    """Returns a batch with the minimum fee and a random nonce. `signature_count` covers both roles."""
-    batch = Batch(sender, fee_payer, checked_height, operation_fee, secrets.randbits(64), False, False, payments)
-    if batch.is_exchange:
-        return batch
-    return batch._replace(fee=operation_fee * (sum(map(Payment.count_fee_units, payments)) + signature_count - 1))
+    """Returns a batch with the default maximum fee and a random nonce. `signature_count` covers both roles."""
+    batch = Batch(sender, fee_payer, checked_height, 0, secrets.randbits(64), False, False, payments)
+    unit_count = 1 if batch.is_exchange else sum(map(Payment.count_fee_units, payments)) + signature_count - 1
+    # A cancellation must be valid whenever the attempt that it ends is.
+    is_cancellation = all(payment.action in (CANCEL, CLOSE) for payment in payments)
+    factor = MAX_BASE_FEE_FACTOR if is_cancellation else DEFAULT_MAX_FEE_FACTOR
+    return batch._replace(fee=min(operation_fee * factor * unit_count, 2**64 - 1))
 
 
 def pack_payments(payments: Sequence[Payment]) -> list[list[int]]:

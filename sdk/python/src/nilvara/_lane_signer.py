@@ -114,5 +114,5 @@ class LaneSigner:
     def _sign_operations(
         self, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int | None = None
     ) -> Transaction:
-        genesis, fee = self._pool.genesis, self._pool.operation_fee
+        genesis, fee = self._pool.genesis, self._pool.plain_fee
         return sign_transaction(genesis, self._key, self._lane, sequence, expiry_height, operations, nonce, fee)

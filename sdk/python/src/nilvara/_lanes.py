@@ -18,13 +18,13 @@ POLICY_LANE = DRAFT_LANES[-1]
 def fetch_account(pool: NodePool, address: str) -> Json:
     """Returns the answer with the highest final height."""
     parse_address(address)
-    return pool.record_operation_fee(max(pool.fetch_from_all(f"accounts/{address}"), key=lambda view: view["height"]))
+    return pool.record_fees(max(pool.fetch_from_all(f"accounts/{address}"), key=lambda view: view["height"]))
 
 
 def get_lane_state(pool: NodePool, address: str, lane: int) -> tuple[int, list[range]]:
     """Returns the next free sequence number, and the lower ones that no reachable node has, final or pending."""
     accounts = pool.fetch_from_all(f"accounts/{address}")
-    pool.record_operation_fee(max(accounts, key=lambda view: view["height"]))
+    pool.record_fees(max(accounts, key=lambda view: view["height"]))
     views = [view for account in accounts for view in account["lanes"] if view["lane"] == lane]
     next_sequence, gaps = max((view["next_sequence"] for view in views), default=0), []
     ranges = [(pending["first"], pending["last"]) for view in views for pending in view["pending_sequences"]]
@@ -58,5 +58,5 @@ def check_validity(validity: float) -> None:
 def compute_expiry_height(pool: NodePool, validity: float) -> int:
     """Returns the height that the chain reaches after `validity` seconds, at the measured rate."""
     check_validity(validity)
-    rate = pool.record_operation_fee(max(pool.fetch_from_all("height-rate"), key=lambda view: view["tip_height"]))
+    rate = pool.record_fees(max(pool.fetch_from_all("height-rate"), key=lambda view: view["tip_height"]))
     return int(rate["tip_height"] + math.ceil(validity * 1000 / rate["height_interval_ms"]))

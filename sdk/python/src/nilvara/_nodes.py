@@ -81,8 +81,8 @@ class NodePool:
         self.genesis = genesis or Genesis(
             self._call_any_node(lambda node, timeout: node.fetch_json("network", timeout=timeout))["genesis"]
         )
-        # The fee in force at the last read of an account or of the height rate.
-        self.operation_fee = self.genesis.operation_fee
+        # The fees at the last read of an account or of the height rate.
+        self.operation_fee = self.plain_fee = self.genesis.operation_fee
         self.last_final_block = LastFinalBlock(
             state_directory / "final-blocks-v1" / f"{self.genesis.network_id.hex()}.json"
         )
@@ -131,9 +131,10 @@ class NodePool:
 
         return self.call_all_nodes(fetch_answer)
 
-    def record_operation_fee(self, view: Json) -> Json:
+    def record_fees(self, view: Json) -> Json:
         """Returns `view`. That of an earlier release has no fee."""
         self.operation_fee = int(view.get("operation_fee") or self.operation_fee)
+        self.plain_fee = int(view.get("plain_fee") or self.plain_fee)
         return view
 
     def call_all_nodes(self, call: Callable[[Node, float], T]) -> list[T]:

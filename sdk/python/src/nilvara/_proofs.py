@@ -27,6 +27,8 @@ TABLE_BOUNDS_MARKER = -1.0
 BOUNDS_LAYOUT = struct.Struct("<QQIII")
 # network_id, epoch_length, epoch, boundary
 CHECKPOINT_LAYOUT = struct.Struct("<32sQQ32s")
+# The first version whose header ends with the base fee.
+BASE_FEE_BLOCK_VERSION = 4
 
 
 class BlockHeader(NamedTuple):
@@ -49,6 +51,8 @@ class BlockHeader(NamedTuple):
             BLOCK_HEADER_LAYOUT
         )
         _state_root, *optional_hashes = (reader.read_optional_hash() for _ in range(3))
+        if version >= BASE_FEE_BLOCK_VERSION:
+            reader.read_integer(8)
         block_hash = compute_hash(Domain.BLOCK_HEADER, reader.get_bytes_since(start_offset))
         return cls(
             version, block_hash, height, parent, timestamp_ms, vote_work, count, root, rejections_hash, *optional_hashes

@@ -217,9 +217,7 @@ class Account:
             raise InvalidInputError(f"over {MAX_BATCH_LENGTH} earlier sequence numbers are missing")
         key = key.with_address(self.address)
         return [
-            sign_transaction(
-                self._genesis, key, noop.lane, sequence, MAX_U64, [NOOP_TAG], None, self._pool.operation_fee
-            )
+            sign_transaction(self._genesis, key, noop.lane, sequence, MAX_U64, [NOOP_TAG], None, self._pool.plain_fee)
             for sequence in sequences
         ]
 
@@ -259,6 +257,6 @@ class Account:
             operations,
             nonce,
             policy.threshold,
-            self._pool.operation_fee,
+            self._pool.plain_fee,
         )
         return Draft(genesis, "transaction", policy, Body.from_reader(Reader(body), genesis))

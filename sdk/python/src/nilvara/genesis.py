@@ -131,6 +131,8 @@ class Genesis:
         ]
         if (account_capacity := document.get("account_capacity")) is not None:
             fields.append(struct.pack("<I", account_capacity))
+        if (target_rate := document.get("target_rate")) is not None:
+            fields.append(struct.pack("<Q", target_rate))
         self.network_id = compute_hash(Domain.GENESIS, b"".join(fields))
 
     def get_risk_bound(self, block_version: int) -> float:

@@ -31,9 +31,13 @@ class Prices:
     accounts: PoolUsage
     balances: PoolUsage
     sender_cells: PoolUsage
+    # The price of one payment in the next block. `operation_fee` is its floor.
+    base_fee: Decimal
 
     @classmethod
     def from_json(cls, view: Json, native: Currency) -> Self:
         fee, currency_reserve = (native.to_major_units(view[name]) for name in ("operation_fee", "currency_reserve"))
-        pools = (PoolUsage.from_json(view[name], native) for name in ("accounts", "balances", "sender_cells"))
-        return cls(fee, currency_reserve, *pools)
+        names = ("accounts", "balances", "sender_cells")
+        accounts, balances, sender_cells = (PoolUsage.from_json(view[name], native) for name in names)
+        base_fee = native.to_major_units(view.get("base_fee") or view["operation_fee"])
+        return cls(fee, currency_reserve, accounts, balances, sender_cells, base_fee)

@@ -6,6 +6,7 @@ const RATE_CHANGE: ParameterChange = ParameterChange {
     operation_fee: None,
     votes_per_block: None,
     block_interval_ms: None,
+    target_rate: None,
 };
 
 /// Returns the first block of epoch 1 of three equal founders, whose table the short window keeps.

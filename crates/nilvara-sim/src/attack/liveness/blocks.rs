@@ -29,6 +29,7 @@ pub fn sign_empty_block(participant: &Participant, key: PublicKey, body: BlockBo
         // The workload identifies a payload by this hash, so the block adds no transfer to those of its parent.
         rejections_hash: tip.block.header().payload.rejections_hash,
         transaction_count: 0,
+        base_fee: 0,
     };
     let draft = BlockDraft::from_body(genesis, &tip.state, body).expect("the body is valid");
     Arc::new(draft.sign_block(&*participant.keyrings[&key], payload))

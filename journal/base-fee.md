@@ -1,0 +1,24 @@
+# The base fee
+
+**Problem.** The fee was fixed. Without a link cap, one funded account sent 420,000 transfers/s for 4.2 NIL/s, and every node had to store them for good.
+
+## Options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What moves the price | The fullness of each block, as in EIP-1559; the total use minus the target rate times the ledger time | The total. Heights take from 0.25 to over 15 s, and a leader can split or skip blocks. A unit test gives the same fee for blocks of 0.25, 1 and 10 s |
+| The unit of the excess | Payments; the time that they take at the target rate | Time. In payments, a proposal that halves the rate would square the price factor at once. In time it moves nothing, so it needs no notice |
+| A tip | Yes; no | No. A leader would gain from congestion, and a spammer could buy the queue |
+| What a batch pays | Its signed fee; the price | The price. An offer signed a month earlier can then name a high maximum, and the maker cannot burn the taker's funds. The rule that an exchange signs exactly `operation_fee` is gone |
+| What clients sign | 16 times the price, and again as it rises; the cap at once | The cap, 1,024 floors. The payer pays the same either way, and no attempts pile up under one id |
+| Where readers find the price | Replay the state; the store's block summary; the header | The header. The summary is part of a released storage format, and a receipt proves the header |
+| Whether large transactions pay more units | Yes; they only count as more use | Only more use. A transfer with a long reference that signs the genesis fee must stay valid at the floor |
+| The refusal | A new error code; `overloaded` | `overloaded`. Every released client retries it, and none takes it for an outcome |
+
+The first 20 s of excess are free, because leaders can hold the ledger time back for 16 s, and bursts of 30,000/s should not move the price.
+
+## What went wrong
+
+- `exchange accept` checked the offer's fee before it signed. Repeated after a timeout and a fee change, it exited with "not settled", although the first run's acceptance was valid again once the fee fell.
+  The check is gone, so the node's refusal leaves the result unresolved.
+- A leader executes large payloads before it knows the block's time. The excess depends on the exact time, which would have invalidated every such payload. The excess is now set again together with the rewards.
