@@ -1,5 +1,7 @@
 # A commit that leaves with a later prepare
 
+[Immediate commits](immediate-commit.md) have since replaced both variants.
+
 A signer sends its commit on height `h` once `h + 1` is prepared, in an fsync and a message of its own. With
 `--variant deferred-commit` it waits for the signer's prepare on `h + 2`, which halves the fsyncs.
 

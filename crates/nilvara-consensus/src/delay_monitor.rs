@@ -322,6 +322,7 @@ mod tests {
             is_trusted: true,
             is_signing: false,
             is_lagging: false,
+            has_waiver: false,
             nonces: Vec::new(),
             approval: None,
             signature: Signature([0; 64]),

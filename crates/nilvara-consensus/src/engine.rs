@@ -164,8 +164,6 @@ pub enum Variant {
     /// Miners vote on their candidate before it is prepared. That gains 0.3 s, but an equivocating leader can void those
     /// votes, and so gain weight. See `journal/early-mining.md`.
     EarlyMining,
-    /// A commit leaves with the signer's next prepare. See `journal/deferred-commit.md`.
-    DeferredCommit,
     /// Without rule L5. See `journal/backoff.md`.
     NoBackoff,
     /// Without rule C7. Unsafe. See `journal/vote-expiry.md`.

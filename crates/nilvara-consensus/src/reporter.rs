@@ -9,7 +9,7 @@ use std::{
 use foldhash::HashMap;
 use nilvara_types::{EchoedNonce, MAX_HEARTBEAT_NONCES, Parameters, PeerId, PublicKey, ReportRequest};
 
-use crate::{Now, timing::Timing};
+use crate::{Now, signing::Position, timing::Timing};
 
 const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
@@ -72,6 +72,7 @@ pub(crate) struct Reporter {
     last_flags: [bool; 2],
     /// Whether a request or a peer is new since the last heartbeat.
     has_news: bool,
+    waived_position: Option<Position>,
 }
 
 impl Reporter {
@@ -86,6 +87,7 @@ impl Reporter {
             last_time: None,
             last_flags: [false; 2],
             has_news: false,
+            waived_position: None,
         }
     }
 
@@ -211,6 +213,11 @@ impl Reporter {
     /// Removes the budgets of the requesters for which `is_retained` is false.
     pub fn retain_budgets(&mut self, is_retained: impl Fn(&Requester) -> bool) {
         self.budgets.retain(|requester, _| is_retained(requester));
+    }
+
+    /// Makes a heartbeat due soon if this node would waive another `position` than it did last.
+    pub fn record_waiver(&mut self, position: Option<Position>) {
+        self.has_news |= position.is_some() && std::mem::replace(&mut self.waived_position, position) != position;
     }
 
     /// Returns the sequence number and the nonces of a heartbeat, if one is due. The largest signers' nonces come first.

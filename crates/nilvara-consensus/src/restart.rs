@@ -1,4 +1,4 @@
-//! Requests and counts the fresh reports on which a started node resumes (rules R1 and R2).
+//! Requests and counts the fresh reports on which a started node resumes, and the waivers (rules R1 to R3).
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -25,6 +25,8 @@ pub(crate) struct ReportCollector {
     peak_delay: Duration,
     /// Each signer's first trusted report. Any report since the start bounds what this key signed before it.
     reports: HashMap<PublicKey, Position>,
+    /// The position below each signer's highest waiver. A waiver never expires, so it need not be fresh.
+    waivers: HashMap<PublicKey, Position>,
 }
 
 /// Returns the weight of the vacant key and of the signers for which `is_counted` holds.
@@ -47,6 +49,7 @@ impl ReportCollector {
             attempt_count: 0,
             peak_delay: Duration::ZERO,
             reports: HashMap::default(),
+            waivers: HashMap::default(),
         }
     }
 
@@ -93,6 +96,10 @@ impl ReportCollector {
 
     /// Records a verified heartbeat. Returns the round trip of this node's newest nonce in it, if it has one.
     pub fn record_heartbeat(&mut self, now: Duration, heartbeat: &Heartbeat) -> Option<Duration> {
+        if heartbeat.has_waiver {
+            let position = (Term(heartbeat.epoch), heartbeat.height);
+            self.waivers.entry(heartbeat.key).and_modify(|known| *known = position.max(*known)).or_insert(position);
+        }
         let (echo, request_time) = self.nonces.iter().rev().find_map(|(nonce, request_time)| {
             Some((heartbeat.nonces.iter().find(|echo| echo.nonce == *nonce)?, request_time))
         })?;
@@ -106,6 +113,11 @@ impl ReportCollector {
     /// certificate, because a false high one only goes uncounted.
     pub fn has_report(&self, key: &PublicKey, position: Position) -> bool {
         self.reports.get(key).is_some_and(|reported| *reported <= position)
+    }
+
+    /// Returns whether `key` has waived its commit at the height above `position`.
+    pub fn has_waiver(&self, key: &PublicKey, position: Position) -> bool {
+        self.waivers.get(key) == Some(&position)
     }
 
     /// `intersection_share` is the share of the weight above which reports include an honest signer of each certificate.

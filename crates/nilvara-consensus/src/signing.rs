@@ -1,4 +1,4 @@
-//! What a signer may sign: rules S1 to S3, E3, R2, R3, G1, G3 and G7. The model checker drives this code.
+//! What a signer may sign: rules S1 to S3, E3, R1 to R4, G1, G3 and G7. The model checker drives this code.
 //!
 //! A commit quorum on a block and a prepare quorum on a rival of its height share an honest signer. S1 forbids one
 //! order of that signer's two signatures, and S2 the other.
@@ -43,9 +43,9 @@ pub struct DurableState {
     pub term: Term,
     /// The height of the highest prepare.
     pub prepared_height: u64,
-    /// Nothing is signed at or below this height: that of the highest sent commit, or `H` of rule R2.
+    /// Nothing is signed at or below this height: that of the highest commit, or `H` of rule R2.
     pub committed_height: u64,
-    /// No commit is signed at or below this height: `H + 2` of rule R2.
+    /// No commit is signed at or below this height: `H + 2` of rule R2, or a waived height.
     pub commit_limit: u64,
     /// Whether the fields above cover everything that the key has signed.
     pub is_trusted: bool,
@@ -63,9 +63,8 @@ pub struct SigningRules {
     trust_height: Option<u64>,
     /// The sole block prepared at `prepared_height`.
     only_block: Option<Hash>,
-    /// The decided commits that are not sent yet, by ascending height. They are not durable, because after a restart of
-    /// all nodes nobody might hold their certificates, and their heights could then never be prepared again.
-    decided_commits: Vec<(u64, Hash)>,
+    /// `H + 1`, while the key may have a forgotten commit there that can still enter a certificate (rule R3).
+    locked_height: Option<u64>,
     /// Rules G1 and G5. The caller stores the cause.
     is_stopped: bool,
 }
@@ -80,7 +79,7 @@ impl SigningRules {
             resume_height: None,
             trust_height: None,
             only_block: None,
-            decided_commits: Vec::new(),
+            locked_height: None,
             is_stopped: false,
         }
     }
@@ -94,12 +93,12 @@ impl SigningRules {
     }
 
     /// Returns the lowest position that this signer may report: every block that it has prepared carries the certificate
-    /// of the height below.
+    /// of the height below, and it stores that of a block that it commits.
     pub fn get_report_position(&self) -> Position {
         (self.state.term, self.state.prepared_height.saturating_sub(1).max(self.state.committed_height))
     }
 
-    /// Rules E3 and R3. An untrusted signer may have signed in `epoch` before, and must resume again, unless it has resumed
+    /// Rules E3 and R4. An untrusted signer may have signed in `epoch` before, and must resume again, unless it has resumed
     /// below the boundary, which nobody had committed then.
     pub fn enter_epoch(&mut self, term: Term, start_height: u64) {
         let is_trusted = self.state.is_trusted || self.trust_height.is_some();
@@ -140,7 +139,6 @@ impl SigningRules {
     /// Rule G1. A stopped signer signs nothing in any term.
     pub fn set_stopped(&mut self, is_stopped: bool) {
         self.is_stopped = is_stopped;
-        self.decided_commits.retain(|_| !is_stopped);
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -159,46 +157,57 @@ impl SigningRules {
 
     /// Rule R2. `height` is at least that of every counted report, and `end_height` is the epoch's closing boundary.
     pub fn resume_signing(&mut self, height: u64, end_height: u64) {
+        // A trusted disk that lags behind `height` may have had a rollback that the identity check cannot detect.
+        self.locked_height = (!self.state.is_trusted || self.state.prepared_height < height).then_some(height + 1);
         self.state.committed_height = self.state.committed_height.max(height);
         self.state.commit_limit = self.state.commit_limit.max(height + 2);
         self.resume_height = Some(height);
         self.trust_height = (height < end_height).then_some(height + 2);
     }
 
+    pub fn locked_height(&self) -> Option<u64> {
+        self.locked_height
+    }
+
+    /// Rule R3, once enough signers have waived [`Self::locked_height`].
+    pub fn remove_lock(&mut self) {
+        self.locked_height = None;
+    }
+
+    /// Rule R3. Records that this signer never commits the height above `position`, and returns `true`, if it can promise that.
+    pub fn try_waive(&mut self, (term, height): Position) -> bool {
+        let is_waived = self.has_trusted_report() && term == self.state.term && height >= self.state.committed_height;
+        if is_waived {
+            self.state.commit_limit = self.state.commit_limit.max(height + 1);
+        }
+        is_waived
+    }
+
     /// Rule S1. Records the prepare and returns `true` if it is allowed.
     pub fn try_prepare(&mut self, height: u64, block: Hash) -> bool {
-        if !self.is_open_height(height) || height < self.state.prepared_height {
+        if !self.is_open_height(height) || height < self.state.prepared_height || self.locked_height == Some(height) {
             return false;
         }
+        // The disk may become trusted, and rule G3 must then cover the forgotten commit.
+        self.state.committed_height = self.locked_height.take().unwrap_or(self.state.committed_height);
         self.only_block = (height > self.state.prepared_height || self.only_block == Some(block)).then_some(block);
         self.state.prepared_height = height;
         self.state.is_trusted |= self.trust_height.is_some_and(|trust_height| height >= trust_height);
         true
     }
 
-    /// Rule S2, for a prepared `block`. Returns whether the commit is decided.
-    pub fn decide_commit(&mut self, height: u64, block: Hash) -> bool {
+    /// Rule S2, for a prepared `block`. Records the commit and returns `true` if it is allowed.
+    pub fn try_commit(&mut self, height: u64, block: Hash) -> bool {
         let has_no_rival = height > self.state.prepared_height
             || (height == self.state.prepared_height && self.only_block == Some(block));
-        let is_decided = self.is_open_height(height) && height > self.state.commit_limit && has_no_rival;
-        if is_decided {
-            self.decided_commits.push((height, block));
+        let is_allowed = self.is_open_height(height) && height > self.state.commit_limit && has_no_rival;
+        if is_allowed {
+            (self.state.committed_height, self.locked_height) = (height, None);
         }
-        is_decided
-    }
-
-    /// Rule S2. Records and returns the decided commits below `tip_height`, the height of a prepared block.
-    pub fn take_commits(&mut self, tip_height: u64) -> Vec<(u64, Hash)> {
-        let commits: Vec<_> = self.decided_commits.extract_if(.., |(height, _)| *height < tip_height).collect();
-        if let Some(&(height, _)) = commits.last() {
-            self.state.committed_height = height;
-        }
-        commits
+        is_allowed
     }
 
     fn is_open_height(&self, height: u64) -> bool {
-        self.is_resumed()
-            && !self.is_stopped
-            && height > self.decided_commits.last().map_or(self.state.committed_height, |commit| commit.0)
+        self.is_resumed() && !self.is_stopped && height > self.state.committed_height
     }
 }

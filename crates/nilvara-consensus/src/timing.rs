@@ -32,6 +32,9 @@ pub(crate) struct Timing {
     /// The time after its first request at which a restarted node accepts fewer reports (rule R2). Every timely report has
     /// arrived by then: it takes a round trip and at most `min_heartbeat_interval`.
     pub report_timeout: Duration,
+    /// After a height has been started for this long, signers waive their commit there (rule R3). An honest leader's block
+    /// is prepared by then.
+    pub waiver_timeout: Duration,
     /// An older report request may be a replay.
     pub max_request_age: Duration,
     /// The time between two report requests grows from `Δ` to this.
@@ -70,6 +73,7 @@ impl Timing {
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
             report_timeout: delay_bound * 5 / 2,
+            waiver_timeout: 3 * delay_bound,
             max_request_age: 5 * delay_bound,
             max_request_interval: 16 * delay_bound,
             repair_timeout: delay_bound + 2 * block_interval,

@@ -146,7 +146,8 @@ impl Explorer<'_> {
                 }
             }
         }
-        if !possibilities.restored_signers.is_empty() {
+        // All approvers stop before the first one approves. The recovery model covers disks that are replaced after that.
+        if !possibilities.restored_signers.is_empty() && !self.get_signer(subset[0]).is_stopped() {
             events.insert(Event::ReplaceDisk, possibilities.restored_signers.clone());
         }
         let new_certificates = list_statements(possibilities.signatures & !certificates);

@@ -1,8 +1,8 @@
 //! The size of a model, and the rules that it can weaken.
 
 pub(crate) const MAX_HONEST_COUNT: usize = 5;
-/// With the rival and two phases, the statements fit in 32 bits.
-const MAX_POSITION_COUNT: u64 = 15;
+/// With the rival, two phases, the waiver and the approval, the statements fit in 32 bits.
+const MAX_POSITION_COUNT: u64 = 14;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct ModelConfig {
@@ -19,6 +19,9 @@ pub struct ModelConfig {
     pub epoch_length: u8,
     #[arg(long, value_enum, default_value_t = Restarts::AnyDisk)]
     pub restarts: Restarts,
+    /// Lets signers stop for a recovery, and approve a base below the contested height (rules G1 and G3).
+    #[arg(long)]
+    pub recovery: bool,
     #[arg(long, value_enum)]
     pub weakening: Option<Weakening>,
     /// The limit for one search.
@@ -44,8 +47,6 @@ pub enum Weakening {
     DescendingPrepare,
     /// S2: commits although it has prepared a rival.
     CommitAfterRival,
-    /// S2: sends a commit before the next height is prepared.
-    EarlyCommit,
     /// S3, R: an old or empty disk is trusted, as after a missing fsync.
     UndetectedRollback,
     /// R1: reports one height too few.
@@ -60,11 +61,23 @@ pub enum Weakening {
     CommitAtLimit,
     /// R2, E1: resumes in an epoch before that of its stored state.
     ResumeInEarlierEpoch,
-    /// R3: the disk becomes trusted with any prepare.
+    /// R3: prepares at `H + 1` without waivers.
+    MissingLock,
+    /// R3: one waiver fewer suffices.
+    FewerWaivers,
+    /// R3: an untrusted disk waives.
+    UntrustedWaiver,
+    /// R3: a waiver does not raise the stored `commit_limit`.
+    VolatileWaiver,
+    /// R3: waives a height that it has committed.
+    WaiverAfterCommit,
+    /// R3, G3: a prepare above the locked height does not record that height as committed.
+    UnrecordedLock,
+    /// R4: the disk becomes trusted with any prepare.
     EarlyTrust,
-    /// R3: the disk can become trusted although `H` is at or above the boundary.
+    /// R4: the disk can become trusted although `H` is at or above the boundary.
     TrustAtBoundary,
-    /// R3, E3: an untrusted signer starts the next epoch without the limits of rule R2.
+    /// R4, E3: an untrusted signer starts the next epoch without the limits of rule R2.
     FreshEpochState,
 }
 
@@ -72,7 +85,7 @@ pub enum Weakening {
 pub enum ConfigError {
     #[error("honest_count must be from 1 to {MAX_HONEST_COUNT}, and at least faulty_count")]
     SignerCount,
-    #[error("height_counts must be at least 2 each, and sum to at most {MAX_POSITION_COUNT}")]
+    #[error("height_counts must be positive, and sum to at most {MAX_POSITION_COUNT}")]
     HeightCount,
     #[error("epoch_length must be positive, and below the height count of every epoch but the last")]
     EpochLength,
@@ -84,7 +97,7 @@ impl ModelConfig {
             return Err(ConfigError::SignerCount);
         }
         let position_count = self.height_counts.iter().map(|&count| u64::from(count)).sum();
-        if !(1..=MAX_POSITION_COUNT).contains(&position_count) || self.height_counts.iter().any(|&count| count < 2) {
+        if !(1..=MAX_POSITION_COUNT).contains(&position_count) || self.height_counts.contains(&0) {
             return Err(ConfigError::HeightCount);
         }
         if self.epoch_length == 0 || self.height_counts.iter().rev().skip(1).any(|&count| count <= self.epoch_length) {

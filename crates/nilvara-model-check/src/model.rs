@@ -3,6 +3,7 @@
 //! One position has two blocks. Merging the rivals of any other position into one block only allows more signatures,
 //! so one search per position covers every block tree.
 
+use nilvara_consensus::signing::{Position, Term};
 use nilvara_types::{Hash, Phase};
 
 use crate::{ModelConfig, Weakening};
@@ -12,6 +13,11 @@ const FIRST_START_HEIGHT: u64 = 10;
 
 /// A bit for each block and phase: a set of signatures, or of certificates.
 pub type Statements = u32;
+
+/// The promise never to commit at the contested position. At all others, waivers are assumed and bind nobody.
+pub const WAIVER: Statements = 1 << 31;
+/// A binding approval of a recovery whose base lies below the contested position.
+pub const LOW_APPROVAL: Statements = 1 << 30;
 
 pub fn list_statements(statements: Statements) -> impl Iterator<Item = Statements> {
     let remainders = std::iter::successors(Some(statements), |rest| Some(rest & rest.wrapping_sub(1)));
@@ -42,18 +48,18 @@ pub struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    /// Returns a model for each position that can get a commit certificate, from the highest down.
+    /// Returns a model for each position, from the highest down.
     pub fn list_models(config: &'a ModelConfig) -> Vec<Self> {
         let positions = (0..).zip(&config.height_counts).flat_map(|(epoch, &count)| {
             (1..=u64::from(count)).map(move |offset| (epoch, compute_start_height(config, epoch) + offset))
         });
         let chain: Vec<_> =
             (0..).zip(positions).map(|(index, (epoch, height))| Block { index, epoch, height }).collect();
-        let create_model = |pair: &[Block]| {
-            let rival = Block { index: chain.len() as u8, ..pair[0] };
-            Self { config, blocks: [&chain[..], &[rival]].concat(), rivals: [pair[0], rival] }
+        let create_model = |&block: &Block| {
+            let rival = Block { index: chain.len() as u8, ..block };
+            Self { config, blocks: [&chain[..], &[rival]].concat(), rivals: [block, rival] }
         };
-        chain.windows(2).rev().filter(|pair| pair[0].epoch == pair[1].epoch).map(create_model).collect()
+        chain.iter().rev().map(create_model).collect()
     }
 
     pub fn is_weakened(&self, weakening: Weakening) -> bool {
@@ -78,11 +84,20 @@ impl<'a> Model<'a> {
             && block.height >= self.get_start_height(block.epoch + 1)
     }
 
-    /// Returns no statement for a commit whose certificate neither conflicts nor closes an epoch.
-    pub fn get_observed_commit(&self, hash: Hash) -> Statements {
-        let block = self.blocks[usize::from(hash.0[0])];
-        let is_observed = self.closes_epoch(block) || self.rivals.iter().any(|rival| rival.index == block.index);
-        if is_observed { block.to_statement(Phase::Commit) } else { 0 }
+    /// Returns no statement for a commit whose certificate neither conflicts nor closes an epoch. Those that only close an
+    /// epoch share one statement, which allows more certificates.
+    pub fn get_observed_commit(&self, block: Block) -> Statements {
+        let is_rival = |block: &Block| self.rivals.iter().any(|rival| rival.index == block.index);
+        let observed = match is_rival(&block) {
+            true => Some(block),
+            false if !self.closes_epoch(block) => None,
+            false => self.list_blocks(block.epoch).find(|other| self.closes_epoch(*other) && !is_rival(other)),
+        };
+        observed.map_or(0, |block| block.to_statement(Phase::Commit))
+    }
+
+    pub fn get_contested_position(&self) -> Position {
+        (Term(self.rivals[0].epoch), self.rivals[0].height)
     }
 
     pub fn has_committed_rival(&self, certificates: Statements) -> bool {
@@ -91,14 +106,18 @@ impl<'a> Model<'a> {
 
     pub fn has_conflict(&self, certificates: Statements) -> bool {
         [[0, 1], [1, 0]].into_iter().any(|[committed, prepared]| {
-            let pair =
-                self.rivals[committed].to_statement(Phase::Commit) | self.rivals[prepared].to_statement(Phase::Prepare);
-            certificates & pair == pair
+            certificates & self.rivals[committed].to_statement(Phase::Commit) != 0
+                && certificates & (self.rivals[prepared].to_statement(Phase::Prepare) | LOW_APPROVAL) != 0
         })
     }
 
     pub fn describe_statements(&self, statements: Statements) -> String {
         let describe_statement = |statement: Statements| {
+            match statement {
+                WAIVER => return "waives its commit".to_owned(),
+                LOW_APPROVAL => return "approves a lower base".to_owned(),
+                _ => {}
+            }
             let bit_index = statement.trailing_zeros() as usize;
             let Block { index, epoch, height } = self.blocks[bit_index / 2];
             let name = if index == self.rivals[1].index { "rival" } else { "block" };

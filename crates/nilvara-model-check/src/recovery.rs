@@ -231,8 +231,8 @@ impl RecoveryModel {
         for (_, node) in (0..).zip(&mut next.nodes).filter(|(index, _)| signers & 1 << index != 0) {
             let is_signed = node.context == context
                 && node.rules.try_prepare(height, hash)
-                && (!is_committed || node.rules.decide_commit(height, hash));
-            is_signed.then(|| node.rules.take_commits(height + 1))?;
+                && (!is_committed || node.rules.try_commit(height, hash));
+            is_signed.then_some(())?;
         }
         next.blocks.push(Block { parent, height, context, is_committed });
         Some(next)
@@ -372,6 +372,8 @@ impl RecoveryModel {
         for block in state.list_blocks(context).filter(|_| has_reports) {
             let (mut next, height) = (state.clone(), state.get_block(block).height);
             next.nodes[0].rules.resume_signing(height, self.get_end_height(context));
+            // No block of this model lies at the locked height, which the other model covers.
+            next.nodes[0].rules.remove_lock();
             let has_caught_up = (state.get_term(context), height) >= highest_report.max(rules.get_report_position());
             steps.push((Step::Resume { block }, has_caught_up.then_some(next)));
         }

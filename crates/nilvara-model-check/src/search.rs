@@ -5,7 +5,7 @@ use nilvara_types::is_quorum;
 use crate::{
     ConfigError, ModelConfig, Weakening,
     automaton::{AutomatonState, Event, build_automaton},
-    model::{Model, Statements, list_statements},
+    model::{Model, Statements, WAIVER, list_statements},
     subsumption::{NetworkState, SignerState, StateSet},
 };
 use nilvara_consensus::signing::Term;
@@ -55,6 +55,7 @@ struct Search<'a> {
     honest_count: usize,
     /// How many honest signers must report, if all faulty ones do.
     required_report_count: u32,
+    required_waiver_count: u32,
 }
 
 /// Runs one search for each position that can be contested, until one does not end as safe.
@@ -67,9 +68,15 @@ pub fn check_model(config: &ModelConfig) -> Result<Report, ConfigError> {
         let (automaton, signer_state_count) = build_automaton(model);
         report.signer_state_count += signer_state_count;
         report.automaton_state_count += automaton.len();
-        let required_report_count =
-            report_count - u32::from(config.faulty_count) - u32::from(model.is_weakened(Weakening::FewerReports));
-        let search = Search { model, automaton, honest_count: config.honest_count.into(), required_report_count };
+        let required_waiver_count = report_count - u32::from(config.faulty_count);
+        let required_report_count = required_waiver_count - u32::from(model.is_weakened(Weakening::FewerReports));
+        let search = Search {
+            model,
+            automaton,
+            honest_count: config.honest_count.into(),
+            required_report_count,
+            required_waiver_count,
+        };
         let (outcome, state_count) = search.explore_states();
         (report.outcome, report.network_state_count) = (outcome, report.network_state_count + state_count);
         if report.outcome != Outcome::Safe {
@@ -159,7 +166,13 @@ impl Search<'_> {
             (&mut state.signers[..self.honest_count], u128::from(self.model.config.faulty_count));
         for statement in list_statements(new_signatures) {
             let signature_count = signers.iter().filter(|signer| signer.signatures & statement != 0).count();
-            if is_quorum(signature_count as u128 + faulty_count, signers.len() as u128 + faulty_count) {
+            let missing_waiver_count = u32::from(self.model.is_weakened(Weakening::FewerWaivers));
+            // With these numbers of signers, the threshold of rule G5 equals the quorum.
+            let is_complete = match statement {
+                WAIVER => signature_count as u32 + missing_waiver_count >= self.required_waiver_count,
+                _ => is_quorum(signature_count as u128 + faulty_count, signers.len() as u128 + faulty_count),
+            };
+            if is_complete {
                 state.certificates |= statement;
                 for signer in signers.iter_mut() {
                     signer.signatures &= !statement;

@@ -1,7 +1,7 @@
 //! One honest signer: the node's signing rules, and every call that an engine may make to them.
 //!
 //! The model allows more than the engine does. A signer may use any certificate that exists, in any order. It reports
-//! the lowest position that the rules allow, and with a trusted disk it resumes without reports.
+//! the lowest position that the rules allow, and with a trusted disk it needs neither reports nor waivers.
 
 use nilvara_consensus::signing::{DurableState, Position, SigningRules, Term};
 use nilvara_types::Phase;
@@ -9,7 +9,7 @@ use nilvara_types::Phase;
 use crate::{
     Restarts,
     Weakening::*,
-    model::{Block, Model, Statements},
+    model::{Block, LOW_APPROVAL, Model, Statements, WAIVER},
 };
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -33,6 +33,10 @@ impl Signer {
         [None, Some(*self.rules.state())].map(|stored_state| Self::start(model, stored_state, false))
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.rules.is_stopped()
+    }
+
     pub fn needs_reports(&self) -> bool {
         !self.rules.state().is_trusted && self.highest_report.is_none()
     }
@@ -46,7 +50,7 @@ impl Signer {
         let (term, height) = self.rules.get_report_position();
         let height =
             height.saturating_sub(model.is_weakened(LowReport).into()).max(model.get_start_height(term.get_epoch()));
-        (self.rules.state().is_trusted || model.is_weakened(UntrustedReports)).then_some((term, height))
+        (self.rules.has_trusted_report() || model.is_weakened(UntrustedReports)).then_some((term, height))
     }
 
     /// Returns the result of each step that needs no other signer, with the signatures that it sends.
@@ -62,18 +66,35 @@ impl Signer {
         for block in model.list_blocks(self.epoch).filter(|block| block.height <= tip_height + 1) {
             add_step(&|signer| signer.prepare_block(model, block));
         }
-        for height in start_height..=tip_height {
-            add_step(&|signer| signer.send_commits(model, height));
+        for block in list_certified(Phase::Prepare) {
+            add_step(&|signer| signer.commit_block(model, block));
+        }
+        let (term, contested_height) = model.get_contested_position();
+        if model.config.restarts == Restarts::AnyDisk && (Term(self.epoch), tip_height + 1) >= (term, contested_height)
+        {
+            add_step(&|signer| signer.waive_commit(model, (term, contested_height - 1)));
+        }
+        if model.config.recovery {
+            add_step(&|signer| signer.approve_base((term, contested_height - 1)));
+        }
+        if certificates & WAIVER != 0 {
+            add_step(&|signer| {
+                signer.rules.remove_lock();
+                0
+            });
         }
 
-        let decisions = list_certified(Phase::Prepare).map(|block| self.clone().decide_commit(model, block));
         let resume_heights = (start_height..=tip_height).filter(|&height| self.can_resume(model, height));
         let resumptions = resume_heights.map(|height| self.clone().resume_signing(model, height));
         let is_closed = list_certified(Phase::Commit).any(|block| model.closes_epoch(block));
         let epoch_change = is_closed.then(|| self.clone().enter_next_epoch(model));
         let can_restart = model.config.restarts != Restarts::None;
-        let restart = can_restart.then(|| Self::start(model, Some(*self.rules.state()), true));
-        steps.extend(decisions.chain(resumptions).chain(epoch_change).chain(restart).map(|next| (0, next)));
+        let restart = can_restart.then(|| {
+            let mut next = Self::start(model, Some(*self.rules.state()), true);
+            next.rules.set_stopped(self.rules.is_stopped());
+            next
+        });
+        steps.extend(resumptions.chain(epoch_change).chain(restart).map(|next| (0, next)));
         steps.retain(|(signatures, next)| *signatures != 0 || next != self);
         steps
     }
@@ -83,22 +104,43 @@ impl Signer {
         if model.is_weakened(DescendingPrepare) && is_descending {
             self.overwrite_state(|state| state.prepared_height = block.height);
         }
+        if model.is_weakened(UnrecordedLock) && self.rules.locked_height().is_some_and(|height| height < block.height) {
+            self.rules.remove_lock();
+        }
         let is_forced = model.is_weakened(PrepareAfterCommit) && self.rules.is_resumed() && !is_descending;
         let is_signed = self.rules.try_prepare(block.height, block.to_hash()) || is_forced;
         if is_signed { block.to_statement(Phase::Prepare) } else { 0 }
     }
 
-    fn decide_commit(mut self, model: &Model, block: Block) -> Self {
+    fn commit_block(&mut self, model: &Model, block: Block) -> Statements {
         if model.is_weakened(CommitAfterRival) && self.rules.state().prepared_height == block.height {
             self.overwrite_state(|state| state.prepared_height -= 1);
         }
-        self.rules.decide_commit(block.height, block.to_hash());
-        self
+        if self.rules.try_commit(block.height, block.to_hash()) { model.get_observed_commit(block) } else { 0 }
     }
 
-    fn send_commits(&mut self, model: &Model, tip_height: u64) -> Statements {
-        let commits = self.rules.take_commits(tip_height + u64::from(model.is_weakened(EarlyCommit)));
-        commits.into_iter().fold(0, |signatures, (_, hash)| signatures | model.get_observed_commit(hash))
+    fn waive_commit(&mut self, model: &Model, position: Position) -> Statements {
+        let state = *self.rules.state();
+        let is_waived = match model.config.weakening {
+            Some(VolatileWaiver) => self.rules.clone().try_waive(position),
+            Some(UntrustedWaiver) if !state.is_trusted => {
+                self.rules.is_resumed() && state.committed_height <= position.1
+            }
+            Some(WaiverAfterCommit) if state.is_trusted && state.committed_height > position.1 => true,
+            _ => self.rules.try_waive(position),
+        };
+        if is_waived { WAIVER } else { 0 }
+    }
+
+    /// Rule G4 keeps a signer stopped after its approval. A stop without an approval only disables steps.
+    fn approve_base(&mut self, position: Position) -> Statements {
+        let mut rules = self.rules.clone();
+        rules.set_stopped(true);
+        if !(rules.state().is_trusted && rules.may_approve(position)) {
+            return 0;
+        }
+        self.rules = rules;
+        LOW_APPROVAL
     }
 
     fn can_resume(&self, model: &Model, height: u64) -> bool {
@@ -115,6 +157,10 @@ impl Signer {
         let end_height =
             if model.is_weakened(TrustAtBoundary) { u64::MAX } else { model.get_start_height(self.epoch + 1) };
         self.rules.resume_signing(height, end_height);
+        let is_contested = (Term(self.epoch), height + 1) == model.get_contested_position();
+        if !is_contested || stored.is_trusted || model.is_weakened(MissingLock) {
+            self.rules.remove_lock();
+        }
         // The reports count again in the next epoch, whose positions are above all of them.
         self.highest_report = self.highest_report.map(|_| Position::default());
         match model.config.weakening {
@@ -124,7 +170,10 @@ impl Signer {
             Some(CommitAtLimit) => {
                 self.overwrite_state(|state| state.commit_limit = stored.commit_limit.max(height + 1))
             }
-            Some(EarlyTrust) if height < end_height => self.rules.resume_signing(0, end_height),
+            Some(EarlyTrust) if height < end_height => {
+                self.rules.resume_signing(0, end_height);
+                self.rules.remove_lock();
+            }
             _ => {}
         }
         self
@@ -143,6 +192,7 @@ impl Signer {
     /// Equals a start long before the model's first height.
     pub fn resume_without_limits(&mut self) {
         self.rules.resume_signing(0, 0);
+        self.rules.remove_lock();
     }
 
     /// Lets a weakening change the limits of a resumed signer.

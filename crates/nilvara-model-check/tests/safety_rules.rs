@@ -5,7 +5,8 @@ use nilvara_model_check::{ConfigError, ModelConfig, Outcome, Weakening, check_mo
 
 const NO_RESTARTS: &str = "--height-counts 3 --restarts none";
 const ONE_EPOCH: &str = "--height-counts 3";
-const TWO_EPOCHS: &str = "--height-counts 3,2 --epoch-length 1";
+const RECOVERY: &str = "--height-counts 3 --recovery";
+const TWO_EPOCHS: &str = "--height-counts 2,1 --epoch-length 1";
 
 fn find_outcome(arguments: &str, weakening: Option<Weakening>) -> Result<Outcome, ConfigError> {
     let config = ModelConfig::parse_from(["check_model"].into_iter().chain(arguments.split(' ')));
@@ -14,14 +15,14 @@ fn find_outcome(arguments: &str, weakening: Option<Weakening>) -> Result<Outcome
 
 #[test]
 fn signing_rules_are_safe() {
-    for arguments in [NO_RESTARTS, ONE_EPOCH, "--height-counts 4", TWO_EPOCHS] {
+    for arguments in [NO_RESTARTS, ONE_EPOCH, "--height-counts 4", RECOVERY, TWO_EPOCHS] {
         assert_eq!(find_outcome(arguments, None), Ok(Outcome::Safe), "{arguments}");
     }
 }
 
 #[test]
 fn reports_of_three_among_five_signers_are_safe() {
-    assert_eq!(find_outcome("--height-counts 2 --honest-count 4", None), Ok(Outcome::Safe));
+    assert_eq!(find_outcome("--height-counts 1 --honest-count 4", None), Ok(Outcome::Safe));
 }
 
 #[test]
@@ -31,6 +32,7 @@ fn each_weakened_rule_yields_a_conflict() {
         let arguments = match weakening {
             PrepareAfterCommit | DescendingPrepare | CommitAfterRival => NO_RESTARTS,
             ResumeInEarlierEpoch | TrustAtBoundary | FreshEpochState => TWO_EPOCHS,
+            UnrecordedLock => RECOVERY,
             _ => ONE_EPOCH,
         };
         let outcome = find_outcome(arguments, Some(weakening));
@@ -58,7 +60,7 @@ fn invalid_sizes_are_refused() {
     for (arguments, expected) in [
         ("--honest-count 6", ConfigError::SignerCount),
         ("--height-counts 16", ConfigError::HeightCount),
-        ("--height-counts 1", ConfigError::HeightCount),
+        ("--height-counts 2,0", ConfigError::HeightCount),
         ("--height-counts 2,2 --epoch-length 2", ConfigError::EpochLength),
     ] {
         assert_eq!(find_outcome(arguments, None), Err(expected));

@@ -112,6 +112,7 @@ fn main() {
                 is_trusted,
                 is_signing,
                 is_lagging: false,
+                has_waiver: false,
                 nonces,
                 approval: None,
                 signature,

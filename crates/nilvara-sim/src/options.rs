@@ -49,11 +49,10 @@ pub enum ConfirmationRule {
     Ak,
 }
 
-const VARIANTS: [(&str, Variant); 8] = [
+const VARIANTS: [(&str, Variant); 7] = [
     ("reelection", Variant::Reelection),
     ("ticket-ranks", Variant::TicketRanks),
     ("early-mining", Variant::EarlyMining),
-    ("deferred-commit", Variant::DeferredCommit),
     ("no-backoff", Variant::NoBackoff),
     ("no-vote-expiry", Variant::NoVoteExpiry),
     ("no-echoes", Variant::NoEchoes),

@@ -60,6 +60,8 @@ pub struct Heartbeat {
     pub is_signing: bool,
     /// Whether the signer's link is too slow for the current load, so that it would propose late or incomplete blocks.
     pub is_lagging: bool,
+    /// Whether the signer has not committed at `height + 1`, and has stored that it never will.
+    pub has_waiver: bool,
     /// Of the [`ReportRequest`]s since the previous heartbeat. Usually empty.
     pub nonces: Vec<EchoedNonce>,
     /// The proposal that the signer's operator has approved.

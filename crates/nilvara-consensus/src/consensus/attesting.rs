@@ -8,7 +8,7 @@ use super::{
     legacy_basis::{LEGACY_BASIS_VERSION, LegacyBasis},
     recovery::RecoveryRecord,
 };
-use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extract_nonce};
+use crate::{Effect, SetupError, signing::DurableState, vote_bound::extract_nonce};
 
 /// The first byte of the encoded limits and certificates.
 pub const SIGNING_STATE_VERSION: u8 = 2;
@@ -75,17 +75,20 @@ impl Consensus {
         if self.signing.state().prepared_height < tip_height && self.signing.try_prepare(tip_height, tip_hash) {
             signed.push((tip_height, tip_hash, Phase::Prepare));
         }
-        self.signing.decide_commit(tip_height, tip_hash);
+        let statement = self.pool.build_statement(self.epoch(), tip_height, tip_hash, Phase::Prepare);
+        if let Some(certificate) = self.pool.find_certificate(&statement)
+            && self.signing.try_commit(tip_height, tip_hash)
+        {
+            // No stored block carries this certificate yet.
+            self.signing_evidence.push(certificate.clone());
+            signed.push((tip_height, tip_hash, Phase::Commit));
+        }
         if let Some(candidate) = self.pacemaker.candidate.map(|hash| self.tree.get_block_mut(&hash))
             && !candidate.is_signed
             && self.signing.try_prepare(tip_height + 1, candidate.hash())
         {
             candidate.is_signed = true;
             signed.push((tip_height + 1, candidate.hash(), Phase::Prepare));
-        }
-        if !signed.is_empty() || self.options.variant != Some(Variant::DeferredCommit) {
-            let commits = self.signing.take_commits(tip_height);
-            signed.extend(commits.into_iter().map(|(height, hash)| (height, hash, Phase::Commit)));
         }
         if signed.is_empty() {
             return;

@@ -427,6 +427,7 @@ impl Engine for Consensus {
         }
         self.vote_expiry.record_position(now.monotonic, self.get_position(), self.pool.highest_height());
         self.try_resume();
+        self.count_waivers();
         self.run_round();
         self.sign_statements();
         self.finalize_blocks();

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use nilvara_risk::compute_moved_share;
 use nilvara_types::{
     ConsensusMessage, Domain, Hash, Heartbeat, MAX_HEARTBEAT_NONCES, PeerId, PendingReason, PublicKey, ReportRequest,
-    Signature, SignatureClaim, TableBounds,
+    Signature, SignatureClaim, TableBounds, is_quorum,
 };
 
 use super::Consensus;
 use crate::{
-    LOCAL_PEER,
+    LOCAL_PEER, Round,
     reporter::MIN_FULL_RATE_SHARE,
     restart::{is_reduced_quorum, sum_reporting_weight},
     signing::Term,
@@ -22,7 +22,11 @@ impl Consensus {
     }
 
     pub(super) fn send_heartbeat(&mut self) {
-        let is_signing = self.is_signing(&self.key) && self.find_signer_index().is_some() && !self.is_key_in_use;
+        let is_signer = self.is_signing(&self.key) && self.find_signer_index().is_some() && !self.is_key_in_use;
+        let is_signing = is_signer && !self.is_next_height_locked();
+        let position = self.get_signing_position().max(self.signing.get_report_position());
+        let needs_waiver = self.needs_waiver();
+        self.reporter.record_waiver(needs_waiver.then_some(position));
         let is_lagging = self.monitor.is_lagging(self.now.monotonic, &self.key);
         let Some((sequence, nonces)) = self.reporter.poll_heartbeat(self.now.monotonic, [is_signing, is_lagging])
         else {
@@ -31,7 +35,7 @@ impl Consensus {
         if self.find_signer_index().is_none() {
             return;
         }
-        let (Term(epoch), height) = self.get_signing_position().max(self.signing.get_report_position());
+        let (has_waiver, (Term(epoch), height)) = (needs_waiver && self.signing.try_waive(position), position);
         let mut heartbeat = Heartbeat {
             key: self.key,
             instance: self.get_instance(),
@@ -43,13 +47,49 @@ impl Consensus {
             is_trusted: self.signing.has_trusted_report() && self.finality.conflict.is_none(),
             is_signing,
             is_lagging,
+            has_waiver,
             nonces,
             approval: self.sign_approval(),
             signature: Signature([0; 64]),
         };
         heartbeat.signature = self.keyring.sign(&heartbeat.compute_signing_hash(&self.pool.checkpoint().network_id));
         self.record_operation_parts(&heartbeat);
-        self.broadcast_message(LOCAL_PEER, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));
+        let message = ConsensusMessage::Heartbeat(Arc::new(heartbeat));
+        match has_waiver {
+            true => self.persist_state([], vec![message]),
+            false => self.broadcast_message(LOCAL_PEER, message),
+        }
+    }
+
+    fn is_next_height_locked(&self) -> bool {
+        self.signing.locked_height() == Some(self.tree.tip().height() + 1)
+    }
+
+    /// Returns whether the height above the tip may need the prepare of a restarted signer (rule R3). A waiver postpones
+    /// the commit by one height.
+    fn needs_waiver(&self) -> bool {
+        let weights = self.monitor.weights();
+        let is_overdue = |round: &Round| self.now.monotonic >= round.start_time + self.timing.waiver_timeout;
+        let is_stalled = !is_quorum(weights.signing, weights.total) || self.round().is_some_and(is_overdue);
+        let is_signer = self.signing.is_resumed() && !self.is_key_in_use && self.finality.conflict.is_none();
+        is_signer && (is_stalled || self.is_next_height_locked())
+    }
+
+    /// Rule R3.
+    pub(super) fn count_waivers(&mut self) {
+        if !self.is_next_height_locked() {
+            return;
+        }
+        let (position, is_trusted) = (self.get_signing_position(), self.signing.state().is_trusted);
+        let has_waiver = |key: &PublicKey| match *key == self.key {
+            true => is_trusted,
+            false => self.report_collector.has_waiver(key, position),
+        };
+        let (weight, share) =
+            (sum_reporting_weight(self.table(), has_waiver), self.get_required_report_share(has_waiver));
+        if self.report_collector.is_sufficient(self.now.monotonic, weight, self.table(), share, is_trusted) {
+            self.signing.remove_lock();
+        }
     }
 
     pub(super) fn find_heartbeat_claim(&self, _source: PeerId, heartbeat: &Arc<Heartbeat>) -> Option<SignatureClaim> {
@@ -132,21 +172,25 @@ impl Consensus {
             && !self.reporter.has_credit(&self.miner)
     }
 
-    pub(super) fn sum_reported_weight(&self) -> u128 {
-        sum_reporting_weight(self.table(), |key| match *key == self.key {
+    fn has_report(&self, key: &PublicKey) -> bool {
+        match *key == self.key {
             true => self.signing.state().is_trusted,
             false => self.report_collector.has_report(key, self.get_signing_position()),
-        })
+        }
+    }
+
+    pub(super) fn sum_reported_weight(&self) -> u128 {
+        sum_reporting_weight(self.table(), |key| self.has_report(key))
     }
 
     /// Returns the share of the weight that the reports to an untrusted disk must exceed. Only a reporter can hide a
     /// certificate. A faulty one selects the table with its height, so the largest reporter counts at any share.
-    fn get_required_report_share(&self) -> f64 {
-        let (table, position) = (self.table(), self.get_signing_position());
+    fn get_required_report_share(&self, is_reporter: impl Fn(&PublicKey) -> bool) -> f64 {
+        let table = self.table();
+        let is_reporter = |key: &PublicKey| *key != self.key && is_reporter(key);
         let total_weight = table.compute_total_weight() as f64;
         // As in rule F1, a key with a third counts as honest if the genesis gave a founder that much.
         let is_third_suspect = table.compute_reported_risk(&self.genesis) >= 1.0;
-        let is_reporter = |key: &PublicKey| self.report_collector.has_report(key, position);
         let reporters = table.signers.iter().filter(|signer| is_reporter(&signer.key));
         let shares = reporters.map(|signer| signer.weight as f64 / total_weight);
         let key_share = shares.filter(|share| is_third_suspect || *share < 1.0 / 3.0).fold(0.0, f64::max);
@@ -167,7 +211,7 @@ impl Consensus {
         if self.signing.is_resumed() || self.signing.state().is_trusted {
             return None;
         }
-        let (weight, share) = (self.sum_reported_weight(), self.get_required_report_share());
+        let (weight, share) = (self.sum_reported_weight(), self.get_required_report_share(|key| self.has_report(key)));
         let is_unmet = weight as f64 <= share * self.table().compute_total_weight() as f64;
         (is_unmet && is_reduced_quorum(weight, self.table())).then_some(share)
     }
@@ -188,7 +232,7 @@ impl Consensus {
                 self.now.monotonic,
                 self.sum_reported_weight(),
                 self.table(),
-                self.get_required_report_share(),
+                self.get_required_report_share(|key| self.has_report(key)),
                 self.signing.state().is_trusted,
             )
         {

@@ -26,13 +26,11 @@ fn measure_age(level: FinalityLevel, is_contested: bool) -> f64 {
     cluster.restart_node(0, None);
     cluster.run_seconds(8.0);
     cluster.assert_progress();
-    let height = cluster.get_status(0).tip_height + 1;
-    while cluster.get_status(0).tip_height < height {
-        cluster.run_seconds(0.125);
-    }
+    let height = cluster.get_status(0).tip_height + 2;
+    // After a restart the signers commit only higher blocks, so the rival's certificate is no conflict.
+    (1..4).filter(|_| is_contested).for_each(|index| cluster.restart_node(index, None));
+    cluster.wait_until(10, |cluster| cluster.get_status(0).tip_height >= height);
     if is_contested {
-        // After a restart the signers commit only higher blocks, so the rival's certificate is no conflict.
-        (1..4).for_each(|index| cluster.restart_node(index, None));
         cluster
             .inject_message(0, ConsensusMessage::Certificate(cluster.forge_certificate(height, RIVAL, Phase::Prepare)));
     }
@@ -439,15 +437,16 @@ fn join_from_snapshot(cluster: &mut Cluster) -> u64 {
 
 #[test]
 fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate() {
+    // In shorter epochs, two anchors of a joiner would earn weight, and with it a stronger requirement.
     let parameters = Parameters {
         initial_vote_work: 4,
-        epoch_length: 20,
+        epoch_length: 36,
         window_epochs: 2,
         snapshot_interval: 20,
         ..Profile::Fast.to_parameters()
     };
     let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.wait_until(1_000, |cluster| cluster.nodes[0].engine.pool().checkpoint().epoch >= 46);
+    cluster.run_seconds(1_000.0);
     assert_eq!(join_from_snapshot(&mut cluster), 0);
     assert!(cluster.get_status(4).is_hash_rate_low);
     let last_epoch = *cluster.nodes[0].disk.epoch_proofs.keys().next_back().unwrap();

@@ -129,8 +129,14 @@ fn start_cluster(node_count: usize, epoch_length: u64) -> Cluster {
 fn the_survivors_recover_at_every_offset_from_a_boundary() {
     const EPOCH_LENGTH: u64 = 12;
     let mut positions = std::collections::BTreeSet::new();
-    for (tip_height, step_count) in [(23, 0), (24, 0), (25, 0), (25, 1), (25, 2), (25, 6), (26, 0)] {
+    let offsets = [(23, 0), (24, 0), (25, 0), (25, 1), (25, 2), (25, 6), (26, 0)].map(|offset| (offset, false));
+    for ((tip_height, step_count), is_extended) in offsets.into_iter().chain([((24, 0), true), ((25, 0), true)]) {
         let mut cluster = start_cluster(5, EPOCH_LENGTH);
+        if is_extended {
+            // Restarted signers do not commit the next two heights, so the boundary stays open.
+            cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height >= 23);
+            [3, 4].into_iter().for_each(|index| cluster.restart_node(index, None));
+        }
         cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height >= tip_height);
         cluster.run_steps(step_count);
         cluster.lose_nodes([3, 4]);

@@ -309,7 +309,6 @@ fn a_delay_increase_within_the_bound_causes_no_stall() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_restart_of_required_signers_during_a_steady_delay_causes_no_repeated_stall() {
     let mut cluster = start_cluster_with_delay();
     cluster.run_seconds(45.0);
@@ -318,8 +317,7 @@ fn a_restart_of_required_signers_during_a_steady_delay_causes_no_repeated_stall(
         cluster.nodes[index].send_delay = Duration::from_millis(1_250);
     }
     let stall_seconds = measure_longest_stall(&mut cluster, 70);
-    assert!(stall_seconds < 20, "a stall of {stall_seconds} s");
-    assert!(stall_seconds < 15, "known issue: a stall of {stall_seconds} s");
+    assert!(stall_seconds < 15, "a stall of {stall_seconds} s");
 }
 
 #[test]
@@ -421,4 +419,48 @@ fn finality_resumes_within_20_seconds_after_a_needed_signer_has_restarted_with_a
         let status = cluster.get_status(1);
         assert!(status.final_height > tip_height, "downtime_seconds {downtime_seconds}: {status:?}");
     }
+}
+
+/// Returns the heights of the prepares that node 0 has signed in the next `seconds`.
+fn list_prepared_heights(cluster: &mut Cluster, seconds: usize) -> std::collections::BTreeSet<u64> {
+    let read_height = |_| {
+        cluster.run_steps(1);
+        cluster.get_status(0).signing.last_signed_height
+    };
+    (0..8 * seconds).filter_map(read_height).collect()
+}
+
+#[test]
+fn a_restored_signer_prepares_the_height_above_its_reports_only_with_waivers() {
+    for is_needed in [false, true] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 0);
+        cluster.run_seconds(1.0);
+        let locked_height = cluster.get_status(1).tip_height + 1;
+        cluster.restart_node(0, Some(cluster.nodes[0].disk.clone()));
+        cluster.nodes[0].votes_per_step = 0;
+        cluster.run_seconds(3.0);
+        // Node 3 then prepares nothing, but says that it signs, so only the timeout causes the waivers.
+        cluster.nodes[3].delayed_checks = is_needed.then(Vec::new);
+        cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 16);
+        let heights = list_prepared_heights(&mut cluster, 5);
+        assert!(!heights.contains(&locked_height) && heights.is_empty() == is_needed, "{heights:?}");
+        assert_eq!(list_prepared_heights(&mut cluster, 4).contains(&locked_height), is_needed);
+        assert!(cluster.get_status(1).committed_height > locked_height);
+    }
+}
+
+#[test]
+fn a_commit_survives_a_restart_of_all_nodes_with_its_certificate() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 0);
+    cluster.run_seconds(1.0);
+    let status = cluster.get_status(0);
+    assert!(status.committed_height == status.tip_height && status.final_height < status.tip_height);
+    (0..4).for_each(|index| cluster.restart_node(index, None));
+    cluster.run_seconds(10.0);
+    cluster.assert_progress();
+    assert_eq!(cluster.nodes[0].disk.stored_blocks[status.tip_height as usize - 1].0.hash(), status.tip_hash);
 }

@@ -187,7 +187,8 @@ fn a_node_that_returns_by_a_snapshot_finalizes_with_the_signers_that_its_peers_n
 fn a_syncing_node_states_the_commit_share_that_the_participating_weight_misses() {
     let mut cluster = start_cluster_with_outage();
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
-    cluster.run_seconds(6.0);
+    // The blocks from before the partition meet the vote bound.
+    cluster.run_seconds(9.0);
     cluster.restart_node(2, None);
     cluster.nodes[2].votes_per_step = 7;
     cluster.run_seconds(12.0);

@@ -137,6 +137,7 @@ impl Workload {
             is_trusted,
             is_signing,
             is_lagging: false,
+            has_waiver: false,
             nonces,
             approval: None,
             signature,

@@ -18,6 +18,7 @@ fn broadcast_heartbeat(simulation: &mut Simulation) {
         is_trusted: true,
         is_signing: true,
         is_lagging: false,
+        has_waiver: false,
         nonces: Default::default(),
         approval: None,
         signature: Signature([simulation.now.as_secs() as u8; 64]),

@@ -139,6 +139,13 @@ impl AttackEngine {
         let (participant, mut effects) = (&mut self.participant, Vec::new());
         let deadline = participant.consensus.poll_effects(participant.now, &mut effects);
         for mut effect in effects {
+            // The attacker waives no commit.
+            if let Effect::Persist { messages, .. } = &effect
+                && let [ConsensusMessage::Heartbeat(heartbeat)] = &messages[..]
+            {
+                let heartbeat = Arc::new(Heartbeat { has_waiver: false, ..Heartbeat::clone(heartbeat) });
+                effect = Effect::Broadcast { message: ConsensusMessage::Heartbeat(heartbeat), source: None };
+            }
             match &mut effect {
                 Effect::Broadcast { message: ConsensusMessage::Heartbeat(heartbeat), source: None } => {
                     // The copies for the other keys return here once the honest engine has verified them.

@@ -88,7 +88,7 @@ pub struct Arguments {
     /// The resolution of the simulated clock. The default is 25ms, or 5ms with --network links.
     #[arg(long, value_parser = parse_duration)]
     tick: Option<Duration>,
-    /// Changes or removes one rule at every node: ticket-ranks, early-mining, deferred-commit, no-backoff,
+    /// Changes or removes one rule at every node: ticket-ranks, early-mining, no-backoff,
     /// no-echoes, no-vote-expiry or no-vote-bound.
     #[arg(long, value_parser = parse_variant)]
     variant: Option<Variant>,
