@@ -194,6 +194,13 @@ impl Consensus {
             });
             messages.extend(missing.map(ConsensusMessage::Attestation));
         }
+        // The peer may delay this node's candidate until it has these prepares (rule C7).
+        if let Some(hash) = self.candidate().filter(|hash| progress.candidate != Some(*hash)) {
+            let statement = self.pool.build_statement(self.epoch(), height, hash, Phase::Prepare);
+            if self.pool.has_honest_signer(&statement) {
+                messages.extend(self.pool.list_attestations(statement).map(ConsensusMessage::Attestation));
+            }
+        }
         messages
     }
 
