@@ -464,3 +464,27 @@ fn a_commit_survives_a_restart_of_all_nodes_with_its_certificate() {
     cluster.assert_progress();
     assert_eq!(cluster.nodes[0].disk.stored_blocks[status.tip_height as usize - 1].0.hash(), status.tip_hash);
 }
+
+#[test]
+fn nodes_whose_tip_is_their_snapshot_mine_on_its_parent() {
+    let parameters = Parameters { initial_vote_work: 1, snapshot_interval: 1, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    cluster.run_seconds(8.0);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 0);
+    cluster.run_seconds(1.0);
+    // A tip lacks the votes to become final, so the disks adopt it as they would after a sync.
+    let parameters = cluster.genesis.parameters.clone();
+    for index in 0..4 {
+        let node = &mut cluster.nodes[index];
+        let (tip, stored_height) = (node.engine.tree().tip(), node.engine.tree().stored().height());
+        assert!(node.engine.tree().committed().hash() == tip.hash() && stored_height < tip.height());
+        let chain_state = tip.state.encode_snapshot(&parameters);
+        node.disk.snapshot = Some(nilvara_consensus::ChainSnapshot { block: tip.block.clone(), chain_state });
+        node.disk.stored_blocks.clear();
+        node.disk.certificate = None;
+        cluster.restart_node(index, None);
+        assert_eq!(cluster.nodes[index].engine.tree().list_blocks(..).count(), 1);
+    }
+    cluster.run_seconds(10.0);
+    cluster.assert_progress();
+}

@@ -42,6 +42,19 @@ fn a_restarted_node_gets_its_reports() {
 }
 
 #[test]
+fn early_certificates_and_hidden_quorum_votes_gain_no_weight() {
+    for delay_mode in [DelayMode::Ordinary, DelayMode::Chosen] {
+        let options = create_options(LivenessAttack::QuorumRace, 16, 120, &["1s load 100"]);
+        let report = run_within_limits(&SimulationOptions { delay_mode, ..options });
+        // Chosen delays let the honest signers complete each certificate at once.
+        let has_certificates = report.attacker_counters.contains_key("early_certificates");
+        assert!(has_certificates || delay_mode == DelayMode::Chosen, "{report:?}");
+        let counts = ["early_blocks", "quorum_votes"].map(|name| report.attacker_counters[name]);
+        assert!(counts.iter().all(|count| *count > 10) && report.attacker_weight_share.to_ratio() < 0.27, "{report:?}");
+    }
+}
+
+#[test]
 fn replayed_requests_do_not_delay_a_restart_of_all_nodes() {
     let mut options = create_options(LivenessAttack::RequestReplay, 1, 165, &[]);
     options.faults.extend((1..=20).chain([145]).map(|seconds| format!("{seconds}s restart 0-5").parse().unwrap()));

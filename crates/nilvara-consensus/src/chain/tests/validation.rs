@@ -71,6 +71,24 @@ fn each_vote_is_recent_new_and_sufficient() {
 }
 
 #[test]
+fn pipelined_votes_are_on_the_grandparent_and_never_on_the_parents_height() {
+    let root = Tip::new(Parameters { block_interval_ms: 1_000, ..create_tip(0).genesis.parameters });
+    let chain = Vec::from_iter((0..7).map(|height| root.extend_chain(1, height)));
+    for (tip, quorum_height) in chain[1..].iter().zip([0, 0, 1, 2, 3, 4]) {
+        assert!(tip.block.body().votes.iter().all(|vote| vote.parent() == chain[quorum_height].block.hash()));
+    }
+    let (tip, uncle) = (&chain[6], chain[5].extend_chain(2, 1));
+    assert_refused(tip, "not on the quorum block", |_, body| body.votes = sort_votes(tip.mine_votes(2, 4)));
+    assert_refused(&chain[1], "already included", |_, body| body.votes = chain[1].block.body().votes.clone());
+    for (parent, voted) in [(tip, tip), (tip, &uncle), (&root, &root)] {
+        assert_refused(parent, "on the parent's height", |_, body| {
+            body.uncle_headers.extend((voted.block != parent.block).then(|| voted.block.header().clone()));
+            body.late_votes = voted.mine_votes(3, 1);
+        });
+    }
+}
+
+#[test]
 fn an_uncle_descends_from_a_recent_ancestor_and_shares_the_limit_of_its_height() {
     let (tip, uncle) = (&create_tip(6), create_tip(3).extend_chain(2, 1));
     for (expected, uncles) in [

@@ -4,6 +4,7 @@ mod block_flood;
 mod blocks;
 mod key_placement;
 mod leader_suppression;
+mod quorum_race;
 mod ranks;
 mod reports;
 mod seed_grinding;
@@ -38,6 +39,7 @@ pub enum LivenessAttack {
     FutureTimestamps,
     ExpiryCancellation,
     BlockFlood,
+    QuorumRace,
     LeaderSuppression,
 }
 
@@ -65,6 +67,7 @@ impl LivenessAttack {
             Self::PartialExpiry => Box::<vote_expiry::PartialExpiry>::default(),
             Self::FutureTimestamps => Box::<vote_expiry::FutureTimestamps>::default(),
             Self::LeaderSuppression => Box::<leader_suppression::LeaderSuppression>::default(),
+            Self::QuorumRace => Box::new(quorum_race::QuorumRace),
             Self::BlockFlood => Box::<block_flood::BlockFlood>::default(),
             Self::ExpiryCancellation => Box::<vote_expiry::ExpiryCancellation>::default(),
             Self::VoteOmission => Box::<vote_expiry::VoteOmission>::default(),
