@@ -40,6 +40,8 @@ const MAX_DOWNLINK_ALLOWANCE: Duration = Duration::from_secs(3);
 /// How long a node counts as limited by bandwidth after congestion. It outlasts the gaps between the episodes of an overload.
 const BANDWIDTH_LIMIT_TIME: Duration = Duration::from_secs(10);
 
+/// How long a node counts as starved after a full link has delayed a payload. It outlasts the gap to the next payload.
+const STARVATION_TIME: Duration = Duration::from_secs(2);
 /// The links that find a longer path within this time have found the same one.
 const PATH_JUMP_TIME: Duration = Duration::from_secs(3);
 
@@ -103,6 +105,7 @@ pub struct Context {
     pub now: Duration,
     pub is_overloaded: bool,
     bandwidth_limit_end_time: Duration,
+    starvation_end_time: Duration,
     /// When the apparent congestion of most links last turned out to be a longer path.
     pub path_jump_time: Duration,
     /// The end of the last `Command::ThrottleTransactions`.
@@ -125,6 +128,7 @@ impl Context {
             now: Duration::ZERO,
             is_overloaded: false,
             bandwidth_limit_end_time: Duration::ZERO,
+            starvation_end_time: Duration::ZERO,
             path_jump_time: Duration::ZERO,
             throttle_end_time: Duration::ZERO,
             rng,
@@ -260,6 +264,13 @@ impl Context {
         2 * self.get_slots().iter().filter(has_queue).count() >= self.get_slots().len()
     }
 
+    /// Returns whether this node's downlink is full while most peers keep up. If all links are full, the origins slow down.
+    pub fn has_slow_downlink(&self) -> bool {
+        let count_lagging_peers =
+            || self.slots.iter().filter(|&slot| self.get_peer(slot).send_window.is_peer_lagging).count();
+        self.downlink_delay > 2 * TOLERATED_DELAY && 2 * count_lagging_peers() < self.slots.len()
+    }
+
     pub fn record_congestion(&mut self) {
         self.bandwidth_limit_end_time = self.now + BANDWIDTH_LIMIT_TIME;
     }
@@ -267,6 +278,20 @@ impl Context {
     /// Returns whether redundant pushes and requests would now cost more time than they save. See `journal/overload.md`.
     pub fn is_bandwidth_limited(&self) -> bool {
         self.now < self.bandwidth_limit_end_time
+    }
+
+    pub fn record_starvation(&mut self) {
+        self.starvation_end_time = self.now + STARVATION_TIME;
+    }
+
+    /// Returns whether a full link has just delayed a payload of this node.
+    pub fn is_self_starved(&self) -> bool {
+        self.now < self.starvation_end_time
+    }
+
+    /// Returns whether that holds for either end of the link.
+    pub fn is_starved(&self, slot: Slot) -> bool {
+        self.is_self_starved() || self.get_peer(slot).send_window.is_peer_starved
     }
 
     pub fn has_open_window(&self, slot: Slot, priority: Priority) -> bool {
@@ -302,13 +327,14 @@ impl Context {
     /// Sends the due marks and acknowledgements.
     pub fn poll_windows(&mut self, is_flushing: bool, is_lagging: bool) {
         let (now, mut delays) = (self.now, Vec::with_capacity(self.slots.len()));
+        let is_starved = self.is_self_starved();
         for slot in self.slots.iter() {
             if self.get_peer(slot).send_window.needs_mark(now) {
                 self.send_transactions(slot, Batch::default());
             }
             let receiver = &mut self.get_peer_mut(slot).mark_receiver;
             delays.push(receiver.delay.get_queueing_delay(now));
-            if let Some(acknowledgement) = receiver.take_acknowledgement(now, is_flushing, is_lagging) {
+            if let Some(acknowledgement) = receiver.take_acknowledgement(now, is_flushing, is_lagging, is_starved) {
                 self.send_frame(slot, Frame::Control(ControlFrame::Acknowledgement(acknowledgement)));
             }
         }

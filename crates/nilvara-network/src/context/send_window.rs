@@ -61,6 +61,7 @@ pub struct SendWindow {
     pub delay: DelayEstimator,
     /// Whether the peer's last acknowledgement said so.
     pub is_peer_lagging: bool,
+    pub is_peer_starved: bool,
     /// When a long apparent queue last turned out to be a longer path.
     pub path_jump_time: Option<Duration>,
     /// By priority. Each limits the bytes in flight of both.
@@ -82,6 +83,7 @@ impl Default for SendWindow {
         Self {
             delay,
             is_peer_lagging,
+            is_peer_starved: false,
             path_jump_time: None,
             window_bytes: compute_initial_windows(1.0),
             path_factor: 1.0,
@@ -119,9 +121,11 @@ impl SendWindow {
         self.sent_bytes += byte_count as u64;
     }
 
+    /// A starved peer gets marks without data too, from which it learns whether its downlink is still full.
     pub fn needs_mark(&self, now: Duration) -> bool {
-        self.sent_bytes
-            > if now >= self.mark_time + MARK_INTERVAL { self.acknowledged_bytes } else { self.marked_bytes }
+        self.is_peer_starved && now >= self.mark_time + MARK_INTERVAL
+            || self.sent_bytes
+                > if now >= self.mark_time + MARK_INTERVAL { self.acknowledged_bytes } else { self.marked_bytes }
     }
 
     pub fn create_mark(&mut self, now: Duration) -> Mark {
@@ -132,8 +136,8 @@ impl SendWindow {
     }
 
     pub fn handle_acknowledgement(&mut self, now: Duration, round_trip: Duration, acknowledgement: Acknowledgement) {
-        let Acknowledgement { sent_bytes, delay_ms, is_lagging } = acknowledgement;
-        self.is_peer_lagging = is_lagging;
+        let Acknowledgement { sent_bytes, delay_ms, is_lagging, is_starved } = acknowledgement;
+        (self.is_peer_lagging, self.is_peer_starved) = (is_lagging, is_starved);
         if sent_bytes <= self.acknowledged_bytes || sent_bytes > self.sent_bytes {
             return;
         }
@@ -193,14 +197,18 @@ impl MarkReceiver {
         now: Duration,
         is_flushing: bool,
         is_lagging: bool,
+        is_starved: bool,
     ) -> Option<Acknowledgement> {
         let is_large = self.latest.sent_bytes - self.acknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES;
         let is_due = self.due_time.is_some_and(|time| is_flushing || is_large || now >= time);
-        (is_due || is_flushing && is_lagging != self.latest.is_lagging).then(|| {
-            (self.latest.is_lagging, self.acknowledged_bytes, self.due_time) =
-                (is_lagging, self.latest.sent_bytes, None);
-            self.latest
-        })
+        (is_due || is_flushing && (is_lagging, is_starved) != (self.latest.is_lagging, self.latest.is_starved)).then(
+            || {
+                self.latest.is_starved = is_starved;
+                (self.latest.is_lagging, self.acknowledged_bytes, self.due_time) =
+                    (is_lagging, self.latest.sent_bytes, None);
+                self.latest
+            },
+        )
     }
 }
 

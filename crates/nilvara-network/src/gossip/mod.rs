@@ -308,7 +308,9 @@ impl<T: Item> Gossip<T> {
         // A request takes a round trip on an empty path too.
         let get_round_trip =
             || context.get_slots().iter().map(|slot| context.get_round_trip(slot)).min().unwrap_or_default();
-        mean_wait > MAX_QUEUED_MEAN_WAIT && (context.has_queued_links() || mean_wait > MAX_MEAN_WAIT + get_round_trip())
+        context.is_self_starved()
+            || mean_wait > MAX_QUEUED_MEAN_WAIT
+                && (context.has_queued_links() || mean_wait > MAX_MEAN_WAIT + get_round_trip())
     }
 
     /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.
@@ -344,8 +346,10 @@ impl<T: Item> Gossip<T> {
             }
         }
         let is_paused = self.yields_to_payload && self.lag.compute_mean_wait(context.now) > MAX_MEAN_WAIT / 2;
-        for (slot, id) in self.pulls.poll(context, is_paused, |id| self.cache.get(id).is_none()) {
-            self.outbox.add_request(context, slot, id);
+        if !(T::IS_BULK && context.is_self_starved()) {
+            for (slot, id) in self.pulls.poll(context, is_paused, |id| self.cache.get(id).is_none()) {
+                self.outbox.add_request(context, slot, id);
+            }
         }
         self.outbox.send_batches(context, should_flush || is_writing);
         self.cache.evict_entries(context.now);
@@ -428,6 +432,9 @@ impl<T: Item> Gossip<T> {
             other_slots = other_slots.iter().cycle().skip(offset).take(fanout).collect();
         }
         for slot in push_slots.union(other_slots).iter() {
+            if T::IS_BULK && context.get_peer(slot).send_window.is_peer_starved {
+                continue;
+            }
             if push_slots.contains(slot) && (!T::IS_BULK || context.has_open_window(slot, entry.priority)) {
                 self.outbox.add_item(context, slot, entry.tree, &entry.item);
             } else if !T::IS_BULK

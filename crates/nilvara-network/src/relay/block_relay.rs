@@ -18,6 +18,7 @@ use crate::{
     context::{Context, MAX_PEERS, Slot, SlotSet},
     wire::{
         bitmap::Bitmap,
+        compact::CompactBlock,
         frame::{BlockFrame, Frame},
     },
 };
@@ -33,14 +34,18 @@ const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_millis(150);
 const LIMITED_TIMEOUT_MARGIN: Duration = Duration::from_secs(2);
 /// For this long, the node does not get a further copy of a block that it has not accepted.
 const REDELIVERY_INTERVAL: Duration = Duration::from_secs(5);
-/// On a congested link, a block with more inline votes and signatures is only announced. After a stall, a block has
-/// thousands that are too old for a reference. See `journal/fault-suite.md`.
-const MAX_CONGESTED_INLINE_ITEMS: usize = 256;
+/// On a congested link, a larger compact block is only announced. After a stall, a block has thousands of votes. See
+/// `journal/fault-suite.md`.
+const MAX_CONGESTED_BLOCK_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 struct BlockRequest {
     preferred_slot: Option<Slot>,
     untried_slots: SlotSet,
+    /// Whether a peer has offered the compact block.
+    is_offered: bool,
+    /// Whether a compact block has had a missing reference.
+    needs_whole_block: bool,
     retry_time: Duration,
 }
 
@@ -134,7 +139,8 @@ impl BlockRelay {
                 self.record_sender(hash, peer);
                 if let Some(block) = self.blocks.get(&hash) {
                     // A repetition may repair an engine that has been replaced since it accepted the block.
-                    let message = is_repeated.then(|| ConsensusMessage::Block(block.clone()));
+                    let is_requested = self.requests.remove(&hash).is_some();
+                    let message = (is_repeated || is_requested).then(|| ConsensusMessage::Block(block.clone()));
                     return self.deliveries.extend(message.map(|message| (peer, message)));
                 }
                 if self.delivered_blocks.iter().any(|&(other_hash, signature, time)| {
@@ -145,7 +151,32 @@ impl BlockRelay {
                 if let Some(block) = gossip.resolve_block(&compact) {
                     self.deliver_block(context.now, peer, Arc::new(block));
                 } else if self.requests.len() < MAX_REQUESTS / 2 {
-                    self.requests.entry(hash).or_default().untried_slots.insert(slot);
+                    let request = self.requests.entry(hash).or_default();
+                    request.untried_slots.insert(slot);
+                    // The announcement of a repair has no body.
+                    if !compact.votes.is_empty() && !mem::replace(&mut request.needs_whole_block, true) {
+                        request.retry_time = context.now;
+                    }
+                }
+            }
+            BlockFrame::HaveBlock(hash) => {
+                self.record_sender(hash, peer);
+                let is_known = self.blocks.contains_key(&hash)
+                    || self
+                        .delivered_blocks
+                        .iter()
+                        .any(|entry| entry.0 == hash && context.now < entry.2 + REDELIVERY_INTERVAL);
+                if !is_known && self.requests.len() < MAX_REQUESTS / 2 {
+                    let request = self.requests.entry(hash).or_default();
+                    request.untried_slots.insert(slot);
+                    request.is_offered = true;
+                }
+            }
+            BlockFrame::GetCompactBlock(hash) => {
+                if let Some(block) = self.blocks.get(&hash) {
+                    for (_, compact) in self.compress_block(gossip, block, SlotSet::from_iter([slot])) {
+                        context.send_frame(slot, Frame::Block(BlockFrame::CompactBlock(Arc::new(compact))));
+                    }
                 }
             }
             BlockFrame::HaveCertificate(statement) => self.certificates.handle_announcement(context, slot, statement),
@@ -186,27 +217,39 @@ impl BlockRelay {
         context.send_frame(slot, Frame::Block(BlockFrame::CompactBlock(Arc::new(compact))));
     }
 
-    fn send_block(&mut self, context: &mut Context, gossip: GossipView, block: &Block, source: Option<PeerId>) {
-        let senders = self.block_senders.iter().filter(|entry| entry.0 == block.hash());
-        let holders: BTreeSet<_> = senders.flat_map(|entry| &entry.1).copied().chain(source).collect();
+    fn compress_block(&self, gossip: GossipView, block: &Block, slots: SlotSet) -> Vec<(Slot, CompactBlock)> {
         let (template, certificates) = (gossip.compress_votes(block), &block.body().certificates);
         let hashes: Vec<_> = certificates.iter().map(compute_certificate_hash).collect();
-        let (ambiguous_signers, no_signers) = (&mut self.certificates.ambiguous_signers, Bitmap::default());
-        certificates.iter().for_each(|certificate| ambiguous_signers.record_certificate(gossip.tables, certificate));
-        for slot in context.get_slots().iter() {
-            if holders.contains(&context.get_peer(slot).link.peer) {
-                continue;
-            }
+        let (ambiguous_signers, no_signers) = (&self.certificates.ambiguous_signers, Bitmap::default());
+        let compress_for_peer = |slot| {
             let mut compact = template.clone();
             for (certificate, &hash) in certificates.iter().zip(&hashes) {
                 let view = gossip.find_recent_table(&certificate.statement).and_then(|table| table.get_view(slot));
                 let held_signers = view.map_or(&no_signers, |view| &view.held);
                 compact.certificates.push(ambiguous_signers.compress_certificate(certificate, hash, held_signers));
             }
-            if compact.count_inline_items() > MAX_CONGESTED_INLINE_ITEMS && context.is_congested(slot) {
-                compact.remove_body();
-            }
-            context.send_frame(slot, Frame::Block(BlockFrame::CompactBlock(Arc::new(compact))));
+            (slot, compact)
+        };
+        slots.iter().map(compress_for_peer).collect()
+    }
+
+    /// A link that is far too slow for the load gets only an announcement, so that one copy crosses it instead of one per peer.
+    fn send_block(&mut self, context: &mut Context, gossip: GossipView, block: &Block, source: Option<PeerId>) {
+        let senders = self.block_senders.iter().filter(|entry| entry.0 == block.hash());
+        let holders: BTreeSet<_> = senders.flat_map(|entry| &entry.1).copied().chain(source).collect();
+        let slots =
+            context.list_links().filter(|(_, link)| !holders.contains(&link.peer)).map(|(slot, _)| slot).collect();
+        for certificate in &block.body().certificates {
+            self.certificates.ambiguous_signers.record_certificate(gossip.tables, certificate);
+        }
+        for (slot, compact) in self.compress_block(gossip, block, slots) {
+            let is_too_large = || borsh::object_length(&compact).is_ok_and(|length| length > MAX_CONGESTED_BLOCK_BYTES);
+            let frame = if context.is_starved(slot) || context.is_congested(slot) && is_too_large() {
+                BlockFrame::HaveBlock(block.hash())
+            } else {
+                BlockFrame::CompactBlock(Arc::new(compact))
+            };
+            context.send_frame(slot, Frame::Block(frame));
         }
     }
 
@@ -229,7 +272,12 @@ impl BlockRelay {
             request.untried_slots.remove(slot);
             let margin = if context.is_bandwidth_limited() { LIMITED_TIMEOUT_MARGIN } else { REQUEST_TIMEOUT_MARGIN };
             request.retry_time = context.now + context.get_round_trip(slot) + context.compute_timeout(slot, margin);
-            context.send_frame(slot, Frame::Block(BlockFrame::GetBlock(hash)));
+            let frame = if (request.is_offered || context.is_self_starved()) && !request.needs_whole_block {
+                BlockFrame::GetCompactBlock(hash)
+            } else {
+                BlockFrame::GetBlock(hash)
+            };
+            context.send_frame(slot, Frame::Block(frame));
             true
         });
     }

@@ -42,6 +42,10 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(12);
 /// While bandwidth is limited, the timeouts of a slow link or an older fetch grow by this plus twice its age.
 const SLOW_FETCH_AGE: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(10);
+/// An older fetch behind a full downlink pauses the gossip of transactions to this node.
+const STARVATION_AGE: Duration = Duration::from_secs(1);
+/// A starved node requests nothing for a block while it awaits this many transactions of lower ones, which it needs first.
+const MAX_STARVED_AWAITED_COUNT: usize = 128;
 /// A small request is repeated to a nearer peer if that saves at least this time.
 const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
 /// The time without a request in flight after which the next peer is queried. Doubles with each pass over the peers.
@@ -200,8 +204,14 @@ impl PayloadFetch {
         }
     }
 
-    /// Sends the due requests. `request_counts` holds each peer's requests for the payloads of lower blocks.
-    pub fn poll(&mut self, context: &mut Context, request_counts: &mut [usize]) {
+    /// Sends the due requests. `request_counts` holds each peer's requests for the payloads of lower blocks, and
+    /// `awaited_count` the transactions in those that are not overdue.
+    pub fn poll(&mut self, context: &mut Context, request_counts: &mut [usize], awaited_count: &mut usize) {
+        if context.now >= self.start_time + STARVATION_AGE + 2 * context.get_path_excess()
+            && context.has_slow_downlink()
+        {
+            context.record_starvation();
+        }
         if let Some(assembly) = &self.assembly {
             let slots = if assembly.lacks_keys() {
                 SlotSet::from_iter(self.key_fetch.poll(context))
@@ -218,14 +228,17 @@ impl PayloadFetch {
         let mut slots: Vec<Slot> = self.providers.keys().copied().collect();
         slots.sort_by_key(|slot| {
             (
-                self.providers[slot].has_timed_out,
+                self.providers[slot].has_timed_out || context.get_peer(*slot).send_window.is_peer_lagging,
                 self.providers[slot].response_count == 0,
                 context.estimate_response_time(*slot),
             )
         });
-        for slot in slots {
-            self.request_chunks(context, slot, &mut request_counts[slot]);
+        if !context.is_self_starved() || *awaited_count < MAX_STARVED_AWAITED_COUNT {
+            slots.into_iter().for_each(|slot| self.request_chunks(context, slot, &mut request_counts[slot]));
         }
+        let requests = self.providers.values().flat_map(|provider| provider.requests.values());
+        let awaited = requests.filter(|request| request.overdue_time.is_some_and(|time| context.now < time));
+        *awaited_count += awaited.map(|request| request.chunk_request.offsets.len()).sum::<usize>();
         if context.now >= self.query_time {
             self.query_next_peer(context);
         }
@@ -362,7 +375,7 @@ mod tests {
                     context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark);
                 }
             }
-            fetch.poll(&mut context, &mut [0; 2]);
+            fetch.poll(&mut context, &mut [0; 2], &mut 0);
             let is_request =
                 |action: &Action| matches!(action, Action::Send(_, Frame::Payload(_, PayloadFrame::GetChunk(_))));
             request_times.extend(context.actions.drain(..).filter(is_request).map(|_| time_ms));

@@ -266,7 +266,7 @@ impl PayloadRelay {
 
     /// Advances the fetches and serves peers. Returns whether work remains that needs no further input.
     pub fn poll(&mut self, context: &mut Context, gossip: &mut Gossip<Transaction>) -> bool {
-        let mut request_counts = [0; MAX_PEERS];
+        let (mut request_counts, mut awaited_count) = ([0; MAX_PEERS], 0);
         let mut has_pending_work = false;
         self.active_blocks.retain(|&(_, block)| {
             let Some(state) = self.states.get_mut(&block) else { return false };
@@ -292,7 +292,7 @@ impl PayloadRelay {
             state.cache_transactions(context.now, gossip);
             state.serve_requests(context, block);
             if let Content::Fetching(fetch) = &mut state.content {
-                fetch.poll(context, &mut request_counts);
+                fetch.poll(context, &mut request_counts, &mut awaited_count);
             }
             state.inform_subscribers(context, block, self.encoding);
             state.send_keys(context, block)

@@ -89,6 +89,8 @@ pub struct Acknowledgement {
     pub delay_ms: i32,
     /// Whether the transactions that are announced to this frame's sender wait long for their download.
     pub is_lagging: bool,
+    /// Whether a full link delays its download of a payload. It then wants nothing that it has not requested, except votes and signatures.
+    pub is_starved: bool,
 }
 
 /// The gossip for one peer in one write.

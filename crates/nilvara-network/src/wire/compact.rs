@@ -37,16 +37,6 @@ pub struct CompactBlock {
 }
 
 impl CompactBlock {
-    /// Returns how many votes and signatures are not references.
-    pub(crate) fn count_inline_items(&self) -> usize {
-        let votes =
-            self.votes.iter().chain(&*self.late_votes).filter(|vote| !matches!(vote, CompactVote::Reference(_)));
-        let signature_count: usize = self.operations.iter().map(ChainOperation::count_signatures).sum();
-        votes.count()
-            + signature_count
-            + self.certificates.iter().map(|certificate| certificate.other_signatures.len()).sum::<usize>()
-    }
-
     /// Removes the body, so that a receiver requests the whole block unless it has it.
     pub(crate) fn remove_body(&mut self) {
         (self.votes, self.late_votes, self.uncle_headers, self.certificates, self.operations) = Default::default();

@@ -82,6 +82,9 @@ pub enum BlockFrame {
     /// Names the signers of which the sender holds a signature. Answered by a `CompactCertificate`.
     GetCertificate(Statement, Bitmap),
     HaveCertificate(Statement),
+    /// Replaces a `CompactBlock` on a full link.
+    HaveBlock(Hash),
+    GetCompactBlock(Hash),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

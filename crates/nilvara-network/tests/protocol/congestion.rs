@@ -254,3 +254,31 @@ fn normal_transactions_do_not_wait_behind_excess_ones() {
         assert!(delay < 2 * SECOND, "p99 is {delay:?} beside {spamming_node_count} spamming nodes");
     }
 }
+
+#[test]
+fn a_node_whose_full_link_delays_a_payload_gets_only_what_it_requests() {
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
+    simulation.nodes[11].megabits = 2.0;
+    for _ in 0..6 {
+        run_one_second(&mut simulation, 4, 2_000, &mut counts);
+    }
+    let block = publish_payload(&mut simulation, 0, &create_transactions(0..8_000));
+    broadcast_message(&mut simulation, 0, ConsensusMessage::Block(block));
+    for _ in 0..4 {
+        run_one_second(&mut simulation, 4, 2_000, &mut counts);
+    }
+    let previous_count = counts[11];
+    run_one_second(&mut simulation, 4, 2_000, &mut counts);
+    assert!(counts[11] < previous_count + 10, "{} after {previous_count}", counts[11]);
+
+    let block = create_block(2, BlockBody::default(), &[]);
+    broadcast_message(&mut simulation, 0, ConsensusMessage::Block(block.clone()));
+    let trace = trace_run(&mut simulation, 2 * SECOND);
+    assert!(trace.frames.iter().any(|frame| matches!(frame, Frame::Block(BlockFrame::GetCompactBlock(_)))));
+    assert!(trace.list_messages(11).contains(&ConsensusMessage::Block(block)));
+
+    simulation.nodes[11].megabits = 1_000.0;
+    trace_run(&mut simulation, 10 * SECOND);
+    submit_transactions(&mut simulation, 0, &create_transactions(8_000..8_010));
+    assert_eq!(trace_run(&mut simulation, SECOND).count_transactions(11), 10);
+}
