@@ -84,6 +84,9 @@ pub struct Peer {
     path_samples: Vec<Duration>,
     /// When the peer last gossiped a vote, an attestation or a heartbeat.
     pub last_gossip_time: Duration,
+    /// Whether the peer's last keys, and its last chunk, were overdue. A request to it then does not delay one to another peer.
+    pub has_withheld_keys: bool,
+    pub has_withheld_chunk: bool,
     pub limits: PeerLimits,
     pub send_window: SendWindow,
     pub mark_receiver: MarkReceiver,
@@ -150,6 +153,8 @@ impl Context {
             round_trip_time: USUAL_ROUND_TRIP_LIMIT,
             path_samples: Vec::new(),
             last_gossip_time: Duration::ZERO,
+            has_withheld_keys: false,
+            has_withheld_chunk: false,
             limits: PeerLimits::default(),
             send_window: SendWindow::default(),
             mark_receiver: MarkReceiver::default(),

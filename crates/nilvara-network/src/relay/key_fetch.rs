@@ -17,26 +17,40 @@ pub struct KeyFetch {
     offering_slots: SlotSet,
     /// The peers that push the keys, or were asked for them.
     sending_slots: SlotSet,
+    /// Those of them that have not sent a segment.
+    silent_slots: SlotSet,
     /// When the next segment should arrive.
     expected_time: Option<Duration>,
 }
 
+/// While bandwidth is limited, a second copy would cost more than the wait.
+fn is_reliable(context: &Context, slot: Slot) -> bool {
+    !context.get_peer(slot).has_withheld_keys || context.is_bandwidth_limited()
+}
+
 impl KeyFetch {
-    pub fn handle_offer(&mut self, now: Duration, slot: Slot, has_pushed_keys: bool) {
+    pub fn handle_offer(&mut self, context: &Context, slot: Slot, has_pushed_keys: bool) {
         self.offering_slots.insert(slot);
         if has_pushed_keys {
             self.sending_slots.insert(slot);
-            self.expected_time.get_or_insert(now);
+            self.silent_slots.insert(slot);
+            if is_reliable(context, slot) {
+                self.expected_time.get_or_insert(context.now);
+            }
         }
     }
 
-    pub fn handle_new_segment(&mut self, now: Duration) {
-        self.expected_time = Some(now);
+    pub fn handle_segment(&mut self, now: Duration, slot: Slot, is_new: bool) {
+        self.silent_slots.remove(slot);
+        if is_new {
+            self.expected_time = Some(now);
+        }
     }
 
     pub fn remove_peer(&mut self, slot: Slot) {
         self.offering_slots.remove(slot);
         self.sending_slots.remove(slot);
+        self.silent_slots.remove(slot);
     }
 
     /// Returns the peers that may still send keys, if several were sending. All segments have arrived.
@@ -45,7 +59,12 @@ impl KeyFetch {
     }
 
     /// Returns the peer to ask now. Some segment is missing.
-    pub fn poll(&mut self, context: &Context) -> Option<Slot> {
+    pub fn poll(&mut self, context: &mut Context) -> Option<Slot> {
+        if self.expected_time.is_some_and(|time| context.now >= time + context.compute_deferral(OVERDUE_MARGIN)) {
+            for slot in std::mem::take(&mut self.silent_slots).iter() {
+                context.get_peer_mut(slot).has_withheld_keys = true;
+            }
+        }
         let candidates = self.offering_slots.difference(self.sending_slots).iter();
         let (response_time, slot) =
             candidates.map(|slot| (context.now + context.estimate_response_time(slot), slot)).min()?;
@@ -57,7 +76,10 @@ impl KeyFetch {
         });
         is_due.then(|| {
             self.sending_slots.insert(slot);
-            self.expected_time = Some(response_time);
+            self.silent_slots.insert(slot);
+            if is_reliable(context, slot) {
+                self.expected_time = Some(response_time);
+            }
             slot
         })
     }

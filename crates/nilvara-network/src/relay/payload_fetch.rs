@@ -256,6 +256,8 @@ impl PayloadFetch {
             }
             is_open
         });
+        context.get_peer_mut(slot).has_withheld_chunk |=
+            provider.requests.values().any(|request| request.overdue_time.is_some_and(|time| now >= time));
         let mut overdue_times = provider.requests.values().filter_map(|request| request.overdue_time);
         let is_small = assembly.is_mostly_cached();
         *request_count += if is_small { 0 } else { overdue_times.clone().count() };
@@ -291,17 +293,19 @@ impl PayloadFetch {
             }
             let range = assembly.get_chunk_range(*chunk_index);
             let has_chunk = provider.availability.as_ref().is_some_and(|chunks| chunks.covers_range(&range));
+            let overdue_time = now + round_trip + context.compute_timeout(slot, OVERDUE_MARGIN) + extension;
             if has_chunk {
-                times.expected_time = now + round_trip;
-                times.overdue_time = now + round_trip + context.compute_timeout(slot, OVERDUE_MARGIN) + extension;
-                self.query_time = self.query_time.max(times.overdue_time);
+                if !(is_small && context.get_peer(slot).has_withheld_chunk && !context.is_bandwidth_limited()) {
+                    *times = ChunkTimes { expected_time: now + round_trip, overdue_time };
+                    self.query_time = self.query_time.max(overdue_time);
+                }
                 *request_count += usize::from(!is_small);
             } else if !(is_small && self.source == Some(slot) && assembly.has_keys(*chunk_index)) {
                 continue;
             }
             let chunk_request = assembly.build_request(*chunk_index, max_count);
             context.send_frame(slot, Frame::Payload(self.block, PayloadFrame::GetChunk(chunk_request.clone())));
-            let overdue_time = has_chunk.then_some(times.overdue_time);
+            let overdue_time = has_chunk.then_some(overdue_time);
             provider.requests.insert(*chunk_index, Request { chunk_request, overdue_time, send_time: now });
         }
     }

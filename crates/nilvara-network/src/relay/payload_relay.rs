@@ -205,6 +205,9 @@ impl PayloadRelay {
         block: Hash,
         frame: PayloadFrame,
     ) {
+        let peer = context.get_peer_mut(slot);
+        peer.has_withheld_keys &= !matches!(frame, PayloadFrame::Keys { .. });
+        peer.has_withheld_chunk &= !matches!(frame, PayloadFrame::Chunk { .. });
         let state = self.states.get_mut(&block);
         self.active_blocks.extend(state.as_ref().map(|state| (state.height, block)));
         match (frame, state) {
@@ -352,7 +355,7 @@ impl PayloadState {
         }
         let Content::Fetching(fetch) = &mut self.content else { return };
         let has_pushed_keys = matches!(frame, PayloadFrame::Manifest { push_hop_count: 1.., .. });
-        fetch.key_fetch.handle_offer(context.now, slot, has_pushed_keys);
+        fetch.key_fetch.handle_offer(context, slot, has_pushed_keys);
         match (frame, &mut fetch.assembly) {
             (PayloadFrame::Manifest { manifest, push_hop_count }, None)
                 if manifest.matches_commitment(&self.commitment) =>
@@ -371,9 +374,9 @@ impl PayloadState {
                     return context.penalize_peer(slot, "a segment_index exceeds the block's transaction_count");
                 };
                 segment.holders.insert(slot);
+                fetch.key_fetch.handle_segment(context.now, slot, segment.keys.is_none());
                 if segment.keys.is_none() {
                     assembly.add_keys(segment_index as usize, segment.keys.insert(keys));
-                    fetch.key_fetch.handle_new_segment(context.now);
                 }
             }
             (PayloadFrame::Availability(availability), _) => fetch.set_availability(slot, availability),
