@@ -382,7 +382,7 @@ impl Protocol {
         self.requests.poll(context);
 
         let starts_cycle = self.schedule.is_cycle_due(now) && self.has_gossip();
-        let includes_transactions = starts_cycle && self.schedule.start_cycle(&self.context);
+        let includes_transactions = starts_cycle && self.schedule.start_cycle(&mut self.context);
         let is_urgent = |(_, message): &(PeerId, ConsensusMessage)| {
             matches!(message, ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_))
         };

@@ -52,10 +52,11 @@ impl Schedule {
     }
 
     /// Returns whether the cycle includes transactions.
-    pub fn start_cycle(&mut self, context: &Context) -> bool {
+    pub fn start_cycle(&mut self, context: &mut Context) -> bool {
         let min_intervals = if is_economical(context) { ECONOMICAL_INTERVALS } else { Default::default() };
         let [interval, transaction_interval] = [0, 1].map(|index| self.intervals[index].max(min_intervals[index]));
         (self.cycle_time, self.flush_time) = (context.now + interval, Some(context.now + POLL_INTERVAL));
+        context.transaction_interval = transaction_interval;
         self.includes_transactions = context.now >= self.transaction_cycle_time;
         if self.includes_transactions {
             self.transaction_cycle_time = context.now + transaction_interval;

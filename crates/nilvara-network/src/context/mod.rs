@@ -107,6 +107,8 @@ pub fn compute_path_factor(round_trip: Duration) -> f64 {
 pub struct Context {
     pub now: Duration,
     pub is_overloaded: bool,
+    /// The current time between two cycles that include transactions.
+    pub transaction_interval: Duration,
     bandwidth_limit_end_time: Duration,
     starvation_end_time: Duration,
     /// When the apparent congestion of most links last turned out to be a longer path.
@@ -130,6 +132,7 @@ impl Context {
         Self {
             now: Duration::ZERO,
             is_overloaded: false,
+            transaction_interval: Duration::ZERO,
             bandwidth_limit_end_time: Duration::ZERO,
             starvation_end_time: Duration::ZERO,
             path_jump_time: Duration::ZERO,

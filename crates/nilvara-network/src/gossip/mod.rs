@@ -40,8 +40,6 @@ use crate::{
 const REPAIR_DELAY: Duration = Duration::from_millis(150);
 /// The same while bandwidth is limited, when a missing push is usually in a queue.
 const LIMITED_REPAIR_DELAY: Duration = Duration::from_millis(450);
-/// A smaller lead of an announcement over the push may come from the phases of the flushes on both paths.
-const MIN_TRIAL_LEAD: Duration = Duration::from_millis(25);
 /// How many peers outside the tree get the announcement of a pushed transaction that probes the tree. One peer gets that
 /// of any other pushed transaction.
 const PROBE_FANOUT: usize = 4;
@@ -195,7 +193,9 @@ impl<T: Item> Gossip<T> {
                     entry.arrival = Arrival::Pulled { slot: slot as u8 };
                 } else {
                     entry.requested_slot = pull.get_requested_slot().map(|slot| slot as u8);
-                    if wait >= MIN_TRIAL_LEAD && pull.announcers.contains(pull.first_announcer) {
+                    // A smaller lead may come from the phases of the cycles on both paths, or from jitter.
+                    let min_lead = context.transaction_interval * 5 / 4 + context.get_path_excess() / 16;
+                    if wait >= min_lead && pull.announcers.contains(pull.first_announcer) {
                         self.trees.record_late_push(context, tree, slot, pull.first_announcer);
                     }
                 }
