@@ -174,6 +174,39 @@ fn payloads_spread_although_a_quarter_of_the_nodes_lie_or_withhold() {
     }
 }
 
+/// Returns the mean time until an honest node has one of several payloads, of which gossip has carried all but a few transactions.
+fn measure_payload_delay(filter_frame: fn(&mut Frame) -> bool) -> Duration {
+    let (mut simulation, honest_count) = (connect_nodes(NetworkConfig::default(), NETWORK_SIZE), NETWORK_SIZE * 3 / 4);
+    simulation.nodes[honest_count..].iter_mut().for_each(|node| node.filter_frame = filter_frame);
+    let mut delays = Vec::new();
+    for round in 0..8 {
+        let transactions = create_transactions(round * 600..round * 600 + 600);
+        submit_transactions(&mut simulation, 0, &transactions[10..]);
+        trace_run(&mut simulation, SECOND);
+        let (block, start_time) = (publish_payload(&mut simulation, 0, &transactions), simulation.now);
+        broadcast_message(&mut simulation, 0, ConsensusMessage::Block(block));
+        simulation.run_for(3 * SECOND, |now, node_index, action| {
+            if matches!(action, Action::Deliver(Event::PayloadComplete { .. }, _))
+                && node_index < honest_count
+                && round >= 3
+            {
+                delays.push(now - start_time);
+            }
+        });
+    }
+    assert_eq!(delays.len(), 5 * (honest_count - 1));
+    delays.iter().sum::<Duration>() / delays.len() as u32
+}
+
+#[test]
+fn peers_that_have_withheld_keys_or_chunks_no_longer_delay_payloads() {
+    let usual_delay = measure_payload_delay(|_| true);
+    let delay = measure_payload_delay(|frame| {
+        !matches!(frame, Frame::Payload(_, PayloadFrame::Keys { .. } | PayloadFrame::Chunk { .. }))
+    });
+    assert!(delay < usual_delay * 6 / 5, "{delay:?} against {usual_delay:?}");
+}
+
 #[test]
 fn repeated_repairs_deliver_a_block_each_time_and_transfer_it_once() {
     let mut simulation = connect_nodes(NetworkConfig::default(), 2);
