@@ -24,17 +24,27 @@ Keys follow the same rule.
 
 The rule was checked against LibreOffice 7.4: 78,131 accepted cells (every word of up to three letters, in several shapes) were loaded with
 special number detection in 24 locales, and saved again. That found five-digit years (`Jan 12345`), Swedish day periods (`5 em`) and three
-booleans, which are now refused. It also rewrites a number beside the locale's currency symbol (`kr 5`, `R-1`, `CHF 5`; seven symbols). Those stay
-accepted, because that shape is also the one of `INV 5` and `k-1`, and every form that LibreOffice saved for them is refused. Excel was not run.
+booleans, which are now refused. It also rewrites a number beside the locale's currency symbol (`kr 5`, `R-1`, `CHF 5`; seven symbols). Excel was not run.
+
+We first accepted those, because every form that LibreOffice saved for them is refused. But that refusal advises a key, and the keyed copy paid again. A number beside an ISO code or a symbol
+of `iso_currency` is now refused. One lower-case letter stays accepted, because keys such as `k-1` are common, and `pay` instead refuses a keyed row with its saved form (`-R 1.00`). LibreOffice was not run again.
 
 Month names come from all locales that ICU4X compiles in, by prefix from three letters. That is 455 of the 17,576 three-letter words,
 among them `OUT`, `SET` and `SUB`. Two wrong guesses: CLDR lacks `Mrz`, which German Windows writes, and it has `pay`, November in
 Asturian, which would refuse the key `pay-1`. Both are named constants. A cell with four hyphens is always text: by a formula, a few in
 a million UUIDs have only digits and one `e`, which would refuse many files of 200,000 rows.
 
-A defect refuses a row only while it is unpaid, so a file that an earlier release has paid still reads `already_paid`. What remains open:
-a row that an earlier release has paid with a now refused reference, and that a spreadsheet then turns into an accepted one
-(`Oktober 2027` to `46661`), pays again. So does a keyed copy in a wrong code page (`GebÃ¼hr 7`). Closing that needs the old tables.
+A defect refuses a row only while it is unpaid, so a file that an earlier release has paid still reads `already_paid`.
+
+A row that an earlier release has paid with a now refused reference can turn into an accepted one (`Oktober 2027` to `46661`), or get a key after a wrong code page has changed it (`GebÃ¼hr 7`).
+
+| Option | Result |
+|---|---|
+| The old tables of code pages and dates | The open set again |
+| Refuse any row whose recipient, asset and amount an earlier release has paid under a reference that the file lacks | Refuses every recurring rent for good, and a look-up returns all of an account's old transfers to that recipient |
+| **The same, only if the paid reference is unstable, and the row's could be its rewrite** | Chosen. The index has such transfers by amount, and only from blocks before version 4, so new traffic costs nothing |
+
+"Could be its rewrite" needs no table: a value stays a value, and text keeps its ASCII letters and digits in order. So `Miete April` after `Miete März` is paid, and `Mõgi` after an earlier release's `Mägi` is refused.
 
 A conversion to ASCII needs no table. `9d47542` caught `Gebühr 7` saved as `Gebhr 7`, and the first version of this design paid it again, as it did `Geb?hr 7` once the refusal's advice to add a key was followed.
 The index now stores a non-ASCII reference also without those characters, under the same kind of key with a flag, so a look-up still takes one range scan. `pay` refuses such a match with the same amount, and does not
@@ -51,7 +61,7 @@ before the look-up by reference, because a partitioned node would otherwise hide
 that wait. `--ignore-other-transfers` skips only the wait. Skipping the look-up, as its name once implied, would pay the rows of earlier
 releases again.
 
-Two simultaneous runs with and without keys can therefore both pay a row. Only a common id excludes that, and the ledger gives a payment one id. These were rejected on paper:
+Only a common id excludes two simultaneous runs with different keys. With one id per payment, these were rejected on paper:
 
 | A keyed row also claims its keyless id by | Why not |
 |---|---|
@@ -60,7 +70,16 @@ Two simultaneous runs with and without keys can therefore both pay a row. Only a
 | A `Close` in an earlier block | The keyless run looks up again, and races as before |
 | Paying under the keyless id only | The key no longer protects a row whose reference a spreadsheet changes |
 
-It needs a second id per payment in the transaction format, which also doubles the ledger's window and the index for keyed rows. The expected-to-fail test remains.
+So the transaction format had to change:
+
+| Option | Result |
+|---|---|
+| One lock per account, which the batches of one run share | No further window entry per row, but unrelated files of one account run one after the other, and a long one starves the rest |
+| A second id that skips the payment | A skipped payment has no outcome, so its client waits for the end of the window |
+| **A secondary id that rejects the payment as `conflict`** | Chosen. The client sees its own rejection at once, and repeats its look-up by reference. It costs 16 bytes and one window entry per row |
+
+Rows with one reference and different keys must stay separate payments, so the secondary id has the amount and an ordinal. Two wrong guesses: numbering a file's rows by their keys, or its paid rows
+first, lets the files {a, b} and {b, c} settle three payments. Each run now takes the lowest ordinals that no settled transfer has. Every settlement then has its own ordinal below the size of its file.
 
 ## Truncation
 

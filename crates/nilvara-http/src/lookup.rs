@@ -17,7 +17,7 @@ use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
     limits::CONNECTION,
-    mistyped_id::{SLOT_BUDGET, create_mistyped_error, find_similar_id},
+    mistyped_id::{SLOT_BUDGET, create_mistyped_error, find_similar_id, is_damaged_batch_id},
 };
 
 /// A larger request is searched for mistyped ids only among its conflicts. Its other mistyped ids are `not_seen`.
@@ -28,7 +28,7 @@ const MAX_SEARCHED_UNKNOWN_COUNT: usize = 16;
 pub enum Record {
     Unknown(Reason),
     Mistyped {
-        similar_id: TransactionId,
+        similar_id: Option<TransactionId>,
     },
     /// Another transaction has consumed the slot, but the id may be mistyped or belong to another network.
     Unverified {
@@ -59,7 +59,7 @@ impl Record {
         match self.hide_unreportable(context) {
             Self::Unknown(reason) => TransactionStatus::without_outcome(id, Status::Unknown, reason),
             Self::Mistyped { similar_id } => TransactionStatus {
-                error: Some(create_mistyped_error(&id, &similar_id)),
+                error: Some(create_mistyped_error(&id, similar_id)),
                 ..TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen)
             },
             Self::Unverified { conflicting_id } => TransactionStatus {
@@ -85,7 +85,7 @@ impl Record {
     pub fn require_inclusion(self, context: &Context, id: TransactionId) -> Result<Outcome> {
         Err(match self {
             Self::Outcome(outcome) if outcome.conflicting_id.is_none() => return Ok(outcome),
-            Self::Mistyped { similar_id } => HttpError(create_mistyped_error(&id, &similar_id)),
+            Self::Mistyped { similar_id } => HttpError(create_mistyped_error(&id, similar_id)),
             Self::Unknown(reason) | Self::Pending { reason, .. }
                 if matches!(reason, Reason::Syncing | Reason::Halted) =>
             {
@@ -229,7 +229,8 @@ async fn verify_ids(
         let similar_id;
         (similar_id, slot_budget) = context.run_blocking(Pool::Scans, search_id).await?;
         // The search finds `id` itself if that transaction has just arrived.
-        if let Some(similar_id) = similar_id.filter(|similar_id| *similar_id != id) {
+        let similar_id = similar_id.filter(|similar_id| *similar_id != id);
+        if similar_id.is_some() || is_damaged_batch_id(&id) {
             *record = Record::Mistyped { similar_id };
             if is_unknown {
                 connection.client.refund_search();

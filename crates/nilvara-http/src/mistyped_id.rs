@@ -11,6 +11,11 @@ use crate::{context::Context, error::Result};
 
 /// In insertions, deletions and substitutions over 64 digits. The digests of two transactions are about 56 apart.
 const MAX_DIGEST_DISTANCE: usize = 16;
+const COPY_DIGIT_COUNT: usize = 32;
+/// In the id of a plain transaction, those two parts are about 28 apart.
+const MAX_COPY_DISTANCE: usize = 8;
+/// Over 50 years at 10 heights per second.
+const MAX_PLAUSIBLE_HEIGHT: u64 = 1 << 34;
 /// A longer lane is searched only near the id's sequence number.
 const MAX_SEARCHED_LANE_LENGTH: u64 = 4_096;
 /// Two of this many low digits of a sequence number are varied, which gives 3,465 others.
@@ -85,7 +90,16 @@ fn list_variants(id: &TransactionId) -> Vec<TransactionId> {
     variants
 }
 
-pub fn create_mistyped_error(id: &TransactionId, similar_id: &TransactionId) -> ApiError {
-    let message = format!("id {id} is mistyped: no transaction has it, but one has the similar id {similar_id}");
-    ApiError::new(ErrorCode::MistypedId, message)
+/// The id of a batch has its first 32 digits twice, and a height. Returns whether `id` is close to that form, but lacks it.
+pub fn is_damaged_batch_id(id: &TransactionId) -> bool {
+    let (digits, digest) = (id.to_string(), id.digest.to_string());
+    match strsim::levenshtein(&digits[..COPY_DIGIT_COUNT], &digest[..COPY_DIGIT_COUNT]) {
+        0 => id.sequence > MAX_PLAUSIBLE_HEIGHT,
+        distance => distance <= MAX_COPY_DISTANCE,
+    }
+}
+
+pub fn create_mistyped_error(id: &TransactionId, similar_id: Option<TransactionId>) -> ApiError {
+    let hint = similar_id.map(|similar_id| format!(", but one has the similar id {similar_id}")).unwrap_or_default();
+    ApiError::new(ErrorCode::MistypedId, format!("id {id} is mistyped: no transaction has it{hint}"))
 }

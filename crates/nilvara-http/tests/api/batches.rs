@@ -99,15 +99,18 @@ async fn a_mistyped_batch_id_is_recognized() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_batch_id_with_two_mistyped_digits_is_recognized() {
+async fn a_batch_id_with_several_mistyped_digits_is_recognized() {
     let (node, _) = start_node();
-    let mut id = finalize_batches(&node).1[0].id().to_string();
-    for index in [3, 50] {
-        id.replace_range(index..=index, if &id[index..=index] == "0" { "1" } else { "0" });
+    let original_id = finalize_batches(&node).1[0].id().to_string();
+    for indexes in [&[3, 50][..], &[3, 51], &[0, 1, 2, 33, 60, 111], &[32, 33, 90, 91], &[32, 33, 34, 45]] {
+        let mut id = original_id.clone();
+        for &index in indexes {
+            let digit = u8::from_str_radix(&id[index..=index], 16).unwrap();
+            id.replace_range(index..=index, &format!("{:x}", digit ^ (1 + index as u8 % 5)));
+        }
+        let (_, body) = get_json(&node, &format!("/v1/transactions/{id}")).await;
+        assert_eq!(body["error"]["code"], "mistyped_id", "digits {indexes:?}: {body}");
     }
-    let (_, body) = get_json(&node, &format!("/v1/transactions/{id}")).await;
-    assert_eq!(body["error"]["code"], "mistyped_id", "known issue: {body}");
 }
 
 #[tokio::test]

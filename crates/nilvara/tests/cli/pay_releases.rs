@@ -29,6 +29,18 @@ async fn check_files(directory: &Path) {
 
     let summary = run("pay paid.csv --json", 0).await.parse_json(0);
     assert_eq!(summary["already_paid_count"], count_rows("paid.csv"));
+    let paid_file = fs::read_to_string(directory.join("paid.csv")).unwrap();
+    if let Some((recipient, _)) =
+        paid_file.lines().find(|line| line.ends_with(",order-2")).and_then(|line| line.split_once(','))
+    {
+        let transfer = format!("transfer --to {recipient} --amount 1 --asset USD --idempotency-key");
+        assert_eq!(
+            run(&format!("{transfer} order-1 --reference keyed --json"), 0).await.parse_json(0)["is_repeated"],
+            true
+        );
+        // The row has the reference `="008"`.
+        run(&format!("{transfer} order-2 --reference 8"), 0).await.assert_failure("belongs to a different payment");
+    }
     assert_eq!(count_payments(1).await, count_rows("paid.csv"));
 
     assert!(run("pay open.csv --json", 0).await.parse_json(0)["already_paid_count"].as_u64() >= Some(20));
