@@ -2,14 +2,17 @@
 
 import json
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from threading import get_ident
 from typing import Any
 
 import pytest
 
+from devnet import wait_until
 from generate_vectors import DEADLINE_MS, FEE_PAYER, KEY, build_offer
 from nilvara import (
     Client,
@@ -212,6 +215,21 @@ def test_node_that_has_pruned_the_last_final_block_is_used(node: ScriptedNode) -
     node.view, node.relation, node.first_stored_height = {"status": "not_found"}, "unverifiable", 102
     node.head["checked_height"] = 200
     assert node.send_transfer().id == node.batches[1].compute_id()
+
+
+def test_only_the_last_call_of_a_burst_waits_until_the_last_final_block_is_stored(
+    node: ScriptedNode, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wallet, events = Wallet(Client(node.url, node.genesis), KEY), defaultdict[int, list[str]](list)
+    monkeypatch.setattr(wallet._pool.last_final_block, "advance", lambda *_: events[get_ident()].append("stored"))
+    monkeypatch.setattr("nilvara._payment_engine.BUSY_DURATION", 1_000)
+    for count, key in enumerate("ab", 1):
+        call = wallet.start_transfer(TRANSFER, idempotency_key=key)
+        call.add_done_callback(lambda _, key=key: events[get_ident()].append(key))
+        wait_until(lambda count=count: len(node.batches) == count)
+    node.record_outcome("final", None)
+    wait_until(lambda: sum(map(len, events.values())) == 4)
+    assert sorted(events.values()) == [["a", "stored"], ["stored", "b"]]
 
 
 def test_interrupted_call_sends_nothing_more_and_leaves_the_others_running(node: ScriptedNode) -> None:

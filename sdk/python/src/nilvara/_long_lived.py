@@ -115,11 +115,9 @@ def settle_long_lived_batch(
     on_status: PaymentStatusCallback | None = None,
 ) -> PaymentStatus:
     """Returns the outcome, whichever it is."""
-    call, results = PresignedCall(batch, transaction, timeout, max_risk), list[PaymentStatus | Exception]()
+    call = PresignedCall(batch, transaction, timeout, max_risk)
     # A higher `from_height` could hide the batch's own outcome.
     call.from_height = from_height and min(from_height, batch.checked_height + 1)
-    call.on_result, call.on_status = results.append, on_status
+    call.on_status = on_status
     PaymentRun(pool, format_address(batch.sender), [call], None).complete_calls()
-    if isinstance(result := results[0], Exception):
-        raise result
-    return result
+    return call.get_outcome()

@@ -165,7 +165,7 @@ class NodePool:
         return node
 
     def record_outcomes(self, node: Node, views: list[Json], timeout: float) -> None:
-        """Must precede the report of any outcome among the statuses `views`, which `node` has given."""
+        """Precedes the report of any outcome among the statuses `views` of `node`, unless a later call will."""
         if heights := [view["position"]["height"] for view in views if view.get("position")]:
             self.last_final_block.advance(node, max(heights), timeout)
 

@@ -15,6 +15,8 @@ from .status import PaymentStatus, PaymentStatusCallback
 # These actions claim or void an id, so their hashes say nothing about the payment's content.
 NEUTRAL_CONTENT_HASHES = {None, compute_content_hash(CANCEL), compute_content_hash(CLOSE)}
 
+NO_NODES = frozenset[Node]()
+
 Result = PaymentStatus | NilvaraError
 
 
@@ -53,17 +55,20 @@ class PaymentCall:
         self.deadline_ms: int | None = None
         self.validity: float | None = None
         self.from_height: int | None = None
-        self.on_result: Callable[[Result], object] = lambda _: None
+        # Each container of a waiting call makes the garbage collector's pauses longer, so empty ones are shared.
+        self.on_result: Callable[[Result], object] | None = None
         self.on_status: PaymentStatusCallback | None = None
+        self.result: Result | None = None
         self.assign_id(id)
         self.attempt: Attempt | None = None
         self.is_done = self.has_answer = self._is_closing = False
         self.start_time = time.monotonic()
         self.timeout_time = self.start_time + timeout
         # The nodes that cannot answer for this id.
-        self.failed_nodes: set[Node] = set()
+        self.failed_nodes = NO_NODES
         self._wait_cause = ""
-        self._content_hash, self._own_ids = compute_content_hash(action), set[str]()
+        self._content_hash = compute_content_hash(action)
+        self._own_ids: tuple[str, ...] = ()
 
     def assign_id(self, id: bytes) -> None:
         self.id, self.status = id, PaymentStatus(id.hex(), "unknown", "not_seen")
@@ -133,7 +138,7 @@ class PaymentCall:
 
     def record_attempt(self, attempt: Attempt) -> None:
         self.attempt, self._wait_cause = attempt, ""
-        self._own_ids.add(attempt.transaction_id)
+        self._own_ids += (attempt.transaction_id,)
         self.status = self._create_unknown_status()
 
     def needs_submission(self) -> bool:
@@ -156,7 +161,16 @@ class PaymentCall:
     def finish(self, result: Result) -> None:
         if not self.is_done:
             self.is_done = True
-            self.on_result(result)
+            self.result = result
+            if self.on_result:
+                self.on_result(result)
+
+    def get_outcome(self) -> PaymentStatus:
+        """Raises the error of a call that has ended without one."""
+        if isinstance(self.result, Exception):
+            raise self.result
+        assert self.result
+        return self.result
 
     def fail(self, cause: str, source: BaseException | None = None) -> None:
         error = UnresolvedError(

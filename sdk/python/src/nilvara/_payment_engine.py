@@ -6,7 +6,9 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from functools import partial
 from queue import SimpleQueue
+from typing import cast
 
 from ._address import format_address
 from ._batch import Payment, create_batch, pack_payments
@@ -23,6 +25,8 @@ from .transaction import Transaction, sign_batch
 
 # The shortest time between the starts of two runs. It bounds the number of threads, and the added latency.
 RUN_INTERVAL = 0.04
+# A run that has started within this time is still waiting for its outcomes.
+BUSY_DURATION = 0.2
 UNKNOWN_HISTORY_MESSAGE = (
     "no node has the account's complete history, so an earlier attempt may have settled. Add a node that has it, or "
     "set from_height, which lets a key from below that height pay again"
@@ -63,7 +67,16 @@ def look_up_payments(
 class PaymentRun:
     """Completes up to `MAX_BATCH_LENGTH` calls of one sender, with equal `max_risk` and `from_height`."""
 
-    def __init__(self, pool: NodePool, address: str, calls: list[PaymentCall], sign_payments: Signer | None) -> None:
+    def __init__(
+        self,
+        pool: NodePool,
+        address: str,
+        calls: list[PaymentCall],
+        sign_payments: Signer | None,
+        is_busy: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """`is_busy` returns whether later runs will follow."""
+        self._is_busy = is_busy
         self._pool, self._address, self._calls, self._sign_payments = pool, address, calls, sign_payments
         self._failover = Failover(pool)
         # The node of the last round, if that has submitted everything.
@@ -102,7 +115,7 @@ class PaymentRun:
     def _check_failure(self, call: PaymentCall, node: Node, error: RequestError | None) -> None:
         node_count, now = len(self._pool.nodes), time.monotonic()
         if error and not error.is_retryable and not call.attempt:
-            call.failed_nodes.add(node)
+            call.failed_nodes |= {node}
         # After a halt, another node's outcome would be misleading.
         if error and error.code == "halted":
             call.update_status(call.status.withdraw_outcome())
@@ -137,14 +150,16 @@ class PaymentRun:
         path = f"accounts/{self._address}/payments/lookup"
         answer = self._fetch_json(node, path, query, body, wait)
         head, views = _read_head(node, answer, ids), dict(zip(ids, answer["results"], strict=True))
-        with limit_requests(self._request_deadline):
-            self._pool.record_outcomes(node, answer["results"], self._failover.response_timeout)
+        # Storing the last final block takes two requests and two syncs. The last run of a burst waits for that.
+        is_recorded_later = self._is_busy()
+        if not is_recorded_later:
+            self._record_outcomes(node, answer)
         unsigned: dict[Payment, list[PaymentCall]] = defaultdict(list)
         for call in calls:
             view = views[call.id.hex()]
             if view["status"] == "unknown":
                 if view["reason"] == "history_unavailable":
-                    call.failed_nodes.add(node)
+                    call.failed_nodes |= {node}
             elif not call.is_done and (payment := call.handle_lookup(view, head)):
                 unsigned[payment].append(call)
         payments = list(unsigned)
@@ -155,7 +170,13 @@ class PaymentRun:
             attempt = Attempt(transaction.id, transaction.encoding, head.checked_height, head.operation_fee)
             for call in (call for payment in batch for call in unsigned[payment]):
                 call.record_attempt(attempt)
+        if is_recorded_later:
+            self._record_outcomes(node, answer)
         return answer["withheld_reason"] is not None or any(view["status"] == "unknown" for view in views.values())
+
+    def _record_outcomes(self, node: Node, answer: Json) -> None:
+        with limit_requests(self._request_deadline):
+            self._pool.record_outcomes(node, answer["results"], self._failover.response_timeout)
 
     def _submit_attempts(self, node: Node) -> None:
         """Raises the first refusal. A refusal is no outcome, because another node may accept the same bytes."""
@@ -209,29 +230,26 @@ class PaymentEngine:
     def run_calls(self, calls: list[PaymentCall], on_status: PaymentStatusCallback | None = None) -> list[Result]:
         """Returns the result of each call. Runs `on_status` in this thread. An exception here ends the calls."""
         # Unlike a future, this queue has no lock that an exception of a signal handler could leave acquired.
-        messages, results = SimpleQueue[tuple[int | None, Result]](), dict[int, Result]()
-        for call_index, call in enumerate(calls):
-            call.on_result = lambda result, index=call_index: messages.put((index, result))  # type: ignore[misc]
-            call.on_status = (lambda status: messages.put((None, status))) if on_status else None
+        messages, open_count = SimpleQueue[Result | list[PaymentStatus]](), len(calls)
+        for call in calls:
+            call.on_result = messages.put
+            call.on_status = partial(_put_status, messages) if on_status else None
         try:
             self._enqueue_calls(calls)
-            while len(results) < len(calls):
-                index, message = messages.get()
-                if index is not None:
-                    results[index] = message
-                elif on_status and isinstance(message, PaymentStatus):
-                    on_status(message)
+            while open_count:
+                if not isinstance(message := messages.get(), list):
+                    open_count -= 1
+                elif on_status:
+                    on_status(message[0])
         finally:
             for call in calls:
                 call.is_done = True
-        return [results[index] for index in range(len(calls))]
+        return [cast(Result, call.result) for call in calls]
 
     def run_call(self, call: PaymentCall, on_status: PaymentStatusCallback | None = None) -> PaymentStatus:
         """Returns the outcome, whichever it is."""
-        [result] = self.run_calls([call], on_status)
-        if isinstance(result, Exception):
-            raise result
-        return result
+        self.run_calls([call], on_status)
+        return call.get_outcome()
 
     def start_call(self, call: PaymentCall) -> Future[PaymentStatus]:
         """The future has `RejectedError` for any outcome but `final`."""
@@ -261,13 +279,19 @@ class PaymentEngine:
         time.sleep(max(0.0, self._last_start_time + RUN_INTERVAL - time.monotonic()))
         with self._lock:
             calls, self._queue, self._is_scheduled, self._last_start_time = self._queue, [], False, time.monotonic()
+            start_time = self._last_start_time
+
+        def is_busy() -> bool:
+            return self._last_start_time > max(start_time, time.monotonic() - BUSY_DURATION)
+
         groups: dict[object, list[PaymentCall]] = defaultdict(list)
         for call in calls:
             groups[call.max_risk, call.from_height].append(call)
         address = format_address(self._key.account_key)
         for group in groups.values():
             for start in range(0, len(group), MAX_BATCH_LENGTH):
-                run = PaymentRun(self._pool, address, group[start : start + MAX_BATCH_LENGTH], self._sign_payments)
+                run_calls = group[start : start + MAX_BATCH_LENGTH]
+                run = PaymentRun(self._pool, address, run_calls, self._sign_payments, is_busy)
                 if not _try_start_thread(run.complete_calls_in_background):
                     run.complete_calls_in_background()
 
@@ -276,6 +300,11 @@ class PaymentEngine:
         accounts = (self._key.account_key, payer.account_key if payer else None)
         batch = create_batch(*accounts, head.checked_height, payments, head.operation_fee, 2 if payer else 1)
         return sign_batch(genesis, batch, self._key, payer)
+
+
+def _put_status(messages: SimpleQueue[Result | list[PaymentStatus]], status: PaymentStatus) -> None:
+    """The list tells a change of the status from the result."""
+    messages.put([status])
 
 
 def _try_start_thread(target: Callable[[], None]) -> bool:
