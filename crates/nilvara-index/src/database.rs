@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use crate::{
     AccountView, Result, TableBuilder,
+    absence_cache::AbsenceCache,
     keys::{AccountHash, Key, KeyHasher},
     manifest::{AccountMark, Coverage, Manifest, remove_other_files},
     table::{Table, TableWriter, scan_tables},
@@ -69,6 +70,22 @@ struct State {
     /// The coverage in the manifest.
     stored_coverage: Coverage,
     discard_count: u64,
+    /// The number of changes of `tables`.
+    generation: u64,
+}
+
+impl State {
+    fn edit_tables(&mut self) -> &mut Vec<Arc<Table>> {
+        self.generation += 1;
+        Arc::make_mut(&mut self.tables)
+    }
+
+    fn add_tables(&mut self, tables: impl IntoIterator<Item = Arc<Table>>) {
+        for table in tables {
+            table.generation.store(self.generation + 1, Ordering::SeqCst);
+            self.edit_tables().push(table);
+        }
+    }
 }
 
 pub struct IndexDatabase {
@@ -76,6 +93,7 @@ pub struct IndexDatabase {
     hasher: KeyHasher,
     served_hash: u64,
     state: Mutex<State>,
+    absences: Arc<AbsenceCache>,
     /// Held during a write. A reader never waits for it.
     manifest_lock: Mutex<()>,
     /// Ends the merges and the fetches.
@@ -118,12 +136,19 @@ impl IndexDatabase {
                 coverage.forget_dropped_heights();
             }
         }
-        let state = State { stored_coverage: coverage.clone(), coverage, tables: tables.into(), discard_count: 0 };
+        let state = State {
+            stored_coverage: coverage.clone(),
+            coverage,
+            tables: tables.into(),
+            discard_count: 0,
+            generation: 0,
+        };
         Ok(Self {
             options,
             hasher,
             served_hash,
             state: state.into(),
+            absences: Arc::default(),
             manifest_lock: ().into(),
             is_closed: false.into(),
         })
@@ -155,6 +180,8 @@ impl IndexDatabase {
             mark: mark.unwrap_or_default(),
             is_retained,
             discard_count: state.discard_count,
+            generation: state.generation,
+            absences: self.absences.clone(),
         }
     }
 
@@ -189,8 +216,9 @@ impl IndexDatabase {
             builder.add_summary(block);
         }
         let table = builder.take_table(TableWriter::create(None, 0)?)?;
-        let State { coverage, tables, .. } = &mut *self.state.lock();
-        Arc::make_mut(tables).extend(table);
+        let mut state = self.state.lock();
+        state.add_tables(table);
+        let coverage = &mut state.coverage;
         let mut heights = coverage.list_indexed_heights();
         heights.extend(is_covered.then_some(block.height..block.height + 1));
         coverage.ranges = heights.into_iter().collect();
@@ -206,7 +234,7 @@ impl IndexDatabase {
         if state.discard_count != view.discard_count {
             return false;
         }
-        Arc::make_mut(&mut state.tables).extend(tables);
+        state.add_tables(tables);
         self.update_mark(&mut state.coverage, view.account, mark);
         true
     }
@@ -218,7 +246,7 @@ impl IndexDatabase {
     /// Returns to the manifest's tables and coverage, at the current height.
     pub(crate) fn discard_unstored_tables(&self) {
         let (_guard, state) = (self.manifest_lock.lock(), &mut *self.state.lock());
-        Arc::make_mut(&mut state.tables).retain(|table| table.is_listed());
+        state.edit_tables().retain(|table| table.is_listed());
         let Coverage { height, hash, .. } = state.coverage;
         state.coverage = Coverage { height, hash, ..state.stored_coverage.clone() };
         state.discard_count += 1;
@@ -278,10 +306,12 @@ impl IndexDatabase {
         let tables = files.iter().map(|table| table.info).collect();
         let manifest = Manifest { hasher, stores_bodies, served_hash, coverage, tables };
         manifest.write(&self.options.directory)?;
+        let generation = inputs.iter().map(|table| table.generation.load(Ordering::SeqCst)).max().unwrap_or(0);
+        output.iter().for_each(|table| table.generation.store(generation, Ordering::SeqCst));
         let mut state = self.state.lock();
         files.iter().for_each(|table| table.set_listed(true));
         inputs.iter().for_each(|table| table.set_listed(false));
-        let tables = Arc::make_mut(&mut state.tables);
+        let tables = state.edit_tables();
         tables.retain(|table| !inputs.iter().any(|input| Arc::ptr_eq(input, table)));
         tables.extend(output);
         state.stored_coverage = manifest.coverage;

@@ -3,6 +3,7 @@
 //! It is a set of immutable sorted tables of hashes. One thread derives a table from each final block, others store and merge
 //! the tables, and further ones fetch the accounts that the index lacks. Readers get an immutable [`AccountView`].
 
+mod absence_cache;
 mod database;
 mod fetcher;
 mod handle;

@@ -22,7 +22,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -92,6 +92,8 @@ impl Drop for TableFile {
 pub(crate) struct Table {
     pub info: TableInfo,
     pub byte_count: u64,
+    /// See [`crate::absence_cache`]. Set before any reader sees the table.
+    pub generation: AtomicU64,
     /// `None` if `bytes` has the table.
     file: Option<TableFile>,
     bytes: Vec<u8>,
@@ -131,7 +133,7 @@ impl Table {
         let length = checksum_offset.checked_sub(offset).and_then(|length| u32::try_from(length).ok());
         let extent = Extent { first_key: Key(0), offset, length: length.ok_or_else(create_error)? };
         let file = Some(TableFile { file, path, is_listed: true.into() });
-        let mut table = Self { info, byte_count, file, bytes: Vec::new(), summaries: Vec::new() };
+        let mut table = Self { info, byte_count, generation: 0.into(), file, bytes: Vec::new(), summaries: Vec::new() };
         table.summaries = table.read_extent(extent)?.as_chunks().0.iter().map(Extent::from_bytes).collect();
         Ok(table)
     }
@@ -318,7 +320,7 @@ impl TableWriter {
             file.map(|file| TableFile { file, path, is_listed: false.into() })
         };
         let file = directory.map(|directory| create_file(get_table_path(directory, info.number))).transpose()?;
-        let table = Table { info, byte_count: 0, file, bytes: Vec::new(), summaries: Vec::new() };
+        let table = Table { info, byte_count: 0, generation: 0.into(), file, bytes: Vec::new(), summaries: Vec::new() };
         Ok(Self { table, page: None, pages: Vec::new(), prefixes: Vec::new() })
     }
 

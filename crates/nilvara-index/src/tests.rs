@@ -7,7 +7,9 @@ use nilvara_storage::{BlockSummary, StoreOptions};
 use nilvara_types::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{IndexDatabase, IndexOptions, Location, database::Merge, manifest::AccountMark, table::TableWriter};
+use crate::{
+    AccountView, IndexDatabase, IndexOptions, Location, database::Merge, manifest::AccountMark, table::TableWriter,
+};
 
 const ACCOUNT_COUNT: u8 = 6;
 const RECENT_HEIGHT_COUNT: u64 = 5;
@@ -77,10 +79,14 @@ fn open_database(directory: &tempfile::TempDir, served_account: u8) -> IndexData
 
 /// Returns for each height whether the view claims the batch of `account`, and whether it has it.
 fn compare_claims(database: &IndexDatabase, account: u8) -> Vec<(bool, bool)> {
-    let view = database.create_view(derive_address(account));
-    let ids = Vec::from_iter((1..=view.height()).map(derive_id));
+    compare_view(&database.create_view(derive_address(account)))
+}
+
+/// Also looks up the id of the next block, so that its absence is cached.
+fn compare_view(view: &AccountView) -> Vec<(bool, bool)> {
+    let ids = Vec::from_iter((1..=view.height() + 1).map(derive_id));
     let entries = view.create_reader(None, view.height()).find_outcomes(&ids).unwrap();
-    (1..)
+    (1..=view.height())
         .zip(entries)
         .map(|(height, entry)| (view.find_batch_gap(height..=height).is_none(), entry.is_some()))
         .collect()
@@ -92,7 +98,11 @@ fn a_view_has_every_payment_that_it_claims() {
         let (directory, mut random, mut served_account) =
             (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed), 0);
         let (mut database, mut merge) = (open_database(&directory, served_account), None::<Merge>);
+        let mut old_view = database.create_view(derive_address(0));
         for step in 0..250 {
+            if step % 25 == 0 {
+                old_view = database.create_view(derive_address(random.random_range(0..ACCOUNT_COUNT)));
+            }
             let (height, account) =
                 (database.read_coverage(|coverage| coverage.height), random.random_range(0..ACCOUNT_COUNT));
             match random.random_range(0..100) {
@@ -122,6 +132,7 @@ fn a_view_has_every_payment_that_it_claims() {
                 let index = compare_claims(&database, account).iter().position(|&claim| claim == (true, false));
                 assert_eq!(index, None, "seed {seed}, step {step}, account {account}");
             }
+            assert!(!compare_view(&old_view).contains(&(true, false)), "seed {seed}, step {step}");
         }
     }
 }

@@ -1,6 +1,12 @@
 //! Reads of one account.
 
-use std::{cell::OnceCell, num::NonZeroUsize, ops::RangeInclusive, rc::Rc, sync::Arc};
+use std::{
+    cell::OnceCell,
+    num::NonZeroUsize,
+    ops::RangeInclusive,
+    rc::Rc,
+    sync::{Arc, atomic::Ordering},
+};
 
 use foldhash::HashMap;
 use lru::LruCache;
@@ -11,6 +17,7 @@ use rangemap::RangeSet;
 
 use crate::{
     IndexError, Location, Result, TransferKey,
+    absence_cache::AbsenceCache,
     keys::{AccountHash, Item, Key, KeyHasher},
     manifest::AccountMark,
     record::{Record, StoredRecord, find_legacy_item, list_transfer_keys},
@@ -56,6 +63,8 @@ pub struct AccountView {
     /// Whether the index never drops the account.
     pub(crate) is_retained: bool,
     pub(crate) discard_count: u64,
+    pub(crate) generation: u64,
+    pub(crate) absences: Arc<AbsenceCache>,
 }
 
 impl AccountView {
@@ -121,15 +130,23 @@ impl AccountReader<'_> {
     /// Returns the candidates for each of `items`, ascending.
     fn find_keys<'i>(&self, items: impl Iterator<Item = Item<'i>>) -> Result<Vec<Vec<Key>>> {
         let prefixes = items.map(|item| self.view.hasher.build_prefix(self.account_hash, &item));
-        let mut prefixes = Vec::from_iter(prefixes.zip(0..));
+        let AccountView { tables, generation, absences, .. } = self.view;
+        let mut prefixes: Vec<(_, usize)> = prefixes.zip(0..).collect();
         prefixes.sort_unstable();
+        let first_generations = absences.list_first_generations(prefixes.iter().map(|entry| entry.0), *generation);
         let mut lists = vec![Vec::new(); prefixes.len()];
-        for table in self.view.tables.iter() {
-            let mut cursor = table.create_cursor();
-            prefixes
-                .iter()
-                .try_for_each(|&(prefix, index): &(_, usize)| cursor.collect_keys(prefix, &mut lists[index]))?;
+        for table in tables.iter() {
+            let (mut cursor, table_generation) = (table.create_cursor(), table.generation.load(Ordering::SeqCst));
+            for (&(prefix, index), _) in
+                prefixes.iter().zip(&first_generations).filter(|entry| *entry.1 <= table_generation)
+            {
+                cursor.collect_keys(prefix, &mut lists[index])?;
+            }
         }
+        absences.record_absences(
+            prefixes.iter().filter(|entry| lists[entry.1].is_empty()).map(|entry| entry.0),
+            *generation,
+        );
         for keys in &mut lists {
             keys.retain(|key| key.location().height <= self.last_height);
             keys.sort_unstable();
