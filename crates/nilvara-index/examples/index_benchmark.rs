@@ -31,7 +31,7 @@ struct Options {
     #[arg(long)]
     stores_bodies: bool,
     /// Adds the ids to the index of this stopped test node, to time a client with a long history. They point to the transaction
-    /// at `--height` and index 0, which must exist, so every look-up of them is a hash collision.
+    /// at `--height` and index 0, so they read `not_found`.
     #[arg(long, requires_all = ["sender", "height"])]
     data_directory: Option<PathBuf>,
     #[arg(long)]

@@ -1,4 +1,4 @@
-//! The thread that follows the final height, and then fills the gaps below it from the blocks that the store holds.
+//! One thread follows the final height. Another fills the gaps below it from the store, and may wait for the archive.
 
 use std::{
     fs,
@@ -12,6 +12,7 @@ use std::{
 
 use nilvara_api::TransactionResult;
 use nilvara_storage::{BlockSummary, Lookup, allow_archive_reads};
+use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 use crate::{
@@ -54,26 +55,30 @@ impl SharedState {
         if is_damaged && fs::exists(&self.options.directory)? {
             remove_other_files(&self.options.directory, None)?;
         }
-        let (database, is_flush_failing) =
-            (Arc::new(IndexDatabase::open(self.options.clone())?), AtomicBool::new(false));
+        let database = Arc::new(IndexDatabase::open(self.options.clone())?);
         self.is_damaged.store(false, Ordering::SeqCst);
+        let indexer =
+            Indexer { shared: self, database: &database, is_flush_failing: false.into(), gaps: Mutex::default() };
         thread::scope(|scope| {
             let create_builder = |name: &str| thread::Builder::new().name(name.into());
-            let maintenance = create_builder("payment-flush")
-                .spawn_scoped(scope, || self.maintain_tables(&database, &is_flush_failing))?;
-            let completion = (!self.options.served_accounts.is_empty()).then(|| {
-                create_builder("payment-fetch").spawn_scoped(scope, || self.complete_served_accounts(&database))
-            });
-            let indexer = Indexer {
-                shared: self,
-                database: &database,
-                is_flush_failing: &is_flush_failing,
-                maintenance_thread: maintenance.thread(),
+            let mut threads = Vec::new();
+            let mut follow_blocks = || {
+                let maintain_tables = || self.maintain_tables(&database, &indexer.is_flush_failing);
+                threads.push(create_builder("payment-flush").spawn_scoped(scope, maintain_tables)?.thread().clone());
+                let (indexer, waiting_threads) = (&indexer, [thread::current(), threads[0].clone()]);
+                let fill_gaps = move || allow_archive_reads(|| indexer.fill_gaps(&waiting_threads));
+                threads.push(create_builder("payment-gaps").spawn_scoped(scope, fill_gaps)?.thread().clone());
+                if !self.options.served_accounts.is_empty() {
+                    let complete_accounts = || self.complete_served_accounts(&database);
+                    threads
+                        .push(create_builder("payment-fetch").spawn_scoped(scope, complete_accounts)?.thread().clone());
+                }
+                indexer.follow_blocks(&threads[0], &threads[1])
             };
-            let result = indexer.follow_blocks();
+            let result = follow_blocks();
             self.state.send_replace(IndexState::default());
             database.is_closed.store(true, Ordering::SeqCst);
-            [&maintenance].into_iter().chain(completion.iter().flatten()).for_each(|handle| handle.thread().unpark());
+            threads.iter().for_each(Thread::unpark);
             result
         })?;
         if database.has_unstored_changes() { database.flush_tables(self.get_old_heights()) } else { Ok(()) }
@@ -83,8 +88,9 @@ impl SharedState {
 struct Indexer<'a> {
     shared: &'a SharedState,
     database: &'a Arc<IndexDatabase>,
-    is_flush_failing: &'a AtomicBool,
-    maintenance_thread: &'a Thread,
+    is_flush_failing: AtomicBool,
+    /// The heights that the store holds, and that [`Self::fill_gaps`] has yet to read.
+    gaps: Mutex<RangeSet<u64>>,
 }
 
 impl Indexer<'_> {
@@ -92,9 +98,9 @@ impl Indexer<'_> {
         self.database.read_coverage(|coverage| coverage.height)
     }
 
-    fn follow_blocks(&self) -> Result<()> {
+    fn follow_blocks(&self, maintenance_thread: &Thread, gap_thread: &Thread) -> Result<()> {
         let Self { shared, database, .. } = *self;
-        let (mut gaps, mut scan_time) = (RangeSet::new(), Instant::now());
+        let mut scan_time = Instant::now();
         while !shared.is_stopping.load(Ordering::SeqCst) {
             if shared.is_damaged.load(Ordering::SeqCst) {
                 return Err(IndexError::Damaged("a read of a table has failed".into()));
@@ -117,40 +123,67 @@ impl Indexer<'_> {
                 if !fs::exists(&shared.options.directory)? {
                     return Err(IndexError::Damaged(format!("{} was deleted", shared.options.directory.display())));
                 }
-                if gaps.is_empty() || has_jumped {
-                    gaps = self.find_gaps();
+                if has_jumped || self.gaps.lock().is_empty() {
+                    let gaps = self.find_gaps();
+                    *self.gaps.lock() = gaps;
+                    gap_thread.unpark();
                 }
                 scan_time = Instant::now() + SCAN_INTERVAL;
             }
-            let gap_height = gaps.first().map(|gap| gap.start).filter(|_| !has_advanced && !is_flush_failing);
-            if let Some(gap_height) = gap_height {
-                gaps.remove(gap_height..gap_height + 1);
-                if let Some((summary, builder)) = allow_archive_reads(|| self.read_block(gap_height)) {
-                    database.add_block(&summary, Some(builder))?;
-                }
-            }
             if database.is_flush_due() {
-                self.maintenance_thread.unpark();
+                maintenance_thread.unpark();
             }
-            shared.store.set_pruning_limit((!is_flush_failing).then(|| self.find_first_needed_height(&gaps)));
+            let first_gap_height = self.get_first_gap_height();
+            shared
+                .store
+                .set_pruning_limit((!is_flush_failing).then(|| self.find_first_needed_height(first_gap_height)));
             // An index that is ahead of a restored log cannot be compared with it yet.
             if self.get_height() <= final_height {
-                self.publish_state(!gaps.is_empty() && !is_flush_failing);
+                self.publish_state(first_gap_height.is_some() && !is_flush_failing);
             }
-            if !has_advanced && gap_height.is_none() {
+            if !has_advanced {
                 thread::park_timeout(SCAN_INTERVAL);
             }
         }
         Ok(())
     }
 
+    fn get_first_gap_height(&self) -> Option<u64> {
+        self.gaps.lock().first().map(|gap| gap.start)
+    }
+
+    /// Runs until the database is closed. Unparks `waiting_threads` when a flush is due, and after the last gap.
+    fn fill_gaps(&self, waiting_threads: &[Thread]) {
+        while self.database.check_open().is_ok() {
+            let Some(height) = self.get_first_gap_height().filter(|_| !self.is_flush_failing.load(Ordering::SeqCst))
+            else {
+                thread::park_timeout(SCAN_INTERVAL);
+                continue;
+            };
+            // The new blocks get the remaining memory.
+            if self.database.count_memory_bytes() > MAX_MEMORY_BYTES / 2 {
+                thread::park_timeout(FLUSH_POLL_INTERVAL);
+                continue;
+            }
+            if let Some((summary, builder)) = self.read_block(height)
+                && let Err(error) = self.database.add_block(&summary, Some(builder))
+            {
+                self.shared.report_error(&error);
+            }
+            self.gaps.lock().remove(height..height + 1);
+            if self.get_first_gap_height().is_none() || self.database.is_flush_due() {
+                waiting_threads.iter().for_each(Thread::unpark);
+            }
+        }
+    }
+
     /// Returns the first height that the index would have to read after a crash.
-    fn find_first_needed_height(&self, gaps: &RangeSet<u64>) -> u64 {
+    fn find_first_needed_height(&self, first_gap_height: Option<u64>) -> u64 {
         let covered_heights = self.database.read_coverage(|coverage| coverage.list_indexed_heights());
         self.database.read_stored_coverage(|stored| {
             let stored_heights = stored.list_indexed_heights();
             let unstored = covered_heights.iter().find_map(|range| stored_heights.gaps(range).next());
-            unstored.iter().chain(gaps.first()).map(|range| range.start).fold(stored.height + 1, u64::min)
+            unstored.map(|range| range.start).into_iter().chain(first_gap_height).fold(stored.height + 1, u64::min)
         })
     }
 

@@ -3,9 +3,11 @@
 //! | Bits | Field |
 //! |---|---|
 //! | 32 | The hash of the sender, so that an account's entries share pages. 0 for the summary of a block |
-//! | 35 | The hash of an [`Item`]. 0 for a record, the only kind of entry with a value |
+//! | 35 | The hash of an [`Item`]. 0 for a record, whose value is or points to the transaction |
 //! | 1 | Set if the entry is a rejection |
 //! | 36, 24 | The transaction's height and index |
+//!
+//! The value of an item's entry is a [`Fingerprint`].
 
 use std::{hash::Hasher, io, ops::RangeInclusive};
 
@@ -56,6 +58,12 @@ impl Key {
         Location { height, transaction_index: self.0 as u32 & Location::MAX_INDEX }
     }
 }
+
+/// The rest of an item's hash. Without it, one in 350 new ids of an account with 100 million payments would need an old block,
+/// and so the archive.
+pub(crate) type Fingerprint = [u8; 4];
+/// Matches any item. Two items of one transaction with equal keys share an entry with this value.
+pub(crate) const ANY_FINGERPRINT: Fingerprint = [0; 4];
 
 /// The part of a key that a look-up knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -162,9 +170,10 @@ impl KeyHasher {
         (self.hash_value(account) >> u32::BITS) as u32
     }
 
-    pub fn build_prefix(&self, account: AccountHash, item: &Item) -> Prefix {
-        let item_hash = (self.hash_value(item) >> (u64::BITS - ITEM_BITS)).max(1);
-        Prefix(account.get_record_prefix().0 | u128::from(item_hash))
+    pub fn hash_item(&self, account: AccountHash, item: &Item) -> (Prefix, Fingerprint) {
+        let hash = self.hash_value(item);
+        let item_hash = (hash >> (u64::BITS - ITEM_BITS)).max(1);
+        (Prefix(account.get_record_prefix().0 | u128::from(item_hash)), (hash as u32).to_le_bytes())
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! | Part | Content, in little-endian numbers |
 //! |---|---|
-//! | Page | Keys. That of a record is followed by a `u32` length and the value |
+//! | Page | Keys, each followed by its fingerprint, or for a record by a `u32` length and the value |
 //! | Summary | A Bloom filter of the group's prefixes, an [`Extent`] for each page, and the number of pages as a `u8` |
 //! | Directory | An [`Extent`] for each summary |
 //!
@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     IndexError, Result,
-    keys::{Key, Prefix},
+    keys::{Fingerprint, Key, Prefix},
 };
 
 const PAGE_BYTES: usize = 4_000;
@@ -243,14 +243,14 @@ impl Cursor<'_> {
         let (key, start) = (Key(u128::from_le_bytes(*key)), self.value.end + size_of::<Key>());
         self.value = match rest.first_chunk().filter(|_| key.prefix().is_record()) {
             Some(length) => start + length.len()..start + length.len() + u32::from_le_bytes(*length) as usize,
-            None => start..start,
+            None => start..start + size_of::<Fingerprint>(),
         };
         self.key = Some(key);
         Ok(())
     }
 
     /// Appends the keys with `prefix`, which is not that of a record, to `keys`.
-    pub fn collect_keys(&mut self, prefix: Prefix, keys: &mut Vec<Key>) -> Result<()> {
+    pub fn collect_keys(&mut self, prefix: Prefix, keys: &mut Vec<(Key, Fingerprint)>) -> Result<()> {
         let (range, summaries) = (prefix.to_range(), &self.table.summaries);
         let group_index = self.find_group(*range.start());
         if summaries.get(group_index).is_none_or(|extent| extent.first_key > *range.end()) {
@@ -266,7 +266,7 @@ impl Cursor<'_> {
         }
         self.seek_key(*range.start())?;
         while let Some(key) = self.key.filter(|key| key <= range.end()) {
-            keys.push(key);
+            keys.push((key, *self.value().first_chunk().expect("an item has a fingerprint")));
             self.advance()?;
         }
         Ok(())
@@ -332,10 +332,10 @@ impl TableWriter {
         bytes.extend(key.0.to_le_bytes());
         if key.prefix().is_record() {
             bytes.extend((value.len() as u32).to_le_bytes());
-            bytes.extend(value);
         } else {
             self.prefixes.push(key.prefix());
         }
+        bytes.extend(value);
         if bytes.len() - page_start >= PAGE_BYTES {
             self.close_page();
             if self.pages.len() == MAX_GROUP_PAGE_COUNT || self.prefixes.len() >= MAX_GROUP_PREFIX_COUNT {
@@ -422,7 +422,7 @@ mod tests {
                 Location { height: random.random_range(1..100), transaction_index: random.random_range(0..99) };
             let prefix = Prefix(account.get_record_prefix().0 | item);
             let max_length = if random.random_bool(0.01) { 9_000 } else { 40 };
-            let length = if item == 0 { random.random_range(0..max_length) } else { 0 };
+            let length = if item == 0 { random.random_range(0..max_length) } else { size_of::<Fingerprint>() };
             (prefix.build_key(item > 0 && random.random(), location), vec![seed as u8; length])
         };
         (0..entry_count).map(generate_entry).collect()
@@ -456,7 +456,10 @@ mod tests {
             for prefix in prefixes.into_iter().filter(|prefix| !prefix.is_record()) {
                 let mut keys = Vec::new();
                 cursor.collect_keys(prefix, &mut keys).unwrap();
-                assert!(keys.iter().eq(entries.range(prefix.to_range()).map(|entry| entry.0)), "{prefix:?}");
+                assert!(
+                    keys.iter().map(|entry| &entry.0).eq(entries.range(prefix.to_range()).map(|entry| entry.0)),
+                    "{prefix:?}"
+                );
             }
             for (key, value) in entries {
                 expected.entry(key).and_modify(|length| *length = value.len().max(*length)).or_insert(value.len());

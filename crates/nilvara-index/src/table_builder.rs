@@ -8,7 +8,7 @@ use nilvara_storage::BlockSummary;
 
 use crate::{
     Location, Result,
-    keys::{AccountHash, Item, Key, KeyHasher},
+    keys::{ANY_FINGERPRINT, AccountHash, Item, Key, KeyHasher},
     record::{StoredRecord, borrow_record, find_legacy_item, list_transfer_keys},
     table::{Table, TableWriter},
 };
@@ -49,7 +49,9 @@ impl TableBuilder {
     ) {
         let (account, first_index) = (self.hasher.hash_account(result.transaction.sender()), self.entries.len());
         let mut add_item = |item: &Item, is_rejection: bool| {
-            self.entries.push((self.hasher.build_prefix(account, item).build_key(is_rejection, location), 0..0));
+            let ((prefix, fingerprint), start) = (self.hasher.hash_item(account, item), self.values.len() as u32);
+            self.values.extend(fingerprint);
+            self.entries.push((prefix.build_key(is_rejection, location), start..self.values.len() as u32));
         };
         for (_, payment, outcome) in result.list_outcomes() {
             add_item(&Item::Payment(&payment.id), !outcome.is_terminal());
@@ -70,9 +72,11 @@ impl TableBuilder {
     pub(crate) fn take_table(&mut self, mut writer: TableWriter) -> Result<Option<Arc<Table>>> {
         let (mut entries, values) = (std::mem::take(&mut self.entries), std::mem::take(&mut self.values));
         entries.sort_unstable_by_key(|entry| entry.0);
-        entries.dedup_by_key(|entry| entry.0);
-        for (key, range) in &entries {
-            writer.append_entry(*key, &values[range.start as usize..range.end as usize])?;
+        for equal_entries in entries.chunk_by(|left, right| left.0 == right.0) {
+            let (key, range) = &equal_entries[0];
+            let is_shared = equal_entries.len() > 1 && !key.prefix().is_record();
+            let value = if is_shared { &ANY_FINGERPRINT } else { &values[range.start as usize..range.end as usize] };
+            writer.append_entry(*key, value)?;
         }
         (!entries.is_empty()).then(|| writer.finish_table()).transpose()
     }

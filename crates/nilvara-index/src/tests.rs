@@ -1,6 +1,6 @@
 //! Random blocks, look-ups, merges and crashes against a model: wherever a view claims an account, it has all its payments.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use nilvara_api::TransactionResult;
 use nilvara_storage::{BlockSummary, StoreOptions};
@@ -8,7 +8,11 @@ use nilvara_types::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
-    AccountView, IndexDatabase, IndexOptions, Location, database::Merge, manifest::AccountMark, table::TableWriter,
+    AccountView, IndexDatabase, IndexOptions, Location, TableBuilder,
+    database::Merge,
+    keys::{Item, KeyHasher},
+    manifest::AccountMark,
+    table::TableWriter,
 };
 
 const ACCOUNT_COUNT: u8 = 6;
@@ -40,10 +44,7 @@ fn create_batch(account: u8, height: u64) -> (Location, Transaction) {
     (Location { height, transaction_index: account.into() }, transaction)
 }
 
-fn build_table(
-    database: &IndexDatabase,
-    batches: impl Iterator<Item = (Location, Transaction)>,
-) -> crate::TableBuilder {
+fn build_table(database: &IndexDatabase, batches: impl Iterator<Item = (Location, Transaction)>) -> TableBuilder {
     let mut builder = database.create_builder();
     for (location, transaction) in batches {
         builder.add_transaction(
@@ -156,4 +157,33 @@ fn only_served_and_used_accounts_keep_their_old_payments_also_after_the_served_o
     drop(database);
     let database = open_database(&directory, 2);
     assert_eq!((compare_claims(&database, 1), compare_claims(&database, 2)), (vec![(true, true); 100], claims));
+}
+
+#[test]
+fn ids_with_equal_keys_are_told_apart_without_a_read_of_their_transactions() {
+    let (hasher, mut ids) = (KeyHasher([0; 16]), HashMap::new());
+    let account_hash = hasher.hash_account(&derive_address(0));
+    let find_collision = |height| {
+        let prefix = hasher.hash_item(account_hash, &Item::Payment(&derive_id(height))).0;
+        Some([ids.insert(prefix.0, height)?, height])
+    };
+    let heights = (0..).find_map(find_collision).unwrap();
+    let (location, single) = create_batch(0, heights[0]);
+    let Content::Batch(mut signed) = single.content().clone() else { unreachable!() };
+    signed.batch.payments.push(Payment::new(derive_id(heights[1]), None, Action::Cancel));
+    let (pair, directory) = (Transaction::from_batch(signed).unwrap(), tempfile::tempdir().unwrap());
+    for (transaction, stores_body, looked_up, expected) in [
+        (&single, false, &heights[1..], &[false][..]),
+        (&single, true, &[heights[1], heights[0]], &[false, true]),
+        (&pair, true, &heights, &[true, true]),
+    ] {
+        let mut builder = TableBuilder::new(hasher);
+        builder.add_transaction(location, TransactionResult { transaction, rejections: &[] }, false, stores_body);
+        let tables = Vec::from_iter(builder.take_table(TableWriter::create(None, 0).unwrap()).unwrap()).into();
+        let view = AccountView { hasher, tables, ..open_database(&directory, 0).create_view(derive_address(0)) };
+        let is_found = |height: &u64| {
+            view.create_reader(None, u64::MAX).find_outcomes(&[derive_id(*height)]).unwrap()[0].is_some()
+        };
+        assert_eq!(Vec::from_iter(looked_up.iter().map(is_found)), expected);
+    }
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use lru::LruCache;
 use nilvara_api::ActionKind;
 use nilvara_storage::{BlockSummary, StoreReader};
@@ -18,7 +19,7 @@ use rangemap::RangeSet;
 use crate::{
     IndexError, Location, Result, TransferKey,
     absence_cache::AbsenceCache,
-    keys::{AccountHash, Item, Key, KeyHasher},
+    keys::{ANY_FINGERPRINT, AccountHash, Fingerprint, Item, Key, KeyHasher},
     manifest::AccountMark,
     record::{Record, StoredRecord, find_legacy_item, list_transfer_keys},
     table::{Table, scan_tables},
@@ -129,9 +130,10 @@ pub struct AccountReader<'a> {
 impl AccountReader<'_> {
     /// Returns the candidates for each of `items`, ascending.
     fn find_keys<'i>(&self, items: impl Iterator<Item = Item<'i>>) -> Result<Vec<Vec<Key>>> {
-        let prefixes = items.map(|item| self.view.hasher.build_prefix(self.account_hash, &item));
+        let (prefixes, fingerprints): (Vec<_>, Vec<_>) =
+            items.map(|item| self.view.hasher.hash_item(self.account_hash, &item)).unzip();
         let AccountView { tables, generation, absences, .. } = self.view;
-        let mut prefixes: Vec<(_, usize)> = prefixes.zip(0..).collect();
+        let mut prefixes: Vec<(_, usize)> = prefixes.into_iter().zip(0..).collect();
         prefixes.sort_unstable();
         let first_generations = absences.list_first_generations(prefixes.iter().map(|entry| entry.0), *generation);
         let mut lists = vec![Vec::new(); prefixes.len()];
@@ -147,12 +149,13 @@ impl AccountReader<'_> {
             prefixes.iter().filter(|entry| lists[entry.1].is_empty()).map(|entry| entry.0),
             *generation,
         );
-        for keys in &mut lists {
-            keys.retain(|key| key.location().height <= self.last_height);
-            keys.sort_unstable();
-            keys.dedup();
-        }
-        Ok(lists)
+        let select_keys = |(mut entries, expected): (Vec<(Key, Fingerprint)>, Fingerprint)| {
+            entries.retain(|(key, fingerprint)| {
+                [expected, ANY_FINGERPRINT].contains(fingerprint) && key.location().height <= self.last_height
+            });
+            entries.into_iter().map(|entry| entry.0).sorted_unstable().dedup().collect()
+        };
+        Ok(lists.into_iter().zip(fingerprints).map(select_keys).collect())
     }
 
     /// Returns `None` if the transaction is of another account.

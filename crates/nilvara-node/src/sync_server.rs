@@ -79,13 +79,12 @@ pub async fn serve_requests(
             let read_response = move |body: &[u8]| {
                 let read_chunk = |height, index| context.state_store.read_chunk(&context.store, height, index);
                 let history = StoredHistory(&context.store);
-                answer_chunk_request(body, read_chunk)
-                    .map_or_else(|| answer_with_cache(&context.genesis, &history, &cache, body), Ok)
+                answer_other_request(body)
+                    .or_else(|| answer_chunk_request(body, read_chunk).map(Ok))
+                    .unwrap_or_else(|| answer_with_cache(&context.genesis, &history, &cache, body))
             };
             let mut response = Ok(Vec::new());
-            let is_local = try_without_archive(|| {
-                response = answer_other_request(&request.body).unwrap_or_else(|| read_response(&request.body))
-            });
+            let is_local = try_without_archive(|| response = read_response(&request.body));
             // The local disk may do without the archive, as for a status or for the headers of pruned blocks.
             let needs_archive =
                 is_local.is_none() && response.as_ref().is_ok_and(|body| *body == encode(&None::<Piece>));
