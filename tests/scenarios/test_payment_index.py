@@ -1,10 +1,11 @@
 """The payment index of real processes."""
 
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from founded_network import fetch_json, found_network, is_ready
+from test_archive import SMALL_TIERS, create_broker, find_first_logged_height, start_and_wait
 
 from devnet import create_address, wait_until
 from nilvara import Client, SecretKey, Transfer, Wallet
@@ -49,3 +50,29 @@ def test_outcome_survives_pruning_and_a_kill_and_comes_from_any_peer_that_has_it
             shutil.rmtree(peer.directory / "data/payment-index")
         wait_until(lambda: read_states() == ["history_unavailable"] * 2)
         wait_until(lambda: read_states(create_address()) == ["not_found"] * 2)
+
+
+def test_broker_that_has_dropped_an_account_gets_it_from_the_archive_of_a_peer(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        options = ["--parameter=epoch_length=16", "--parameter=snapshot_interval=16"]
+        [founder] = found_network(stack, tmp_path, [1], *options)
+        founder.settings |= SMALL_TIERS
+        (tmp_path / "served.txt").write_text(f"{create_address()}\n")
+        settings = {"storage.served_accounts_file": "../served.txt", "storage.retained_heights": 8}
+        broker = create_broker(stack, tmp_path / "broker", founder, settings)
+        start_and_wait(founder)
+        start_and_wait(broker)
+        key, reference = SecretKey.from_file(tmp_path / "payer.key"), "INV-8e2c4a71"
+        transfer = Transfer(create_address(), "NIL", "1", reference)
+        outcome = Wallet(Client([founder.url]), key).send_transfer(transfer, idempotency_key="a")
+
+        def has_copy() -> bool:
+            with suppress(FileNotFoundError):
+                paths = (broker.directory / "data/payment-index").glob("*.table")
+                return any(reference.encode() in path.read_bytes() for path in paths)
+            return True
+
+        wait_until(has_copy)
+        wait_until(lambda: not has_copy() and find_first_logged_height(founder) > outcome.position.height)
+        repeated = Wallet(Client([broker.url]), key).send_transfer(transfer, idempotency_key="a")
+        assert (repeated.transaction_id, repeated.position) == (outcome.transaction_id, outcome.position)
