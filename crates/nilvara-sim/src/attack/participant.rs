@@ -48,6 +48,8 @@ pub struct Participant {
     pub own_votes: BTreeMap<(u64, Hash), OwnVotes>,
     /// Whether its blocks have the votes for which signers delay them (rule C7).
     pub includes_expired_votes: bool,
+    /// Whether its prepares approve its own blocks and complain about all others (rule L7), instead of either at random.
+    pub states_opinions: bool,
     /// With the height of its parent.
     job: Option<(u64, MiningJob)>,
 }
@@ -64,6 +66,7 @@ impl Participant {
             peer_keys: BTreeMap::new(),
             own_votes: BTreeMap::new(),
             includes_expired_votes: false,
+            states_opinions: false,
             job: None,
             consensus: Consensus::new(setup, now)?,
         })
@@ -185,8 +188,16 @@ impl Participant {
         let (checkpoint, message) = (self.consensus.pool().checkpoint(), statement.compute_signing_hash());
         let signers =
             self.keyrings.iter().filter_map(|(key, keyring)| Some((checkpoint.table.find_index(key)?, keyring)));
+        let is_own = self.tree().find_block(&statement.block).is_none_or(|entry| self.is_own_block(&entry.block));
+        let sign = |keyring: &Arc<dyn Keyring>| match self.states_opinions {
+            true => (0..=u8::MAX)
+                .map(|entropy| keyring.sign_randomized(&message, &Hash([entropy; 32])))
+                .find(|signature| nilvara_consensus::is_approval(signature) == is_own)
+                .expect("half of the nonces state each opinion"),
+            false => keyring.sign(&message),
+        };
         signers
-            .map(|(signer_index, keyring)| Attestation { statement, signer_index, signature: keyring.sign(&message) })
+            .map(|(signer_index, keyring)| Attestation { statement, signer_index, signature: sign(keyring) })
             .collect()
     }
 

@@ -55,6 +55,10 @@ pub struct BlockPlan {
     pub counter_name: &'static str,
     pub key: PublicKey,
     pub payload: Payload,
+    /// Replaces `payload`.
+    pub content: Option<PayloadContent>,
+    /// Replaces the body of [`Participant::assemble_draft`].
+    pub draft: Option<BlockDraft>,
     pub withholding: Withholding,
     pub audience: Audience,
     pub release: Trigger,
@@ -70,6 +74,8 @@ impl BlockPlan {
             counter_name,
             key,
             payload,
+            content: None,
+            draft: None,
             withholding,
             audience,
             release: Trigger::IMMEDIATE,
@@ -106,8 +112,9 @@ impl Proposals {
         let (parent, height) = (tip.hash(), tip.height() + 1);
         for plan in plans {
             self.request_count += 1;
-            let (rewarded_miners, content) =
-                (draft.body().list_rewarded_miners(), PayloadContent::Given(plan.payload.clone()));
+            let draft = plan.draft.as_ref().unwrap_or(&draft).clone();
+            let rewarded_miners = draft.body().list_rewarded_miners();
+            let content = plan.content.clone().unwrap_or_else(|| PayloadContent::Given(plan.payload.clone()));
             let request = PayloadRequest {
                 request_id: self.request_count,
                 parent,
@@ -119,7 +126,7 @@ impl Proposals {
                 content,
             };
             participant.effects.push(Effect::BuildPayload(request));
-            self.drafts.insert(self.request_count, (plan, draft.clone()));
+            self.drafts.insert(self.request_count, (plan, draft));
         }
     }
 

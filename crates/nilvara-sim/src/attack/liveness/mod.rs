@@ -2,6 +2,7 @@
 
 mod block_flood;
 mod blocks;
+mod incumbent;
 mod key_placement;
 mod leader_suppression;
 mod quorum_race;
@@ -16,6 +17,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use nilvara_consensus::{ConsensusStatus, Effect, Engine, Input, Keyring, Now};
 use nilvara_types::Hash;
 
+use self::incumbent::{Abuse, Incumbent};
 use super::{AttackEngine, ChunkDelays, engine::Strategy};
 use crate::{Attacker, AttackerFactory, AttackerOptions, Conditions, Delivery};
 
@@ -41,6 +43,9 @@ pub enum LivenessAttack {
     BlockFlood,
     QuorumRace,
     LeaderSuppression,
+    DelayingIncumbent,
+    CensoringIncumbent,
+    VoteOmittingIncumbent,
 }
 
 impl LivenessAttack {
@@ -48,6 +53,7 @@ impl LivenessAttack {
         let mut delay_rule: DelayRule = match self {
             Self::ReportReordering => Box::new(reports::delay_reports),
             Self::RequestFlood | Self::NonceCopy | Self::RequestReplay => Box::new(reports::delay_requests),
+            Self::CensoringIncumbent | Self::VoteOmittingIncumbent => Box::new(incumbent::delay_votes_and_blocks),
             _ => Box::new(|_| None),
         };
         let strategy: Box<dyn Strategy> = match self {
@@ -68,6 +74,9 @@ impl LivenessAttack {
             Self::FutureTimestamps => Box::<vote_expiry::FutureTimestamps>::default(),
             Self::LeaderSuppression => Box::<leader_suppression::LeaderSuppression>::default(),
             Self::QuorumRace => Box::new(quorum_race::QuorumRace),
+            Self::DelayingIncumbent => Box::new(Incumbent::new(Abuse::Delay)),
+            Self::CensoringIncumbent => Box::new(Incumbent::new(Abuse::Censorship)),
+            Self::VoteOmittingIncumbent => Box::new(Incumbent::new(Abuse::VoteOmission)),
             Self::BlockFlood => Box::<block_flood::BlockFlood>::default(),
             Self::ExpiryCancellation => Box::<vote_expiry::ExpiryCancellation>::default(),
             Self::VoteOmission => Box::<vote_expiry::VoteOmission>::default(),
