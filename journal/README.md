@@ -10,6 +10,8 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Certificate rules and their model check](certificate-rules.md)
 - [The block tree and the state per block](chain-state.md)
 - [A commit that leaves with a later prepare](deferred-commit.md)
+- [Echo anchors](echo-anchors.md)
+- [Attackers against re-election](re-election-attackers.md)
 - [Measuring delay with signed heartbeats](delay-monitor.md)
 - [Mining before the certificate](early-mining.md)
 - [Preparing before confirmation](early-prepare.md)

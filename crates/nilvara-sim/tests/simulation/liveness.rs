@@ -225,3 +225,19 @@ fn a_delay_near_the_bound_beside_a_withholding_attacker_keeps_the_p99_within_a_m
     assert!(seconds < 120.0, "a p99 of {seconds} s");
     assert!(seconds <= 60.0, "known issue: a p99 of {seconds} s");
 }
+
+#[test]
+fn an_incumbent_gains_no_weight_and_censors_only_briefly() {
+    for attack in
+        [LivenessAttack::DelayingIncumbent, LivenessAttack::CensoringIncumbent, LivenessAttack::VoteOmittingIncumbent]
+    {
+        let report = run_within_limits(&SimulationOptions {
+            delay_mode: DelayMode::Ordinary,
+            variant: Some(Variant::Reelection),
+            ..create_options(attack, 4, 60, &[])
+        });
+        assert!(report.attacker_counters["reelections"] > 5, "{attack:?}: {report:?}");
+        assert!(report.attacker_weight_share.to_ratio() <= 0.27, "{attack:?}: {report:?}");
+        assert!(report.longest_censorship_seconds <= 10.0, "{attack:?}: {report:?}");
+    }
+}
