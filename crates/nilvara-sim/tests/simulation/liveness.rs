@@ -236,7 +236,9 @@ fn an_incumbent_gains_no_weight_and_censors_only_briefly() {
             variant: Some(Variant::Reelection),
             ..create_options(attack, 4, 60, &[])
         });
-        assert!(report.attacker_counters["reelections"] > 5, "{attack:?}: {report:?}");
+        let reelection_count = report.attacker_counters.get("reelections").copied().unwrap_or(0);
+        // Without chosen delays, every signer sees that votes are missing.
+        assert_eq!(reelection_count > 5, attack != LivenessAttack::VoteOmittingIncumbent, "{attack:?}: {report:?}");
         assert!(report.attacker_weight_share.to_ratio() <= 0.27, "{attack:?}: {report:?}");
         assert!(report.longest_censorship_seconds <= 10.0, "{attack:?}: {report:?}");
     }
