@@ -208,7 +208,7 @@ impl<'a> Executor<'a> {
         let (max_growth_units, free_operation_count) = if has_current_rules {
             (
                 writer.growth.unit_count.saturating_add(compute_max_growth_units(genesis)),
-                compute_max_operation_count(genesis),
+                compute_max_operation_count(genesis, version),
             )
         } else {
             (u64::MAX, u64::MAX)

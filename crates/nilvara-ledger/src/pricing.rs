@@ -9,6 +9,7 @@ use nilvara_types::{Amount, Genesis, MAX_OPERATIONS, PAYLOAD_BYTES_PER_OPERATION
 
 use crate::{
     account::{Account, Field},
+    execution::BATCH_RULES_VERSION,
     legacy::Capacity,
     tables::Tables,
 };
@@ -27,7 +28,7 @@ const GROWTH_UNITS_PER_MILLISECOND: u64 = 16;
 const MIN_BLOCK_GROWTH_UNITS: u64 = 4_096;
 /// A block has at most one payment id per this many of `max_payload_bytes`, which bounds the memory of the window.
 const PAYLOAD_BYTES_PER_PAYMENT: u64 = 256;
-/// With larger payloads, the window would exceed 1 GiB.
+/// Keeps the window under 1 GiB, and bounds the accounts that the validation of one block may have to read from the disk.
 const MAX_BLOCK_PAYMENT_COUNT: u64 = 98_304;
 /// Bounds the bytes that a transaction has besides its transfers and its signatures after the first.
 const UNPRICED_BYTE_COUNT: usize = 208;
@@ -55,8 +56,9 @@ pub fn compute_max_growth_units(genesis: &Genesis) -> u64 {
     genesis.parameters.block_interval_ms.saturating_mul(GROWTH_UNITS_PER_MILLISECOND).max(MIN_BLOCK_GROWTH_UNITS)
 }
 
-pub fn compute_max_operation_count(genesis: &Genesis) -> u64 {
-    (genesis.parameters.max_payload_bytes / PAYLOAD_BYTES_PER_OPERATION).max(MAX_OPERATIONS as u64)
+pub fn compute_max_operation_count(genesis: &Genesis, version: u8) -> u64 {
+    let max_count = if version >= BATCH_RULES_VERSION { MAX_BLOCK_PAYMENT_COUNT } else { u64::MAX };
+    (genesis.parameters.max_payload_bytes / PAYLOAD_BYTES_PER_OPERATION).clamp(MAX_OPERATIONS as u64, max_count)
 }
 
 /// A kind of state with its own count and price. The prepaid cells of an account are of no kind.

@@ -50,6 +50,8 @@ pub struct Store {
     reader: StoreReader,
     signers: Signers,
     segment_bytes: u64,
+    /// The space that pruning keeps free for the ledger's state, beyond a positive `min_free_bytes`.
+    pub state_working_bytes: u64,
     failure: WriteFailure,
     /// The heights and payloads of the uncommitted finalizations.
     uncommitted_payloads: Vec<(u64, Payload)>,
@@ -161,6 +163,7 @@ impl Store {
         let mut store = Self {
             signers,
             segment_bytes: options.segment_bytes,
+            state_working_bytes: 0,
             uncommitted_payloads: Vec::new(),
             index_writer: IndexWriter::spawn(&reader, &failure),
             snapshot_height: 0,
@@ -563,7 +566,12 @@ impl Store {
         let logged_end = view.segments.get(1).map(|segment| segment.first_height);
         let has_heights = !view.active_entries.is_empty();
         drop(view);
-        if available_bytes.saturating_add(merging_bytes) < options.min_free_bytes {
+        let target_bytes = if options.min_free_bytes == 0 {
+            0
+        } else {
+            options.min_free_bytes.saturating_add(self.state_working_bytes)
+        };
+        if available_bytes.saturating_add(merging_bytes) < target_bytes {
             height = height.max(fetched_end.into_iter().chain(logged_end).min().unwrap_or(0));
             let mut view = self.log.history.view.write();
             view.min_fetched_height = view.min_fetched_height.max(height);
@@ -582,7 +590,7 @@ impl Store {
         // A rotation needs some space itself.
         let can_rotate =
             self.log.segment.get_length().min(available_bytes) >= self.segment_bytes / SHORT_SEGMENT_DIVISOR;
-        let is_short = available_bytes.saturating_sub(self.segment_bytes) < options.min_free_bytes;
+        let is_short = available_bytes.saturating_sub(self.segment_bytes) < target_bytes;
         if is_short && can_rotate && has_heights {
             self.guard_write(|store| store.log.rotate_segment())?;
         }

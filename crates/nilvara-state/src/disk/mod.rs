@@ -10,7 +10,10 @@ use std::{
     fs,
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 pub use checkpoint::DiskCheckpoint;
@@ -53,6 +56,8 @@ struct Shared {
     block_cache: Arc<lsm_tree::Cache>,
     descriptor_table: Arc<lsm_tree::DescriptorTable>,
     read_threads: OnceLock<Option<rayon::ThreadPool>>,
+    /// The free space that the next compaction needs.
+    compaction_bytes: AtomicU64,
 }
 
 impl Shared {
@@ -106,6 +111,7 @@ impl DiskBackend {
                 .into(),
             descriptor_table: lsm_tree::DescriptorTable::new(MAX_OPEN_FILE_COUNT).into(),
             read_threads: OnceLock::new(),
+            compaction_bytes: 0.into(),
             options,
         })))
     }
@@ -120,6 +126,11 @@ impl DiskBackend {
             }
         }
         Ok(checkpoints)
+    }
+
+    /// Returns the free space that lets the store write a batch and compact. Without compaction, its files only grow.
+    pub fn get_working_bytes(&self) -> u64 {
+        2 * self.0.compaction_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns whether a read has failed since the last [`Self::clear_damage`].

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     fs,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering},
 };
 
 use crossbeam_channel::{Receiver, Sender};
@@ -13,6 +13,8 @@ use crate::{Result, StoreError, WriteBatch};
 
 /// Beyond this, compaction goes before queued jobs, which eventually makes the ledger wait.
 const MAX_UNCOMPACTED_BATCH_COUNT: usize = 16;
+/// Only a lack of space leaves this many. `lsm-tree` cannot store more than 255.
+const MAX_BATCH_COUNT: usize = 128;
 /// Bounds the output of one compaction.
 const MAX_COMPACTION_BYTES: u64 = 2 << 30;
 
@@ -52,9 +54,10 @@ impl Writer {
                 }
                 Job::Report(sender) => drop(sender.send(self.write_batches())),
             }
+            let compaction_bytes = self.tree.get_disk_bytes().min(MAX_COMPACTION_BYTES);
+            self.shared.compaction_bytes.store(compaction_bytes, Ordering::Relaxed);
             while (jobs.is_empty() || self.tree.count_uncompacted_batches() > MAX_UNCOMPACTED_BATCH_COUNT)
-                && self.run_write(self.tree.get_disk_bytes().min(MAX_COMPACTION_BYTES), Tree::compact_tables)
-                    == Ok(true)
+                && self.run_write(compaction_bytes, Tree::compact_tables) == Ok(true)
             {}
         }
         fs::remove_dir_all(&self.tree.path).ok();
@@ -62,6 +65,9 @@ impl Writer {
 
     fn write_batches(&mut self) -> Result<()> {
         while let Some(batch) = self.unwritten_batches.front() {
+            if self.tree.count_uncompacted_batches() >= MAX_BATCH_COUNT {
+                return Err(StoreError::OutOfSpace);
+            }
             self.run_write(batch.memory_bytes as u64, |tree| tree.write_batch(batch))?;
             batch.mark_written();
             self.unwritten_batches.pop_front();
@@ -72,7 +78,8 @@ impl Writer {
     /// Runs `write`, which takes about `byte_count` of space, unless that would use the reserve. Returns only a lack of space as
     /// an error.
     fn run_write<T>(&self, byte_count: u64, write: impl FnOnce(&Tree) -> Result<T>) -> Result<T> {
-        let statistics = rustix::fs::statvfs(&self.tree.path).map_err(std::io::Error::from)?;
+        let statistics = rustix::fs::statvfs(&self.tree.path)
+            .unwrap_or_else(|error| self.shared.abort_process(std::io::Error::from(error).into()));
         if statistics.f_bavail.saturating_mul(statistics.f_frsize) < self.shared.options.reserved_bytes + byte_count {
             return Err(StoreError::OutOfSpace);
         }
