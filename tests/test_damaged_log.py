@@ -1,6 +1,7 @@
-"""A node that has lost any part of its log starts, and fetches the blocks from its peers."""
+"""A node that has lost any part of its log or its state starts, and fetches the blocks from its peers."""
 
 import os
+import shutil
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -49,14 +50,40 @@ def remove_segments_above_snapshot(directory: Path) -> None:
         path.unlink()
 
 
+def flip_bytes(path: Path) -> None:
+    """Changes the file in place, and so under all of its hard links."""
+    with path.open("r+b") as file:
+        content = bytes(byte ^ 1 for byte in file.read(100))
+        file.seek(0)
+        file.write(content)
+
+
+def damage_newest_state_table(directory: Path) -> None:
+    flip_bytes(max(max(directory.glob("state/snapshot-*")).glob("tables/*"), key=lambda path: int(path.name)))
+
+
+def damage_every_state_table_and_remove_first_segment(directory: Path) -> None:
+    """Only peers have the state then."""
+    for path in {path.stat().st_ino: path for path in directory.glob("state/snapshot-*/tables/*")}.values():
+        flip_bytes(path)
+    remove_first_segment(directory)
+
+
+def remove_state(directory: Path) -> None:
+    shutil.rmtree(directory / "state")
+
+
 @pytest.mark.parametrize(
     "damage_log",
     [
+        damage_newest_state_table,
+        remove_state,
         remove_last_segment,
         truncate_last_segment,
         remove_segments_above_snapshot,
         remove_old_segment_and_heights,
         remove_first_segment,
+        damage_every_state_table_and_remove_first_segment,
     ],
 )
 def test_node_repairs_its_log(network: tuple[Devnet, ExitStack], damage_log: Callable[[Path], None]) -> None:

@@ -7,7 +7,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Genesis, Hash, OpeningBalance, OpeningBalances, compute_opening_balances_hash, encode};
+use nilvara_types::{Genesis, Hash, OpeningBalance, OpeningBalances, PublicKey, compute_opening_balances_hash, encode};
 
 use crate::{FileError, access_file, strip_byte_order_mark};
 
@@ -41,6 +41,13 @@ impl BalancesFile {
         })
     }
 
+    /// Borsh's decoder takes a fifth of the time that loading a large genesis does.
+    fn decode_entry(bytes: &[u8; Self::ENTRY_BYTES]) -> OpeningBalance {
+        let [account @ .., low, high] = *bytes.first_chunk::<34>().expect("an entry is longer");
+        let amount = u64::from_le_bytes(*bytes.last_chunk().expect("an entry is longer"));
+        OpeningBalance { account: PublicKey(account), asset: u16::from_le_bytes([low, high]), amount }
+    }
+
     /// Passes the entry count and the rest of the file to `read`.
     fn read_file<T>(&self, read: impl FnOnce(u32, BufReader<fs::File>) -> io::Result<T>) -> io::Result<T> {
         let result = fs::File::open(&self.0)
@@ -61,7 +68,7 @@ impl OpeningBalances for BalancesFile {
             for first_index in (0..entry_count as usize).step_by(Self::PART_ENTRY_COUNT) {
                 bytes.resize(Self::ENTRY_BYTES * Self::PART_ENTRY_COUNT.min(entry_count as usize - first_index), 0);
                 file.read_exact(&mut bytes)?;
-                visit(&bytes.chunks(Self::ENTRY_BYTES).map(borsh::from_slice).collect::<io::Result<Vec<_>>>()?)?;
+                visit(&Vec::from_iter(bytes.as_chunks().0.iter().map(Self::decode_entry)))?;
             }
             if file.fill_buf()?.is_empty() {
                 Ok(())

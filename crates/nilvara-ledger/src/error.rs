@@ -17,7 +17,7 @@ pub enum GenesisError {
     MalformedExtension,
     #[error("cannot read the opening balances: {0}")]
     Unreadable(String),
-    #[error(transparent)]
+    #[error("cannot write the state")]
     Store(#[from] StoreError),
 }
 
@@ -104,7 +104,7 @@ pub enum SnapshotError {
     MissingChunk(usize),
     #[error("the snapshot's height {height} is below the final height {final_height}")]
     Outdated { height: u64, final_height: u64 },
-    #[error(transparent)]
+    #[error("cannot write the state")]
     Store(#[from] StoreError),
     #[error("the snapshot matches its state_root but is malformed: {0}")]
     Malformed(&'static str),

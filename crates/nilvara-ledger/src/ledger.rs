@@ -447,6 +447,11 @@ impl Ledger {
         SnapshotExport::new(&mut self.state.records, summary.clone(), self.tree.final_height)
     }
 
+    /// Fails once a full disk has left so many changes in memory that the caller should stop.
+    pub fn check_state_writes(&self) -> Result<(), nilvara_state::StoreError> {
+        self.state.records.check_writes()
+    }
+
     /// Preserves the final accounts in a checkpoint with `label`.
     pub fn capture_state(&mut self, label: &str) -> PastState {
         PastState::new(self.state.records.create_checkpoint(label))

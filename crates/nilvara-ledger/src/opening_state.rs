@@ -3,7 +3,7 @@
 //! The genesis of a successor network, which earlier releases created, also has issued balances and signing policies. Their
 //! encoding follows the other balances, as the amounts of entries whose asset is [`ISSUED_ASSET_TAG`].
 
-use std::sync::Arc;
+use std::{hash::BuildHasher, sync::Arc};
 
 use borsh::BorshDeserialize;
 use nilvara_state::{Backend, BulkLoader, Change, Node, Position, Record, RecordSet};
@@ -153,7 +153,11 @@ fn load_in_passes(
     let (mut node_indexes, mut has_extension) = (Vec::new(), false);
     let [pass_depth, depth] = [pass_entry_count, NODE_ENTRY_COUNT.min(pass_entry_count)]
         .map(|limit| compute_depth(entry_count.into(), limit).min(16));
-    let mut previous = None;
+    // Later passes detect a changed file with this hash, which is much cheaper than that of the genesis.
+    let hasher = foldhash::fast::RandomState::default();
+    let extend_hash =
+        |hash: u64, entry: &OpeningBalance| hasher.hash_one((hash, entry.account.0, entry.asset, entry.amount));
+    let (mut previous, mut expected_hash) = (None, 0);
     inspect_opening_balances(genesis, balances, |entry| {
         has_extension |= entry.asset == ISSUED_ASSET_TAG;
         let compute_index =
@@ -161,7 +165,7 @@ fn load_in_passes(
         let index =
             node_indexes.last().copied().filter(|_| previous == Some(entry.account)).unwrap_or_else(compute_index);
         node_indexes.push(index);
-        previous = Some(entry.account);
+        (previous, expected_hash) = (Some(entry.account), extend_hash(expected_hash, entry));
     })?;
     let mut builder = RecordBuilder::new(genesis, None);
     if has_extension {
@@ -170,11 +174,21 @@ fn load_in_passes(
     }
     let (mut loader, pass_node_count) = (BulkLoader::new(backend), 1_usize << (depth - pass_depth));
     for first_index in (0..1_usize << depth).step_by(pass_node_count) {
-        let (mut nodes, mut indexes) = (vec![Vec::new(); pass_node_count], node_indexes.iter());
-        inspect_opening_balances(genesis, balances, |entry| {
-            let offset = indexes.next().and_then(|&index| usize::from(index).checked_sub(first_index));
-            offset.and_then(|offset| nodes.get_mut(offset)).into_iter().for_each(|entries| entries.push(*entry));
-        })?;
+        let (mut nodes, mut indexes, mut hash) = (vec![Vec::new(); pass_node_count], node_indexes.iter(), 0);
+        let result = balances.visit_entries(&mut |entries| {
+            for (entry, &index) in entries.iter().zip(&mut indexes) {
+                hash = extend_hash(hash, entry);
+                nodes
+                    .get_mut(usize::from(index).wrapping_sub(first_index))
+                    .into_iter()
+                    .for_each(|entries| entries.push(*entry));
+            }
+            Ok(())
+        });
+        result.map_err(|error| GenesisError::Unreadable(error.to_string()))?;
+        if hash != expected_hash {
+            return Err(GenesisError::BalancesHash);
+        }
         for (index, entries) in (first_index as Position..).zip(nodes) {
             let node = Node::from_position(index << (16 - depth) << (Position::BITS - 16), depth);
             loader.append_node(node, builder.build_records(&entries)?.into_iter());

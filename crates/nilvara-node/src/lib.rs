@@ -41,6 +41,7 @@ pub use nilvara_network::ActionHook;
 pub use parameter_approval::ApprovalReport;
 pub use recovery::RecoverySummary;
 pub use runtime::run_node;
+pub use state_store::is_state_out_of_space;
 
 /// Creates the consensus participant, at start-up and again after the node has installed a snapshot.
 pub type EngineFactory = Box<dyn Fn(EngineSetup, Now) -> anyhow::Result<Box<dyn Engine>> + Send>;

@@ -34,6 +34,7 @@ impl SnapshotAssembler {
         ledger
             .apply_final(&executed.block, executed.payload.clone())
             .with_context(|| format!("the final block at height {height} does not execute"))?;
+        ledger.check_state_writes()?;
         if executed.block.header().payload.state_root.is_some() {
             insert_half(&mut self.ledger_halves, height, ledger.export_snapshot());
         }

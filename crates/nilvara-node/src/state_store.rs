@@ -83,6 +83,10 @@ impl StateStore {
     }
 }
 
+pub fn is_state_out_of_space(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| cause.downcast_ref() == Some(&StoreError::OutOfSpace))
+}
+
 fn release_snapshot(export: SnapshotExport) {
     export.checkpoint().into_iter().for_each(|checkpoint| checkpoint.set_retained(false));
 }

@@ -3,7 +3,8 @@
 use std::{sync::Arc, thread};
 
 use crate::{
-    Change, Checkpoint, Manifest, Node, Overlay, Position, RecordCache, Store, StoreError, commitment::Commitment,
+    Change, Checkpoint, Manifest, Node, Overlay, Position, RecordCache, Result, Store, StoreError,
+    commitment::Commitment,
 };
 
 /// A batch is queued once it has this fraction of the cache's memory. The writer waits while twice as much is queued.
@@ -17,11 +18,17 @@ pub struct RecordSet {
     commitment: Commitment,
     /// Hashes the last block's changes while the caller goes on to the next block.
     hashing_thread: Option<thread::JoinHandle<Commitment>>,
+    write_result: Result<()>,
 }
 
 impl RecordSet {
     pub(crate) fn new(store: Arc<dyn Store>, commitment: Commitment, cache_bytes: usize) -> Self {
-        Self { cache: RecordCache::new(store, cache_bytes).into(), commitment, hashing_thread: None }
+        Self {
+            cache: RecordCache::new(store, cache_bytes).into(),
+            commitment,
+            hashing_thread: None,
+            write_result: Ok(()),
+        }
     }
 
     pub fn cache(&self) -> &Arc<RecordCache> {
@@ -48,6 +55,11 @@ impl RecordSet {
         } else {
             self.commitment = hash_changes();
         }
+    }
+
+    /// Fails once a full disk has left more changes in memory than the cache may hold. The records are still right.
+    pub fn check_writes(&self) -> Result<()> {
+        self.write_result.clone()
     }
 
     /// Returns the manifest of the final records with the changes of `overlay`.
@@ -87,9 +99,8 @@ impl RecordSet {
         if open_bytes > self.cache.max_bytes / BATCH_DIVISOR {
             self.queue_batch();
         }
-        if queued_bytes > 2 * self.cache.max_bytes / BATCH_DIVISOR {
-            self.cache.require(self.cache.store.wait_for_writes());
-        }
+        let is_behind = queued_bytes > 2 * self.cache.max_bytes / BATCH_DIVISOR;
+        self.write_result = if is_behind { self.cache.store.wait_for_writes() } else { Ok(()) };
     }
 
     fn queue_batch(&mut self) {

@@ -31,7 +31,7 @@ impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         use io::ErrorKind::*;
         match error.kind() {
-            StorageFull | QuotaExceeded => Self::OutOfSpace,
+            StorageFull | QuotaExceeded | FileTooLarge => Self::OutOfSpace,
             NotFound | InvalidData | InvalidInput | UnexpectedEof => Self::Damaged(error.to_string()),
             _ if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => Self::Damaged(error.to_string()),
             _ => Self::Io(error.to_string()),

@@ -249,5 +249,19 @@ fn without_space_a_checkpoint_fails_and_the_changes_stay_in_memory() {
         assert_eq!(records.create_checkpoint("next").wait_for_result(), Err(StoreError::OutOfSpace));
         assert_records(&records, &model);
     }
-    assert_eq!(backend.list_checkpoints().unwrap().len(), 1);
+    assert_eq!((backend.list_checkpoints().unwrap().len(), records.check_writes()), (1, Ok(())));
+    for member in 0..40 {
+        apply_changes(&mut records, &change_model(&mut model, [((0, member), vec![9; MAX_VALUE_BYTES])]));
+    }
+    assert_eq!(records.check_writes(), Err(StoreError::OutOfSpace));
+    assert_records(&records, &model);
+}
+
+#[test]
+fn the_working_space_covers_a_compaction_of_the_whole_tree() {
+    let directory = tempfile::tempdir().unwrap();
+    let (backend, model) =
+        (open_backend(directory.path(), 0), Model::from_iter((0..100).map(|group| ((group, 0), vec![1; 10_000]))));
+    load_model(&backend, &model).create_checkpoint("test").wait_for_result().unwrap();
+    assert!((2_000_000..2_200_000).contains(&backend.get_working_bytes()), "{}", backend.get_working_bytes());
 }

@@ -651,11 +651,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_space_that_a_merge_returns_does_not_start_pruning() {
+    fn the_space_that_the_state_needs_starts_pruning_unless_a_merge_returns_it() {
         let directory = tempfile::tempdir().unwrap();
         let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
-        let options = StoreOptions { min_free_bytes: u64::MAX, ..StoreOptions::default() };
+        let options = StoreOptions { min_free_bytes: 1, ..StoreOptions::default() };
         let (mut store, _) = Store::open(directory.path(), &genesis, &PublicKey([1; 32]), options).unwrap();
+        store.state_working_bytes = u64::MAX;
         store.log.history.view.write().segments.push(crate::segment::SegmentId { number: 1, first_height: 9 });
         let snapshot_set = store.reader.snapshot_set.clone();
         for height in [1, 2] {

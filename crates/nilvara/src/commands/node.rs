@@ -57,18 +57,20 @@ pub fn run(
     if let Err(error) = nilvara_node::run_node(config.clone(), create_engine, action_hook) {
         // A direct write to a full pipe would keep the failed process alive.
         writer.write_all(format!("error: {error:#}\n").as_bytes())?;
+        // The state's unwritten changes take up to half of its cache.
+        let state_bytes =
+            nilvara_node::is_state_out_of_space(&error).then_some(config.ledger.state_cache_bytes as u64 / 2);
+        let required_bytes = RESTART_FREE_BYTES + state_bytes.unwrap_or(0);
         // A node that prunes for space frees it only while it runs, so it must not wait.
         let is_disk_full = config.storage.min_free_bytes.unwrap_or(0) == 0
-            && error.downcast_ref().is_some_and(StorageError::is_out_of_space)
-            && !has_restart_space(&config)?;
+            && (state_bytes.is_some() || error.downcast_ref().is_some_and(StorageError::is_out_of_space))
+            && read_available_bytes(&config.data_directory)? < required_bytes;
         if is_disk_full {
-            tracing::error!(
-                "the node has stopped, and restarts once data_directory has {RESTART_FREE_BYTES} bytes free"
-            );
+            tracing::error!("the node has stopped, and restarts once data_directory has {required_bytes} bytes free");
         }
         drop(flush_guard);
         if is_disk_full {
-            return restart_with_space(&config);
+            return restart_with_space(&config, required_bytes);
         }
         std::process::exit(1);
     }
@@ -90,15 +92,11 @@ async fn ignore_hangup() -> std::io::Result<()> {
     signal(SignalKind::hangup()).map(drop)
 }
 
-fn has_restart_space(config: &NodeConfig) -> anyhow::Result<bool> {
-    Ok(read_available_bytes(&config.data_directory)? >= RESTART_FREE_BYTES)
-}
-
 /// Replaces the process with a new one once the disk has space. Returns at SIGTERM or SIGINT.
 #[tokio::main(flavor = "current_thread")]
-async fn restart_with_space(config: &NodeConfig) -> anyhow::Result<()> {
+async fn restart_with_space(config: &NodeConfig, required_bytes: u64) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    while !has_restart_space(config)? {
+    while read_available_bytes(&config.data_directory)? < required_bytes {
         tokio::select! {
             _ = terminate.recv() => return Ok(()),
             _ = interrupt.recv() => return Ok(()),
