@@ -79,7 +79,7 @@ impl StorageWorker {
         let mut pruning_time = Instant::now();
         while !self.is_stopping {
             if Instant::now() >= pruning_time {
-                self.store.state_working_bytes = self.context.state_store.backend.get_working_bytes();
+                self.context.store.set_state_working_bytes(self.context.state_store.backend.get_working_bytes());
                 time_task("Prune", || self.store.prune_history())?;
                 pruning_time = Instant::now() + PRUNING_INTERVAL;
             }

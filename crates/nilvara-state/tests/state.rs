@@ -265,3 +265,15 @@ fn the_working_space_covers_a_compaction_of_the_whole_tree() {
     load_model(&backend, &model).create_checkpoint("test").wait_for_result().unwrap();
     assert!((2_000_000..2_200_000).contains(&backend.get_working_bytes()), "{}", backend.get_working_bytes());
 }
+
+#[test]
+fn concurrent_reads_of_a_large_tree_keep_the_order_of_their_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let model = Model::from_iter((0..1_200).map(|group| ((group, 0), vec![group as u8; 30_000])));
+    let records = load_model(&open_backend(directory.path(), 0), &model);
+    for groups in [0..17, 17..50, 0..1_300] {
+        let values = records.cache().read_records(&Vec::from_iter(groups.clone().map(|group| create_key((group, 0)))));
+        let expected = groups.map(|group| model.get(&(group, 0)).map_or(&[][..], Vec::as_slice));
+        assert!(values.iter().map(Record::value).eq(expected));
+    }
+}

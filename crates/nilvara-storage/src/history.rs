@@ -118,6 +118,7 @@ pub struct History {
     pub damaged_heights: Mutex<BTreeSet<u64>>,
     /// See [`StoreReader::set_pruning_limit`](crate::StoreReader::set_pruning_limit).
     pub pruning_limit: RwLock<Option<u64>>,
+    pub state_working_bytes: RwLock<u64>,
 }
 
 impl History {

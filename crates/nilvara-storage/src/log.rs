@@ -266,6 +266,7 @@ impl Log {
             view,
             damaged_heights: Default::default(),
             pruning_limit: Default::default(),
+            state_working_bytes: Default::default(),
         });
         let log = Self { history, state, segment, tentative_blocks: Vec::new(), uncommitted_entries: Vec::new() };
         Ok(Self { tentative_blocks: log.read_tentative_blocks()?, ..log })

@@ -72,6 +72,11 @@ impl StoreReader {
         *self.history.pruning_limit.write() = height;
     }
 
+    /// Makes whatever deletes blocks for space keep `byte_count` more free, for the ledger's state.
+    pub fn set_state_working_bytes(&self, byte_count: u64) {
+        *self.history.state_working_bytes.write() = byte_count;
+    }
+
     pub fn read_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
         let result = self.history.read_height(height, |entry, _| Ok(Some(entry.to_summary())));
         self.continue_in_archive(height, result, |block| block.read_summary())

@@ -50,8 +50,6 @@ pub struct Store {
     reader: StoreReader,
     signers: Signers,
     segment_bytes: u64,
-    /// The space that pruning keeps free for the ledger's state, beyond a positive `min_free_bytes`.
-    pub state_working_bytes: u64,
     failure: WriteFailure,
     /// The heights and payloads of the uncommitted finalizations.
     uncommitted_payloads: Vec<(u64, Payload)>,
@@ -163,7 +161,6 @@ impl Store {
         let mut store = Self {
             signers,
             segment_bytes: options.segment_bytes,
-            state_working_bytes: 0,
             uncommitted_payloads: Vec::new(),
             index_writer: IndexWriter::spawn(&reader, &failure),
             snapshot_height: 0,
@@ -569,7 +566,7 @@ impl Store {
         let target_bytes = if options.min_free_bytes == 0 {
             0
         } else {
-            options.min_free_bytes.saturating_add(self.state_working_bytes)
+            options.min_free_bytes.saturating_add(*self.log.history.state_working_bytes.read())
         };
         if available_bytes.saturating_add(merging_bytes) < target_bytes {
             height = height.max(fetched_end.into_iter().chain(logged_end).min().unwrap_or(0));
@@ -656,7 +653,7 @@ mod tests {
         let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
         let options = StoreOptions { min_free_bytes: 1, ..StoreOptions::default() };
         let (mut store, _) = Store::open(directory.path(), &genesis, &PublicKey([1; 32]), options).unwrap();
-        store.state_working_bytes = u64::MAX;
+        store.reader.set_state_working_bytes(u64::MAX);
         store.log.history.view.write().segments.push(crate::segment::SegmentId { number: 1, first_height: 9 });
         let snapshot_set = store.reader.snapshot_set.clone();
         for height in [1, 2] {

@@ -134,6 +134,11 @@ impl AccountSet {
             .map_or_else(|| Cow::Owned(self.derive_accounts(offset..offset + 1).remove(0)), Cow::Borrowed)
     }
 
+    /// Like [`Self::get_account`], but saves the time for the address of a derived account, which is then zero.
+    pub(crate) fn describe_account(&self, offset: usize) -> Cow<'_, DevnetAccount> {
+        self.accounts.get(offset).map_or_else(|| Cow::Owned(generate_account(offset, true)), Cow::Borrowed)
+    }
+
     fn derive_accounts(&self, offsets: std::ops::Range<usize>) -> Vec<DevnetAccount> {
         let mut accounts = Vec::from_iter(offsets.map(|offset| generate_account(offset, true)));
         let first_point = multiply_base_point(self.expand_key(accounts[0].index).0.to_bytes());
@@ -190,12 +195,12 @@ impl AccountSet {
         SecretKey::derive_insecure(&self.key_label, account_index)
     }
 
-    /// Equals `derive_key(account.index).sign(message)` in a fraction of the time, because it does not recompute the address.
-    pub(crate) fn sign_message(&self, account: &DevnetAccount, message: &Hash) -> Signature {
-        let (scalar, nonce_key) = self.expand_key(account.index);
+    /// Equals `derive_key(account_index).sign(message)` in a fraction of the time, because it does not recompute the address.
+    pub(crate) fn sign_message(&self, account_index: u64, address: &PublicKey, message: &Hash) -> Signature {
+        let (scalar, nonce_key) = self.expand_key(account_index);
         let nonce = Scalar::from_hash(Sha512::new_with_prefix(nonce_key).chain_update(message.0));
         let nonce_point = multiply_base_point(nonce.to_bytes()).compress().0;
-        let challenge = Sha512::new_with_prefix(nonce_point).chain_update(account.address.0).chain_update(message.0);
+        let challenge = Sha512::new_with_prefix(nonce_point).chain_update(address.0).chain_update(message.0);
         let response = nonce + Scalar::from_hash(challenge) * scalar;
         Signature([nonce_point, response.to_bytes()].as_flattened().try_into().expect("two halves have 64 bytes"))
     }
@@ -325,7 +330,10 @@ mod tests {
         let set = AccountSet::generate(3, 64).unwrap();
         for account in &set.accounts {
             let message = Hash([account.index as u8; 32]);
-            assert_eq!(set.sign_message(account, &message), set.derive_key(account.index).sign(&message));
+            assert_eq!(
+                set.sign_message(account.index, &account.address, &message),
+                set.derive_key(account.index).sign(&message)
+            );
         }
     }
 
@@ -340,7 +348,7 @@ mod tests {
             nilvara_types::verify_batch(&[nilvara_types::SignatureClaim {
                 key: account.address,
                 message: Hash::ZERO,
-                signature: set.sign_message(account, &Hash::ZERO),
+                signature: set.sign_message(account.index, &account.address, &Hash::ZERO),
             }])
         };
         assert!(accounts.iter().all(can_sign));

@@ -32,7 +32,8 @@ impl Archiver {
 
     fn release_log_segments(&mut self, intact: &RangeSet<u64>) -> Result<()> {
         let (options, history) = (&self.reader.options, self.reader.history.clone());
-        let available_bytes = read_available_bytes(&history.log_files.directory)?;
+        let available_bytes =
+            read_available_bytes(&history.log_files.directory)?.saturating_sub(*history.state_working_bytes.read());
         let min_free_bytes =
             options.reserved_bytes.saturating_mul(SHORT_SPACE_FACTOR).max(options.min_free_bytes.saturating_mul(2));
         let kept_count =

@@ -163,7 +163,7 @@ impl GeneratedWorkload {
             .copied()
             .unwrap_or_else(|| first_derived_offset + (sender_index - senders.len()) * BROKER_COUNT);
         let environment = self.environment.clone();
-        let sender = environment.account_set.get_account(account_offset);
+        let sender = environment.account_set.describe_account(account_offset);
         let sender_nodes = environment.get_node_group(&sender);
         let sender_nodes = sender_nodes.rotate_preference(self.random.random());
         let slot = self.environment.needs_slot(kind).then(|| {

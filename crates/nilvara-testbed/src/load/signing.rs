@@ -50,8 +50,8 @@ impl Environment {
     }
 
     fn sign_body(&self, sender_offset: usize, body: TransactionBody) -> Transaction {
-        let account = &self.account_set.get_account(sender_offset);
-        body.sign_with(&self.network_id, |message| self.account_set.sign_message(account, message))
+        let (index, sender) = (self.account_set.describe_account(sender_offset).index, body.sender);
+        body.sign_with(&self.network_id, |message| self.account_set.sign_message(index, &sender, message))
             .expect("a workload yields well-formed transfers")
     }
 
@@ -70,7 +70,11 @@ impl Environment {
     fn sign_batch(&self, sender_offset: usize, batch: Batch) -> Transaction {
         let batch = Batch { nonce: rand::random(), ..batch };
         let message = Role::Sender.compute_signing_hash(&self.network_id, &batch.compute_id());
-        let signature = self.account_set.sign_message(&self.account_set.get_account(sender_offset), &message);
+        let signature = self.account_set.sign_message(
+            self.account_set.describe_account(sender_offset).index,
+            &batch.sender,
+            &message,
+        );
         let sender_approvals = ApprovalList(vec![Approval { key: batch.sender, signature }]);
         Transaction::from_batch(SignedBatch { sender_approvals, ..batch.into() })
             .expect("a workload yields well-formed payments")
