@@ -183,6 +183,7 @@ fn main() {
         directory: directory.path().into(),
         cache_bytes: arguments.cache_bytes,
         reserved_bytes: 0,
+        read_available_bytes: |_| 1 << 40,
         initialize_thread: || {},
     };
     let backend = Arc::new(DiskBackend::open(options).unwrap());

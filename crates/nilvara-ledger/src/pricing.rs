@@ -28,7 +28,9 @@ const GROWTH_UNITS_PER_MILLISECOND: u64 = 16;
 const MIN_BLOCK_GROWTH_UNITS: u64 = 4_096;
 /// A block has at most one payment id per this many of `max_payload_bytes`, which bounds the memory of the window.
 const PAYLOAD_BYTES_PER_PAYMENT: u64 = 256;
-/// Keeps the window under 1 GiB, and bounds the accounts that the validation of one block may have to read from the disk.
+/// From block version 4. Bounds the accounts that the validation of one block may have to read from the disk.
+const MAX_BLOCK_OPERATION_COUNT: u64 = 1 << 17;
+/// Keeps the window under 1 GiB.
 const MAX_BLOCK_PAYMENT_COUNT: u64 = 98_304;
 /// Bounds the bytes that a transaction has besides its transfers and its signatures after the first.
 const UNPRICED_BYTE_COUNT: usize = 208;
@@ -57,7 +59,7 @@ pub fn compute_max_growth_units(genesis: &Genesis) -> u64 {
 }
 
 pub fn compute_max_operation_count(genesis: &Genesis, version: u8) -> u64 {
-    let max_count = if version >= BATCH_RULES_VERSION { MAX_BLOCK_PAYMENT_COUNT } else { u64::MAX };
+    let max_count = if version >= BATCH_RULES_VERSION { MAX_BLOCK_OPERATION_COUNT } else { u64::MAX };
     (genesis.parameters.max_payload_bytes / PAYLOAD_BYTES_PER_OPERATION).clamp(MAX_OPERATIONS as u64, max_count)
 }
 

@@ -26,6 +26,7 @@ fn create_chain_on_disk(setup: &Setup, directory: &std::path::Path) -> Chain {
         directory: directory.into(),
         cache_bytes: CACHE_BYTES,
         reserved_bytes: 0,
+        read_available_bytes: |_| 1 << 40,
         initialize_thread: || {},
     };
     let (genesis, balances) = (setup.genesis.clone().into(), std::sync::Arc::new(setup.balances.clone()));

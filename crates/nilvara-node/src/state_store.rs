@@ -42,6 +42,8 @@ impl StateStore {
             directory: config.data_directory.join(STATE_DIRECTORY),
             cache_bytes: config.ledger.state_cache_bytes,
             reserved_bytes: if is_pruning { RESERVED_BYTES_WITH_PRUNING } else { RESERVED_BYTES },
+            // After an error, the write reports the cause.
+            read_available_bytes: |path| nilvara_storage::read_available_bytes(path).unwrap_or(u64::MAX),
             initialize_thread,
         })?;
         let chunks = LruCache::new(CACHED_CHUNK_COUNT).into();

@@ -27,6 +27,7 @@ fn open_backend(directory: &Path, reserved_bytes: u64) -> DiskBackend {
         directory: directory.into(),
         cache_bytes: 1 << 20,
         reserved_bytes,
+        read_available_bytes: |_| 1 << 40,
         initialize_thread: || {},
     })
     .unwrap()

@@ -175,11 +175,11 @@ fn in_a_large_ledger_the_rewards_of_a_block_create_one_account() {
 }
 
 #[test]
-fn a_block_of_version_4_has_at_most_98_304_operations() {
+fn a_block_of_version_4_has_at_most_131_072_operations() {
     let operations = vec![create_transfer(0, NATIVE_ASSET, 1); MAX_OPERATIONS];
-    let transactions = Vec::from_iter((0..385).map(|sequence| create_transaction(0, 0, sequence, &operations)));
+    let transactions = Vec::from_iter((0..513).map(|sequence| create_transaction(0, 0, sequence, &operations)));
     let mut chain = Setup::new(&[(0, NATIVE_ASSET, 1 << 40)]).create_chain();
-    let expected = PayloadError::Transaction { index: 384, cause: InclusionError::OperationLimit };
+    let expected = PayloadError::Transaction { index: 512, cause: InclusionError::OperationLimit };
     assert_eq!(chain.check_settlement(BLOCK_VERSION, &transactions), Err(expected));
     assert_eq!(chain.check_settlement(3, &transactions), Ok(()));
 }

@@ -49,6 +49,8 @@ pub struct DiskOptions {
     pub cache_bytes: usize,
     /// No write leaves less free space than this.
     pub reserved_bytes: u64,
+    /// Returns the free space of the file system with a path.
+    pub read_available_bytes: fn(&Path) -> u64,
     /// Runs in the thread that writes and compacts.
     pub initialize_thread: fn(),
 }

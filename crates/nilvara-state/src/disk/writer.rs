@@ -78,9 +78,8 @@ impl Writer {
     /// Runs `write`, which takes about `byte_count` of space, unless that would use the reserve. Returns only a lack of space as
     /// an error.
     fn run_write<T>(&self, byte_count: u64, write: impl FnOnce(&Tree) -> Result<T>) -> Result<T> {
-        let statistics = rustix::fs::statvfs(&self.tree.path)
-            .unwrap_or_else(|error| self.shared.abort_process(std::io::Error::from(error).into()));
-        if statistics.f_bavail.saturating_mul(statistics.f_frsize) < self.shared.options.reserved_bytes + byte_count {
+        let options = &self.shared.options;
+        if (options.read_available_bytes)(&self.tree.path) < options.reserved_bytes + byte_count {
             return Err(StoreError::OutOfSpace);
         }
         write(&self.tree).inspect_err(|error| match error {
