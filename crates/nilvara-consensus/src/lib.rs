@@ -11,6 +11,8 @@ mod engine;
 mod finality;
 mod inbox;
 mod insecure_keyring;
+mod local_chain;
+mod local_signer;
 mod orphans;
 mod pacemaker;
 mod recovery;

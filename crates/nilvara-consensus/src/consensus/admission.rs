@@ -17,7 +17,7 @@ const MAX_WAITING_BLOCKS_PER_PEER: usize = 16;
 
 impl Consensus {
     pub(super) fn is_certified(&self, block: &Block) -> bool {
-        self.pool.is_certified(block.get_epoch(self.parameters().epoch_length), block.height(), block.hash())
+        self.chain.pool.is_certified(block.get_epoch(self.parameters().epoch_length), block.height(), block.hash())
             || self.recovery.is_target(block.hash())
     }
 
@@ -30,13 +30,13 @@ impl Consensus {
                 == (epoch, block.header().leader, has_transactions)
         };
         let is_candidate = || {
-            height > self.tree.tip().height()
-                && self.tree.list_blocks(height..=height).filter(is_same_leader).count() < MAX_BLOCKS_PER_LEADER
+            height > self.chain.tree.tip().height()
+                && self.chain.tree.list_blocks(height..=height).filter(is_same_leader).count() < MAX_BLOCKS_PER_LEADER
         };
-        self.tree.find_block(&block.hash()).is_none()
-            && !self.orphans.contains_block(height, block.hash())
+        self.chain.tree.find_block(&block.hash()).is_none()
+            && !self.chain.orphans.contains_block(height, block.hash())
             && block.get_epoch(self.parameters().epoch_length) == epoch
-            && height > self.tree.committed().height()
+            && height > self.chain.tree.committed().height()
             && (source == LOCAL_PEER || self.is_certified(block) || is_candidate())
     }
 
@@ -53,20 +53,20 @@ impl Consensus {
             }
             self.record_certificate(source, certificate);
         }
-        if self.tree.find_block(&block.parent()).is_some() {
+        if self.chain.tree.find_block(&block.parent()).is_some() {
             self.connect_blocks(vec![(source, block)]);
         } else if source == LOCAL_PEER || self.is_certified(&block) || !block.body().certificates.is_empty() {
-            self.orphans.insert_block(source, block);
-            self.evict_waiting_blocks(source, MAX_WAITING_BLOCKS_PER_PEER);
+            self.chain.orphans.insert_block(source, block);
+            self.chain.evict_waiting_blocks(source, MAX_WAITING_BLOCKS_PER_PEER);
         }
     }
 
     /// Adds well-formed blocks whose parents are in the tree, and then their orphans.
     fn connect_blocks(&mut self, mut blocks: Vec<(PeerId, Arc<Block>)>) {
         while let Some((source, block)) = blocks.pop() {
-            let parent = self.tree.find_block(&block.parent());
+            let parent = self.chain.tree.find_block(&block.parent());
             let is_in_epoch = |parent: &TreeBlock| {
-                parent.epoch == self.epoch() || self.pool.has_boundary(self.epoch(), parent.hash())
+                parent.epoch == self.epoch() || self.chain.pool.has_boundary(self.epoch(), parent.hash())
             };
             if !self.is_useful_block(source, &block)
                 || !parent.is_some_and(is_in_epoch)
@@ -77,10 +77,10 @@ impl Consensus {
             // Peers may never get an uncertified block, so its new votes are relayed by themselves.
             let relays_votes = source != LOCAL_PEER && !self.is_certified(&block);
             match self.verify_operations(&block).and_then(|()| self.insert_block(source, &block, relays_votes)) {
-                Ok(()) => blocks.extend(self.orphans.take_children(&block)),
+                Ok(()) => blocks.extend(self.chain.orphans.take_children(&block)),
                 Err(error) => self.penalize_peer(source, error),
             }
-            self.evict_waiting_blocks(source, MAX_WAITING_BLOCKS_PER_PEER);
+            self.chain.evict_waiting_blocks(source, MAX_WAITING_BLOCKS_PER_PEER);
         }
     }
 
@@ -91,21 +91,21 @@ impl Consensus {
         block: &Arc<Block>,
         relays_votes: bool,
     ) -> Result<(), BlockError> {
-        let parent = self.tree.find_block(&block.parent()).expect("the tree holds the parent");
+        let parent = self.chain.tree.find_block(&block.parent()).expect("the tree holds the parent");
         let state = check_transition(&self.genesis, &parent.state, block)?;
         let bound = self.vote_bound.create_bound(block, &parent.bound, self.find_signer_index());
         let epoch = block.get_epoch(self.parameters().epoch_length);
         let mut entry = TreeBlock::new(&self.genesis.parameters, block.clone(), epoch, state, source, bound);
-        let is_expired =
-            source != LOCAL_PEER && self.vote_expiry.has_expired_votes(self.parameters(), &self.tree, block);
+        let is_expired = source != LOCAL_PEER
+            && self.chain.vote_expiry.has_expired_votes(self.parameters(), &self.chain.tree, block);
         entry.expired_time = is_expired.then_some(self.now.monotonic);
-        self.tree.insert_block(entry);
+        self.chain.tree.insert_block(entry);
         self.mark_stale_blocks(u64::MAX);
         for &vote in block.body().votes.iter().chain(&block.body().late_votes) {
             // A vote on an uncle is valid at the work of the ancestor of its height, which may be lower.
-            match self.tree.find_votes(&vote.parent()).filter(|votes| vote.meets_work(votes.work)) {
+            match self.chain.tree.find_votes(&vote.parent()).filter(|votes| vote.meets_work(votes.work)) {
                 Some(_) if relays_votes => self.receive_vote(source, vote),
-                Some(_) => drop(self.tree.insert_vote(vote, vote.miner() == self.miner)),
+                Some(_) => drop(self.chain.tree.insert_vote(vote, vote.miner() == self.miner)),
                 None => {}
             }
         }
@@ -113,22 +113,8 @@ impl Consensus {
         Ok(())
     }
 
-    /// Keeps the highest `limit` of a peer's waiting blocks in the tree, and as many of its orphans.
-    pub(super) fn evict_waiting_blocks(&mut self, source: PeerId, limit: usize) {
-        let (pool, epoch) = (&self.pool, self.epoch());
-        let is_evictable =
-            |block: &Block| source != LOCAL_PEER && !pool.is_certified(epoch, block.height(), block.hash());
-        self.orphans.evict_blocks(source, limit, is_evictable);
-        let waiting = self.tree.list_blocks(self.tree.tip().height() + 1..).rev().filter(|block| {
-            block.source == source && block.stage == Stage::Received && !block.is_relayed && is_evictable(&block.block)
-        });
-        for hash in Vec::from_iter(waiting.skip(limit).map(TreeBlock::hash)) {
-            self.tree.remove_subtree(hash);
-        }
-    }
-
     pub(super) fn record_verdict(&mut self, hash: Hash, verdict: PayloadVerdict) {
-        let Some(block) = self.tree.find_block_mut(&hash) else { return };
+        let Some(block) = self.chain.tree.find_block_mut(&hash) else { return };
         let Stage::Requested(request_time) = block.stage else { return };
         match verdict {
             PayloadVerdict::Valid => {
@@ -140,7 +126,8 @@ impl Consensus {
 
     /// Moves the stored block to the last of `blocks`, which the driver has stored.
     pub(super) fn adopt_committed_blocks(&mut self, blocks: Vec<Arc<Block>>, certificate: Option<Certificate>) {
-        let (stored_height, committed_height) = (self.tree.stored().height(), self.tree.committed().height());
+        let (stored_height, committed_height) =
+            (self.chain.tree.stored().height(), self.chain.tree.committed().height());
         for block in blocks.iter().filter(|block| block.height() > stored_height) {
             if self.finality.conflict.is_some() || self.lacks_block_version() {
                 return;
@@ -150,7 +137,7 @@ impl Consensus {
                 let certificate = certificate.as_ref().or(block.body().certificates.first());
                 let certificate = certificate.expect("a block from sync has a certificate");
                 let own_certificate = self.list_latest_commits().pop().unwrap_or_else(|| certificate.clone());
-                let height = if block.parent() == self.tree.stored().hash() {
+                let height = if block.parent() == self.chain.tree.stored().hash() {
                     block.height()
                 } else {
                     self.get_lowest_fork_height(certificate)
@@ -162,13 +149,13 @@ impl Consensus {
         if let Some(certificate) = &certificate {
             self.store_certificate(certificate);
         }
-        let stored = self.tree.stored().block.clone();
+        let stored = self.chain.tree.stored().block.clone();
         if stored.height() > stored_height {
             self.finality.catch_up_height = self.finality.catch_up_height.map(|height| height.max(stored.height()));
         }
         if stored.height() > committed_height {
             self.start_hold();
-            let children = self.orphans.take_children(&stored);
+            let children = self.chain.orphans.take_children(&stored);
             self.connect_blocks(children);
         }
     }
@@ -176,23 +163,28 @@ impl Consensus {
     /// Returns whether `block` is valid and agrees with the committed chain. `commit` proves it or a descendant.
     fn adopt_committed_block(&mut self, block: &Arc<Block>, commit: Option<&Certificate>) -> bool {
         let hash = block.hash();
-        if block.parent() != self.tree.stored().hash()
+        if block.parent() != self.chain.tree.stored().hash()
             || !self.adopt_recoveries(block)
-            || (self.tree.find_block(&hash).is_none() && self.insert_block(LOCAL_PEER, block, false).is_err())
+            || (self.chain.tree.find_block(&hash).is_none() && self.insert_block(LOCAL_PEER, block, false).is_err())
         {
             return false;
         }
-        let entry = self.tree.get_block_mut(&hash);
+        let entry = self.chain.tree.get_block_mut(&hash);
         entry.stage = Stage::Prepared(entry.get_prepare_time().unwrap_or(self.now.monotonic));
-        if block.height() > self.tree.committed().height() {
-            self.tree.set_committed(hash);
-        } else if !self.tree.list_ancestors(self.tree.committed().hash()).any(|ancestor| ancestor.hash() == hash) {
+        if block.height() > self.chain.tree.committed().height() {
+            self.chain.tree.set_committed(hash);
+        } else if !self
+            .chain
+            .tree
+            .list_ancestors(self.chain.tree.committed().hash())
+            .any(|ancestor| ancestor.hash() == hash)
+        {
             return false;
         }
         for certificate in block.body().certificates.iter().filter(|_| !block.has_pruned_signatures()) {
             self.store_certificate(certificate);
         }
-        if block.height() == self.pool.checkpoint().get_end_height() {
+        if block.height() == self.chain.pool.checkpoint().get_end_height() {
             self.enter_next_epoch(commit.filter(|commit| commit.statement.epoch == self.epoch()));
         }
         self.advance_stored_block(hash);
@@ -201,12 +193,12 @@ impl Consensus {
 
     /// Moves the stored block to its child `hash`.
     pub(super) fn advance_stored_block(&mut self, hash: Hash) {
-        self.tree.get_block_mut(&hash).is_persisted = true;
-        self.tree.set_stored(hash, self.parameters().late_vote_heights);
+        self.chain.tree.get_block_mut(&hash).is_persisted = true;
+        self.chain.tree.set_stored(hash, self.parameters().late_vote_heights);
         if hash == self.finality.hash {
             self.update_vote_basis();
         }
-        let stored = self.tree.stored();
+        let stored = self.chain.tree.stored();
         if self.parameters().is_snapshot_height(stored.height()) {
             let chain_state = stored.state.encode_snapshot(self.parameters());
             self.effects.push(Effect::Snapshot(crate::ChainSnapshot { block: stored.block.clone(), chain_state }));

@@ -65,91 +65,45 @@ impl Consensus {
     /// Rules S1, S2 and S4.
     pub(super) fn sign_statements(&mut self) {
         let Some(signer_index) = self.find_signer_index().filter(|_| self.can_sign()) else { return };
-        let (tip_height, tip_hash) = (self.tree.tip().height(), self.tree.tip().hash());
-        // A node that is catching up would only sign what already has a certificate.
-        if self.pool.highest_height() > tip_height + 2 {
-            return;
-        }
-        let mut signed = Vec::new();
-        // A signer that got the certificate before the block still prepares it, since that prepare is its anchor.
-        if self.signing.state().prepared_height < tip_height && self.signing.try_prepare(tip_height, tip_hash) {
-            signed.push((tip_height, tip_hash, Phase::Prepare));
-        }
-        let statement = self.pool.build_statement(self.epoch(), tip_height, tip_hash, Phase::Prepare);
-        if let Some(certificate) = self.pool.find_certificate(&statement)
-            && self.signing.try_commit(tip_height, tip_hash)
-        {
-            // No stored block carries this certificate yet.
-            self.signing_evidence.push(certificate.clone());
-            signed.push((tip_height, tip_hash, Phase::Commit));
-        }
-        if let Some(candidate) = self.pacemaker.candidate.map(|hash| self.tree.get_block_mut(&hash))
-            && !candidate.is_signed
-            && self.signing.try_prepare(tip_height + 1, candidate.hash())
-        {
-            candidate.is_signed = true;
-            signed.push((tip_height + 1, candidate.hash(), Phase::Prepare));
-        }
+        let signed = self.signer.select_statements(&mut self.chain, self.pacemaker.candidate);
         if signed.is_empty() {
             return;
         }
 
         let mut messages = Vec::new();
         for &(height, hash, phase) in &signed {
-            let statement = self.pool.build_statement(self.epoch(), height, hash, phase);
+            let statement = self.chain.pool.build_statement(self.epoch(), height, hash, phase);
             let signature = self.sign_statement(&statement);
             if phase == Phase::Prepare {
-                self.vote_bound.record_anchor(self.now.monotonic, &self.tree, height, extract_nonce(&signature));
+                self.vote_bound.record_anchor(self.now.monotonic, &self.chain.tree, height, extract_nonce(&signature));
             }
-            self.last_signed_height = self.last_signed_height.max(Some(height));
             messages.push(ConsensusMessage::Attestation(Attestation { statement, signer_index, signature }));
         }
-        self.persist_state(signed.iter().map(|entry| entry.1).chain([tip_hash]), messages);
+        self.persist_state(signed.iter().map(|entry| entry.1).chain([self.chain.tree.tip().hash()]), messages);
     }
 
     /// Stores limits that rely on `certificate`, together with it and its block. Without them, a restart of all nodes
     /// could leave limits above every certificate that still exists.
     pub(super) fn persist_evidence(&mut self, certificate: Option<Certificate>) {
         let hash = certificate.as_ref().map(|certificate| certificate.statement.block);
-        self.signing_evidence.retain(|old| certificate.as_ref().is_none_or(|new| new.statement != old.statement));
-        self.signing_evidence.extend(certificate);
+        self.signer.add_evidence(certificate);
         self.persist_state(hash, Vec::new());
     }
 
     /// Keeps the certificates of the blocks `hashes` with the next signing state.
     pub(super) fn add_certificate_evidence(&mut self, hashes: &[Hash]) {
-        let certificates = self.pool.list_certificates(self.epoch(), self.tree.committed().height() + 1..=u64::MAX);
-        for certificate in certificates.filter(|certificate| hashes.contains(&certificate.statement.block)) {
-            if self.signing_evidence.iter().all(|known| known.statement != certificate.statement) {
-                self.signing_evidence.push(certificate.clone());
-            }
-        }
+        let certificates =
+            self.chain.pool.list_certificates(self.epoch(), self.chain.tree.committed().height() + 1..=u64::MAX);
+        self.signer
+            .add_evidence(certificates.filter(|certificate| hashes.contains(&certificate.statement.block)).cloned());
     }
 
     /// Rule S3.
     pub(super) fn persist_state(&mut self, hashes: impl IntoIterator<Item = Hash>, messages: Vec<ConsensusMessage>) {
-        let mut blocks = Vec::new();
-        for hash in Vec::from_iter(hashes.into_iter().filter(|hash| self.tree.is_descendant(*hash, self.tree.stored())))
-        {
-            let mut entry = self.tree.get_block_mut(&hash);
-            while !std::mem::replace(&mut entry.is_persisted, true) {
-                blocks.push(entry.block.clone());
-                let parent = entry.block.parent();
-                entry = self.tree.get_block_mut(&parent);
-            }
-        }
-        blocks.sort_by_key(|block| block.height());
-
-        let (state, stored_height) = (*self.signing.state(), self.tree.stored().height());
-        let stored_epoch = stored_height / self.parameters().epoch_length;
-        self.signing_evidence.retain(|Certificate { statement, .. }| match statement.phase {
-            Phase::Commit => statement.epoch >= stored_epoch,
-            Phase::Prepare => {
-                (statement.epoch, statement.height)
-                    >= (state.term.get_epoch(), state.prepared_height.max(state.committed_height))
-            }
-        });
-        let (basis, evidence, record) = (&self.vote_basis, &self.signing_evidence, &self.recovery.record);
+        let blocks = self.chain.take_unpersisted_blocks(hashes);
+        self.signer.prune_evidence(self.chain.tree.stored().height() / self.parameters().epoch_length);
+        let state = self.signer.rules.state();
+        let (basis, evidence, record) = (&self.vote_basis, self.signer.evidence(), &self.recovery.record);
         let signing_state = match *record == RecoveryRecord::default() {
             true => encode(&(VOTE_BASIS_VERSION, basis, SIGNING_STATE_VERSION, state, evidence)),
             false => encode(&(VOTE_BASIS_VERSION, basis, RECOVERY_STATE_VERSION, state, evidence, record)),

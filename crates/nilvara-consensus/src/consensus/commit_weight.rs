@@ -18,16 +18,17 @@ impl Consensus {
 
     /// Records whether `certificate` excludes a rival of the committed block, which ends the epoch.
     pub(super) fn close_signer_epoch(&mut self, certificate: Option<&Certificate>) {
-        let signed_share = certificate.map_or(2.0 / 3.0, |certificate| self.pool.compute_signed_share(certificate));
+        let signed_share =
+            certificate.map_or(2.0 / 3.0, |certificate| self.chain.pool.compute_signed_share(certificate));
         let intersection_share = self.table_bounds().get_intersection_share();
         self.ambiguous_boundaries.prune_boundaries(self.finality.height);
         self.ambiguous_boundaries.record_boundary(
             &self.genesis.parameters,
-            self.pool.checkpoint(),
+            self.chain.pool.checkpoint(),
             signed_share,
             intersection_share,
         );
-        self.boundary_log.add_boundary(&self.genesis.parameters, self.tree.committed().block.header());
+        self.boundary_log.add_boundary(&self.genesis.parameters, self.chain.tree.committed().block.header());
         self.boundary_deadline = None;
     }
 
@@ -38,11 +39,11 @@ impl Consensus {
 
     /// Takes the bounds of the current epoch, whose table the committed block has.
     pub(super) fn update_signer_bound(&mut self) {
-        let committed = self.tree.committed();
+        let committed = self.chain.tree.committed();
         let compute_bounds = || self.complete_state(&committed.state).get_table_bounds(&self.genesis);
         let bounds = self.table().bounds.unwrap_or_else(compute_bounds);
-        self.pool.set_relayed_commit_share(bounds.compute_unique_share(self.vote_basis.hash_rate) + RELAY_MARGIN);
-        let stored_epoch = self.tree.stored().height() / self.parameters().epoch_length;
+        self.chain.pool.set_relayed_commit_share(bounds.compute_unique_share(self.vote_basis.hash_rate) + RELAY_MARGIN);
+        let stored_epoch = self.chain.tree.stored().height() / self.parameters().epoch_length;
         self.table_bounds.retain(|epoch, _| *epoch >= stored_epoch);
         self.table_bounds.insert(self.epoch(), bounds);
     }
@@ -59,9 +60,9 @@ impl Consensus {
     pub(super) fn has_required_weight(&self, certificate: &Certificate) -> bool {
         let epoch = certificate.statement.epoch;
         self.get_required_commit_share(epoch, &[]) <= 2.0 / 3.0
-            || self.pool.find_checkpoint(&certificate.statement).is_some_and(|checkpoint| {
+            || self.chain.pool.find_checkpoint(&certificate.statement).is_some_and(|checkpoint| {
                 let keys = list_signer_keys(&checkpoint.table, certificate);
-                self.pool.compute_signed_share(certificate) > self.get_required_commit_share(epoch, &keys)
+                self.chain.pool.compute_signed_share(certificate) > self.get_required_commit_share(epoch, &keys)
             })
     }
 

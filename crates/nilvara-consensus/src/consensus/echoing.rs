@@ -20,9 +20,9 @@ pub(super) struct MinedEcho {
 
 impl Consensus {
     fn find_prepare_statement(&self, hash: Hash) -> Option<Statement> {
-        let block = self.tree.find_block(&hash).filter(|block| block.epoch == self.epoch())?;
-        let is_recent = block.height() + ECHO_HEIGHTS >= self.tree.tip().height();
-        is_recent.then(|| self.pool.build_statement(block.epoch, block.height(), hash, Phase::Prepare))
+        let block = self.chain.tree.find_block(&hash).filter(|block| block.epoch == self.epoch())?;
+        let is_recent = block.height() + ECHO_HEIGHTS >= self.chain.tree.tip().height();
+        is_recent.then(|| self.chain.pool.build_statement(block.epoch, block.height(), hash, Phase::Prepare))
     }
 
     /// Commits the next votes on `parent` to every prepare that the node holds on it, and returns the hash of that digest.
@@ -31,13 +31,13 @@ impl Consensus {
         let has_index = self.miner == self.key && self.find_signer_index().is_some();
         let is_enabled = has_index && self.options.variant != Some(Variant::NoEchoes);
         let statement = self.find_prepare_statement(parent).filter(|_| is_enabled)?;
-        let prepare_count = self.pool.count_attestations(&statement);
+        let prepare_count = self.chain.pool.count_attestations(&statement);
         if self
             .mined_echo
             .as_ref()
             .is_none_or(|echo| (echo.statement, echo.prepare_count) != (statement, prepare_count))
         {
-            let certificate = self.pool.build_full_certificate(statement)?;
+            let certificate = self.chain.pool.build_full_certificate(statement)?;
             let prepares =
                 PrepareDigest::new(certificate.signatures.iter().map(|(index, signature)| (*index, signature)));
             self.mined_echo =
@@ -60,7 +60,7 @@ impl Consensus {
             return;
         }
         let signers = &self.table().signers;
-        let work = self.tree.find_block(&statement.block).map_or(0, |block| block.block.header().vote_work);
+        let work = self.chain.tree.find_block(&statement.block).map_or(0, |block| block.block.header().vote_work);
         let vote = (signers.get(usize::from(echo.miner_index)))
             .filter(|_| echo.prepares.signers.len() <= signers.len().div_ceil(8))
             .map(|signer| echo.to_vote(&statement, signer.key));
@@ -75,11 +75,12 @@ impl Consensus {
 
     /// Adds the echoes whose prepares have all arrived to the bounds of their blocks.
     pub(super) fn verify_echoes(&mut self) {
-        self.vote_bound.echoes.prune_heights(self.tree.tip().height().saturating_sub(ECHO_HEIGHTS));
+        self.vote_bound.echoes.prune_heights(self.chain.tree.tip().height().saturating_sub(ECHO_HEIGHTS));
         for statement in self.vote_bound.echoes.list_unverified_statements() {
             let is_current = self.find_prepare_statement(statement.block) == Some(statement);
             let own_index = self.find_signer_index();
             let Some(block) = self
+                .chain
                 .tree
                 .find_block_mut(&statement.block)
                 .filter(|block| is_current && block.bound.vote_risk.is_none())
@@ -87,7 +88,7 @@ impl Consensus {
                 self.vote_bound.echoes.discard_unverified(&statement);
                 continue;
             };
-            if let Some(certificate) = self.pool.build_full_certificate(statement)
+            if let Some(certificate) = self.chain.pool.build_full_certificate(statement)
                 && let Some((_, own_prepare)) = certificate.signatures.iter().find(|entry| Some(entry.0) == own_index)
             {
                 let vote_count = self.vote_bound.echoes.verify_echoes(&statement, &certificate.signatures);

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Committed blocks that are not final go to the store once there are this many.
-pub(super) const MAX_UNSTORED_HEIGHTS: u64 = 128;
+pub(crate) const MAX_UNSTORED_HEIGHTS: u64 = 128;
 
 impl Consensus {
     /// A node without weight waits for no vote bound, so the age is its only protection against stolen keys.
@@ -39,9 +39,10 @@ impl Consensus {
     pub(super) fn update_vote_risks(&mut self) {
         self.verify_echoes();
         let hash_rate = self.vote_basis.hash_rate.to_attempts_per_second();
-        let lowered = VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.parameters, hash_rate);
+        let lowered =
+            VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.chain.tree, &self.parameters, hash_rate);
         self.update_reference_rate();
-        let (stored_height, final_height) = (self.tree.stored().height(), self.finality.height);
+        let (stored_height, final_height) = (self.chain.tree.stored().height(), self.finality.height);
         if self.finality.conflict.is_none() {
             let reported = lowered.into_iter().filter(|(height, _)| *height <= stored_height);
             self.lower_vote_risks(reported.map(|(height, vote_risk)| (height.min(final_height), vote_risk)));
@@ -51,8 +52,8 @@ impl Consensus {
     /// Returns what `target` waits for under rules F1 to F3, and until when if that is known.
     pub(super) fn find_obstacle(&self, target: &Target) -> Option<(Duration, PendingReason)> {
         let (time, reason) = self.finality.compute_age_time(
-            &self.tree,
-            &self.pool,
+            &self.chain.tree,
+            &self.chain.pool,
             self.parameters(),
             self.get_finality_level(),
             target,
@@ -73,9 +74,12 @@ impl Consensus {
     }
 
     pub(super) fn finalize_blocks(&mut self) {
-        while self.tree.committed().height() > self.tree.stored().height() && self.finality.conflict.is_none() {
+        while self.chain.tree.committed().height() > self.chain.tree.stored().height()
+            && self.finality.conflict.is_none()
+        {
             let is_open = self.is_active() && !self.is_isolated() && self.poll_timer(self.finality.hold_end_time);
-            let is_overdue = self.tree.committed().height() > self.tree.stored().height() + MAX_UNSTORED_HEIGHTS;
+            let is_overdue =
+                self.chain.tree.committed().height() > self.chain.tree.stored().height() + MAX_UNSTORED_HEIGHTS;
             if !is_open && !is_overdue {
                 return;
             }
@@ -105,12 +109,13 @@ impl Consensus {
     }
 
     fn find_next_target(&self) -> Option<Target<'_>> {
-        list_targets(&self.tree, &self.pool, self.parameters()).next()
+        list_targets(&self.chain.tree, &self.chain.pool, self.parameters()).next()
     }
 
     fn is_next_target_superseded(&self) -> bool {
         self.find_next_target().is_some_and(|Target { certificate, .. }| {
-            certificate.statement.epoch < self.epoch() || certificate.statement.height < self.tree.committed().height()
+            certificate.statement.epoch < self.epoch()
+                || certificate.statement.height < self.chain.tree.committed().height()
         })
     }
 
@@ -120,7 +125,8 @@ impl Consensus {
     }
 
     fn build_finalization(&self, target: &Target, is_final: bool) -> Finalization {
-        let checkpoint = self.pool.find_checkpoint(&target.certificate.statement).expect("the pool holds the epoch");
+        let checkpoint =
+            self.chain.pool.find_checkpoint(&target.certificate.statement).expect("the pool holds the epoch");
         let signer_risk = checkpoint.table.signer_risk;
         let last = target.path[target.last_index];
         let blocks = target.path[..=target.last_index]
@@ -140,7 +146,7 @@ impl Consensus {
     }
 
     fn store_blocks(&mut self, finalization: Finalization) {
-        let (is_final, unreported_height) = (finalization.is_final, self.tree.stored().height());
+        let (is_final, unreported_height) = (finalization.is_final, self.chain.tree.stored().height());
         // A weaker level must be durable before its first block, and a stronger one holds only after it.
         let level = self.get_finality_level();
         self.record_final_level(level.min(self.vote_basis.final_level));
@@ -148,7 +154,7 @@ impl Consensus {
         self.effects.push(Effect::Finalize(finalization));
         hashes.into_iter().for_each(|hash| self.advance_stored_block(hash));
         if is_final {
-            let stored = self.tree.stored();
+            let stored = self.chain.tree.stored();
             // The blocks that were stored earlier without being final have no `vote_risk` on the disk.
             let vote_risk = stored.bound.vote_risk.filter(|_| unreported_height > self.finality.height);
             (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());

@@ -10,7 +10,7 @@ impl Consensus {
     /// Selects the key that signs in the current epoch.
     pub(super) fn select_signing_key(&mut self) {
         let Some(other_keyring) = &mut self.other_keyring else { return };
-        let table = &self.pool.checkpoint().table;
+        let table = &self.chain.pool.checkpoint().table;
         let get_rank =
             |key| (table.find_index(&key).map(|index| table.signers[usize::from(index)].weight), key == self.miner);
         if get_rank(other_keyring.public_key()) > get_rank(self.key) {
@@ -27,9 +27,9 @@ impl Consensus {
 
     /// A block that revokes a handover counts only once it is stored, because another may replace it until then.
     pub(super) fn is_handover_pending(&self) -> bool {
-        let ancestors = self.tree.list_ancestors(self.tree.tip().hash());
-        let blocks = ancestors.take_while(|block| block.height() > self.tree.stored().height());
-        blocks.chain([self.tree.stored()]).any(|block| self.needs_handover(&block.state))
+        let ancestors = self.chain.tree.list_ancestors(self.chain.tree.tip().hash());
+        let blocks = ancestors.take_while(|block| block.height() > self.chain.tree.stored().height());
+        blocks.chain([self.chain.tree.stored()]).any(|block| self.needs_handover(&block.state))
     }
 
     /// Returns the handover that a child of `parent` needs. One from the key to itself revokes an earlier one.

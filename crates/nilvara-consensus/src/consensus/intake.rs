@@ -36,8 +36,8 @@ impl Consensus {
     /// Returns whether `message` can be verified only after a further block or in the next epoch.
     fn is_early(&self, message: &ConsensusMessage) -> bool {
         let epoch = match message {
-            ConsensusMessage::Vote(vote) => return self.tree.find_votes(&vote.parent()).is_none(),
-            ConsensusMessage::Echo(statement, _) => return self.tree.find_block(&statement.block).is_none(),
+            ConsensusMessage::Vote(vote) => return self.chain.tree.find_votes(&vote.parent()).is_none(),
+            ConsensusMessage::Echo(statement, _) => return self.chain.tree.find_block(&statement.block).is_none(),
             ConsensusMessage::Block(block) => block.get_epoch(self.parameters().epoch_length),
             ConsensusMessage::Attestation(Attestation { statement, .. })
             | ConsensusMessage::Certificate(Certificate { statement, .. }) => statement.epoch,
@@ -71,8 +71,8 @@ impl Consensus {
     }
 
     pub(super) fn record_own_vote(&mut self, vote: Vote) {
-        if let Some(votes) = self.tree.find_votes(&vote.parent()) {
-            self.vote_bound.record_anchor(self.now.monotonic, &self.tree, votes.height, vote.hash());
+        if let Some(votes) = self.chain.tree.find_votes(&vote.parent()) {
+            self.vote_bound.record_anchor(self.now.monotonic, &self.chain.tree, votes.height, vote.hash());
             self.vote_bound.last_vote_time = self.now.monotonic;
             self.vote_bound.recent_mined_work += votes.work as f64;
             self.receive_vote(LOCAL_PEER, vote);
@@ -82,42 +82,44 @@ impl Consensus {
     pub(super) fn receive_vote(&mut self, source: PeerId, vote: Vote) {
         // Honest miners stop at the limit (rule C4), apart from the votes in transit.
         let max_count = 2 * self.parameters().get_vote_limit();
-        let Some(votes) = self.tree.find_votes(&vote.parent()) else { return };
+        let Some(votes) = self.chain.tree.find_votes(&vote.parent()) else { return };
         let work = votes.work;
         if !vote.meets_work(work) {
             self.penalize_peer(source, format!("vote {} does not meet work {work}", vote.hash()));
         } else if votes.votes().len() < max_count
-            && !self.vote_expiry.is_closed(votes)
-            && self.tree.insert_vote(vote, vote.miner() == self.miner)
+            && !self.chain.vote_expiry.is_closed(votes)
+            && self.chain.tree.insert_vote(vote, vote.miner() == self.miner)
         {
             self.vote_bound.record_work(work, vote.miner() == self.miner);
             if vote.meets_work(compute_credit_work(self.parameters(), work)) {
-                self.reporter.add_credit(vote.miner());
+                self.signer.reporter.add_credit(vote.miner());
             }
             self.broadcast_message(source, ConsensusMessage::Vote(vote));
         }
     }
 
     fn is_block_requested(&self, attestation: &Attestation) -> bool {
-        self.tree.find_block(&attestation.statement.block).is_some_and(|block| block.stage != Stage::Received)
+        self.chain.tree.find_block(&attestation.statement.block).is_some_and(|block| block.stage != Stage::Received)
     }
 
     fn find_attestation_claim(&self, _source: PeerId, attestation: &Attestation) -> Option<SignatureClaim> {
         let key = self.table().signers.get(usize::from(attestation.signer_index))?.key;
-        self.pool.is_useful_attestation(attestation, self.is_block_requested(attestation)).then(|| SignatureClaim {
-            key,
-            message: attestation.statement.compute_signing_hash(),
-            signature: attestation.signature,
+        self.chain.pool.is_useful_attestation(attestation, self.is_block_requested(attestation)).then(|| {
+            SignatureClaim {
+                key,
+                message: attestation.statement.compute_signing_hash(),
+                signature: attestation.signature,
+            }
         })
     }
 
     fn record_attestation(&mut self, source: PeerId, attestation: Attestation) {
         let is_requested = self.is_block_requested(&attestation);
-        if self.pool.is_useful_attestation(&attestation, is_requested) {
+        if self.chain.pool.is_useful_attestation(&attestation, is_requested) {
             if source != LOCAL_PEER {
                 self.broadcast_message(source, ConsensusMessage::Attestation(attestation));
             }
-            if let Some(certificate) = self.pool.insert_attestation(attestation, is_requested) {
+            if let Some(certificate) = self.chain.pool.insert_attestation(attestation, is_requested) {
                 self.record_certificate(LOCAL_PEER, &certificate);
             }
         }
@@ -125,7 +127,7 @@ impl Consensus {
 
     /// Returns whether the operator's checkpoint overrides the keys of the epoch of `statement`, which may have leaked since.
     fn is_overridden(&self, statement: &Statement) -> bool {
-        self.options.trusted_boundary.is_some_and(|boundary| self.pool.precedes_boundary(statement, boundary))
+        self.options.trusted_boundary.is_some_and(|boundary| self.chain.pool.precedes_boundary(statement, boundary))
     }
 
     fn receive_certificate(&mut self, source: PeerId, certificate: Certificate) {
@@ -134,10 +136,10 @@ impl Consensus {
             return;
         }
         self.check_replaced_certificate(&certificate);
-        if statement.height <= self.tree.get_lowest_height() && statement.phase == Phase::Commit {
+        if statement.height <= self.chain.tree.get_lowest_height() && statement.phase == Phase::Commit {
             self.check_old_certificate(source, certificate);
-        } else if statement.height >= self.tree.get_lowest_height()
-            && self.pool.is_useful_certificate(&statement)
+        } else if statement.height >= self.chain.tree.get_lowest_height()
+            && self.chain.pool.is_useful_certificate(&statement)
             && self.verify_certificate(source, &certificate)
         {
             self.record_certificate(source, &certificate);
@@ -146,8 +148,8 @@ impl Consensus {
 
     /// Returns whether `certificate` is valid in an epoch of this node's chain.
     pub(super) fn verify_certificate(&mut self, source: PeerId, certificate: &Certificate) -> bool {
-        let Some(checkpoint) = self.pool.find_checkpoint(&certificate.statement) else { return false };
-        let result = self.pool.verify_certificate(&*self.keyring, checkpoint, certificate);
+        let Some(checkpoint) = self.chain.pool.find_checkpoint(&certificate.statement) else { return false };
+        let result = self.chain.pool.verify_certificate(&*self.keyring, checkpoint, certificate);
         result.map_err(|error| self.penalize_peer(source, error)).is_ok()
     }
 
@@ -160,18 +162,18 @@ impl Consensus {
 
     /// Returns the lowest height at which the history of `certificate` can differ from this node's.
     pub(super) fn get_lowest_fork_height(&self, certificate: &Certificate) -> u64 {
-        let checkpoint = self.pool.find_checkpoint(&certificate.statement);
+        let checkpoint = self.chain.pool.find_checkpoint(&certificate.statement);
         checkpoint.map_or(0, |checkpoint| checkpoint.epoch * checkpoint.epoch_length) + 1
     }
 
     /// Stores a verified certificate, halts if it conflicts with another, and returns whether it is new.
     pub(super) fn store_certificate(&mut self, certificate: &Certificate) -> bool {
-        let is_new = self.pool.insert_certificate(certificate);
+        let is_new = self.chain.pool.insert_certificate(certificate);
         if is_new
             && !self.is_overridden(&certificate.statement)
-            && let Some(other) = self.pool.find_conflict(&certificate.statement)
+            && let Some(other) = self.chain.pool.find_conflict(&certificate.statement)
         {
-            let height = self.tree.find_fork_height(other.statement.block, certificate.statement.block);
+            let height = self.chain.tree.find_fork_height(other.statement.block, certificate.statement.block);
             let height = height.unwrap_or(self.get_lowest_fork_height(certificate));
             self.halt_finality(Conflict { evidence: Box::new([other.clone(), certificate.clone()]), height });
         }

@@ -1,4 +1,5 @@
-//! The honest engine. It owns one state machine per section of `docs/protocol.md`, and runs them in a fixed order:
+//! The honest engine. `LocalChain`, `LocalSigner`, `Pacemaker` and `Finality` own the state of the sections of
+//! `docs/protocol.md`. This module passes messages and effects between them, in a fixed order:
 //!
 //! ```text
 //! poll:  verify and relay messages       intake.rs, admission.rs, reports.rs
@@ -36,11 +37,11 @@ mod voting;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_types::{
-    Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
-    TableBounds,
+    ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable, TableBounds,
 };
 
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_final_level, decode_lowered_risks, decode_signing_state};
+pub(crate) use self::finalizing::MAX_UNSTORED_HEIGHTS;
 use self::{repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
@@ -50,11 +51,11 @@ use crate::{
     delay_monitor::DelayMonitor,
     finality::Finality,
     inbox::{Inbox, Received},
-    orphans::Orphans,
+    local_chain::LocalChain,
+    local_signer::LocalSigner,
     pacemaker::Pacemaker,
-    reporter::{Reporter, Requester},
-    restart::ReportCollector,
-    signing::{Position, SigningRules, Term},
+    reporter::Requester,
+    signing::{SigningRules, Term},
     status::ConsensusStatus,
     timing::Timing,
     vote_bound::{BlockBound, VoteRequirement, VoteRiskTracker},
@@ -83,34 +84,17 @@ pub struct Consensus {
     is_syncing: bool,
 
     inbox: Inbox,
-    orphans: Orphans,
-    tree: BlockTree,
-    pool: CertificatePool,
-    /// The time of the latest request of each missing block.
-    block_requests: BTreeMap<Hash, Duration>,
+    chain: LocalChain,
     mining_job: Option<MiningJob>,
     mined_echo: Option<echoing::MinedEcho>,
-    vote_expiry: VoteExpiry,
 
     pacemaker: Pacemaker,
     operation_pool: operations::OperationPool,
 
-    signing: SigningRules,
-    /// The certificates that the signing state relies on and that no stored block carries.
-    signing_evidence: Vec<Certificate>,
-    last_signed_height: Option<u64>,
+    signer: LocalSigner,
     monitor: DelayMonitor,
-    reporter: Reporter,
-    report_collector: ReportCollector,
-    /// Where this engine first resumed (rule R2).
-    resume_position: Option<Position>,
     /// The tip's height when a third of the weight was last seen to restart (rule C5).
     restart_height: u64,
-    /// When a heartbeat of another process with this key last arrived.
-    duplicate_key_time: Option<Duration>,
-    /// Whether another process with this key signs, or has answered a request of this one. This one then signs nothing
-    /// until a restart.
-    is_key_in_use: bool,
 
     vote_bound: VoteRiskTracker,
     vote_basis: VoteBasis,
@@ -174,7 +158,11 @@ impl Consensus {
             skipped_boundaries.unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length));
         let mut consensus = Self {
             pacemaker: Pacemaker::new(first_block.state.leader_draw().clone(), options.variant),
-            tree: BlockTree::new(&genesis.parameters, first_block),
+            chain: LocalChain::new(
+                BlockTree::new(&genesis.parameters, first_block),
+                CertificatePool::new(checkpoint, height),
+                VoteExpiry::new(timing, time),
+            ),
             finality: Finality::new(timing, time, final_block),
             table_bounds: BTreeMap::new(),
             ambiguous_boundaries,
@@ -200,23 +188,12 @@ impl Consensus {
             effects: Vec::new(),
             is_syncing: false,
             inbox: Inbox::default(),
-            orphans: Orphans::default(),
-            pool: CertificatePool::new(checkpoint, height),
-            block_requests: BTreeMap::new(),
             mining_job: None,
             mined_echo: None,
-            vote_expiry: VoteExpiry::new(timing, time),
             operation_pool: operations::OperationPool::default(),
-            signing,
-            signing_evidence: signing_evidence.clone(),
-            last_signed_height: None,
+            signer: LocalSigner::new(timing, signing, signing_evidence.clone(), is_key_in_use),
             monitor: DelayMonitor::new(timing, key),
-            reporter: Reporter::new(timing),
-            report_collector: ReportCollector::new(timing),
-            resume_position: None,
             restart_height: 0,
-            duplicate_key_time: None,
-            is_key_in_use,
             vote_bound,
             vote_basis,
             repair: RepairSchedule::default(),
@@ -246,11 +223,11 @@ impl Consensus {
     }
 
     pub fn tree(&self) -> &BlockTree {
-        &self.tree
+        &self.chain.tree
     }
 
     pub fn pool(&self) -> &CertificatePool {
-        &self.pool
+        &self.chain.pool
     }
 
     /// Returns the draw of the current epoch.
@@ -278,26 +255,16 @@ impl Consensus {
     }
 
     fn epoch(&self) -> u64 {
-        self.pool.checkpoint().epoch
+        self.chain.epoch()
     }
 
     fn table(&self) -> &SignerTable {
-        &self.pool.checkpoint().table
-    }
-
-    fn get_weight_share(&self, key: &PublicKey) -> f64 {
-        let weight = self.table().find_index(key).map_or(0, |index| self.table().signers[usize::from(index)].weight);
-        weight as f64 / self.table().compute_total_weight() as f64
-    }
-
-    /// Returns the epoch and the height of the tip.
-    fn get_position(&self) -> (u64, u64) {
-        (self.epoch(), self.tree.tip().height())
+        self.chain.table()
     }
 
     /// Returns whether the node may propose, sign and finalize (rules R1, S4 and F4).
     fn is_active(&self) -> bool {
-        self.signing.is_resumed()
+        self.signer.rules.is_resumed()
             && !self.is_cut_off()
             && !self.lacks_block_version()
             && self.finality.conflict.is_none()
@@ -305,7 +272,7 @@ impl Consensus {
     }
 
     fn can_sign(&self) -> bool {
-        self.is_active() && !self.is_key_in_use && !self.signing.is_stopped()
+        self.is_active() && !self.signer.is_key_in_use && !self.signer.rules.is_stopped()
     }
 
     fn is_cut_off(&self) -> bool {
@@ -314,7 +281,7 @@ impl Consensus {
 
     /// Returns whether no rival certificate can reach this node, although it is no quorum by itself (rule F4).
     fn is_isolated(&self) -> bool {
-        !self.repair.has_peers() && self.get_weight_share(&self.key) <= 2.0 / 3.0
+        !self.repair.has_peers() && self.chain.get_weight_share(&self.key) <= 2.0 / 3.0
     }
 
     /// The engine reads the wall clock only at its start, so a later step has no effect.
@@ -356,9 +323,9 @@ impl Consensus {
         self.next_tick_time = now + self.timing.poll_interval;
         let has_restarted = |monitor: &DelayMonitor| 3 * monitor.weights().restarted >= monitor.weights().total;
         let had_restarted = has_restarted(&self.monitor);
-        self.monitor.update_weights(now, &self.pool.checkpoint().table);
+        self.monitor.update_weights(now, &self.chain.pool.checkpoint().table);
         if has_restarted(&self.monitor) && !had_restarted {
-            self.restart_height = self.tree.tip().height();
+            self.restart_height = self.chain.tree.tip().height();
         }
         // Otherwise every rank would be due when the quorum returns, and all signers would propose at once.
         if was_cut_off && !self.is_cut_off() {
@@ -397,8 +364,8 @@ impl Engine for Consensus {
             Input::PeerDisconnected(peer) => {
                 self.repair.remove_peer(peer);
                 self.recovery.remove_peer(peer);
-                self.evict_waiting_blocks(peer, 0);
-                self.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
+                self.chain.evict_waiting_blocks(peer, 0);
+                self.signer.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
             }
             Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
             Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
@@ -425,9 +392,12 @@ impl Engine for Consensus {
                 break;
             }
         }
-        self.vote_expiry.record_position(now.monotonic, self.get_position(), self.pool.highest_height());
+        self.chain.vote_expiry.record_position(
+            now.monotonic,
+            self.chain.get_position(),
+            self.chain.pool.highest_height(),
+        );
         self.try_resume();
-        self.count_waivers();
         self.run_round();
         self.sign_statements();
         self.finalize_blocks();

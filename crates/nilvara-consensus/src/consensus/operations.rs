@@ -33,16 +33,16 @@ impl OperationPool {
 impl Consensus {
     /// Returns whether the current epoch has a block version that this build lacks. The node then takes no part in it.
     pub(super) fn lacks_block_version(&self) -> bool {
-        self.tree.committed().state.get_schedules().version.get_value(self.epoch()) > self.get_max_block_version()
+        self.chain.tree.committed().state.get_schedules().version.get_value(self.epoch()) > self.get_max_block_version()
     }
 
     /// Takes `k` and `T` of the current epoch, and the timeouts that follow from them.
     pub(super) fn update_parameters(&mut self) {
-        let schedules = self.tree.committed().state.get_schedules();
+        let schedules = self.chain.tree.committed().state.get_schedules();
         let parameters = schedules.get_parameters(&self.genesis.parameters, self.epoch());
         if parameters != self.parameters {
             (self.timing, self.parameters) = (Timing::new(&parameters), parameters);
-            self.vote_expiry.set_timing(self.timing);
+            self.chain.vote_expiry.set_timing(self.timing);
         }
     }
 
@@ -51,7 +51,8 @@ impl Consensus {
     }
 
     pub(super) fn record_operation_parts(&mut self, heartbeat: &Heartbeat) {
-        let (key, pool, network_id) = (heartbeat.key, &mut self.operation_pool, self.pool.checkpoint().network_id);
+        let (key, pool, network_id) =
+            (heartbeat.key, &mut self.operation_pool, self.chain.pool.checkpoint().network_id);
         pool.readings.insert(key, heartbeat.to_clock_reading());
         let previous = pool.approvals.remove(&key);
         let is_valid = |entry @ (proposal, approval): &(ParameterProposal, ParameterApproval)| {
@@ -70,7 +71,7 @@ impl Consensus {
 
     /// Replaces the operator's approval, which this node's heartbeats carry from now on.
     pub(super) fn approve_parameter_change(&mut self, change: ParameterChange) {
-        let proposal = ParameterProposal { sequence: self.tree.committed().state.get_proposal_count(), change };
+        let proposal = ParameterProposal { sequence: self.chain.tree.committed().state.get_proposal_count(), change };
         self.vote_basis.approval = Some((proposal, self.epoch() + APPROVAL_EPOCH_COUNT));
         self.update_reference_rate();
         self.persist_evidence(None);
@@ -80,8 +81,8 @@ impl Consensus {
     pub(super) fn sign_approval(&self) -> Option<(ParameterProposal, ParameterApproval)> {
         let (proposal, last_epoch) = self.vote_basis.approval?;
         let is_open =
-            self.epoch() <= last_epoch && proposal.sequence >= self.tree.committed().state.get_proposal_count();
-        let message = proposal.compute_signing_hash(&self.pool.checkpoint().network_id, last_epoch);
+            self.epoch() <= last_epoch && proposal.sequence >= self.chain.tree.committed().state.get_proposal_count();
+        let message = proposal.compute_signing_hash(&self.chain.pool.checkpoint().network_id, last_epoch);
         is_open.then(|| (proposal, ParameterApproval { last_epoch, signature: self.keyring.sign(&message) }))
     }
 
@@ -91,7 +92,7 @@ impl Consensus {
 
     pub(super) fn build_approval_status(&self) -> Option<ApprovalStatus> {
         let (proposal, last_epoch) = self.vote_basis.approval.filter(|(_, last_epoch)| self.epoch() <= *last_epoch)?;
-        let state = &self.tree.committed().state;
+        let state = &self.chain.tree.committed().state;
         let (signers, total_weight) = (&state.table().signers, state.table().compute_total_weight() as f64);
         let approvers =
             self.collect_approvals(state, proposal).approvals.into_iter().map(|entry| &signers[usize::from(entry.0)]);
@@ -100,7 +101,7 @@ impl Consensus {
         Some(ApprovalStatus {
             change: proposal.change,
             last_epoch,
-            approved_weight_share: other_weight / total_weight + self.get_weight_share(&self.key),
+            approved_weight_share: other_weight / total_weight + self.chain.get_weight_share(&self.key),
             required_weight_share: state.compute_required_approval_weight(&self.genesis) as f64 / total_weight,
         })
     }
@@ -138,7 +139,7 @@ impl Consensus {
 
     /// Verifies what a commit certificate vouches for: the signatures and the upgrade history of `block`, whose parent the tree holds.
     pub(super) fn verify_operations(&self, block: &Block) -> Result<(), BlockError> {
-        let parent = self.tree.find_block(&block.parent()).expect("the tree holds the parent");
+        let parent = self.chain.tree.find_block(&block.parent()).expect("the tree holds the parent");
         if block
             .body()
             .list_upgrade_histories()
@@ -147,7 +148,7 @@ impl Consensus {
             return Err(BlockError::UpgradeHistory);
         }
         let state = parent.state.apply_recoveries(&self.genesis, block.body().list_recoveries())?;
-        let claims = list_operation_claims(&self.pool.checkpoint().network_id, state.table(), block)?;
+        let claims = list_operation_claims(&self.chain.pool.checkpoint().network_id, state.table(), block)?;
         if claims.is_empty() || self.keyring.verify_claims(&claims) {
             Ok(())
         } else {

@@ -1,92 +1,63 @@
 //! Follows the certificates: fetches their blocks, marks them prepared or committed, and changes the epoch.
 
-use std::{collections::btree_map::Entry, ops::Range};
-
 use nilvara_types::{Certificate, Hash, SignerTable};
 
-use super::{Consensus, finalizing::MAX_UNSTORED_HEIGHTS, to_remote_peer};
+use super::{Consensus, to_remote_peer};
 use crate::{Effect, Stage, reporter::Requester};
-
-/// Committed blocks further above the tip are left to the driver's sync. Sync ends near a peer's stored block, so
-/// this must also cover the committed blocks that the peer has not stored.
-const MAX_FETCHED_HEIGHTS: u64 = MAX_UNSTORED_HEIGHTS + 64;
 
 impl Consensus {
     pub(super) fn advance_chain(&mut self) {
         self.request_missing_blocks();
-        let previous_height = self.tree.tip().height();
-        let unprepared = self.tree.list_blocks(self.tree.committed().height() + 1..).filter(|block| {
+        let previous_height = self.chain.tree.tip().height();
+        let unprepared = self.chain.tree.list_blocks(self.chain.tree.committed().height() + 1..).filter(|block| {
             block.epoch == self.epoch()
                 && matches!(block.stage, Stage::Received | Stage::Validated)
                 && self.is_certified(&block.block)
         });
         for (hash, stage) in Vec::from_iter(unprepared.map(|block| (block.hash(), block.stage))) {
             // The ledger can execute a child of a block from sync before the engine has adopted that block.
-            let parent = self.tree.list_ancestors(hash).nth(1);
+            let parent = self.chain.tree.list_ancestors(hash).nth(1);
             if stage == Stage::Received {
                 self.request_payload(hash);
             } else if parent.is_some_and(|parent| parent.get_prepare_time().is_some()) {
-                self.tree.get_block_mut(&hash).stage = Stage::Prepared(self.now.monotonic);
+                self.chain.tree.get_block_mut(&hash).stage = Stage::Prepared(self.now.monotonic);
             }
         }
         self.advance_committed_block();
-        self.tree.update_tip(self.epoch());
-        if self.tree.tip().height() > previous_height {
+        self.chain.tree.update_tip(self.epoch());
+        if self.chain.tree.tip().height() > previous_height {
             self.close_heights(previous_height + 1);
         }
     }
 
     pub(super) fn request_payload(&mut self, hash: Hash) {
-        let entry = self.tree.get_block_mut(&hash);
+        let entry = self.chain.tree.get_block_mut(&hash);
         entry.stage = Stage::Requested(self.now.monotonic);
         self.effects.push(Effect::CheckPayload { block: entry.block.clone(), source: to_remote_peer(entry.source) });
     }
 
-    /// Returns the committed heights that are too far above the tip to be fetched.
-    fn get_skipped_heights(&self) -> Range<u64> {
-        let start = self.tree.tip().height() + MAX_FETCHED_HEIGHTS;
-        start..self.pool.list_commits(self.epoch(), start).next().map_or(start, |commit| commit.statement.height)
-    }
-
-    /// Requests each certified block that this node lacks. It carries its parent's certificate, which continues the fetch.
     fn request_missing_blocks(&mut self) {
-        if self.is_syncing || !self.get_skipped_heights().is_empty() {
-            return;
+        if !self.is_syncing {
+            self.chain.list_missing_blocks().into_iter().for_each(|hash| self.request_block(hash));
         }
-        let certificates = self.pool.list_certificates(self.epoch(), self.tree.committed().height() + 1..=u64::MAX);
-        let statements = certificates.map(|certificate| certificate.statement).filter(|statement| {
-            self.tree.find_block(&statement.block).is_none()
-                && !self.orphans.contains_block(statement.height, statement.block)
-        });
-        Vec::from_iter(statements).into_iter().for_each(|statement| self.request_block(statement.block));
     }
 
     pub(super) fn request_block(&mut self, hash: Hash) {
-        if let Entry::Vacant(entry) = self.block_requests.entry(hash) {
-            entry.insert(self.now.monotonic);
+        if self.chain.record_request(self.now.monotonic, hash) {
             self.effects.push(Effect::RequestBlock { hash, peer: None });
         }
     }
 
     /// Commits the highest prepared block that a commit certificate covers (rule E2).
     fn advance_committed_block(&mut self) {
-        let (committed, end_height) = (self.tree.committed(), self.pool.checkpoint().get_end_height());
-        let covered = self.pool.list_commits(self.epoch(), committed.height() + 1).filter_map(|certificate| {
-            let certified = self.tree.find_block(&certificate.statement.block)?;
-            // The boundary's proof needs the blocks up to the certified one on this node's disk.
-            let max_height = end_height - u64::from(certified.get_prepare_time().is_none());
-            let mut ancestors = self.tree.list_ancestors(certified.hash());
-            let block = ancestors.find(|block| block.height() <= max_height && block.get_prepare_time().is_some())?;
-            let is_match = (certified.epoch, certified.height()) == (self.epoch(), certificate.statement.height);
-            (is_match && self.tree.is_descendant(block.hash(), committed)).then_some((block, certificate))
-        });
+        let (covered, end_height) = (self.chain.list_covered_blocks(), self.chain.pool.checkpoint().get_end_height());
         let best = covered.max_by_key(|(block, certificate)| (block.height(), self.has_required_weight(certificate)));
         let Some((block, certificate)) = best else { return };
         let (hash, closing_certificate) = (block.hash(), (block.height() == end_height).then(|| certificate.clone()));
         if closing_certificate.as_ref().is_some_and(|certificate| self.poll_boundary_wait(certificate)) {
             return;
         }
-        self.tree.set_committed(hash);
+        self.chain.tree.set_committed(hash);
         if let Some(certificate) = closing_certificate {
             self.enter_next_epoch(Some(&certificate));
             self.persist_evidence(Some(certificate));
@@ -97,30 +68,30 @@ impl Consensus {
     pub(super) fn enter_next_epoch(&mut self, certificate: Option<&Certificate>) {
         self.close_signer_epoch(certificate);
         self.update_reference_rate();
-        let boundary = self.tree.committed();
+        let boundary = self.chain.tree.committed();
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);
         self.pacemaker.leader_draw = boundary.state.leader_draw().clone();
         let (previous_table, height) = (self.table().clone(), boundary.height());
-        self.pool.enter_epoch(checkpoint, height);
+        self.chain.pool.enter_epoch(checkpoint, height);
         self.update_parameters();
         self.carry_recoveries_over();
-        self.signing.enter_epoch(self.get_term(), height);
+        self.signer.rules.enter_epoch(self.get_term(), height);
         self.apply_table(&previous_table);
     }
 
     /// Continues with the table of the pool's checkpoint.
     pub(super) fn apply_table(&mut self, previous_table: &SignerTable) {
-        let checkpoint = self.pool.checkpoint();
+        let checkpoint = self.chain.pool.checkpoint();
         self.monitor.change_table(self.now.monotonic, previous_table, &checkpoint.table);
         self.operation_pool.retain_signers(&checkpoint.table);
-        self.reporter.retain_budgets(|requester| match requester {
+        self.signer.reporter.retain_budgets(|requester| match requester {
             Requester::Signer(key) | Requester::StaleSigner(key) => checkpoint.table.find_index(key).is_some(),
             Requester::Peer(_) => true,
         });
         self.update_signer_bound();
         self.raise_vote_requirement(self.compute_vote_requirement(self.table()));
         self.select_signing_key();
-        self.orphans.retain_heights(|_| false);
+        self.chain.orphans.retain_heights(|_| false);
         self.inbox.release_deferred();
     }
 
@@ -129,8 +100,8 @@ impl Consensus {
         let (pacemaker, context) = self.borrow_pacemaker();
         pacemaker.record_heights(context, first_height);
         self.request_omission_check();
-        let tip = self.tree.tip();
-        let rivals = self.tree.list_blocks(first_height..=tip.height());
+        let tip = self.chain.tree.tip();
+        let rivals = self.chain.tree.list_blocks(first_height..=tip.height());
         let rivals: Vec<_> =
             rivals.filter(|block| block.epoch == tip.epoch && block.get_prepare_time().is_none()).collect();
         let unvalidated = rivals.iter().filter(|block| !block.is_validated() && !self.is_certified(&block.block));
@@ -138,18 +109,15 @@ impl Consensus {
         for hash in
             Vec::from_iter(unvalidated.filter(|block| block.source != crate::LOCAL_PEER).map(|block| block.hash()))
         {
-            let hashes = self.tree.remove_subtree(hash);
+            let hashes = self.chain.tree.remove_subtree(hash);
             self.effects.push(Effect::DiscardBlocks(hashes));
         }
     }
 
     pub(super) fn prune_state(&mut self) {
-        let (now, lowest_height) = (self.now.monotonic, self.tree.get_lowest_height());
-        let (committed_height, skipped_heights) = (self.tree.committed().height(), self.get_skipped_heights());
-        self.pool.prune_heights(lowest_height, &skipped_heights);
-        self.orphans.retain_heights(|height| height > committed_height && !skipped_heights.contains(&(height - 1)));
-        self.vote_bound.prune_anchors(lowest_height);
+        let now = self.now.monotonic;
+        self.chain.prune_state(now, self.timing.delay_bound / 2);
+        self.vote_bound.prune_anchors(self.chain.tree.get_lowest_height());
         self.inbox.prune_deferred(now.saturating_sub(4 * self.timing.delay_bound));
-        self.block_requests.retain(|_, time| now < *time + self.timing.delay_bound / 2);
     }
 }

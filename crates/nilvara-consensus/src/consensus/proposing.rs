@@ -26,9 +26,9 @@ impl Consensus {
             now: self.now.monotonic,
             timing: &self.timing,
             parameters: &self.parameters,
-            table: &self.pool.checkpoint().table,
-            pool: &self.pool,
-            tree: &self.tree,
+            table: &self.chain.pool.checkpoint().table,
+            pool: &self.chain.pool,
+            tree: &self.chain.tree,
             monitor: &self.monitor,
         };
         (&mut self.pacemaker, context)
@@ -44,7 +44,9 @@ impl Consensus {
     pub(super) fn run_round(&mut self) {
         self.pacemaker.candidate = None;
         self.update_round();
-        let Some(round) = self.pacemaker.round.take() else { return self.predict_proposal(self.tree.tip().hash()) };
+        let Some(round) = self.pacemaker.round.take() else {
+            return self.predict_proposal(self.chain.tree.tip().hash());
+        };
         self.check_expiry_support();
         let (mut is_payload_pending, mut disqualified_count) = (false, 0);
         let (mut has_validated_block, mut fallback_count) = (false, self.pacemaker.backoff.count_fallback_blocks());
@@ -81,7 +83,7 @@ impl Consensus {
         // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
         self.pacemaker.proposal.take_if(|proposal| proposal.commitment.is_some());
         self.pacemaker.round = Some(round);
-        let candidate = self.pacemaker.candidate.and_then(|hash| self.tree.find_block(&hash));
+        let candidate = self.pacemaker.candidate.and_then(|hash| self.chain.tree.find_block(&hash));
         if let Some(candidate) = candidate.filter(|candidate| self.has_quorum_votes(candidate)) {
             self.predict_proposal(candidate.hash());
         }
@@ -90,19 +92,19 @@ impl Consensus {
     /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.
     fn check_expiry_support(&mut self) {
         let has_honest_prepare = |block: &TreeBlock| {
-            let statement = self.pool.build_statement(block.epoch, block.height(), block.hash(), Phase::Prepare);
-            self.pool.has_honest_signer(&statement)
+            let statement = self.chain.pool.build_statement(block.epoch, block.height(), block.hash(), Phase::Prepare);
+            self.chain.pool.has_honest_signer(&statement)
         };
-        let mut blocks = self.tree.list_blocks(self.tree.tip().height()..);
-        if blocks.any(|block| self.vote_expiry.find_delay_start(block).is_some() && has_honest_prepare(block)) {
-            self.vote_expiry.cancel_expiry();
+        let mut blocks = self.chain.tree.list_blocks(self.chain.tree.tip().height()..);
+        if blocks.any(|block| self.chain.vote_expiry.find_delay_start(block).is_some() && has_honest_prepare(block)) {
+            self.chain.vote_expiry.cancel_expiry();
         }
     }
 
     /// While a child of `parent` lacks only its votes or its certificate, tells the driver once if this node is its best
     /// leader that signs.
     fn predict_proposal(&mut self, parent: Hash) {
-        let height = self.tree.find_block(&parent).expect("the tree holds the parent").height() + 1;
+        let height = self.chain.tree.find_block(&parent).expect("the tree holds the parent").height() + 1;
         if std::mem::replace(&mut self.pacemaker.predicted_parent, parent) == parent || !self.can_sign() {
             return;
         }
@@ -117,7 +119,7 @@ impl Consensus {
     fn select_content(&self, rank: usize) -> PayloadContent {
         let has_payload = rank <= MAX_PAYLOAD_RANK
             && self.list_round_blocks(&self.key).next().is_none()
-            && self.tree.tip().height() < self.pool.checkpoint().get_end_height()
+            && self.chain.tree.tip().height() < self.chain.pool.checkpoint().get_end_height()
             && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
         match has_payload {
             true => self.pacemaker.limit_content(&self.timing, self.parameters()),
@@ -126,23 +128,23 @@ impl Consensus {
     }
 
     fn count_uncommitted_heights(&self) -> u64 {
-        self.tree.tip().height() + 1 - self.tree.committed().height()
+        self.chain.tree.tip().height() + 1 - self.chain.tree.committed().height()
     }
 
     /// Rules L1, L2 and C5.
     fn update_round(&mut self) {
-        let position = (self.epoch(), self.tree.tip().height() + 1);
+        let position = (self.epoch(), self.chain.tree.tip().height() + 1);
         if self.pacemaker.round.as_ref().is_some_and(|round| round.position == position) {
             let (pacemaker, context) = self.borrow_pacemaker();
             return pacemaker.update_order(context);
         }
         self.pacemaker.cancel_round();
-        if !self.has_quorum_votes(self.tree.tip()) {
+        if !self.has_quorum_votes(self.chain.tree.tip()) {
             return;
         }
         // After a restart, the first commit leaves two heights above the limit of rule R2.
         let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS
-            && position.1 > self.signing.state().commit_limit.max(self.restart_height + 2) + 2;
+            && position.1 > self.signer.rules.state().commit_limit.max(self.restart_height + 2) + 2;
         let start_time = self.now.monotonic + 2 * self.timing.delay_bound * u32::from(is_stalled);
         // While signers resume, their heartbeats lag, and each would find itself the only leader.
         let weights = self.monitor.weights();
@@ -166,8 +168,8 @@ impl Consensus {
         if *key != self.key {
             return self.monitor.is_signing(self.now.monotonic, key);
         }
-        self.signing.is_resumed()
-            && !self.signing.is_stopped()
+        self.signer.rules.is_resumed()
+            && !self.signer.rules.is_stopped()
             && !self.is_syncing
             && self.finality.conflict.is_none()
             && self.monitor.find_suspension_reason() != Some(PendingReason::DelayExceeded)
@@ -175,8 +177,8 @@ impl Consensus {
 
     /// Returns the blocks of `leader` in the current round.
     pub(super) fn list_round_blocks(&self, leader: &PublicKey) -> impl Iterator<Item = &TreeBlock> {
-        let height = self.tree.tip().height() + 1;
-        let blocks = self.tree.list_blocks(height..=height);
+        let height = self.chain.tree.tip().height() + 1;
+        let blocks = self.chain.tree.list_blocks(height..=height);
         blocks.filter(move |block| block.block.header().leader == *leader && block.epoch == self.epoch())
     }
 
@@ -186,11 +188,11 @@ impl Consensus {
         let start_time = round.start_time.max(self.finality.hold_end_time);
         let is_delayed = |block: &TreeBlock| {
             let get_end_time = |time: Duration| time.max(start_time) + self.timing.expired_block_delay;
-            let expired_time = self.vote_expiry.find_delay_start(block).filter(|_| !block.is_relayed);
+            let expired_time = self.chain.vote_expiry.find_delay_start(block).filter(|_| !block.is_relayed);
             expired_time.is_some_and(|time| self.now.monotonic < get_end_time(time))
         };
         let is_eligible = |block: &&TreeBlock| {
-            self.tree.is_descendant(block.hash(), self.tree.committed())
+            self.chain.tree.is_descendant(block.hash(), self.chain.tree.committed())
                 && !is_delayed(block)
                 && !(block.has_transactions() && self.count_uncommitted_heights() > 2 * MAX_UNCOMMITTED_HEIGHTS)
         };
@@ -200,17 +202,17 @@ impl Consensus {
             blocks.iter().min_by_key(|block| block.has_transactions()).filter(|_| !has_twin_blocks(&blocks));
         let selected_hash = latest_block.filter(|block| !self.is_refused_as_stale(block)).map(|block| block.hash());
         for hash in &hashes {
-            let entry = self.tree.get_block_mut(hash);
+            let entry = self.chain.tree.get_block_mut(hash);
             if !std::mem::replace(&mut entry.is_relayed, true) {
                 let (source, block) = (entry.source, entry.block.clone());
                 self.broadcast_message(source, ConsensusMessage::Block(block));
             }
         }
         let hash = selected_hash?;
-        if self.tree.find_block(&hash)?.stage == Stage::Received {
+        if self.chain.tree.find_block(&hash)?.stage == Stage::Received {
             self.request_payload(hash);
         }
-        self.tree.find_block(&hash)
+        self.chain.tree.find_block(&hash)
     }
 
     /// Rule L3. Requests the payload, and publishes the block once that is built.
@@ -227,7 +229,7 @@ impl Consensus {
         {
             let block = Arc::new(draft.sign_block(&*self.keyring, commitment));
             self.insert_block(LOCAL_PEER, &block, false).expect("an assembled block is valid");
-            self.tree.get_block_mut(&block.hash()).stage = Stage::Validated;
+            self.chain.tree.get_block_mut(&block.hash()).stage = Stage::Validated;
             self.pacemaker.replacement_time = Some(self.now.monotonic + self.timing.replacement_timeout);
             self.effects.push(Effect::BlockProposed { request_id, block });
             return;
@@ -235,12 +237,12 @@ impl Consensus {
         if self.pacemaker.proposal.is_some() {
             return;
         }
-        let Some(draft) = self.assemble_draft(self.tree.tip()) else { return };
-        let height = self.tree.tip().height() + 1;
+        let Some(draft) = self.assemble_draft(self.chain.tree.tip()) else { return };
+        let height = self.chain.tree.tip().height() + 1;
         let request_id = self.draw_entropy().get_prefix();
         self.effects.push(Effect::BuildPayload(PayloadRequest {
             request_id,
-            parent: self.tree.tip().hash(),
+            parent: self.chain.tree.tip().hash(),
             height,
             version: draft.version(),
             timestamp_ms: draft.timestamp_ms(),

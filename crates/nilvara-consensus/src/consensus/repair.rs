@@ -45,7 +45,7 @@ impl Consensus {
             self.start_hold();
         }
         self.repair.peers.insert(peer, PeerState::default());
-        self.reporter.record_new_peer();
+        self.signer.reporter.record_new_peer();
         self.recovery.add_peer(peer);
         self.compare_progress(peer);
     }
@@ -59,7 +59,7 @@ impl Consensus {
     /// Returns the highest commit certificate of the previous and of the current epoch, where the pool has one.
     pub(super) fn list_latest_commits(&self) -> Vec<Certificate> {
         let epochs = self.epoch().saturating_sub(1)..=self.epoch();
-        epochs.filter_map(|epoch| self.pool.list_commits(epoch, 0).next().cloned()).collect()
+        epochs.filter_map(|epoch| self.chain.pool.list_commits(epoch, 0).next().cloned()).collect()
     }
 
     fn send_messages(&mut self, peer: PeerId, messages: impl IntoIterator<Item = ConsensusMessage>) {
@@ -79,8 +79,8 @@ impl Consensus {
         self.send_messages(peer, self.list_latest_commits().pop().map(ConsensusMessage::Certificate));
         self.send_evidence(peer);
         // A peer with another boundary cannot verify the epochs after it, and sync compares only stored blocks.
-        for epoch in self.tree.stored().height() / self.parameters().epoch_length..self.epoch() {
-            let commit = self.pool.list_commits(epoch, 0).next().cloned();
+        for epoch in self.chain.tree.stored().height() / self.parameters().epoch_length..self.epoch() {
+            let commit = self.chain.pool.list_commits(epoch, 0).next().cloned();
             self.send_messages(peer, commit.map(ConsensusMessage::Certificate));
         }
         self.send_progress(peer);
@@ -93,7 +93,7 @@ impl Consensus {
             let uncompared = self.repair.peers.iter().filter(|(_, state)| !state.is_compared);
             Vec::from_iter(uncompared.map(|(peer, _)| *peer)).into_iter().for_each(|peer| self.compare_progress(peer));
         }
-        let tip_time = self.tree.tip().get_prepare_time().expect("the tip is prepared");
+        let tip_time = self.chain.tree.tip().get_prepare_time().expect("the tip is prepared");
         if !self.is_syncing
             && now >= self.repair.next_request_time.max(tip_time + self.timing.repair_timeout)
             && let Some((&peer, _)) = self.repair.peers.iter().min_by_key(|(_, state)| state.last_request_time)
@@ -104,11 +104,12 @@ impl Consensus {
     }
 
     fn send_progress(&mut self, peer: PeerId) {
-        let (committed, tip) = (self.tree.committed(), self.tree.tip());
+        let (committed, tip) = (self.chain.tree.committed(), self.chain.tree.tip());
         let mut candidate_signers = vec![0; self.table().signers.len().div_ceil(8)];
         if let Some(hash) = self.pacemaker.candidate {
-            let statement = self.pool.build_statement(self.epoch(), tip.height() + 1, hash, Phase::Prepare);
-            for index in self.pool.list_attestations(statement).map(|attestation| usize::from(attestation.signer_index))
+            let statement = self.chain.pool.build_statement(self.epoch(), tip.height() + 1, hash, Phase::Prepare);
+            for index in
+                self.chain.pool.list_attestations(statement).map(|attestation| usize::from(attestation.signer_index))
             {
                 candidate_signers[index / 8] |= 1 << (index % 8);
             }
@@ -139,9 +140,9 @@ impl Consensus {
         }
         let certificates = self.list_missing_certificates(progress).into_values().cloned();
         let mut messages: Vec<_> = certificates.map(ConsensusMessage::Certificate).collect();
-        if (progress.epoch, progress.tip_height) == self.get_position() {
+        if (progress.epoch, progress.tip_height) == self.chain.get_position() {
             messages.extend(self.list_missing_round_messages(progress));
-            if let Some(hash) = progress.candidate.filter(|hash| self.tree.find_block(hash).is_none()) {
+            if let Some(hash) = progress.candidate.filter(|hash| self.chain.tree.find_block(hash).is_none()) {
                 self.effects.push(Effect::RequestBlock { hash, peer: Some(peer) });
             }
         }
@@ -152,10 +153,13 @@ impl Consensus {
     fn list_missing_certificates(&self, progress: &Progress) -> BTreeMap<nilvara_types::Statement, &Certificate> {
         let Progress { epoch, committed_height, committed_hash, tip_height, tip_hash, .. } = *progress;
         let committed_epoch = committed_height.saturating_sub(1) / self.parameters().epoch_length;
-        let rivals = self.pool.list_certificates(committed_epoch, committed_height..=committed_height);
-        let commit = self.pool.list_commits(epoch, committed_height.saturating_add(1)).next();
-        let highest =
-            self.pool.list_certificates(epoch, tip_height..=u64::MAX).rfind(|other| other.statement.block != tip_hash);
+        let rivals = self.chain.pool.list_certificates(committed_epoch, committed_height..=committed_height);
+        let commit = self.chain.pool.list_commits(epoch, committed_height.saturating_add(1)).next();
+        let highest = self
+            .chain
+            .pool
+            .list_certificates(epoch, tip_height..=u64::MAX)
+            .rfind(|other| other.statement.block != tip_hash);
         let certificates = rivals.filter(|other| other.statement.block != committed_hash).chain(commit).chain(highest);
         certificates.map(|certificate| (certificate.statement, certificate)).collect()
     }
@@ -165,8 +169,8 @@ impl Consensus {
         let height = progress.tip_height + 1;
         let mut messages = Vec::new();
         if !progress.has_quorum_votes {
-            let quorum_block = self.tree.tip().state.get_quorum_block(self.parameters());
-            let votes = self.tree.list_votes(&quorum_block.hash).iter().take(quorum_block.required_count);
+            let quorum_block = self.chain.tree.tip().state.get_quorum_block(self.parameters());
+            let votes = self.chain.tree.list_votes(&quorum_block.hash).iter().take(quorum_block.required_count);
             messages.extend(votes.copied().map(ConsensusMessage::Vote));
         }
         if let Some(round) = &self.pacemaker.round {
@@ -176,7 +180,7 @@ impl Consensus {
                 let is_selected = |hash| [progress.candidate, self.pacemaker.candidate].contains(&Some(hash));
                 let is_last = blocks.iter().any(|block| is_selected(block.hash()));
                 // An unknown candidate may be a third block of this leader, which this node refuses.
-                let is_unknown = progress.candidate.is_some_and(|hash| self.tree.find_block(&hash).is_none());
+                let is_unknown = progress.candidate.is_some_and(|hash| self.chain.tree.find_block(&hash).is_none());
                 if is_last || (is_unknown && blocks.len() > 1) {
                     let missing = blocks.iter().filter(|block| Some(block.hash()) != progress.candidate);
                     messages.extend(missing.map(|block| ConsensusMessage::Block(block.block.clone())));
@@ -187,8 +191,8 @@ impl Consensus {
             }
         }
         if let Some(hash) = progress.candidate {
-            let statement = self.pool.build_statement(self.epoch(), height, hash, Phase::Prepare);
-            let missing = self.pool.list_attestations(statement).filter(|attestation| {
+            let statement = self.chain.pool.build_statement(self.epoch(), height, hash, Phase::Prepare);
+            let missing = self.chain.pool.list_attestations(statement).filter(|attestation| {
                 let index = usize::from(attestation.signer_index);
                 progress.candidate_signers.get(index / 8).is_some_and(|byte| byte & (1 << (index % 8)) == 0)
             });
@@ -196,9 +200,9 @@ impl Consensus {
         }
         // The peer may delay this node's candidate until it has these prepares (rule C7).
         if let Some(hash) = self.candidate().filter(|hash| progress.candidate != Some(*hash)) {
-            let statement = self.pool.build_statement(self.epoch(), height, hash, Phase::Prepare);
-            if self.pool.has_honest_signer(&statement) {
-                messages.extend(self.pool.list_attestations(statement).map(ConsensusMessage::Attestation));
+            let statement = self.chain.pool.build_statement(self.epoch(), height, hash, Phase::Prepare);
+            if self.chain.pool.has_honest_signer(&statement) {
+                messages.extend(self.chain.pool.list_attestations(statement).map(ConsensusMessage::Attestation));
             }
         }
         messages

@@ -22,9 +22,9 @@ impl Consensus {
                 && self.is_stale_at(block, max_reading_ms)
                 && self.build_clock_proof(&block.state).is_some_and(|proof| self.is_stale_at(block, proof.timestamp_ms))
         };
-        let blocks = self.tree.list_blocks(self.tree.tip().height() + 1..);
+        let blocks = self.chain.tree.list_blocks(self.chain.tree.tip().height() + 1..);
         for hash in Vec::from_iter(blocks.filter(has_become_stale).map(TreeBlock::hash)) {
-            self.tree.get_block_mut(&hash).is_stale = true;
+            self.chain.tree.get_block_mut(&hash).is_stale = true;
             // The timeouts of the worse ranks have passed, so all of them would propose at once.
             if self.pacemaker.candidate == Some(hash) {
                 self.pacemaker.cancel_round();

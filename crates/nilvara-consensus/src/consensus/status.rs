@@ -12,18 +12,20 @@ use crate::{
 
 impl Consensus {
     pub(super) fn build_status(&self, now: Duration) -> ConsensusStatus {
-        let (tip, committed_height) = (self.tree.tip(), self.tree.committed().height());
+        let (tip, committed_height) = (self.chain.tree.tip(), self.chain.tree.committed().height());
         let vote_work = tip.block.header().vote_work;
-        let best_chain = self.tree.list_ancestors(tip.hash()).map(|block| block.hash()).chain(self.pacemaker.candidate);
+        let best_chain =
+            self.chain.tree.list_ancestors(tip.hash()).map(|block| block.hash()).chain(self.pacemaker.candidate);
         let best_chain: foldhash::HashSet<_> = best_chain.collect();
-        let validated = self.tree.list_blocks(self.tree.stored().height() + 1..).filter(|block| block.is_validated());
+        let validated =
+            self.chain.tree.list_blocks(self.chain.tree.stored().height() + 1..).filter(|block| block.is_validated());
         let blocks = validated.map(|block| TentativeBlockStatus {
             hash: block.hash(),
             parent: block.block.parent(),
             height: block.height(),
             is_on_best_chain: best_chain.contains(&block.hash()),
             is_committed: best_chain.contains(&block.hash()) && block.height() <= committed_height,
-            is_contested: is_contested(&self.tree, &self.pool, self.parameters(), block),
+            is_contested: is_contested(&self.chain.tree, &self.chain.pool, self.parameters(), block),
             age: block.get_prepare_time().map(|time| now.saturating_sub(time)),
             vote_count: block.votes().len(),
             vote_risk: block.bound.vote_risk,
@@ -40,9 +42,9 @@ impl Consensus {
             vote_work,
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
             reference_vote_rate: self.vote_basis.hash_rate.to_attempts_per_second() / vote_work as f64,
-            reference_hash_rate: self.tree.committed().state.get_reference_hash_rate(&self.genesis),
-            proposal_count: self.tree.committed().state.get_proposal_count(),
-            schedules: self.tree.committed().state.get_schedules(),
+            reference_hash_rate: self.chain.tree.committed().state.get_reference_hash_rate(&self.genesis),
+            proposal_count: self.chain.tree.committed().state.get_proposal_count(),
+            schedules: self.chain.tree.committed().state.get_schedules(),
             max_block_version: self.get_max_block_version(),
             lacks_block_version: self.lacks_block_version(),
             approval: self.build_approval_status(),
@@ -80,7 +82,7 @@ impl Consensus {
             return Some(PendingReason::Halted);
         }
         let has_caught_up = self.finality.catch_up_height.is_some_and(|height| self.finality.height >= height);
-        if self.is_syncing || !has_caught_up || !self.signing.is_resumed() {
+        if self.is_syncing || !has_caught_up || !self.signer.rules.is_resumed() {
             return Some(PendingReason::Syncing);
         }
         if let Some(reason) = self.monitor.find_suspension_reason() {
@@ -103,7 +105,7 @@ impl Consensus {
             PendingReason::LowHashRate
         } else if self.finality.lacks_commit_weight {
             PendingReason::InsufficientSigners
-        } else if self.tree.committed().height() > self.finality.height || self.pacemaker.round.is_none() {
+        } else if self.chain.tree.committed().height() > self.finality.height || self.pacemaker.round.is_none() {
             PendingReason::AwaitingVotes
         } else if self.pacemaker.candidate.is_none() {
             PendingReason::AwaitingBlock
@@ -132,25 +134,26 @@ impl Consensus {
         missing.sort_by_key(|signer| std::cmp::Reverse(signer.weight));
         let participating_weight_share = to_share(signing.iter().map(|signer| u128::from(signer.weight)).sum());
         let is_risk_bounded =
-            self.resume_position.is_some() && 3 * self.table_bounds().attacker_share < TableBounds::SCALE;
+            self.signer.resume_position.is_some() && 3 * self.table_bounds().attacker_share < TableBounds::SCALE;
         let own_keys = self.options.retired_keys.iter().chain([&self.key]);
         SigningStatus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
             signer_risk: if is_risk_bounded { table.signer_risk } else { 1.0 },
             max_attacker_share: TableBounds::to_fraction(self.table_bounds().attacker_share),
-            own_weight_share: own_keys.map(|key| self.get_weight_share(key)).sum(),
+            own_weight_share: own_keys.map(|key| self.chain.get_weight_share(key)).sum(),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.can_sign() && self.find_signer_index().is_some(),
-            is_disk_trusted: self.signing.state().is_trusted,
-            reported_weight_share: (!self.signing.is_resumed()).then(|| to_share(self.sum_reported_weight())),
-            required_report_share: self.find_unmet_report_share(),
+            is_disk_trusted: self.signer.rules.state().is_trusted,
+            reported_weight_share: (!self.signer.rules.is_resumed())
+                .then(|| to_share(self.signer.sum_reported_weight(&self.build_report_context()))),
+            required_report_share: self.signer.find_unmet_report_share(&self.build_report_context()),
             is_handover_pending: self.is_handover_pending()
                 || missing.iter().any(|signer| self.options.unconfigured_keys.contains(&signer.key)),
-            is_key_in_use: self.is_key_in_use,
-            is_key_duplicated: self.is_key_in_use
-                || self.duplicate_key_time.is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
-            last_signed_height: self.last_signed_height,
+            is_key_in_use: self.signer.is_key_in_use,
+            is_key_duplicated: self.signer.is_key_in_use
+                || self.signer.duplicate_key_time.is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
+            last_signed_height: self.signer.last_signed_height,
             participating_weight_share,
             required_commit_share: self.find_unmet_commit_share(now, &signing, participating_weight_share),
             missing_signers: missing.iter().map(|signer| (signer.key, to_share(signer.weight.into()))).collect(),

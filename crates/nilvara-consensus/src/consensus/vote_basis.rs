@@ -54,7 +54,7 @@ impl VoteBasis {
 impl Consensus {
     /// Takes the requirement from the stored block, which must be final unless the node has no basis yet.
     pub(super) fn update_vote_basis(&mut self) {
-        let stored = self.tree.stored();
+        let stored = self.chain.tree.stored();
         if stored.height() >= self.vote_basis.height {
             let requirements = [stored.state.table(), self.table()].map(|table| self.compute_vote_requirement(table));
             (self.vote_basis.height, self.vote_basis.requirement) =
@@ -65,8 +65,8 @@ impl Consensus {
     /// Follows the committed chain's reference hash rate: upwards at once, and downwards only to that of a block that has met
     /// the vote bound at the present rate, to that of the checkpoint, or to one that the operator has approved.
     pub(super) fn update_reference_rate(&mut self) {
-        let chain_rate = self.complete_state(&self.tree.committed().state).get_reference_hash_rate(&self.genesis);
-        let (committed, epoch, basis) = (self.tree.committed(), self.epoch(), &mut self.vote_basis);
+        let chain_rate = self.complete_state(&self.chain.tree.committed().state).get_reference_hash_rate(&self.genesis);
+        let (committed, epoch, basis) = (self.chain.tree.committed(), self.epoch(), &mut self.vote_basis);
         if chain_rate < basis.hash_rate {
             if let Some(proposal) = &committed.state.recoveries().last_confirmed
                 && self.options.confirmed_recoveries.contains(&proposal.compute_hash())
@@ -77,7 +77,7 @@ impl Consensus {
                 block.bound.met_requirement == VoteRequirement::HiddenAttacker
                     || (self.options.trusted_boundary == Some(block.hash()) && block.height() > self.finality.height)
             };
-            if let Some(block) = self.tree.list_ancestors(committed.hash()).find(is_trusted) {
+            if let Some(block) = self.chain.tree.list_ancestors(committed.hash()).find(is_trusted) {
                 basis.accept_hash_rate(block.height(), block.state.get_reference_hash_rate(&self.genesis));
             }
         }
@@ -106,7 +106,7 @@ impl Consensus {
 
     /// Returns whether the node must mine a vote: to meet the bound that it waits for, or rarely to accept a lower rate.
     pub(super) fn needs_anchor(&self) -> bool {
-        let (tip, interval) = (self.tree.tip(), self.timing.anchor_interval);
+        let (tip, interval) = (self.chain.tree.tip(), self.timing.anchor_interval);
         let is_overdue = |interval| self.vote_bound.is_anchor_overdue(tip, interval);
         // `anchor_interval` would delay a join by 10 minutes on `k51`.
         let is_first_anchor = self.finality.height == 0 && !tip.bound.has_anchor();
@@ -114,7 +114,8 @@ impl Consensus {
             true => is_overdue(if is_first_anchor { interval.min(self.timing.delay_bound) } else { interval }),
             false => {
                 is_overdue(interval * DECAY_ANCHOR_FACTOR)
-                    && self.tree.committed().state.get_reference_hash_rate(&self.genesis) < self.get_min_hash_rate()
+                    && self.chain.tree.committed().state.get_reference_hash_rate(&self.genesis)
+                        < self.get_min_hash_rate()
             }
         }
     }

@@ -1,37 +1,22 @@
 //! Decides which block miners vote on, and which votes this node's blocks carry (rules C1 to C4 and C7).
 
-use std::cmp::Reverse;
-
 use foldhash::HashSet;
-use nilvara_types::{BlockBody, Hash, MIN_ENGINE_BLOCK_VERSION, Phase, Vote};
+use nilvara_types::{BlockBody, Hash, MIN_ENGINE_BLOCK_VERSION, Phase};
 
 use super::Consensus;
-use crate::{
-    Effect, MiningJob, TreeBlock, Variant,
-    chain::{BlockDraft, VoteSource},
-};
+use crate::{Effect, MiningJob, TreeBlock, Variant, chain::BlockDraft};
 
 impl Consensus {
-    /// Returns votes that contain the quorum of a child of `parent`, if this node has them.
-    pub(super) fn find_quorum_votes(&self, parent: &TreeBlock) -> Option<&[Vote]> {
-        let quorum_block = parent.state.get_quorum_block(self.parameters());
-        self.tree.list_votes(&quorum_block.hash).get(..quorum_block.required_count)
-    }
-
     pub fn has_quorum_votes(&self, parent: &TreeBlock) -> bool {
-        self.find_quorum_votes(parent).is_some()
+        self.chain.find_quorum_votes(self.parameters(), parent).is_some()
     }
 
     pub(super) fn update_mining_job(&mut self) {
         let early_tip = self.candidate().filter(|_| self.options.variant == Some(Variant::EarlyMining));
-        let tip = early_tip.and_then(|hash| self.tree.find_block(&hash)).unwrap_or(self.tree.tip());
-        let parent = match self.has_quorum_votes(tip) {
-            true => tip.hash(),
-            false => tip.state.get_quorum_block(self.parameters()).hash,
-        };
-        let votes = self.tree.find_votes(&parent).expect("the tree has the votes on the tip and on its parent");
+        let tip = early_tip.and_then(|hash| self.chain.tree.find_block(&hash)).unwrap_or(self.chain.tree.tip());
+        let (parent, votes) = self.chain.select_vote_parent(self.parameters(), tip);
         let is_mining = votes.votes().len() < self.parameters().get_vote_limit()
-            && !self.vote_expiry.is_closed(votes)
+            && !self.chain.vote_expiry.is_closed(votes)
             && !self.is_syncing
             && self.finality.conflict.is_none();
         let (work, needs_anchor) = (votes.work, self.needs_anchor() || self.needs_request_credit());
@@ -44,21 +29,18 @@ impl Consensus {
 
     /// Returns the blocks whose votes this node's child of `parent` includes as late votes (rule C7).
     pub fn collect_vote_parents(&self, parent: &TreeBlock) -> HashSet<Hash> {
-        self.vote_expiry.collect_vote_parents(&self.tree, parent)
+        self.chain.vote_expiry.collect_vote_parents(&self.chain.tree, parent)
     }
 
     /// Returns a block on `parent` with every vote and prepare that it can include. `None` if this node lacks the quorum
     /// of votes, the prepare certificate of `parent`, or a required operation.
     pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
-        let quorum_votes = self.find_quorum_votes(parent)?;
-        let is_first = self.pool.has_boundary(self.epoch(), parent.hash())
+        let quorum_votes = self.chain.find_quorum_votes(self.parameters(), parent)?;
+        let is_first = self.chain.pool.has_boundary(self.epoch(), parent.hash())
             || parent.block.header().version < MIN_ENGINE_BLOCK_VERSION;
-        let statement = self.pool.build_statement(self.epoch(), parent.height(), parent.hash(), Phase::Prepare);
-        let certificate = if is_first { None } else { Some(self.pool.build_full_certificate(statement)?) };
-        let vote_parents = self.collect_vote_parents(parent);
-        let blocks = self.tree.list_blocks(..=parent.height()).filter(|block| vote_parents.contains(&block.hash()));
-        let mut sources = Vec::from_iter(blocks.map(|block| VoteSource { block: &block.block, votes: block.votes() }));
-        sources.sort_by_key(|source| (source.block.height(), Reverse(source.votes.len())));
+        let statement = self.chain.pool.build_statement(self.epoch(), parent.height(), parent.hash(), Phase::Prepare);
+        let certificate = if is_first { None } else { Some(self.chain.pool.build_full_certificate(statement)?) };
+        let sources = self.chain.list_vote_sources(parent);
         let body = BlockBody {
             certificates: Vec::from_iter(certificate),
             handover: self.find_handover(&parent.state),

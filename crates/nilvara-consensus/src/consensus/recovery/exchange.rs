@@ -25,7 +25,7 @@ impl Consensus {
 
     /// Returns the next epoch's table if the tip has reached the boundary, and otherwise this one's.
     fn get_next_table(&self) -> &SignerTable {
-        self.cut_at_boundary(self.tree.tip()).state.table()
+        self.cut_at_boundary(self.chain.tree.tip()).state.table()
     }
 
     fn is_recovery_signer(&self, key: &PublicKey) -> bool {
@@ -39,7 +39,7 @@ impl Consensus {
         if number != recovery.count + 1 {
             return message;
         }
-        let (term, height) = self.get_signing_position().max(self.signing.get_report_position());
+        let (term, height) = self.get_signing_position().max(self.signer.rules.get_report_position());
         for keyring in self.list_keyrings().filter(|keyring| self.is_recovery_signer(&keyring.public_key())) {
             let key = keyring.public_key();
             let known = recovery.reports.get(&key).map(|(report, _)| *report);
@@ -47,7 +47,7 @@ impl Consensus {
             let mut report = RecoveryReport { number, timestamp_ms, pledge, epoch: term.get_epoch(), height };
             if known.and_then(|known| known.pledge) != pledge || (pledge.is_some() && known != Some(report)) {
                 report.timestamp_ms = self.now.wall_ms.max(timestamp_ms.saturating_add(1));
-                let signature = keyring.sign(&report.compute_signing_hash(&self.pool.checkpoint().network_id));
+                let signature = keyring.sign(&report.compute_signing_hash(&self.chain.pool.checkpoint().network_id));
                 message.reports.insert(key, (report, signature));
             }
             for proposal in recovery.record.approvals.iter().filter(|open| self.has_own_pledge(open)) {
@@ -66,7 +66,7 @@ impl Consensus {
     /// Stores the record, the tip and the approved bases. The driver then returns the node's signatures as a message.
     pub(super) fn persist_own_state(&mut self) {
         let bases = self.recovery.record.approvals.iter().map(|proposal| proposal.base_hash);
-        let hashes = Vec::from_iter(bases.chain([self.tree.tip().hash()]));
+        let hashes = Vec::from_iter(bases.chain([self.chain.tree.tip().hash()]));
         self.add_certificate_evidence(&hashes);
         // With a message, the driver stores the state as that of a key which has signed.
         let message =
@@ -81,7 +81,7 @@ impl Consensus {
     }
 
     pub(in crate::consensus) fn receive_recovery_message(&mut self, source: PeerId, message: &RecoveryMessage) {
-        let (network_id, number) = (self.pool.checkpoint().network_id, self.recovery.count + 1);
+        let (network_id, number) = (self.chain.pool.checkpoint().network_id, self.recovery.count + 1);
         let reports = Vec::from_iter(message.reports.iter().filter(|(key, (report, _))| {
             report.number == number
                 && self.is_recovery_signer(key)
@@ -115,7 +115,7 @@ impl Consensus {
             return is_new.then(|| certificate.clone());
         }
         let is_useful = proposal.number == self.recovery.count + 1
-            && proposal.network_id == self.pool.checkpoint().network_id
+            && proposal.network_id == self.chain.pool.checkpoint().network_id
             && proposal.reporters.len() <= self.table().signers.len() + self.get_next_table().signers.len();
         let mut approvals = certificate.approvals.clone();
         approvals.retain(|key, _| {

@@ -21,13 +21,13 @@ impl Consensus {
 
     /// Returns the recoveries that a child of `parent` must carry in the current epoch (rule G6).
     pub(in crate::consensus) fn list_due_recoveries(&self, parent: &TreeBlock) -> Vec<&RecoveryCertificate> {
-        let is_extension = parent.height() >= self.pool.checkpoint().get_end_height();
+        let is_extension = parent.height() >= self.chain.pool.checkpoint().get_end_height();
         self.recovery.list_base_certificates(parent.hash()).filter(|_| !is_extension).collect()
     }
 
     /// Returns whether `block` carries exactly the due recoveries of its parent, which the tree holds.
     pub(in crate::consensus) fn has_due_recoveries(&self, block: &Block) -> bool {
-        let parent = self.tree.find_block(&block.parent()).expect("the tree holds the parent");
+        let parent = self.chain.tree.find_block(&block.parent()).expect("the tree holds the parent");
         let due = self.list_due_recoveries(parent).into_iter().map(|certificate| &certificate.proposal);
         due.eq(block.body().list_recoveries().map(|certificate| &certificate.proposal))
     }
@@ -35,7 +35,7 @@ impl Consensus {
     /// Returns whether `message` can be verified only after a further recovery.
     pub(in crate::consensus) fn awaits_recovery(&self, message: &ConsensusMessage) -> bool {
         let is_unknown = |statement: &Statement| {
-            statement.epoch == self.epoch() && !self.pool.has_boundary(statement.epoch, statement.boundary)
+            statement.epoch == self.epoch() && !self.chain.pool.has_boundary(statement.epoch, statement.boundary)
         };
         match message {
             ConsensusMessage::Block(block) => {
@@ -51,8 +51,9 @@ impl Consensus {
     /// Returns the checkpoint that the last followed recovery has replaced, and that recovery.
     fn find_replaced_checkpoint(&self) -> Option<(&Checkpoint, &RecoveryProposal)> {
         let proposal = &self.recovery.list_followed().next_back()?.proposal;
-        let replaced = self.pool.list_replaced_checkpoints().next_back()?;
-        self.pool
+        let replaced = self.chain.pool.list_replaced_checkpoints().next_back()?;
+        self.chain
+            .pool
             .has_boundary(replaced.epoch, proposal.derive_boundary(replaced.boundary))
             .then_some((replaced, proposal))
     }
@@ -70,7 +71,7 @@ impl Consensus {
 
     pub(super) fn is_complete(&self, certificate: &RecoveryCertificate) -> bool {
         match certificate.proposal.number == self.recovery.count + 1 {
-            true => self.pool.checkpoint().apply_recovery(certificate).is_ok(),
+            true => self.chain.pool.checkpoint().apply_recovery(certificate).is_ok(),
             false => self.is_rival(certificate),
         }
     }
@@ -101,7 +102,7 @@ impl Consensus {
             return;
         }
         self.recovery.target = Some(proposal.base_hash);
-        match self.tree.find_block(&proposal.base_hash) {
+        match self.chain.tree.find_block(&proposal.base_hash) {
             None => self.request_block(proposal.base_hash),
             Some(base) if base.get_prepare_time().is_some() && self.can_follow(&certificate) => {
                 self.follow_recovery(&certificate);
@@ -112,7 +113,7 @@ impl Consensus {
 
     fn block_signing(&mut self, certificate: &RecoveryCertificate) {
         self.recovery.record.blocking = Some(certificate.clone());
-        self.signing.set_stopped(true);
+        self.signer.rules.set_stopped(true);
         self.persist_own_state();
     }
 
@@ -126,15 +127,15 @@ impl Consensus {
             self.recovery.rival = Some(rival.clone());
             return false;
         }
-        if replaced.epoch != self.epoch() || self.pool.list_commits(self.epoch(), 0).next().is_some() {
+        if replaced.epoch != self.epoch() || self.chain.pool.list_commits(self.epoch(), 0).next().is_some() {
             return false;
         }
         let base_height = followed.base_height;
         self.store_committed_blocks();
         self.recovery.record.followed.remove(&self.recovery.count);
         self.recovery.count -= 1;
-        self.pool.restore_checkpoint(base_height);
-        self.signing.leave_recovery(self.get_term());
+        self.chain.pool.restore_checkpoint(base_height);
+        self.signer.rules.leave_recovery(self.get_term());
         self.remove_blocks(|block| block.height() > base_height);
         self.block_signing(rival);
         true
@@ -162,24 +163,24 @@ impl Consensus {
             && (statement.phase, statement.epoch, statement.boundary)
                 == (Phase::Commit, replaced.epoch, replaced.boundary)
             && self.finality.conflict.is_none()
-            && self.pool.verify_certificate(&*self.keyring, replaced, certificate).is_ok()
+            && self.chain.pool.verify_certificate(&*self.keyring, replaced, certificate).is_ok()
         {
             self.halt_on_old_branch(certificate.clone());
         }
     }
 
     fn can_follow(&self, certificate: &RecoveryCertificate) -> bool {
-        let base = self.tree.find_block(&certificate.proposal.base_hash);
+        let base = self.chain.tree.find_block(&certificate.proposal.base_hash);
         base.is_some_and(|base| {
-            self.tree.is_descendant(base.hash(), self.tree.committed())
+            self.chain.tree.is_descendant(base.hash(), self.chain.tree.committed())
                 && self.apply_base_recoveries(base).apply_recoveries(&self.genesis, [certificate]).is_ok()
-                && self.pool.checkpoint().apply_recovery(certificate).is_ok()
+                && self.chain.pool.checkpoint().apply_recovery(certificate).is_ok()
         })
     }
 
     /// Follows the recoveries of a committed child of the stored block. Returns whether the block agrees with this node's.
     pub(in crate::consensus) fn adopt_recoveries(&mut self, block: &Block) -> bool {
-        if block.height() <= self.tree.committed().height() {
+        if block.height() <= self.chain.tree.committed().height() {
             return true;
         }
         for certificate in block.body().list_recoveries() {
@@ -195,11 +196,12 @@ impl Consensus {
 
     /// Removes the uncommitted blocks for which `is_removed` holds, with their descendants.
     fn remove_blocks(&mut self, is_removed: impl Fn(&TreeBlock) -> bool) {
-        let blocks = self.tree.list_blocks(self.tree.committed().height() + 1..).filter(|block| is_removed(block));
+        let blocks =
+            self.chain.tree.list_blocks(self.chain.tree.committed().height() + 1..).filter(|block| is_removed(block));
         let hashes = Vec::from_iter(blocks.map(TreeBlock::hash));
-        let hashes = Vec::from_iter(hashes.into_iter().flat_map(|hash| self.tree.remove_subtree(hash)));
+        let hashes = Vec::from_iter(hashes.into_iter().flat_map(|hash| self.chain.tree.remove_subtree(hash)));
         self.effects.extend((!hashes.is_empty()).then_some(Effect::DiscardBlocks(hashes)));
-        self.tree.update_tip(self.epoch());
+        self.chain.tree.update_tip(self.epoch());
         self.pacemaker.cancel_round();
     }
 
@@ -212,14 +214,14 @@ impl Consensus {
             Some(false) => Listing::OtherPledge,
             None => Listing::Absent,
         };
-        let is_new = proposal.number > self.signing.state().term.get_recovery_count();
+        let is_new = proposal.number > self.signer.rules.state().term.get_recovery_count();
         let has_approved = record.approvals.contains(proposal);
         if is_new && !has_approved {
             self.recovery.record.bounded_height = proposal.base_height + 1;
         }
         // The pool forgets the old signers' certificates, and peers that lack one of those blocks get it by sync.
         self.store_committed_blocks();
-        let branch = Vec::from_iter(self.tree.list_ancestors(proposal.base_hash).map(TreeBlock::hash));
+        let branch = Vec::from_iter(self.chain.tree.list_ancestors(proposal.base_hash).map(TreeBlock::hash));
         self.remove_blocks(|block| !branch.contains(&block.hash()));
 
         let recovery = &mut self.recovery;
@@ -236,16 +238,16 @@ impl Consensus {
         }
         let previous_table = self.table().clone();
         self.replace_checkpoint(certificate);
-        let was_resumed = self.signing.is_resumed();
-        self.signing.enter_recovery(Term::new(proposal.number, self.epoch()), proposal.base_height, listing);
-        self.signing.set_stopped(self.recovery.is_stopped());
+        let was_resumed = self.signer.rules.is_resumed();
+        self.signer.rules.enter_recovery(Term::new(proposal.number, self.epoch()), proposal.base_height, listing);
+        self.signer.rules.set_stopped(self.recovery.is_stopped());
         self.apply_table(&previous_table);
         if has_approved {
             // The operator has checked this table, so the node's new weight needs no final block (rule V).
             self.vote_basis.requirement = self.compute_vote_requirement(self.table());
             self.vote_basis.height = proposal.base_height + 1;
         }
-        if self.signing.is_resumed() && !was_resumed {
+        if self.signer.rules.is_resumed() && !was_resumed {
             self.record_resumption();
         }
         self.start_hold();
@@ -255,15 +257,17 @@ impl Consensus {
     }
 
     fn replace_checkpoint(&mut self, certificate: &RecoveryCertificate) {
-        let checkpoint = self.pool.checkpoint().apply_recovery(certificate).expect("a followed recovery is complete");
+        let checkpoint =
+            self.chain.pool.checkpoint().apply_recovery(certificate).expect("a followed recovery is complete");
         self.pacemaker.leader_draw =
             crate::chain::LeaderDraw::for_recovery(certificate.proposal.base_hash, &checkpoint.table).into();
-        self.pool.replace_checkpoint(checkpoint, &certificate.proposal);
+        self.chain.pool.replace_checkpoint(checkpoint, &certificate.proposal);
     }
 
     /// Applies the recoveries whose base is the committed boundary to the epoch that starts there.
     pub(in crate::consensus) fn carry_recoveries_over(&mut self) {
-        let certificates = Vec::from_iter(self.recovery.list_base_certificates(self.tree.committed().hash()).cloned());
+        let certificates =
+            Vec::from_iter(self.recovery.list_base_certificates(self.chain.tree.committed().hash()).cloned());
         certificates.iter().for_each(|certificate| self.replace_checkpoint(certificate));
     }
 }

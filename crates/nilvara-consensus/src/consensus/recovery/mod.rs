@@ -150,14 +150,14 @@ impl Consensus {
 
     /// Returns the position of the tip, as the signing rules order it.
     pub(super) fn get_signing_position(&self) -> Position {
-        (self.get_term(), self.tree.tip().height())
+        (self.get_term(), self.chain.tree.tip().height())
     }
 
     pub(super) fn run_recovery_tasks(&mut self) {
         // A final block above the base proves that the proposal cannot complete without a false confirmation (rule G4).
         let (count, final_height) = (self.recovery.count, self.finality.height);
         self.recovery.record.approvals.retain(|open| open.number != count + 1 || final_height <= open.base_height);
-        let (epoch_length, stored_height) = (self.parameters().epoch_length, self.tree.stored().height());
+        let (epoch_length, stored_height) = (self.parameters().epoch_length, self.chain.tree.stored().height());
         let min_height = stored_height.saturating_sub(2 * epoch_length);
         self.recovery.record.followed.retain(|_, certificate| certificate.proposal.base_height >= min_height);
         self.recovery.needs_check = true;

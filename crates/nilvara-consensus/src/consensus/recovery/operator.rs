@@ -18,7 +18,7 @@ impl Consensus {
     pub(in crate::consensus) fn execute_recovery_command(&mut self, request_id: u64, command: RecoveryCommand) {
         let result = match command {
             _ if self.finality.conflict.is_some() => Err(RecoveryRefusal::Halted),
-            _ if self.is_key_in_use => Err(RecoveryRefusal::KeyInUse),
+            _ if self.signer.is_key_in_use => Err(RecoveryRefusal::KeyInUse),
             RecoveryCommand::Begin { is_restart, excluded_keys, abandoned_hashes } => {
                 self.recovery.record.abandoned_hashes = abandoned_hashes;
                 self.begin_recovery(is_restart, excluded_keys);
@@ -30,7 +30,7 @@ impl Consensus {
             }
         };
         if result.is_ok() {
-            self.signing.set_stopped(self.recovery.is_stopped());
+            self.signer.rules.set_stopped(self.recovery.is_stopped());
             self.persist_own_state();
         }
         self.effects.push(Effect::RecoveryResult { request_id, result });
@@ -38,7 +38,7 @@ impl Consensus {
 
     /// Rule G1.
     fn begin_recovery(&mut self, is_restart: bool, excluded_keys: Vec<PublicKey>) {
-        let (nonce, state) = (self.draw_entropy().get_prefix(), *self.signing.state());
+        let (nonce, state) = (self.draw_entropy().get_prefix(), *self.signer.rules.state());
         let record = &mut self.recovery.record;
         record.excluded_keys = excluded_keys;
         if record.pledge.is_none() || is_restart {
@@ -60,7 +60,7 @@ impl Consensus {
 
     /// Rules G3 to G5. A complete certificate needs only the confirmation, also from a node that is no reporter.
     fn approve_recovery(&mut self, hash: Hash, confirms_lost_signers: bool) -> Result<(), RecoveryRefusal> {
-        if self.tree.committed().state.recoveries().proposal_hashes.contains(&hash)
+        if self.chain.tree.committed().state.recoveries().proposal_hashes.contains(&hash)
             || self.recovery.list_followed().any(|known| known.proposal.compute_hash() == hash)
         {
             return Ok(());
@@ -73,9 +73,9 @@ impl Consensus {
         if proposal.needs_confirmation && !confirms_lost_signers {
             return Err(RecoveryRefusal::Unconfirmed);
         }
-        let committed = self.tree.committed();
-        let extends_committed = match self.tree.find_block(&proposal.base_hash) {
-            Some(base) => self.tree.is_descendant(base.hash(), committed),
+        let committed = self.chain.tree.committed();
+        let extends_committed = match self.chain.tree.find_block(&proposal.base_hash) {
+            Some(base) => self.chain.tree.is_descendant(base.hash(), committed),
             None => proposal.base_height > committed.height(),
         };
         if !extends_committed {
@@ -117,7 +117,7 @@ impl Consensus {
             base.hash() == proposal.base_hash
                 && self.derive_proposal(base, &proposal.reporters, proposal.needs_confirmation).as_ref()
                     == Some(proposal)
-                && self.signing.may_approve((self.get_term(), block.height()))
+                && self.signer.rules.may_approve((self.get_term(), block.height()))
         });
         is_justified.then_some(()).ok_or(RecoveryRefusal::Base(proposal.base_height))
     }
@@ -130,18 +130,18 @@ impl Consensus {
 
     /// Returns the committed block and its prepared descendants of this epoch, by ascending height.
     fn list_certified_blocks(&self) -> impl Iterator<Item = &TreeBlock> {
-        let committed = self.tree.committed();
-        let prepared = self.tree.list_blocks(committed.height() + 1..).filter(|block| {
+        let committed = self.chain.tree.committed();
+        let prepared = self.chain.tree.list_blocks(committed.height() + 1..).filter(|block| {
             block.epoch == self.epoch()
                 && block.get_prepare_time().is_some()
-                && self.tree.is_descendant(block.hash(), committed)
+                && self.chain.tree.is_descendant(block.hash(), committed)
         });
         [committed].into_iter().chain(prepared)
     }
 
     pub(super) fn cut_at_boundary<'a>(&'a self, block: &TreeBlock) -> &'a TreeBlock {
-        let end_height = self.pool.checkpoint().get_end_height();
-        let mut ancestors = self.tree.list_ancestors(block.hash());
+        let end_height = self.chain.pool.checkpoint().get_end_height();
+        let mut ancestors = self.chain.tree.list_ancestors(block.hash());
         ancestors.find(|ancestor| ancestor.height() <= end_height).expect("the committed block is within the epoch")
     }
 
@@ -154,7 +154,7 @@ impl Consensus {
         needs_confirmation: bool,
     ) -> Option<RecoveryProposal> {
         let (state, mut log) = (self.apply_base_recoveries(base), self.boundary_log.clone());
-        if base.height() == self.pool.checkpoint().get_end_height() {
+        if base.height() == self.chain.pool.checkpoint().get_end_height() {
             log.add_boundary(self.parameters(), base.block.header());
         }
         let state = state.with_upgrade_history(&log.build_history(self.parameters()));
@@ -164,7 +164,7 @@ impl Consensus {
         let (table, parameters) = (state.table(), self.parameters());
         let weights = [table.sum_weight(|key| reporters.contains_key(key)), table.compute_total_weight()];
         let proposal = RecoveryProposal {
-            network_id: self.pool.checkpoint().network_id,
+            network_id: self.chain.pool.checkpoint().network_id,
             number: self.recovery.count + 1,
             base_height: base.height(),
             base_hash: base.hash(),
@@ -190,7 +190,8 @@ impl Consensus {
     }
 
     fn list_ahead_reporters(&self) -> impl Iterator<Item = PublicKey> {
-        let reports = self.list_reports().filter(|(.., report)| (report.epoch, report.height) > self.get_position());
+        let reports =
+            self.list_reports().filter(|(.., report)| (report.epoch, report.height) > self.chain.get_position());
         reports.map(|(key, ..)| key)
     }
 
@@ -249,7 +250,7 @@ impl Consensus {
         let status = RecoveryStatus {
             recovery_count: recovery.count,
             followed_proposals: recovery.list_followed().map(|known| known.proposal.clone()).collect(),
-            first_confirmed_height: self.tree.committed().state.recoveries().first_confirmed_height,
+            first_confirmed_height: self.chain.tree.committed().state.recoveries().first_confirmed_height,
             is_reporting: recovery.record.pledge.is_some(),
             abandoned_hashes: recovery.record.abandoned_hashes.clone(),
             ..RecoveryStatus::default()
