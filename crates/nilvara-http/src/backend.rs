@@ -64,6 +64,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns whether [`Self::submit_transactions`] would refuse a busy sender.
     fn is_congested(&self) -> bool;
 
+    /// Returns whether a congested node still has space for `transaction`, because its payer is within its fair share.
+    fn admits_with_priority(&self, transaction: &Transaction) -> bool;
+
     /// Returns whether the node is congested because its link cannot carry its clients' transactions.
     fn is_backlog_full(&self) -> bool;
 

@@ -21,6 +21,8 @@ use crate::{Backend, FinalityState, SubmitError, serve_api};
 
 pub const USD: AssetId = 1;
 pub const EUR: AssetId = 2;
+/// The only account that has priority on a congested node.
+pub const PRIORITY_ACCOUNT: u64 = 3;
 /// Accounts 0 to 3 hold this much of each asset.
 pub const OPENING_BALANCE: Amount = 1 << 60;
 /// Also the snapshot interval.
@@ -630,6 +632,10 @@ impl Backend for TestBackend {
 
     fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {
         Box::pin(async move { transactions.iter().map(|transaction| self.admit_transaction(transaction)).collect() })
+    }
+
+    fn admits_with_priority(&self, transaction: &Transaction) -> bool {
+        *transaction.sender() == derive_address(PRIORITY_ACCOUNT)
     }
 
     fn is_backlog_full(&self) -> bool {

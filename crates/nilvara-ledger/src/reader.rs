@@ -263,7 +263,7 @@ impl LedgerReader {
             if fee > balance {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
-            mempool.check_congestion(transaction, follows_gap)?;
+            mempool.check_congestion(transaction, priority, follows_gap)?;
             let next_sequence = if follows_gap { next_sequence } else { sequence };
             mempool.check_capacity(transaction, SenderState { next_sequence, ..state })?;
             let free_bytes = &mut free_bytes[priority as usize];

@@ -186,6 +186,13 @@ impl Backend for NodeBackend {
         self.ledger().is_congested() || self.context.verifier.refuses_clients() || self.network.is_backlog_full()
     }
 
+    fn admits_with_priority(&self, transaction: &Transaction) -> bool {
+        let max_bytes = [self.network.get_admission_limit(Priority::Normal).unwrap_or(usize::MAX), 0];
+        !self.context.verifier.refuses_clients()
+            && self.ledger().precheck_with_limits(std::slice::from_ref(transaction), max_bytes)
+                == [Ok(Admission::Admitted)]
+    }
+
     fn is_backlog_full(&self) -> bool {
         self.network.is_backlog_full()
     }

@@ -33,6 +33,8 @@ const MAX_PAYMENT_BYTES: usize = 160;
 
 /// A larger submission is refused without being decoded while the node is congested. See `journal/overload.md`.
 const MAX_CONGESTED_BODY_BYTES: usize = 64 << 10;
+/// The same if its first transaction has priority.
+const MAX_PRIORITY_BODY_BYTES: usize = 512 << 10;
 /// On a full link that refusal is delayed, so that a client that resends at once takes under 3 Mbit/s. The SDKs' timeouts
 /// allow 4 µs per byte.
 const REFUSAL_DELAY_PER_BYTE: Duration = Duration::from_micros(3);
@@ -60,7 +62,7 @@ struct Submission {
     )
 )]
 pub async fn submit_transactions(State(context): SharedContext, body: RequestBody) -> Result<Response> {
-    if body.bytes.len() > MAX_CONGESTED_BODY_BYTES && context.backend.is_congested() {
+    if body.bytes.len() > MAX_CONGESTED_BODY_BYTES && context.backend.is_congested() && !has_priority(&context, &body) {
         if context.backend.is_backlog_full() {
             let delay = (REFUSAL_DELAY_PER_BYTE * body.bytes.len() as u32).min(MAX_REFUSAL_DELAY);
             drop(body);
@@ -93,6 +95,13 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
         None => Json(StatusList { results, error }).into_response(),
     };
     Ok((Extension(permit), response).into_response())
+}
+
+fn has_priority(context: &Context, body: &RequestBody) -> bool {
+    body.is_binary
+        && body.bytes.len() <= MAX_PRIORITY_BODY_BYTES
+        && borsh::BorshDeserialize::deserialize(&mut &body.bytes[..])
+            .is_ok_and(|first| context.backend.admits_with_priority(&first))
 }
 
 /// Returns no refusal that may derive from a block that is unreported or withdrawn, or that the node lacks.

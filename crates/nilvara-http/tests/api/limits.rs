@@ -144,6 +144,12 @@ async fn a_congested_node_refuses_large_submissions_before_decoding_them() {
     assert!(start_time.elapsed().as_micros() >= 3 * (64 << 10), "the refusal was not delayed by 3 µs per byte");
     let statuses = client.submit_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 1))]).await.unwrap();
     assert_eq!(statuses[0].error, None);
+    for (account, is_accepted) in [(1, false), (PRIORITY_ACCOUNT, true)] {
+        let transactions =
+            Vec::from_iter((0..500).map(|sequence| node.sign_transfer(account, sequence, create_transfer(2, 1))));
+        let result = client.submit_transactions(&transactions).await;
+        assert_eq!(result.is_ok_and(|statuses| statuses.iter().all(|status| status.error.is_none())), is_accepted);
+    }
 }
 
 #[tokio::test]

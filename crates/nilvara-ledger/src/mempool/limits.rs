@@ -1,6 +1,6 @@
 //! Which transactions the mempool has space for.
 
-use nilvara_types::{Content, Genesis, Transaction};
+use nilvara_types::{Content, Genesis, Priority, Transaction};
 
 use super::{
     Mempool,
@@ -24,6 +24,8 @@ const EXECUTABLE_RESERVE_DIVISOR: usize = 4;
 const CONGESTION_BLOCK_COUNT: u64 = 2;
 const CONGESTION_DIVISOR: usize = 2;
 const CONGESTED_SHARE_DIVISOR: usize = 4096;
+/// The same for a sender within its fair share of the traffic.
+const NORMAL_SHARE_DIVISOR: usize = 256;
 /// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
 const GOSSIP_RESERVE_DIVISOR: usize = 3;
 /// A client's transaction may follow a gap only while unexecutable ones fill at most 1/8 of the mempool. They would
@@ -74,14 +76,21 @@ impl Mempool {
 
     /// Refuses clients, those of busy senders first, while there is still space for what other nodes have accepted. A
     /// refused gossip transaction would leave a gap, behind which the rest of its lane could not execute.
-    pub fn check_congestion(&self, transaction: &Transaction, follows_gap: bool) -> Result<(), AdmissionError> {
+    pub fn check_congestion(
+        &self,
+        transaction: &Transaction,
+        priority: Priority,
+        follows_gap: bool,
+    ) -> Result<(), AdmissionError> {
         let max_bytes = self.limits.max_bytes;
         if !follows_gap && !self.limits_any_sender() {
             return Ok(());
         }
         let sender = self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender);
         if self.is_congested() && !sender.has_successors(transaction) {
-            if sender.get_waiting_bytes() > max_bytes / CONGESTED_SHARE_DIVISOR {
+            let share_divisor =
+                if priority == Priority::Normal { NORMAL_SHARE_DIVISOR } else { CONGESTED_SHARE_DIVISOR };
+            if sender.get_waiting_bytes() > max_bytes / share_divisor {
                 return Err(AdmissionError::SenderLimit);
             }
             if self.indexes.executable.get_counted_bytes() > max_bytes - max_bytes / GOSSIP_RESERVE_DIVISOR {

@@ -158,6 +158,19 @@ fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
 }
 
 #[test]
+fn congestion_leaves_a_sender_within_its_fair_share_more_than_a_4096th() {
+    let mut setup = create_three_senders();
+    (setup.limits.max_bytes, setup.genesis.parameters.max_payload_bytes) = (1 << 20, 5_000);
+    let mut ledger = setup.create_ledger().unwrap();
+    ledger.admit_transactions(&create_busy_lanes(0..50), Origin::Peer, START);
+    ledger.admit_transactions(&[create_noop(1, 0)], Origin::Peer, START);
+    let requests = [create_noop(1, 1), create_noop(0, 50)];
+    assert_eq!(ledger.reader().precheck_transactions(&requests), [Ok(Admitted), Err(AdmissionError::SenderLimit)]);
+    let results = ledger.reader().precheck_with_limits(&requests[..1], [0, usize::MAX]);
+    assert_eq!(results, [Err(AdmissionError::Congested(nilvara_types::Priority::Normal))]);
+}
+
+#[test]
 fn a_mempool_full_of_gaps_accepts_a_request_in_order_and_refuses_further_gaps() {
     // At 150 of 200, `check_capacity` too refuses a transaction behind a gap.
     for gap_count in [26, 150] {
