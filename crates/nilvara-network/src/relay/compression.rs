@@ -87,12 +87,13 @@ impl<'a> GossipView<'a> {
     pub fn compress_votes(self, block: &Block) -> CompactBlock {
         // A flooded vote precedes the reference on the same stream.
         let min_age = if self.messages.strategy == GossipStrategy::Flood { Duration::ZERO } else { MIN_REFERENCE_AGE };
-        let compress_vote = |vote: &Vote| {
+        let mut last_parent = block.parent();
+        let mut compress_vote = |vote: &Vote| {
             let id = truncate_hash(vote.hash()) as ItemId;
             let entry = self.messages.cache.get(id).filter(|entry| entry.is_published);
             if entry.is_some_and(|entry| (min_age..MAX_REFERENCE_AGE).contains(&entry.get_age(self.now))) {
                 CompactVote::Reference(id)
-            } else if vote.parent() == block.parent() {
+            } else if std::mem::replace(&mut last_parent, vote.parent()) == vote.parent() {
                 CompactVote::Solution(Solution::from_vote(vote))
             } else {
                 CompactVote::Full(vote.parent(), Solution::from_vote(vote))
@@ -102,7 +103,7 @@ impl<'a> GossipView<'a> {
         CompactBlock {
             header: block.header().clone(),
             signature: block.signature(),
-            votes: votes.iter().map(compress_vote).collect(),
+            votes: votes.iter().map(&mut compress_vote).collect(),
             late_votes: late_votes.iter().map(compress_vote).collect(),
             uncle_headers: uncle_headers.clone(),
             certificates: Vec::new(),
@@ -117,16 +118,20 @@ impl<'a> GossipView<'a> {
         if compact.votes.len() + compact.late_votes.len() + signature_counts.sum::<usize>() > MAX_BLOCK_ITEMS {
             return None;
         }
-        let expand_vote = |vote: &CompactVote| match *vote {
+        let mut last_parent = compact.header.parent;
+        let mut expand_vote = |vote: &CompactVote| match *vote {
             CompactVote::Reference(id) => match self.messages.cache.get(id)?.item {
                 SmallMessage::Vote { parent, solution } => Some(solution.to_vote(parent)),
                 _ => None,
             },
-            CompactVote::Solution(solution) => Some(solution.to_vote(compact.header.parent)),
-            CompactVote::Full(parent, solution) => Some(solution.to_vote(parent)),
+            CompactVote::Solution(solution) => Some(solution.to_vote(last_parent)),
+            CompactVote::Full(parent, solution) => {
+                last_parent = parent;
+                Some(solution.to_vote(parent))
+            }
         };
         let body = BlockBody {
-            votes: compact.votes.iter().map(expand_vote).collect::<Option<_>>()?,
+            votes: compact.votes.iter().map(&mut expand_vote).collect::<Option<_>>()?,
             late_votes: compact.late_votes.iter().map(expand_vote).collect::<Option<_>>()?,
             uncle_headers: compact.uncle_headers.clone(),
             handover: compact.handover,
@@ -205,6 +210,22 @@ mod tests {
             let gossip = GossipView { now: Duration::ZERO, messages: &messages, tables: &tables };
             assert_eq!(gossip.resolve_certificate(&compact), expected);
         }
+    }
+
+    #[test]
+    fn consecutive_inline_votes_name_their_parent_once() {
+        let (messages, tables) = (create_gossip(), Tables::default());
+        let create_votes =
+            |parents: [u8; 3]| parents.map(|byte| Vote::new(Hash([byte; 32]), PublicKey([0; 32]), 0, 0)).into();
+        let body =
+            BlockBody { votes: create_votes([1, 1, 1]), late_votes: create_votes([1, 0, 1]), ..BlockBody::default() };
+        let header = BlockHeader { version: BLOCK_VERSION, body_hash: body.compute_hash(), ..BlockHeader::default() };
+        let block = Block::new(header, body, Signature([0; 64])).unwrap();
+        let gossip = GossipView { now: Duration::ZERO, messages: &messages, tables: &tables };
+        let compact = gossip.compress_votes(&block);
+        let votes = compact.votes.iter().chain(&*compact.late_votes);
+        assert_eq!(votes.filter(|vote| matches!(vote, CompactVote::Full(..))).count(), 3);
+        assert_eq!(gossip.resolve_block(&compact), Some(block));
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub struct CompactCertificate {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CompactVote {
     Reference(ItemId),
-    /// A vote on the block's parent.
+    /// A vote on the parent of the block's last `Full` vote before it, or else on the block's parent.
     Solution(Solution),
     Full(Hash, Solution),
 }
