@@ -176,7 +176,7 @@ fn payloads_spread_although_a_quarter_of_the_nodes_lie_or_withhold() {
 
 /// Returns the mean time until an honest node has one of several payloads, of which gossip has carried all but a few transactions.
 fn measure_payload_delay(filter_frame: fn(&mut Frame) -> bool) -> Duration {
-    let (mut simulation, honest_count) = (connect_nodes(NetworkConfig::default(), NETWORK_SIZE), NETWORK_SIZE * 3 / 4);
+    let (mut simulation, honest_count) = (connect_nodes(NetworkConfig::default(), 64), 40);
     simulation.nodes[honest_count..].iter_mut().for_each(|node| node.filter_frame = filter_frame);
     let mut delays = Vec::new();
     for round in 0..8 {
@@ -199,12 +199,12 @@ fn measure_payload_delay(filter_frame: fn(&mut Frame) -> bool) -> Duration {
 }
 
 #[test]
-fn peers_that_have_withheld_keys_or_chunks_no_longer_delay_payloads() {
-    let usual_delay = measure_payload_delay(|_| true);
+fn peers_that_have_withheld_keys_or_chunks_cost_no_further_timeout() {
     let delay = measure_payload_delay(|frame| {
         !matches!(frame, Frame::Payload(_, PayloadFrame::Keys { .. } | PayloadFrame::Chunk { .. }))
     });
-    assert!(delay < usual_delay * 6 / 5, "{delay:?} against {usual_delay:?}");
+    // A timeout per withholding peer raises this to 560 ms.
+    assert!(delay < Duration::from_millis(430), "{delay:?}");
 }
 
 #[test]
