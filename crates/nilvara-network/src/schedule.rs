@@ -32,7 +32,10 @@ pub struct Schedule {
 }
 
 fn is_economical(context: &Context) -> bool {
-    context.is_overloaded || context.is_bandwidth_limited() || !context.get_path_excess().is_zero()
+    context.is_overloaded
+        || context.is_bandwidth_limited()
+        || context.is_self_slow()
+        || !context.get_path_excess().is_zero()
 }
 
 impl Schedule {

@@ -42,6 +42,8 @@ const BANDWIDTH_LIMIT_TIME: Duration = Duration::from_secs(10);
 
 /// How long a node counts as starved after a full link has delayed a payload. It outlasts the gap to the next payload.
 const STARVATION_TIME: Duration = Duration::from_secs(2);
+/// How long its link then counts as slow. It outlasts a stall, in which no transactions measure the link and blocks grow.
+const SLOW_LINK_TIME: Duration = Duration::from_secs(60);
 /// The links that find a longer path within this time have found the same one.
 const PATH_JUMP_TIME: Duration = Duration::from_secs(3);
 
@@ -87,6 +89,8 @@ pub struct Peer {
     /// Whether the peer's last keys, and its last chunk, were overdue. A request to it then does not delay one to another peer.
     pub has_withheld_keys: bool,
     pub has_withheld_chunk: bool,
+    /// When the peer last said that it is starved.
+    starvation_time: Option<Duration>,
     pub limits: PeerLimits,
     pub send_window: SendWindow,
     pub mark_receiver: MarkReceiver,
@@ -110,7 +114,7 @@ pub struct Context {
     /// The current time between two cycles that include transactions.
     pub transaction_interval: Duration,
     bandwidth_limit_end_time: Duration,
-    starvation_end_time: Duration,
+    starvation_time: Option<Duration>,
     /// When the apparent congestion of most links last turned out to be a longer path.
     pub path_jump_time: Duration,
     /// The end of the last `Command::ThrottleTransactions`.
@@ -134,7 +138,7 @@ impl Context {
             is_overloaded: false,
             transaction_interval: Duration::ZERO,
             bandwidth_limit_end_time: Duration::ZERO,
-            starvation_end_time: Duration::ZERO,
+            starvation_time: None,
             path_jump_time: Duration::ZERO,
             throttle_end_time: Duration::ZERO,
             rng,
@@ -158,6 +162,7 @@ impl Context {
             last_gossip_time: Duration::ZERO,
             has_withheld_keys: false,
             has_withheld_chunk: false,
+            starvation_time: None,
             limits: PeerLimits::default(),
             send_window: SendWindow::default(),
             mark_receiver: MarkReceiver::default(),
@@ -204,7 +209,10 @@ impl Context {
 
     pub fn handle_acknowledgement(&mut self, slot: Slot, acknowledgement: Acknowledgement) {
         let (now, round_trip) = (self.now, self.get_round_trip(slot));
-        let window = &mut self.get_peer_mut(slot).send_window;
+        let Peer { send_window: window, starvation_time, .. } = self.get_peer_mut(slot);
+        if acknowledgement.is_starved {
+            *starvation_time = Some(now);
+        }
         window.handle_acknowledgement(now, round_trip, acknowledgement);
         if window.path_jump_time == Some(now) {
             self.update_path(slot, 1);
@@ -289,17 +297,22 @@ impl Context {
     }
 
     pub fn record_starvation(&mut self) {
-        self.starvation_end_time = self.now + STARVATION_TIME;
+        self.starvation_time = Some(self.now);
     }
 
     /// Returns whether a full link has just delayed a payload of this node.
     pub fn is_self_starved(&self) -> bool {
-        self.now < self.starvation_end_time
+        self.starvation_time.is_some_and(|time| self.now < time + STARVATION_TIME)
+    }
+
+    /// Returns whether this node has been starved within [`SLOW_LINK_TIME`].
+    pub fn is_self_slow(&self) -> bool {
+        self.starvation_time.is_some_and(|time| self.now < time + SLOW_LINK_TIME)
     }
 
     /// Returns whether that holds for either end of the link.
-    pub fn is_starved(&self, slot: Slot) -> bool {
-        self.is_self_starved() || self.get_peer(slot).send_window.is_peer_starved
+    pub fn is_slow_link(&self, slot: Slot) -> bool {
+        self.is_self_slow() || self.get_peer(slot).starvation_time.is_some_and(|time| self.now < time + SLOW_LINK_TIME)
     }
 
     pub fn has_open_window(&self, slot: Slot, priority: Priority) -> bool {

@@ -32,10 +32,12 @@ const RECENT_COUNT: usize = 128;
 const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_millis(150);
 /// The same while bandwidth is limited, when a second copy would delay the first.
 const LIMITED_TIMEOUT_MARGIN: Duration = Duration::from_secs(2);
+/// The same behind a slow link, which needs seconds for the block after a stall.
+const SLOW_LINK_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
 /// For this long, the node does not get a further copy of a block that it has not accepted.
 const REDELIVERY_INTERVAL: Duration = Duration::from_secs(5);
 /// On a congested link, a larger compact block is only announced. After a stall, a block has thousands of votes. See
-/// `journal/fault-suite.md`.
+/// `journal/fault-suite.md`. The limit grows with a long path, on which the request costs more.
 const MAX_CONGESTED_BLOCK_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
@@ -243,8 +245,11 @@ impl BlockRelay {
             self.certificates.ambiguous_signers.record_certificate(gossip.tables, certificate);
         }
         for (slot, compact) in self.compress_block(gossip, block, slots) {
-            let is_too_large = || borsh::object_length(&compact).is_ok_and(|length| length > MAX_CONGESTED_BLOCK_BYTES);
-            let frame = if context.is_starved(slot) || context.is_congested(slot) && is_too_large() {
+            let is_too_large = || {
+                borsh::object_length(&compact)
+                    .is_ok_and(|length| length > MAX_CONGESTED_BLOCK_BYTES * context.get_path_factor())
+            };
+            let frame = if context.is_slow_link(slot) || context.is_congested(slot) && is_too_large() {
                 BlockFrame::HaveBlock(block.hash())
             } else {
                 BlockFrame::CompactBlock(Arc::new(compact))
@@ -270,9 +275,15 @@ impl BlockRelay {
             let rank_slot = |&slot: &Slot| (Some(slot) != request.preferred_slot, context.get_round_trip(slot));
             let Some(slot) = candidates.min_by_key(rank_slot) else { return false };
             request.untried_slots.remove(slot);
-            let margin = if context.is_bandwidth_limited() { LIMITED_TIMEOUT_MARGIN } else { REQUEST_TIMEOUT_MARGIN };
+            let margin = if context.is_self_slow() {
+                SLOW_LINK_TIMEOUT_MARGIN
+            } else if context.is_bandwidth_limited() {
+                LIMITED_TIMEOUT_MARGIN
+            } else {
+                REQUEST_TIMEOUT_MARGIN
+            };
             request.retry_time = context.now + context.get_round_trip(slot) + context.compute_timeout(slot, margin);
-            let frame = if (request.is_offered || context.is_self_starved()) && !request.needs_whole_block {
+            let frame = if (request.is_offered || context.is_self_slow()) && !request.needs_whole_block {
                 BlockFrame::GetCompactBlock(hash)
             } else {
                 BlockFrame::GetBlock(hash)

@@ -265,7 +265,9 @@ impl SignatureGossip {
 
     /// On a full link, the bytes of an echo would cost more time than it saves.
     fn route_echoes(&mut self, context: &Context) {
-        let has_capacity = |slot: &Slot| !context.is_bandwidth_limited() && !context.is_congested(*slot);
+        let has_capacity = |slot: &Slot| {
+            !context.is_bandwidth_limited() && !context.is_congested(*slot) && !context.is_slow_link(*slot)
+        };
         let slots = Vec::from_iter(context.get_slots().iter().filter(has_capacity));
         for (id, echo, source) in mem::take(&mut self.unsent_echoes) {
             let Some(table) = self.tables.by_id.get(&id) else { continue };

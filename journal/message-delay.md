@@ -1,0 +1,70 @@
+# The delay of one message
+
+## Problem
+
+A transfer takes six to eight gossip delays in series. On 800 nodes one took about 0.3 s for a vote and 0.55 s for a transaction, although the longest link takes 0.125 s.
+
+## Roofline
+
+Computed with Dijkstra's algorithm on 800 nodes in four regions, with 15 ms within a region and 40 to 125 ms between two. Each cell is the mean over 40 origins of the time until 99% of the nodes have a message,
+in ms, by the wait at each hop. The old intervals waited about 30 ms for votes and 50 ms or more for transactions.
+
+| Graph | Peers | Mean hops | No wait | 15 ms | 30 ms | 50 ms | 15 ms, 25% silent |
+|---|---|---|---|---|---|---|---|
+| Direct links: the floor | 799 | 1.0 | 105 | 120 | 135 | 155 | 120 |
+| Two hops through a grid whose rows lie within regions | 55 | 1.9 | 120 | 150 | 180 | 220 | 170 |
+| Random, 12 dialed, 7 of them nearby | 24 | 2.5 | 133 | 178 | 223 | 283 | 181 |
+| Random, 8 dialed, 4 nearby | 16 | 2.8 | 141 | 196 | 250 | 321 | 204 |
+| **Random, 6 dialed, 3 nearby** (unchanged) | 12 | 3.1 | 143 | 204 | 264 | 344 | 221 |
+| Random, 6 dialed, none chosen by distance | 12 | 3.6 | 158 | 226 | 292 | 377 | 258 |
+
+So the graph costs 38 ms, and the waits cost 120 to 200 ms. A node pays per packet, and packets are peers divided by the interval. At the 600 writes per second of 12 peers and 20 ms, the grid could flush only every 92 ms,
+which is a wait of about 50 ms: 220 ms instead of 204. It also needs an agreed membership, which anonymous links lack. Dedicated relays would each send every prepare to dozens of nodes, beyond 15 Mbit/s, and Ed25519
+signatures do not aggregate. None of these was built. Blocks were already relayed before their execution.
+
+## Changes
+
+1. **One cycle of 20 ms** for votes and transactions, with a poll every 5 ms for blocks. Announcements of certificates wait for it. The old intervals return while packets are scarce or the path is long.
+2. **A full packet does not wait.** From 96 verified transactions on, the node flushes at its next poll, so a burst whose verification misses the cycle loses no further one. The verifier paces its batches from 50,000/s on
+   instead of 20,000/s. At 30,000/s it could hold each hop for up to 100 ms (computed). Neither gain was measured alone.
+3. **Trials.** A tree changed only if the parent was 150 ms late, and one lost packet moved it to a slower path for good. Now the former parent, or a peer that announces a cycle and a quarter earlier, pushes beside the parent for a second.
+4. **Peers that have withheld** keys or a chunk are still asked, but not waited for.
+
+Simulated with the `propagation` example, 0.5% loss and one seed. Times are until 99% of the honest nodes have an item, as p50 / p99 in ms. "Prepared" runs from a proposal to its certificate, over 6 to 12 blocks.
+
+    cargo run --release -p nilvara-network --example propagation -- --nodes 120 --transaction-rate 1000 --seconds 10 --loss-share 0.005
+
+TABLE
+
+**Wrong guesses.**
+
+- I expected payloads to wait for their newest transactions. But a `min_transaction_age` of 50 or 100 ms left the payload at 245 to 250 ms, and only added its own wait. The rest is the request for the keys, which flooding
+  would save for about 1.6 Mbit/s (computed).
+- A fixed lead of 25 ms started trials on the noise of long cycles: 1.18 copies per transaction at the old intervals, and 1.16 to 1.23 on real nodes at 1.8 s per link.
+
+The trials still cost about 6% of duplicates under loss, and none without. The simulated node needs 10 ms to verify transactions, so they miss one flush at each hop. A real node can be faster.
+
+CPU
+
+## A new origin on slow links
+
+At 1.8 s per link, the first 20 s of a load took over 30 s. A tree formed by announce-and-pull, which is three trips per hop, and the first payloads needed a fetch.
+
+| Option | Verdict |
+|---|---|
+| Flood until duplicates prune the tree | Not built: tenfold traffic for two trips, when the load starts |
+| The origin pushes to all its peers | Kept. It covers the first hop of any node |
+| A signer's heartbeats, which are announced to all peers, set the parent of its idle tree | Kept. It covers all hops, and follows changes of the network while the origin is idle |
+
+An origin without weight still pays three trips per further hop, once. With `simulate --network links --nodes 12 --rate 0 --fault '5s delay 1750ms' --fault '80s load 4000' --duration 150s`, these two and the full mesh
+below took p50 / p99 from 17.7 / 26.5 s to 16.5 / 19.6 s, and the longest stall from 15.2 to 6.7 s, under unchanged consensus rules.
+
+SLOW
+
+## The node that stayed `delay_exceeded`
+
+In one of five runs of 12 nodes at a steady 1 s per link, 4.6% of the transfers stayed pending. I suspected a heartbeat tree with a needless second hop. The cause was the graph: six outbound links per node make 12 nodes
+almost a full mesh, but not quite. Of 15 devnets of `9d47542`, one had a node with seven peers. At 1 s, exactly that node reported `delay_exceeded` and stayed at height 8 while the others reached 28: a third of
+the weight was two hops, and so over 2 s, away. Its status was right.
+
+Now up to 13 nodes form a full mesh, which has no more links than the mean node of a large network. A larger network with 1 s on every link really exceeds the delay bound.
