@@ -116,7 +116,10 @@ impl Command {
         matches!(
             self,
             Self::Broadcast { message: ConsensusMessage::Block(_), .. }
-                | Self::Broadcast { message: ConsensusMessage::Attestation(_), source: None }
+                | Self::Broadcast {
+                    message: ConsensusMessage::Attestation(_) | ConsensusMessage::Heartbeat(_),
+                    source: None
+                }
                 | Self::FetchPayload { .. }
                 | Self::RequestBlock { .. }
                 | Self::Respond { .. }

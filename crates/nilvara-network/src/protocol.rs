@@ -52,8 +52,8 @@ pub struct Protocol {
     penalized_slots: SlotSet,
     schedule: Schedule,
     poll_time: Duration,
-    /// Whether the node's own signature waits, which needs no cycle.
-    has_own_attestation: bool,
+    /// Whether the node's own attestation or heartbeat waits, which needs no cycle.
+    has_own_signature: bool,
     lag_event_time: Duration,
 }
 
@@ -79,7 +79,7 @@ impl Protocol {
             penalized_slots: SlotSet::default(),
             schedule: Schedule::new(config),
             poll_time: Duration::ZERO,
-            has_own_attestation: false,
+            has_own_signature: false,
             lag_event_time: Duration::ZERO,
             context,
         }
@@ -128,7 +128,7 @@ impl Protocol {
         match command {
             Command::Broadcast { message: ConsensusMessage::Attestation(attestation), source } => {
                 self.signatures.publish_attestation(context, &attestation, source);
-                self.has_own_attestation |= source.is_none();
+                self.has_own_signature |= source.is_none();
             }
             Command::Broadcast { message: ConsensusMessage::Echo(statement, echo), source } => {
                 self.signatures.publish_echo(context, statement, echo, source);
@@ -142,6 +142,7 @@ impl Protocol {
                 }
                 if let Some(small_message) = SmallMessage::from_message(&message) {
                     self.messages.publish_item(context, &small_message, source.is_none(), Priority::Normal);
+                    self.has_own_signature |= source.is_none() && matches!(message, ConsensusMessage::Heartbeat(_));
                     // An origin's heartbeats prepare the tree of its transactions, so that the first ones are pushed too.
                     if let ConsensusMessage::Heartbeat(_) = message
                         && let Some((tree, parent)) = self.messages.find_parent(&small_message)
@@ -359,7 +360,7 @@ impl Protocol {
         // A compact block or certificate must follow the votes and attestations to which it refers.
         let cycle_flush = self.schedule.take_flush(now);
         let is_flushing =
-            cycle_flush.is_some() | self.blocks.has_unsent_blocks() | mem::take(&mut self.has_own_attestation);
+            cycle_flush.is_some() | self.blocks.has_unsent_blocks() | mem::take(&mut self.has_own_signature);
         self.messages.poll(context, is_flushing, is_flushing);
         self.signatures.poll(context, is_flushing);
         let gossip = GossipView { now, messages: &self.messages, tables: &self.signatures.tables };

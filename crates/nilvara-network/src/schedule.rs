@@ -14,7 +14,7 @@ use crate::context::Context;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The longest time between two polls while the node has no gossip, or cycles are long.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The shortest intervals of votes and of transactions while packets are scarce, or while a long path hides the wait.
+/// The shortest intervals of votes and of transactions while packets are scarce.
 const ECONOMICAL_INTERVALS: [Duration; 2] = [Duration::from_millis(40), Duration::from_millis(70)];
 /// How long polls stay frequent after the start of a fetch, or a frame that advances a download.
 pub const TRANSFER_TIME: Duration = Duration::from_millis(50);
@@ -32,10 +32,7 @@ pub struct Schedule {
 }
 
 fn is_economical(context: &Context) -> bool {
-    context.is_overloaded
-        || context.is_bandwidth_limited()
-        || context.is_self_slow()
-        || !context.get_path_excess().is_zero()
+    context.is_overloaded || context.is_bandwidth_limited() || context.is_self_slow()
 }
 
 impl Schedule {

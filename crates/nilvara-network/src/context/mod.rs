@@ -227,7 +227,9 @@ impl Context {
     fn update_path(&mut self, slot: Slot, sample_count: usize) {
         let peer = self.get_peer_mut(slot);
         peer.path_samples.truncate(sample_count);
-        peer.send_window.set_path_factor(peer.get_path_round_trip().map_or(1.0, compute_path_factor));
+        let path_factor = peer.get_path_round_trip().map_or(1.0, compute_path_factor);
+        peer.send_window.set_path_factor(path_factor);
+        peer.mark_receiver.delay.set_path_factor(path_factor);
         let round_trips = self.slots.iter().filter_map(|slot| self.get_peer(slot).get_path_round_trip());
         self.path_round_trip = compute_median(round_trips.collect()).min(MAX_ROUND_TRIP_LIMIT);
         let median = compute_median(self.slots.iter().map(|slot| self.get_peer(slot).round_trip_time).collect());

@@ -26,6 +26,7 @@ const TOLERATED_DELAYS: [Duration; 2] = [Duration::from_millis(100), TOLERATED_D
 const MIN_PATH_JUMP: Duration = Duration::from_millis(300);
 /// The bytes that each link keeps in a full queue beyond the tolerated delay, as in FAST TCP.
 const QUEUED_BYTES: f64 = 5e3;
+const JITTER_PER_PATH_FACTOR: Duration = Duration::from_millis(20);
 /// Unacknowledged bytes are marked again after this time, in case the mark was dropped.
 const MARK_INTERVAL: Duration = Duration::from_millis(500);
 /// An acknowledgement waits for a flush of votes, but not for longer than this.
@@ -38,12 +39,19 @@ pub struct DelayEstimator {
     queueing_delay: Duration,
     sample_time: Duration,
     previous_sample: Duration,
+    /// This much of each sample is jitter.
+    jitter_allowance: Duration,
     base_delay: BaseDelay,
     /// Samples include the difference of two uptimes, which wraps. So they count from the first one.
     first_delay_ms: Option<i32>,
 }
 
 impl DelayEstimator {
+    /// A false congestion lasts several round trips, so a long path needs stronger evidence.
+    pub fn set_path_factor(&mut self, path_factor: f64) {
+        self.jitter_allowance = JITTER_PER_PATH_FACTOR.mul_f64(path_factor - 1.0);
+    }
+
     /// Returns zero for a link without recent samples.
     pub fn get_queueing_delay(&self, now: Duration) -> Duration {
         if now < self.sample_time + 4 * MARK_INTERVAL { self.queueing_delay } else { Duration::ZERO }
@@ -51,7 +59,10 @@ impl DelayEstimator {
 
     fn record_sample(&mut self, now: Duration, delay_ms: i32) {
         let delay_ms = delay_ms.wrapping_sub(*self.first_delay_ms.get_or_insert(delay_ms));
-        let sample = self.base_delay.compute_queueing_delay(now, i64::from(delay_ms) * 1000);
+        let sample = self
+            .base_delay
+            .compute_queueing_delay(now, i64::from(delay_ms) * 1000)
+            .saturating_sub(self.jitter_allowance);
         self.sample_time = now;
         self.queueing_delay = sample.min(std::mem::replace(&mut self.previous_sample, sample));
     }
@@ -98,6 +109,7 @@ impl Default for SendWindow {
 impl SendWindow {
     /// Keeps the window's rate when the length of the path changes.
     pub fn set_path_factor(&mut self, path_factor: f64) {
+        self.delay.set_path_factor(path_factor);
         let [previous, current] =
             [std::mem::replace(&mut self.path_factor, path_factor), path_factor].map(compute_initial_windows);
         for (index, window_bytes) in self.window_bytes.iter_mut().enumerate() {

@@ -196,7 +196,9 @@ impl<T: Item> Gossip<T> {
                     // A smaller lead may come from the phases of the cycles on both paths, or from jitter.
                     let min_lead = context.transaction_interval * 5 / 4 + context.get_path_excess() / 16;
                     if wait >= min_lead && pull.announcers.contains(pull.first_announcer) {
-                        self.trees.record_late_push(context, tree, slot, pull.first_announcer);
+                        // A further hop of a long path can make heartbeats exceed the delay bound.
+                        let is_urgent = !T::IS_BULK && wait >= min_lead + REPAIR_DELAY;
+                        self.trees.record_late_push(context, tree, slot, pull.first_announcer, is_urgent);
                     }
                 }
             }

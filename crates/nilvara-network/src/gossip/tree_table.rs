@@ -56,13 +56,13 @@ impl Tree {
         self.rival_score = 0;
     }
 
-    /// Returns whether `slot` may have a trial now, and if so records it.
-    fn admit_trial(&mut self, context: &Context, slot: Slot) -> bool {
+    /// Returns whether `slot` may have a trial now, and if so records it. With `is_urgent`, it may cost further duplicates.
+    fn admit_trial(&mut self, context: &Context, slot: Slot, is_urgent: bool) -> bool {
         if context.now >= self.retry_time {
             (self.tried_slots, self.retry_time) = (SlotSet::default(), context.now + TRIAL_INTERVAL);
         }
-        let is_admitted =
-            context.now >= self.next_change_time && !self.tried_slots.contains(slot) && !context.is_bandwidth_limited();
+        let is_admitted = context.now >= self.next_change_time
+            && (is_urgent || !self.tried_slots.contains(slot) && !context.is_bandwidth_limited());
         if is_admitted {
             self.tried_slots.insert(slot);
             self.next_change_time = compute_next_change_time(context);
@@ -122,9 +122,9 @@ impl TreeTable {
     }
 
     /// Starts a trial of `announcer`, if `sender` is the parent and has pushed an item well after that announcement.
-    pub fn record_late_push(&mut self, context: &Context, id: TreeId, sender: Slot, announcer: Slot) {
+    pub fn record_late_push(&mut self, context: &Context, id: TreeId, sender: Slot, announcer: Slot, is_urgent: bool) {
         let Some(tree) = self.trees.get_mut(&id).filter(|tree| tree.parent == Some(sender)) else { return };
-        if announcer != sender && tree.admit_trial(context, announcer) {
+        if announcer != sender && tree.admit_trial(context, announcer, is_urgent) {
             tree.set_sources(id, sender, Some(announcer), &mut self.subscriptions);
         }
     }
@@ -140,7 +140,8 @@ impl TreeTable {
             if context.now >= tree.next_change_time || context.is_bandwidth_limited() {
                 tree.set_sources(id, if tree.rival_score > 0 { other } else { parent }, None, &mut self.subscriptions);
             }
-        } else if first_slot != parent && context.get_slots().contains(other) && tree.admit_trial(context, other) {
+        } else if first_slot != parent && context.get_slots().contains(other) && tree.admit_trial(context, other, false)
+        {
             tree.set_sources(id, parent, Some(other), &mut self.subscriptions);
         } else if other != parent && self.subscriptions.last() != Some(&(other, id, false)) {
             // The origin pushes without a subscription, and a former parent may have missed the end of its own.
