@@ -102,6 +102,8 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [References to batches against short ids](batch-references.md)
 - [Cold blocks on real nodes](cold-blocks.md)
 - [Erasure coding against chunk requests, for cold blocks](erasure-coding.md)
+- [The delay of one message](message-delay.md)
+- [Sharing full links: two priorities](link-sharing.md)
 - [Naming a block's transactions, and spreading cold blocks](payload-announcements.md)
 - [Limits on one peer](peer-limits.md)
 - [Fewer bytes: flooding against reconciliation for signatures](signature-gossip.md)

@@ -24,7 +24,7 @@ signatures do not aggregate. None of these was built. Blocks were already relaye
 
 ## Changes
 
-1. **One cycle of 20 ms** for votes and transactions, with a poll every 5 ms for blocks. Announcements of certificates wait for it. The old intervals return while packets are scarce or the path is long.
+1. **One cycle of 20 ms** for votes and transactions, with a poll every 5 ms for blocks. Announcements of certificates wait for it. The old intervals return while packets are scarce.
 2. **A full packet does not wait.** From 96 verified transactions on, the node flushes at its next poll, so a burst whose verification misses the cycle loses no further one. The verifier paces its batches from 50,000/s on
    instead of 20,000/s. At 30,000/s it could hold each hop for up to 100 ms (computed). Neither gain was measured alone.
 3. **Trials.** A tree changed only if the parent was 150 ms late, and one lost packet moved it to a slower path for good. Now the former parent, or a peer that announces a cycle and a quarter earlier, pushes beside the parent for a second.
@@ -34,7 +34,23 @@ Simulated with the `propagation` example, 0.5% loss and one seed. Times are unti
 
     cargo run --release -p nilvara-network --example propagation -- --nodes 120 --transaction-rate 1000 --seconds 10 --loss-share 0.005
 
-TABLE
+| Nodes | Version | Vote | Transaction | Block | Payload | Prepared | Mbit/s |
+|---|---|---|---|---|---|---|---|
+| 120 | Before | 235 / 275 | 440 / 620 | 185 / 205 | 280 / 350 | 390 / 475 | 3.5 |
+| 120 | After, at the old intervals | 240 / 275 | 485 / 665 | 170 / 185 | 310 / 335 | 430 / 490 | 3.6 |
+| 120 | **After** | 205 / 235 | 250 / 450 | 170 / 185 | 255 / 305 | 350 / 390 | 4.0 |
+| 120 | Cycles of 10 ms, without change 4 | 185 / 205 | 210 / 410 | 170 / 185 | 245 / 330 | 320 / 350 | 4.8 |
+| 120, 25% silent | Before | 255 / 300 | 525 / 965 | 200 / 215 | 360 / 410 | 550 / 710 | 3.8 |
+| | After | 225 / 260 | 295 / 795 | 185 / 210 | 300 / 455 | 490 / 690 | 4.1 |
+| 120, 25% withhold | Before | 255 / 300 | 520 / 1,225 | 195 / 210 | 525 / 1,020 | 630 / 980 | 3.9 |
+| | Without change 4 | 225 / 265 | 300 / 1,025 | 170 / 210 | 405 / 1,060 | 510 / 810 | 4.5 |
+| | After | 225 / 265 | 295 / 1,000 | 170 / 185 | 355 / 990 | 490 / 835 | 4.5 |
+| 800, at 300/s for 5 s | Before | 275 / 310 | 530 / 1,030 | 220 / 230 | 280 / 380 | 435 / 550 | 4.4 |
+| | Without change 4 | 240 / 270 | 325 / 540 | 210 / 210 | 235 / 320 | 370 / 410 | 5.2 |
+
+Nearly all of the gain is the cycle's. At the old intervals the other changes show none in this steady load, and transactions are 45 ms slower, which I did not trace. Trials remain because they replace the rule that moved
+heartbeat trees on long links. On 800 nodes a vote is now at 2.3 times the floor, and 36 ms above the formula for this graph. Cycles of 10 ms would gain another 20 to 40 ms for twice the packets, which 0.25 of a core may not allow.
+The simulation has no echoes, no LZ4 and no CPU time. A lost region was not simulated, only silent nodes in all regions.
 
 **Wrong guesses.**
 
@@ -44,7 +60,8 @@ TABLE
 
 The trials still cost about 6% of duplicates under loss, and none without. The simulated node needs 10 ms to verify transactions, so they miss one flush at each hop. A real node can be faster.
 
-CPU
+**Not measured: the cycle's CPU time on real nodes.** The machine had a load average of 50 to 250 on 32 cores, at which nodes count as congested and return to the long cycles. [An earlier comparison](network-cpu.md) gives about 57 µs
+per write, so 300 more writes per second would cost 0.017 of a core (computed).
 
 ## A new origin on slow links
 
@@ -59,7 +76,9 @@ At 1.8 s per link, the first 20 s of a load took over 30 s. A tree formed by ann
 An origin without weight still pays three trips per further hop, once. With `simulate --network links --nodes 12 --rate 0 --fault '5s delay 1750ms' --fault '80s load 4000' --duration 150s`, these two and the full mesh
 below took p50 / p99 from 17.7 / 26.5 s to 16.5 / 19.6 s, and the longest stall from 15.2 to 6.7 s, under unchanged consensus rules.
 
-SLOW
+On 12 real nodes at 4,000/s and 1.8 s, the first payloads of a load now lacked 0 to 17 transactions at the traced node, and needed no request. That machine's load spoiled the latencies: p99 was 28, 32 and 85 s at load averages of 70, 117
+and 151. Executing 20,000 transfers took up to 1.5 s, and heartbeats, which have 200 ms of slack, were late. Three changes followed, and are not measured: a node's own heartbeat leaves at once, a long path keeps the short cycle,
+and the delay estimates of such a path ignore 20 ms of jitter per further 400 ms of round trip.
 
 ## The node that stayed `delay_exceeded`
 

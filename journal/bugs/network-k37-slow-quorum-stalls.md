@@ -41,3 +41,24 @@ Simulated bursts of 12,000/s at 25 and 100 Mbit/s, and sudden delays of 1 and 1.
 `finality_continues_although_a_large_payload_precedes_the_limit_for_a_slow_quorum`.
 
 **Cost.** The repair of a lost block takes one more round trip.
+
+## Second attempt: starved nodes
+
+New view timeouts brought the simulated case under 25 s, so that test is no longer an expected failure. **Real nodes still stall.**
+
+A count of one simulated node's bytes showed where its 125 kB/s went: 30 to votes, 20 to 107 to copies of compact blocks, up to 81 to whole blocks, up to 70 to gossip and announcements, and often under 20 to the payload that it waited
+for. It also fetched all payloads at once, so that the lowest took 20 s. Two of six nodes at 1 Mbit/s; each row includes the previous one, except the fourth:
+
+| Version | Seeds | Stalls of 25 s or more | Longest | Final transfers |
+|---|---|---|---|---|
+| Before | 12 | 2 | 46 s | 15,900 to 20,800 |
+| A starved node pauses its gossip, and gets blocks as announcements | 20 | 1 | 27 s | 18,300 to 25,200 |
+| It requests a compact block before a whole one | 20 | 2 | 29 s | 17,100 to 25,200 |
+| The new view timeouts alone | 20 | 0 | 15 s | 14,200 to 20,000 |
+| Both, and the lowest payload first | 20 | 0 | 13 s | 18,700 to 23,100 |
+
+With the last version, the original case of 13 nodes stalled for 18 to 28 s in five simulated seeds of 100 s. It also failed one seed of the test of a partition's backlog at 25 Mbit/s. That passed once a node counted as starved only while most of its peers keep up.
+
+On real nodes, at a load average above 100, the original script stalled for 123 s, and for 114 s once a slow link was remembered for a minute. Both stalls lasted until the end, while the tip kept rising slowly. The likely cause,
+which I did not trace: after about 17 s without a block, each block carries thousands of late votes in full, takes seconds on such a link, and delays the heartbeats behind it, so the next height is as slow. The simulator's ideal congestion control
+hides that. A limit on late votes while signers lag is untried.
