@@ -60,6 +60,7 @@ def test_broker_that_has_dropped_an_account_gets_it_from_the_archive_of_a_peer(t
         (tmp_path / "served.txt").write_text(f"{create_address()}\n")
         settings = {"storage.served_accounts_file": "../served.txt", "storage.retained_heights": 8}
         broker = create_broker(stack, tmp_path / "broker", founder, settings)
+        del broker.settings["storage.recent_bytes"]
         start_and_wait(founder)
         start_and_wait(broker)
         key, reference = SecretKey.from_file(tmp_path / "payer.key"), "INV-8e2c4a71"
