@@ -5,9 +5,9 @@ use std::{fs, path::Path, time::Duration};
 use nilvara_api::{PaymentLookupRequest, PaymentState, Reason, ReferenceLookupRequest, ReferenceQuery, WaitQuery};
 use nilvara_client::NodeClient;
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
-use nilvara_storage::StoreOptions;
+use nilvara_storage::{ArchiveOptions, Store, StoreOptions, StoreReader, allow_archive_reads};
 use nilvara_testbed::Manifest;
-use nilvara_types::{Action, PaymentId, Transfer};
+use nilvara_types::{Action, ExecutedBlock, PaymentId, PublicKey, SnapshotMetadata, Transfer};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
@@ -343,4 +343,67 @@ async fn check_payment_index(directory: &Path) {
 async fn the_first_start_indexes_the_payments_of_every_release() {
     let directory = extract_originals("9d47542-payments").await;
     tokio::time::timeout(TEST_TIMEOUT, check_payment_index(directory.path())).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_blocks_of_every_release_are_archived_and_verify_on_another_node() {
+    for name in [ARCHIVE, "c5a38ba-pay", "9d47542-payments"] {
+        let directory = extract_originals(name).await;
+        let (config_file, joiner_path) =
+            (directory.path().join("devnet/nodes/0/node.toml"), directory.path().join("joiner"));
+        let config = NodeConfig::read(&config_file).unwrap();
+        let create_options = |archive: ArchiveOptions| StoreOptions {
+            archive: Some(archive.into()),
+            certificate_heights: 0,
+            segment_bytes: 64 << 10,
+            ..StoreOptions::default()
+        };
+        let prune_until = async |store: &mut Store, is_met: &dyn Fn(StoreReader) -> bool| {
+            let poll_store = async {
+                while !store.prune_history().map(|()| is_met(store.create_reader())).unwrap() {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            };
+            tokio::time::timeout(TEST_TIMEOUT, poll_store).await.unwrap()
+        };
+        let archive = ArchiveOptions::new(&config.data_directory);
+        let (mut store, recovered) = open_store(&config_file, create_options(archive.clone()));
+        prune_until(&mut store, &|reader| reader.get_archived_height() + 8 > recovered.final_block.0).await;
+        let (reader, genesis) = (store.create_reader(), read_genesis(&config.genesis_file).unwrap());
+        let height = reader.get_archived_height();
+
+        let options =
+            create_options(ArchiveOptions { sources: vec![archive.location], ..ArchiveOptions::new(&joiner_path) });
+        let (mut joiner, _) = Store::open(&joiner_path, &genesis, &PublicKey([1; 32]), options).unwrap();
+        let read_block =
+            |reader: &StoreReader, height| reader.read_executed_block(height).unwrap().into_option().unwrap();
+        for height in [height - 1, height] {
+            let ((executed, risk), proof) = (read_block(&reader, height), reader.read_finality_proof(height).unwrap());
+            let (proof, epoch_proofs) = (
+                proof.into_option().unwrap(),
+                Vec::from_iter((0..).map_while(|epoch| reader.read_epoch_proof(epoch).unwrap())),
+            );
+            if joiner.create_reader().get_stored_height() == 0 {
+                let metadata =
+                    SnapshotMetadata { block: executed.block, chain_state: Vec::new(), ledger_manifest: Vec::new() };
+                joiner.install_snapshot(&metadata, std::iter::empty(), risk, &proof, &epoch_proofs).unwrap();
+            } else {
+                let table = epoch_proofs.get((height / genesis.parameters.epoch_length).saturating_sub(1) as usize);
+                joiner.append_finalization(&[(executed, risk)], &proof, table.map(|proof| &proof.next_table)).unwrap();
+                joiner.append_reported_block(height, joiner.get_last_hash()).and_then(|()| joiner.commit()).unwrap();
+            }
+        }
+        prune_until(&mut joiner, &|reader| reader.get_first_contiguous_height() == 1).await;
+        let mut transaction_count = 0;
+        for height in 1..height {
+            let (expected, copy) =
+                (read_block(&reader, height).0, allow_archive_reads(|| read_block(&joiner.create_reader(), height)).0);
+            assert!(
+                copy == ExecutedBlock { block: expected.block.prune_signatures().into(), ..expected },
+                "{name} at height {height}"
+            );
+            transaction_count += copy.payload.len();
+        }
+        assert!(transaction_count > 0, "{name}");
+    }
 }
