@@ -18,8 +18,10 @@ from tempfile import TemporaryDirectory
 from typing import Any
 from urllib.request import urlopen
 
+from measure_throughput import read_thread_ticks
+
 PAYMENT_RATE = 100
-PAYMENT_SECONDS = 10
+PAYMENT_SECONDS = 20
 
 
 def read_text(url: str) -> str:
@@ -34,9 +36,8 @@ def read_sample(url: str) -> tuple[float, int, float]:
     return time.monotonic(), json.loads(read_text(f"{url}/v1/status"))["first_stored_height"], float(byte_count)
 
 
-def measure_backfill(node: dict[str, Any], load_command: list[str], megabits: int, max_seconds: int) -> dict[str, Any]:
-    url = node["api_url"]
-    while json.loads(read_text(f"{url}/v1/status") or "{}").get("withheld_reason", "syncing"):
+def measure_backfill(url: str, pid: int, load_command: list[str], megabits: int, max_seconds: int) -> dict[str, Any]:
+    while json.loads(read_text(f"{url}/v1/status") or "{}").get("first_stored_height", 1) == 1:
         time.sleep(0.05)
     start_time, start_height, start_bytes = end_time, end_height, end_bytes = read_sample(url)
     with subprocess.Popen(load_command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as load:
@@ -51,6 +52,7 @@ def measure_backfill(node: dict[str, Any], load_command: list[str], megabits: in
         "heights_per_second": round((start_height - end_height) / seconds),
         "remaining_heights": end_height - 1,
         "megabytes": round((end_bytes - start_bytes) / 1e6),
+        "sync_cpu_seconds": read_thread_ticks([pid])["sync"] / os.sysconf("SC_CLK_TCK"),
         "link_share": round((end_bytes - start_bytes) * 8 / seconds / (megabits * 1e6), 2),
         **{name: report[name] for name in ("latency_p50_seconds", "latency_p99_seconds", "pending_count")},
     }
@@ -88,7 +90,10 @@ def main() -> None:
                 subprocess.Popen(node["command"], stderr=log) as process,
             ):
                 try:
-                    print(json.dumps(measure_backfill(node, load, megabits, options.max_seconds)), flush=True)
+                    print(
+                        json.dumps(measure_backfill(node["api_url"], process.pid, load, megabits, options.max_seconds)),
+                        flush=True,
+                    )
                 finally:
                     process.kill()
 

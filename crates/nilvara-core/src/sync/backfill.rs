@@ -99,8 +99,9 @@ impl Backfill {
     }
 
     fn get_max_job_count(&self) -> usize {
-        let sequential_count = if self.is_oldest_first { URGENT_RANGE_COUNT - 1 } else { 0 };
-        MAX_JOB_COUNT.min(1 + 3 * self.success_count.saturating_sub(sequential_count))
+        let sequential_count =
+            if self.is_oldest_first { URGENT_RANGE_COUNT } else { usize::from(self.failure_count > 0) };
+        self.success_count.checked_sub(sequential_count).map_or(1, |count| MAX_JOB_COUNT.min(8 + 3 * count))
     }
 
     fn search_heights(&mut self, setup: &SyncSetup, history: &dyn History, downloader: &mut Downloader) {

@@ -9,6 +9,7 @@ use nilvara_types::{PeerId, ProofError, RecoveryError, encode};
 
 use super::{
     SyncEffect,
+    background_window::BackgroundWindow,
     protocol::{Item, MAX_PIECE_BYTES, PeerStatus, Piece, Request},
 };
 
@@ -82,7 +83,9 @@ enum AttemptState {
 struct Attempt {
     peer: PeerId,
     status: PeerStatus,
+    /// Later by the time that the attempt has waited for the background window.
     start_time: Duration,
+    wait_start_time: Option<Duration>,
     /// The pieces that have stated a plausible length.
     piece_count: u32,
     /// The item's length according to the first piece.
@@ -107,6 +110,7 @@ struct OpenRequest {
     peer: PeerId,
     send_time: Duration,
     max_length: u32,
+    is_background: bool,
 }
 
 #[derive(Default)]
@@ -114,6 +118,9 @@ pub struct Downloader {
     pub now: Duration,
     pub sources: BTreeMap<PeerId, Source>,
     pub effects: Vec<SyncEffect>,
+    /// While it is set, the polled items wait for `background_window`.
+    pub is_background: bool,
+    background_window: BackgroundWindow,
     max_payload_bytes: u64,
     fetches: BTreeMap<FetchKey, Fetch>,
     open_requests: BTreeMap<u64, OpenRequest>,
@@ -166,6 +173,9 @@ impl Downloader {
             _ => source.expected_duration = REQUEST_TIMEOUT,
         }
         source.last_duration = Some(duration);
+        if request.is_background && matches!(response, Ok(Some(_))) {
+            self.background_window.record_response(self.now, request.send_time, duration - source.min_duration);
+        }
         self.typical_round_trip = self.compute_median(|source| source.last_duration.map(|_| source.min_duration));
         self.typical_transfer_duration =
             self.compute_median(|source| Some(source.last_duration?.saturating_sub(source.min_duration)));
@@ -258,23 +268,38 @@ impl Downloader {
         match fetch.attempts.iter().position(|attempt| !self.is_overdue(attempt)) {
             // The link has turned out to be slow for every peer, so the later attempts only add load.
             Some(index) => fetch.attempts.truncate(index + 1),
+            None if !self.admit_request() => {}
             None if !self.start_attempt(&mut fetch, key, get_priority) && fetch.attempts.is_empty() => {
                 return Poll::Ready(None);
             }
             None => {}
         }
         for attempt in fetch.attempts.iter_mut().filter(|attempt| attempt.state == AttemptState::Idle) {
-            self.request_piece(key, attempt);
+            let wait_start_time = *attempt.wait_start_time.get_or_insert(self.now);
+            if self.admit_request() {
+                (attempt.start_time, attempt.wait_start_time) =
+                    (attempt.start_time + (self.now - wait_start_time), None);
+                self.request_piece(key, attempt);
+            }
         }
         self.fetches.insert(key, Fetch { is_polled: true, ..fetch });
         Poll::Pending
+    }
+
+    /// An overdue request takes no space in the window, so that a silent peer cannot close it.
+    fn admit_request(&mut self) -> bool {
+        let min_send_time = self.now.saturating_sub(HEDGE_DELAY + self.typical_round_trip);
+        let requests =
+            self.open_requests.values().filter(|request| request.is_background && request.send_time >= min_send_time);
+        !self.is_background
+            || self.background_window.admit_request(requests.map(|request| u64::from(request.max_length)).sum())
     }
 
     fn is_overdue(&self, attempt: &Attempt) -> bool {
         let allowance = HEDGE_DELAY
             + self.typical_round_trip * (OVERDUE_FACTOR + attempt.piece_count.min(MAX_COUNTED_ROUND_TRIPS))
             + self.typical_transfer_duration * OVERDUE_FACTOR * (attempt.piece_count + 1);
-        self.now >= attempt.start_time + allowance
+        attempt.wait_start_time.unwrap_or(self.now) >= attempt.start_time + allowance
     }
 
     /// Starts an attempt if the limits allow it. Returns whether any untried peer is eligible.
@@ -311,6 +336,7 @@ impl Downloader {
                 peer,
                 status,
                 start_time,
+                wait_start_time: None,
                 piece_count: 0,
                 total_length: None,
                 bytes: Vec::new(),
@@ -321,14 +347,18 @@ impl Downloader {
     }
 
     fn request_piece(&mut self, key: FetchKey, attempt: &mut Attempt) {
+        let run_count = 1 + self.fetches.keys().filter(|(item, _)| matches!(item, Item::Blocks { .. })).count();
         let source = self.sources.get_mut(&attempt.peer).expect("an attempt is removed with its source");
         source.open_request_count += 1;
         self.last_request_id += 1;
-        let (id, peer, max_length) = (self.last_request_id, attempt.peer, source.piece_bytes);
+        let (id, peer, is_background) = (self.last_request_id, attempt.peer, self.is_background);
+        let max_piece_bytes =
+            if is_background { self.background_window.get_piece_bytes(run_count) } else { MAX_PIECE_BYTES };
+        let max_length = source.piece_bytes.min(max_piece_bytes).max(MIN_PIECE_BYTES);
         let item = if key.1.is_some() { key.0 } else { key.0.limit_heights(attempt.status.stored_height) };
         let body = encode(&Request { item, offset: attempt.bytes.len() as u64, max_length });
         attempt.state = AttemptState::Waiting { request_id: id };
-        self.open_requests.insert(id, OpenRequest { key, peer, send_time: self.now, max_length });
+        self.open_requests.insert(id, OpenRequest { key, peer, send_time: self.now, max_length, is_background });
         self.effects.push(SyncEffect::Request { id, peer, body, timeout: REQUEST_TIMEOUT });
     }
 

@@ -6,6 +6,7 @@
 mod ancestor_hashes;
 mod ancestry;
 mod backfill;
+mod background_window;
 mod client_proofs;
 mod downloader;
 mod epoch_repair;

@@ -215,7 +215,9 @@ impl Synchronizer {
         if is_syncing {
             self.backfill.state = BackfillState::Fetching;
         } else {
+            self.downloader.is_background = true;
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
+            self.downloader.is_background = false;
         }
         if let Some(proof) = self.epoch_repair.poll_proof(&self.setup, history, &mut self.downloader) {
             // The proof may be that of `required_boundary`.

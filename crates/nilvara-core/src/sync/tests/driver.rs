@@ -29,6 +29,8 @@ pub struct Driver<'a> {
     pub bytes_per_second: f64,
     pub now: Duration,
     pub received_bytes: usize,
+    /// The longest time for which the link has had bytes to deliver.
+    pub max_queueing_delay: Duration,
     /// Whether writes stay unanswered.
     pub is_disk_blocked: bool,
     pub penalized_peers: Vec<PeerId>,
@@ -62,6 +64,7 @@ impl<'a> Driver<'a> {
             bytes_per_second: f64::INFINITY,
             now,
             received_bytes: 0,
+            max_queueing_delay: Duration::ZERO,
             is_disk_blocked: false,
             penalized_peers: Vec::new(),
             syncing_changes: Vec::new(),
@@ -114,6 +117,7 @@ impl<'a> Driver<'a> {
                 self.received_bytes += body.len();
                 let transfer_duration = Duration::from_secs_f64(body.len() as f64 / self.bytes_per_second);
                 self.link_idle_time = self.link_idle_time.max(self.now) + transfer_duration;
+                self.max_queueing_delay = self.max_queueing_delay.max(self.link_idle_time - self.now);
                 let (arrival_time, deadline) = (self.link_idle_time + delay, self.now + timeout);
                 self.responses.insert((arrival_time.min(deadline), id), (arrival_time < deadline).then_some(body));
             }

@@ -360,19 +360,29 @@ fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
 }
 
 #[test]
-fn backfill_fills_the_link_from_peers_at_a_round_trip_of_100_ms() {
+fn backfill_fills_the_link_but_not_its_queue_at_a_round_trip_of_100_ms() {
     let source = TestHistory { block_shape: (60, 1), ..TestHistory::new(3_000, 3_000, 1) }.with_blocks(2_000, None);
     let mut own = TestHistory { fetches_old_blocks: true, ..source.clone() };
     own.prune_below(2_000);
     own.pruned_headers.clear();
-    for bytes_per_second in [250e3, 1e6] {
-        let mut driver = Driver::new(own.clone(), (0..3).map(|_| create_honest_peer(&source)).collect(), |_| ());
+    let cache = RunCache::default();
+    let create_peer = |_| -> Peer {
+        Box::new(|request| {
+            (ROUND_TRIP, answer_with_cache(&source.genesis, &source, &cache, &encode(&request)).unwrap())
+        })
+    };
+    for (bytes_per_second, max_delay_ms) in [(250e3, 300), (1e6, 200)] {
+        let mut driver = Driver::new(own.clone(), (0..3).map(create_peer).collect(), |_| ());
         driver.bytes_per_second = bytes_per_second;
         assert!(driver.run_until(10, |driver| driver.received_bytes > 1_000));
         let start_time = driver.now;
+        assert!(driver.run_until(100, |driver| driver.history.get_first_height() < 1_800));
+        driver.max_queueing_delay = Duration::ZERO;
         assert!(driver.run_until(100, |driver| driver.history.get_first_height() == 1));
+        assert!(driver.max_queueing_delay < Duration::from_millis(max_delay_ms), "{:?}", driver.max_queueing_delay);
         assert!(driver.history.blocks == source.blocks && driver.received_bytes < 2_000 * (60 * 70 + 600));
         let link_share = driver.received_bytes as f64 / bytes_per_second / (driver.now - start_time).as_secs_f64();
+        println!("{link_share} of {bytes_per_second} bytes per second, queue {:?}", driver.max_queueing_delay);
         assert!(link_share > 0.8, "{link_share} of {bytes_per_second} bytes per second");
     }
 }
