@@ -133,3 +133,26 @@ def test_history_outlives_the_local_copies_a_failing_archive_and_a_lost_disk(
         assert read_statement(second, address, outcome).count("incoming") == 2
         error = fetch_json(second.url, f"accounts/{wallet.address}/history?to_height=1")["error"]
         assert error["code"] == "archive_unavailable" and "lacks them" in error["message"]
+
+
+def test_node_without_a_state_recovers_from_a_damaged_pack(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        [founder] = found_network(
+            stack, tmp_path, [1], "--parameter=epoch_length=16", "--parameter=snapshot_interval=16"
+        )
+        node = create_broker(stack, tmp_path / "broker", founder, {})
+        start_and_wait(founder)
+        start_and_wait(node)
+        packs_directory = node.directory / "data/archive/packs"
+        wait_until(
+            lambda: find_first_logged_height(node) > 16 and list(packs_directory.glob("*/*/*/000000000001-*.index"))
+        )
+        node.stop()
+        [path] = packs_directory.glob("*/*/*/000000000001-*.blocks")
+        path.write_bytes(bytes(byte ^ 1 for byte in path.read_bytes()))
+        shutil.rmtree(node.directory / "data/state")
+        node.start()
+        wait_until(lambda: node.process.poll() is not None or is_ready(node.url))
+        assert node.process.poll() is None
+        expected_hash = fetch_json(founder.url, "blocks/1")["hash"]
+        wait_until(lambda: fetch_json(node.url, "blocks/1").get("hash") == expected_hash)

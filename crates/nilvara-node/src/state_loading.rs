@@ -155,7 +155,11 @@ pub fn recover_state(
         });
         receiver.into_iter().try_for_each(|(height, lookup)| {
             let (executed, _) = match lookup {
-                Err(error) if error.is_damage() => Err(error).context(UnreadableBlock(height)),
+                Err(error) if error.is_damage() || store.is_pack_damaged(height) => Err(error).context(UnreadableBlock(height)),
+                // A rollback would cost the disk its trust, and the archive may only be unmounted.
+                Err(error @ StorageError::Archive(_)) => Err(error).context(
+                    "no snapshot is intact; make the archive available, or delete catalog/ in data_directory to sync from peers",
+                ),
                 lookup => lookup?.context(UnreadableBlock(height)),
             }?;
             snapshots.apply_final_block(&mut ledger, &executed)

@@ -3,15 +3,19 @@
 //! An archive that is not mounted also lacks every object. So a pack counts as damaged, and a new one is written, only while
 //! the archive has the marker that preceded its first pack.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use super::{
+    Archive,
     archiver::{Archiver, RETRY_INTERVAL, create_bucket_error},
-    bucket::{BucketError, BucketLocation, BucketResult},
+    bucket::{Bucket, BucketError, BucketLocation, BucketResult},
     format::PackEntry,
     read_frame,
 };
-use crate::{Result, StorageError};
+use crate::{Result, StorageError, StoreReader};
 
 const MARKER_NAME: &str = "marker";
 const MARKER_CONTENT: &str = "Nilvara's archive. Do not delete or change these objects.\n";
@@ -26,6 +30,28 @@ pub struct InspectionState {
     repair_time: Option<Instant>,
     /// The log's first height when the span cache was last cleaned.
     pub span_removal_height: u64,
+}
+
+fn check_objects(bucket: &Bucket, entry: &PackEntry, reads_content: bool) -> BucketResult<()> {
+    for (name, object) in entry.list_names(&entry.objects).iter().zip([entry.objects.blocks, entry.objects.index]) {
+        let length = bucket.read_length(name)?;
+        if length != u64::from(object.length) {
+            return Err(BucketError::Mismatch(format!("it has {length} bytes, expected {}", object.length)));
+        }
+        reads_content.then(|| read_frame(bucket, name, &object)).transpose()?;
+    }
+    Ok(())
+}
+
+impl StoreReader {
+    /// Returns whether the archive answers, and has lost the pack of `height`. Waits for the archive.
+    pub fn is_pack_damaged(&self, height: u64) -> bool {
+        self.archive.as_deref().is_some_and(|Archive { bucket, catalog, .. }| {
+            let has_damage =
+                |entry: Arc<PackEntry>| check_objects(bucket, &entry, true).is_err_and(|error| error.is_damage());
+            bucket.read_length(MARKER_NAME).is_ok() && catalog.find_pack(height).is_some_and(has_damage)
+        })
+    }
 }
 
 impl Archiver {
@@ -48,21 +74,10 @@ impl Archiver {
         result.map_err(|error| create_bucket_error(&self.bucket, MARKER_NAME, error))
     }
 
-    fn check_objects(&self, entry: &PackEntry, reads_content: bool) -> BucketResult<()> {
-        for (name, object) in entry.list_names(&entry.objects).iter().zip([entry.objects.blocks, entry.objects.index]) {
-            let length = self.bucket.read_length(name)?;
-            if length != u64::from(object.length) {
-                return Err(BucketError::Mismatch(format!("it has {length} bytes, expected {}", object.length)));
-            }
-            reads_content.then(|| read_frame(&self.bucket, name, &object)).transpose()?;
-        }
-        Ok(())
-    }
-
     /// Returns whether the pack is intact, and otherwise starts its repair.
     fn inspect_pack(&self, entry: &PackEntry, reads_content: bool) -> Result<bool> {
         let (heights, name) = (entry.get_heights(), &entry.list_names(&entry.objects)[0]);
-        match self.check_objects(entry, reads_content) {
+        match check_objects(&self.bucket, entry, reads_content) {
             Ok(()) => return Ok(true),
             Err(error) if !error.is_damage() => return Err(create_bucket_error(&self.bucket, name, error)),
             Err(_) if self.reader.history.view.read().damaged_pack_heights.contains(&heights.start) => {}
