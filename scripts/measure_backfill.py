@@ -45,14 +45,14 @@ def measure_backfill(url: str, pid: int, load_command: list[str], megabits: int,
             time.sleep(0.1)
             end_time, end_height, end_bytes = read_sample(url)
         report = json.loads(load.communicate()[0].splitlines()[-1])
-    seconds = max(end_time - start_time, 1e-3)
+    seconds, ticks = max(end_time - start_time, 1e-3), read_thread_ticks([pid])
     return {
         "megabits": megabits,
         "seconds": round(seconds, 1),
         "heights_per_second": round((start_height - end_height) / seconds),
         "remaining_heights": end_height - 1,
         "megabytes": round((end_bytes - start_bytes) / 1e6),
-        "sync_cpu_seconds": read_thread_ticks([pid])["sync"] / os.sysconf("SC_CLK_TCK"),
+        "cpu_seconds": {name: ticks[name] / os.sysconf("SC_CLK_TCK") for name in ("sync", "backfill")},
         "link_share": round((end_bytes - start_bytes) * 8 / seconds / (megabits * 1e6), 2),
         **{name: report[name] for name in ("latency_p50_seconds", "latency_p99_seconds", "pending_count")},
     }

@@ -1,6 +1,7 @@
 //! The node: wires consensus, ledger, storage, network and HTTP together. `docs/architecture.md` shows the threads.
 
 mod backend;
+mod backfill_writer;
 mod client_proof;
 mod consensus_worker;
 mod context;

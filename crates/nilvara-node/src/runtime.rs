@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     EngineFactory,
     backend::NodeBackend,
+    backfill_writer::BackfillWriter,
     client_proof::restore_proof,
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
@@ -230,12 +231,17 @@ pub fn run_node(
         .on_thread_start(lower_thread_priority)
         .enable_all()
         .build()?;
+    let (backfill_writer, backfill_queue) = BackfillWriter::new(context.store.clone());
+    spawn_worker("backfill", &failures, move || {
+        lower_thread_priority();
+        backfill_writer.run_writes()
+    })?;
     let sync = SyncWorker {
         context: context.clone(),
         network: network.clone(),
         synchronizer: Synchronizer::new(sync_setup),
         runtime: runtime.handle().clone(),
-        fetched_writers: Default::default(),
+        backfill_queue,
         engine_tasks,
     };
     spawn_worker("sync", &failures, move || {

@@ -1,15 +1,15 @@
 //! The thread that drives sync. It verifies downloaded blocks, which must not delay the engine.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use crossbeam_channel::Receiver;
 use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
 use nilvara_network::Network;
-use nilvara_storage::FetchedWriter;
-use nilvara_types::{BackfillState, CommittedBatch};
+use nilvara_types::BackfillState;
 use tokio::runtime::Handle;
 
 use crate::{
+    backfill_writer::{BackfillQueue, BackfillWrite},
     client_proof::RequiredProof,
     consensus_worker::ConsensusTask,
     context::Context,
@@ -26,8 +26,7 @@ pub struct SyncWorker {
     pub synchronizer: Synchronizer,
     /// Awaits the responses.
     pub runtime: Handle,
-    /// By last height, of the ranges that a backfill has not ended.
-    pub fetched_writers: BTreeMap<u64, FetchedWriter>,
+    pub backfill_queue: BackfillQueue,
     /// These start the engine and pass it the stored tentative blocks, once the history contains `consensus.checkpoint`.
     pub engine_tasks: Vec<ConsensusTask>,
 }
@@ -49,6 +48,7 @@ impl SyncWorker {
             {
                 tracing::warn!(%error, "cannot store the node's checkpoint");
             }
+            self.synchronizer.has_pending_backfill = self.backfill_queue.has_pending_writes();
             self.synchronizer.own_checkpoint_height = tracker.checkpoint.height;
             let status = context.consensus_status.read();
             let (committed_height, followed) = (status.committed_height, status.recovery.followed_proposals.last());
@@ -92,23 +92,10 @@ impl SyncWorker {
             }
             SyncEffect::InstallSnapshot(snapshot) => context.send_to_storage(StorageTask::InstallSnapshot(snapshot)),
             SyncEffect::FetchedBatch { heights, batch } => {
-                let is_first = batch.blocks[0].0.block.height() == *heights.start();
-                let writer = self.fetched_writers.remove(heights.end()).filter(|_| !is_first).map(Ok);
-                let writer =
-                    writer.or_else(|| is_first.then(|| FetchedWriter::new(context.store.clone(), heights.clone())));
-                let stage_blocks = |mut writer: FetchedWriter| writer.stage_blocks(&batch).map(|_| writer);
-                match writer.map(|writer| stage_blocks(writer?)) {
-                    Some(Ok(writer)) => drop(self.fetched_writers.insert(*heights.end(), writer)),
-                    Some(Err(error)) => tracing::warn!(?heights, %error, "cannot store old blocks"),
-                    None => {}
-                }
+                self.backfill_queue.push_write(BackfillWrite::Batch { heights, batch: batch.into() })
             }
             SyncEffect::EndFetchedRange { last_height, proof } => {
-                let Some((writer, proof)) = self.fetched_writers.remove(&last_height).zip(proof) else { return };
-                match writer.append_batch(CommittedBatch { blocks: Vec::new(), proof: *proof, next_table: None }) {
-                    Ok(_) => tracing::info!(last_height, "fetched old blocks"),
-                    Err(error) => tracing::warn!(last_height, %error, "cannot store old blocks"),
-                }
+                self.backfill_queue.push_write(BackfillWrite::EndRange { last_height, proof })
             }
             SyncEffect::RepairEpochProof(proof) => match context.store.repair_epoch_proof(&proof) {
                 Ok(()) => tracing::info!(epoch = proof.finality.certificate.statement.epoch, "replaced an epoch proof"),

@@ -340,11 +340,11 @@ fn run_conflict_resolution(evidence_epochs: [u64; 2]) -> StorageTask {
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
     assert!(matches!(queues.storage.try_recv(), Ok(StorageTask::StoreConflict(_))));
     let mut sync = SyncWorker {
+        backfill_queue: crate::backfill_writer::BackfillWriter::new(context.store.clone()).1,
         context,
         network,
         synchronizer: Synchronizer::new(SyncSetup::new(genesis.clone(), key)),
         runtime: runtime.handle().clone(),
-        fetched_writers: Default::default(),
         engine_tasks: Vec::new(),
     };
     thread::spawn(move || {

@@ -98,6 +98,11 @@ impl Backfill {
         }
     }
 
+    /// A search would find the heights that the driver is still writing.
+    pub fn postpone_search(&mut self, now: Duration) {
+        self.resume_time = self.resume_time.max(now + 20 * WRITE_DELAY);
+    }
+
     fn get_max_job_count(&self) -> usize {
         let sequential_count =
             if self.is_oldest_first { URGENT_RANGE_COUNT } else { usize::from(self.failure_count > 0) };

@@ -115,7 +115,7 @@ pub enum SyncEffect {
     /// last stored block.
     InstallSnapshot(Box<VerifiedSnapshot>),
     /// The next blocks of `heights`, which are the end of a result of [`History::take_missing_heights`].
-    /// The driver writes them to a temporary file before its next poll, without an answer.
+    /// The driver writes them to a temporary file, without an answer. See [`Synchronizer::has_pending_backfill`].
     FetchedBatch {
         heights: RangeInclusive<u64>,
         batch: CommittedBatch,
@@ -125,7 +125,7 @@ pub enum SyncEffect {
         last_height: u64,
         proof: Option<Box<FinalityProof>>,
     },
-    /// Replaces the proof of one of [`History::list_damaged_epochs`], like `FetchedBatch` without an answer.
+    /// Replaces the proof of one of [`History::list_damaged_epochs`], before the next poll and without an answer.
     RepairEpochProof(Box<EpochProof>),
     /// Headers have led from `required_boundary`, which is at this height, to the stored block. So the driver ends a halt
     /// whose certificates lie at or below it. No engine has run yet.

@@ -66,6 +66,8 @@ pub struct Synchronizer {
     pub own_checkpoint_height: u64,
     /// Of the last recovery that the engine has followed. Only new signatures can commit the blocks up to there.
     pub recovery_base_height: u64,
+    /// Whether the driver has not completed every [`SyncEffect::FetchedBatch`] and [`SyncEffect::EndFetchedRange`].
+    pub has_pending_backfill: bool,
     gap_checks: Vec<GapCheck>,
     /// The result of [`SyncSetup::find_checkpoint_height`].
     checkpoint_height: Option<u64>,
@@ -114,6 +116,7 @@ impl Synchronizer {
             client_proofs: ClientProofs::default(),
             own_checkpoint_height: 0,
             recovery_base_height: 0,
+            has_pending_backfill: false,
             gap_checks: Vec::new(),
             checkpoint_height: None,
             boundary_height: None,
@@ -215,6 +218,9 @@ impl Synchronizer {
         if is_syncing {
             self.backfill.state = BackfillState::Fetching;
         } else {
+            if self.has_pending_backfill {
+                self.backfill.postpone_search(now);
+            }
             self.downloader.is_background = true;
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
             self.downloader.is_background = false;
