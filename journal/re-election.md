@@ -20,3 +20,28 @@ The leader of height `h` outranks the draw at `h + 2` if approvals outweigh comp
 | A block counts by its own parent | Nodes whose tips are siblings must agree on the best block |
 | Terms of 16 heights, not 64 | In a model-run review's Monte Carlo model, an attacker that provokes complaints and evades them got 34.4% of the weight at 64, 25.9% at 32 and 25.05% at 16 |
 | The limit for votes counts heights, not time | An incumbent could otherwise lower the vote work until 32 heights pass within the limit |
+
+A key hands its weight over only in its own block, and now leads an eighth as often. A handover that any leader may include would remove that cost.
+
+## Waiting before a second prepare
+
+Re-election alone left `withhold` at 33 s with slow links. Its block arrived just after the signers had prepared an honest one, they prepared both, and the height had no commit and a rival certificate. A signer now waits `2d` for the first
+block's certificate. That helps `balance`, which shows its block to half of the signers in time, so the wait ends once over a third has prepared the better block.
+
+## Figures
+
+Simulated p99 in seconds, with a 25% attacker that has 100 keys, and two seeds. Each row adds to the previous one. A p99 rests on a few episodes, so differences under 10% mean nothing. Commits still waited for the next height.
+
+- Ordinary: `--nodes 17 --relays 783 --delays ordinary --rate 0 --fault '10s load 1000' --duration 10m`
+- Slow: `--nodes 12 --delays ordinary --tick 50ms --rate 0 --fault '10s delay 1800ms' --fault '40s load 100' --duration 20m`
+
+| Rules | Ordinary: `withhold` | `balance` | `combined` | Slow: `withhold` | `balance` | `combined` |
+|---|---|---|---|---|---|---|
+| `dbad859` | 10.5 | 10.4 | 11.7 | | | |
+| [Measured view timeouts](view-timeouts.md), with a commit lag of 4 | 12.5 | 9.9 | 7.8 | | | |
+| Their final form, pipelined votes and echoes | 8.1 | 8.0 | 7.2 | 50.3 | 42.2 | 20.7 |
+| Re-election | 7.7 | 7.4 | 6.4 | 32.9 | 25.3 | 15.1 |
+| The wait before a second prepare | 6.5 | 8.0 | | 21.6 | 28.6 | |
+| Its end at a third | | 7.4 | | | 23.6 | |
+
+With terms of 16, the attacker still has 3% of the heights, so the p99 is the cost of one hostile height: a view timeout, and for `balance` a commit and the `Δ` of a contest. [Other attackers](re-election-attackers.md) were written against the rule.

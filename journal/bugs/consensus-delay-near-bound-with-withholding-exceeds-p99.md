@@ -1,6 +1,6 @@
 # A delay of 1.8 s beside a `withhold` attacker exceeds a p99 of 60 s
 
-Found by an independent, model-run test of real nodes. Open.
+Found by an independent, model-run test of real nodes. Fixed by [re-election](../re-election.md).
 
 **Symptom.** Twelve nodes, a 25% `withhold` attacker, and a sudden delay of 1.8 s per link:
 
@@ -13,7 +13,6 @@ Found by an independent, model-run test of real nodes. Open.
 | Simulated, the other seeds of 1 to 16 | `7a6b1a7` | 100 | 34 to 55 s | 18 to 39 s |
 | Simulated, no attacker, 16 seeds | `7a6b1a7` | 100 | 20 s | 7 s |
 
-**Cause.** Not found. Most of each real stall lies after all nodes have entered backoff. The real runs had a load average of 35 to 70 on 32 cores, so CPU starvation may have added to them.
-The simulator exceeds the limit without it, and without any node reporting `delay_exceeded`. No fix was tried.
+**Cause.** A stall of 20 s preceded backoff. Each height that the attacker then led cost a timeout of 5 s, its commit and a contest, and it led a quarter of them.
 
-**Test.** `a_delay_near_the_bound_beside_a_withholding_attacker_keeps_the_p99_within_a_minute` is expected to fail.
+**Test.** `a_delay_near_the_bound_beside_a_withholding_attacker_keeps_the_p99_within_a_minute` fails with drawn leaders.

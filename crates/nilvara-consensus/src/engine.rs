@@ -157,8 +157,8 @@ pub struct EngineOptions {
 /// A changed or removed rule, with which the simulator compares designs and shows that its checkers can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Variant {
-    /// With rule L7. All nodes of a network need the same setting. See `journal/re-election.md`.
-    Reelection,
+    /// Without rule L7, so that the attacker leads a quarter of the heights. See `journal/re-election.md`.
+    DrawnLeaders,
     /// Outside backoff, recent votes are tickets that rank their miners. See `journal/leader-tickets.md`.
     TicketRanks,
     /// Miners vote on their candidate before it is prepared. That gains 0.3 s, but an equivocating leader can void those
@@ -166,7 +166,8 @@ pub enum Variant {
     EarlyMining,
     /// Without rule L5. See `journal/backoff.md`.
     NoBackoff,
-    /// Without rule C7. Unsafe. See `journal/vote-expiry.md`.
+    /// Without rule C7, and without L7, so that an attacker leads the blocks that include its hoard. Unsafe.
+    /// See `journal/vote-expiry.md`.
     NoVoteExpiry,
     /// Votes have no echoes. See `journal/echo-anchors.md`.
     NoEchoes,

@@ -50,7 +50,7 @@ pub enum ConfirmationRule {
 }
 
 const VARIANTS: [(&str, Variant); 7] = [
-    ("reelection", Variant::Reelection),
+    ("drawn-leaders", Variant::DrawnLeaders),
     ("ticket-ranks", Variant::TicketRanks),
     ("early-mining", Variant::EarlyMining),
     ("no-backoff", Variant::NoBackoff),

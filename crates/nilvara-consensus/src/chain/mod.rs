@@ -27,6 +27,7 @@ pub use leader_draw::LeaderDraw;
 pub use operations::list_operation_claims;
 pub use recent_votes::QuorumBlock;
 pub use recovery::RecoveryLog;
+pub(crate) use retarget::count_closing_heights;
 pub use schedule::{Schedule, Schedules};
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};

@@ -20,6 +20,11 @@ const _: () = assert!(nilvara_risk::MAX_WORK_ERROR == 1.0 + 1.0 / DEADBAND_DIVIS
 /// Estimates of the ideal vote work have the unit `1 / WORK_SCALE`.
 pub(super) const WORK_SCALE: u128 = 256;
 
+/// Returns how many of an epoch's last blocks carry the votes whose median time ends it.
+pub(crate) fn count_closing_heights(parameters: &Parameters) -> u64 {
+    parameters.epoch_length.div_ceil(4).min((INTERVAL_COUNT + SETTLING_BLOCK_COUNT) as u64)
+}
+
 /// The included votes on the blocks of one height.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct HeightSample {

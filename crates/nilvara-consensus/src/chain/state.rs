@@ -11,6 +11,7 @@ use nilvara_types::{
 };
 
 use super::{
+    count_closing_heights,
     error::{BlockError, ensure},
     leader_draw::LeaderDraw,
     ledger_time::{LedgerTime, check_clock_proof},
@@ -463,7 +464,7 @@ impl ChainState {
             estimate: *self.work_estimates.list_hash_rates(parameters).last().expect("a window has an epoch"),
             work: self.weights.get_previous_epoch_work(),
             previous_work,
-            end_time_ms: self.retarget.compute_recent_time_ms(parameters.epoch_length.div_ceil(4) as usize),
+            end_time_ms: self.retarget.compute_recent_time_ms(count_closing_heights(parameters) as usize),
         };
         extension.lost_work.close_epoch(parameters, summary);
         let reference_hash_rate = extension.lost_work.reference_hash_rate;

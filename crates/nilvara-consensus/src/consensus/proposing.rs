@@ -20,18 +20,29 @@ fn has_twin_blocks(blocks: &[&TreeBlock]) -> bool {
     empty_count > 1 || blocks.len() - empty_count > 1
 }
 
+/// Borrows only the fields that the pacemaker reads, which a method could not.
+macro_rules! build_context {
+    ($engine:ident) => {
+        Context {
+            now: $engine.now.monotonic,
+            timing: &$engine.timing,
+            parameters: &$engine.parameters,
+            table: &$engine.chain.pool.checkpoint().table,
+            pool: &$engine.chain.pool,
+            tree: &$engine.chain.tree,
+            monitor: &$engine.monitor,
+        }
+    };
+}
+
 impl Consensus {
     pub(super) fn borrow_pacemaker(&mut self) -> (&mut Pacemaker, Context<'_>) {
-        let context = Context {
-            now: self.now.monotonic,
-            timing: &self.timing,
-            parameters: &self.parameters,
-            table: &self.chain.pool.checkpoint().table,
-            pool: &self.chain.pool,
-            tree: &self.chain.tree,
-            monitor: &self.monitor,
-        };
-        (&mut self.pacemaker, context)
+        (&mut self.pacemaker, build_context!(self))
+    }
+
+    /// Returns the best leaders of a child of `parent`, which the tree holds, also before its round has started.
+    pub fn list_likely_leaders(&self, parent: Hash) -> Vec<PublicKey> {
+        self.pacemaker.list_likely_leaders(build_context!(self), parent)
     }
 
     pub(super) fn throttle_transactions(&mut self) {
@@ -44,7 +55,7 @@ impl Consensus {
     pub(super) fn run_round(&mut self) {
         self.pacemaker.candidate = None;
         self.update_round();
-        let Some(round) = self.pacemaker.round.take() else {
+        let Some(mut round) = self.pacemaker.round.take() else {
             return self.predict_proposal(self.chain.tree.tip().hash());
         };
         self.check_expiry_support();
@@ -74,7 +85,11 @@ impl Consensus {
                 continue;
             }
             if !std::mem::replace(&mut has_validated_block, true) {
-                self.pacemaker.candidate = Some(block.hash()).filter(|_| self.poll_timer(due_time));
+                // Beside prepares of over a third of the weight, the first candidate gets no certificate.
+                let hash = block.hash();
+                let switch_time = Some(round.get_switch_time(hash)).filter(|_| !self.has_honest_prepare(hash));
+                let prepare_time = due_time.max(switch_time.unwrap_or_default());
+                self.pacemaker.candidate = Some(hash).filter(|_| self.poll_timer(prepare_time));
                 self.pacemaker.approval_deadline = round.get_approval_deadline(frozen_rank, is_payload_pending);
             }
             let Some(remaining_count) = fallback_count.checked_sub(1) else { break };
@@ -82,6 +97,7 @@ impl Consensus {
         }
         // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
         self.pacemaker.proposal.take_if(|proposal| proposal.commitment.is_some());
+        self.pacemaker.candidate.inspect(|hash| round.record_candidate(self.now.monotonic, *hash));
         self.pacemaker.round = Some(round);
         let candidate = self.pacemaker.candidate.and_then(|hash| self.chain.tree.find_block(&hash));
         if let Some(candidate) = candidate.filter(|candidate| self.has_quorum_votes(candidate)) {
@@ -89,14 +105,21 @@ impl Consensus {
         }
     }
 
+    fn has_honest_prepare(&self, hash: Hash) -> bool {
+        let build_statement =
+            |block: &TreeBlock| self.chain.pool.build_statement(block.epoch, block.height(), hash, Phase::Prepare);
+        self.chain
+            .tree
+            .find_block(&hash)
+            .is_some_and(|block| self.chain.pool.has_honest_signer(&build_statement(block)))
+    }
+
     /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.
     fn check_expiry_support(&mut self) {
-        let has_honest_prepare = |block: &TreeBlock| {
-            let statement = self.chain.pool.build_statement(block.epoch, block.height(), block.hash(), Phase::Prepare);
-            self.chain.pool.has_honest_signer(&statement)
-        };
         let mut blocks = self.chain.tree.list_blocks(self.chain.tree.tip().height()..);
-        if blocks.any(|block| self.chain.vote_expiry.find_delay_start(block).is_some() && has_honest_prepare(block)) {
+        if blocks.any(|block| {
+            self.chain.vote_expiry.find_delay_start(block).is_some() && self.has_honest_prepare(block.hash())
+        }) {
             self.chain.vote_expiry.cancel_expiry();
         }
     }
@@ -108,8 +131,7 @@ impl Consensus {
         if std::mem::replace(&mut self.pacemaker.predicted_parent, parent) == parent || !self.can_sign() {
             return;
         }
-        let (pacemaker, context) = self.borrow_pacemaker();
-        let order = pacemaker.list_likely_leaders(context, parent);
+        let order = self.list_likely_leaders(parent);
         if order.iter().find(|key| self.is_expected_leader(key)) == Some(&self.key) {
             self.effects.push(Effect::ExpectProposal { parent, height, content: self.select_content(0) });
         }

@@ -99,6 +99,10 @@ impl Pacemaker {
         (self.round, self.proposal, self.candidate) = (None, None, None);
     }
 
+    fn reelects_leaders(&self) -> bool {
+        !matches!(self.variant, Some(Variant::DrawnLeaders | Variant::TicketRanks | Variant::NoVoteExpiry))
+    }
+
     pub fn is_in_backoff(&self) -> bool {
         self.backoff.is_active() && self.variant != Some(Variant::NoBackoff)
     }
@@ -147,7 +151,7 @@ impl Pacemaker {
     /// Returns [`Round::get_inclusion_time`] if the tip has ended the round, and its leader can be elected again.
     pub fn find_inclusion_time(&self, tip: &TreeBlock) -> Option<Duration> {
         let round = self.round.as_ref().filter(|round| round.position == (tip.epoch, tip.height()))?;
-        (self.variant == Some(Variant::Reelection)).then(|| round.get_inclusion_time())
+        (self.reelects_leaders()).then(|| round.get_inclusion_time())
     }
 
     /// Rule L1.
@@ -164,15 +168,14 @@ impl Pacemaker {
     /// Returns the best leaders of a child of `parent`, before its round has started.
     pub fn list_likely_leaders(&self, context: Context, parent: Hash) -> Vec<PublicKey> {
         let parent = context.tree.find_block(&parent).expect("the tree holds the parent");
-        let incumbent =
-            reelection::find_incumbent(context, parent).filter(|_| self.variant == Some(Variant::Reelection));
+        let incumbent = reelection::find_incumbent(context, parent).filter(|_| self.reelects_leaders());
         incumbent.into_iter().chain(self.leader_draw.list_leaders(parent.height() + 1)).collect()
     }
 
     fn list_preferred_leaders(&self, context: Context) -> Vec<PublicKey> {
         match self.variant {
             Some(Variant::TicketRanks) if !self.is_in_backoff() => list_ticket_holders(context.tree),
-            Some(Variant::Reelection) => reelection::list_incumbents(context, context.pool.checkpoint().epoch),
+            _ if self.reelects_leaders() => reelection::list_incumbents(context, context.pool.checkpoint().epoch),
             _ => Vec::new(),
         }
     }

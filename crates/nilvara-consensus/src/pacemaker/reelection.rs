@@ -9,7 +9,7 @@
 use nilvara_types::{Certificate, PublicKey, Signature, SignerTable};
 
 use super::Context;
-use crate::TreeBlock;
+use crate::{TreeBlock, chain::count_closing_heights};
 
 /// The odd and the even heights are each drawn anew once in this many. An attacker that is approved without reason still
 /// cannot lead until honest votes expire, unless it wins four draws in a row.
@@ -36,8 +36,10 @@ pub fn is_term_start(height: u64) -> bool {
 /// Returns the key that outranks the draw on `parent`. Every node that holds `parent` finds the same one.
 pub(super) fn find_incumbent(context: Context, parent: &TreeBlock) -> Option<PublicKey> {
     let checkpoint = context.pool.checkpoint();
+    // The median time of an epoch's last heights enters the signer bound, so no run of one leader may select it.
+    let is_epoch_end = parent.height() + count_closing_heights(context.parameters) >= checkpoint.get_end_height();
     // A node that has started from a snapshot lacks the block below it.
-    if is_term_start(parent.height() + 1) || context.parameters.is_snapshot_height(parent.height()) {
+    if is_term_start(parent.height() + 1) || is_epoch_end || context.parameters.is_snapshot_height(parent.height()) {
         return None;
     }
     let certificate = parent.block.body().certificates.first()?;

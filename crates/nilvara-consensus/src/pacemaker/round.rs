@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
-use nilvara_types::PublicKey;
+use nilvara_types::{Hash, PublicKey};
 
 use crate::timing::Timing;
 
@@ -24,6 +24,8 @@ pub struct Round {
     leaders: Vec<(PublicKey, usize)>,
     /// The leaders that were expected to propose at `start_time`.
     expected_leaders: HashSet<PublicKey>,
+    /// The first block that has been this node's candidate, and since when.
+    first_candidate: Option<(Hash, Duration)>,
     timing: Timing,
 }
 
@@ -39,7 +41,16 @@ impl Round {
     ) -> Self {
         let min_delay = if is_in_backoff { timing.delay_bound } else { timing.min_view_delay };
         let delay = measured_delay.clamp(min_delay, timing.delay_bound);
-        Self { position, start_time, is_in_backoff, delay, leaders: Vec::new(), expected_leaders, timing }
+        Self {
+            position,
+            start_time,
+            is_in_backoff,
+            delay,
+            leaders: Vec::new(),
+            expected_leaders,
+            first_candidate: None,
+            timing,
+        }
     }
 
     /// A leader that is not expected keeps its index in `order`, but delays nobody. So nodes that expect different
@@ -72,6 +83,17 @@ impl Round {
     pub fn get_due_time(&self, rank: usize, is_payload_pending: bool) -> Duration {
         let timeout_count = if rank == 0 { 0.0 } else { (2.0 + rank as f64).log(3.0) };
         self.start_time + self.get_rank_delay(rank, is_payload_pending).mul_f64(VIEW_TIMEOUT_FACTOR * timeout_count)
+    }
+
+    pub(crate) fn record_candidate(&mut self, now: Duration, hash: Hash) {
+        self.first_candidate.get_or_insert((hash, now));
+    }
+
+    /// Returns the time from which the block `hash` may replace the first candidate. A signer that prepares two blocks
+    /// commits neither, so it first waits for the certificate of the one that it has prepared.
+    pub(crate) fn get_switch_time(&self, hash: Hash) -> Duration {
+        let rival = self.first_candidate.filter(|(other, _)| *other != hash);
+        rival.map_or(Duration::ZERO, |(_, time)| time + self.delay * 2)
     }
 
     /// Returns the time until which a signer approves a block of `rank` (rule L7). An honest leader meets it.

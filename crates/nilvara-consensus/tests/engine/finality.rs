@@ -477,7 +477,12 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         // The joiner takes the rate of its checkpoint, and the votes do not suffice for the lower one of the chain.
         let accepted_rate = status.reference_vote_rate * status.vote_work as f64;
         let chain_rate = status.reference_hash_rate.to_attempts_per_second();
-        assert!(chain_rate < 0.99 * trusted_rate && (accepted_rate - trusted_rate).abs() < 1e-3, "{status:?}");
+        // Only a joiner whose anchors have earned weight goes on to the full bound, which needs 41% of that rate.
+        let meets_full_bound = status.vote_requirement == nilvara_consensus::VoteRequirement::HiddenAttacker
+            && status.measured_vote_rate * status.vote_work as f64 > 0.41 * trusted_rate;
+        let min_rate = if meets_full_bound { chain_rate } else { trusted_rate };
+        assert!(chain_rate < 0.99 * trusted_rate, "{status:?}");
+        assert!((min_rate - 1e-3..trusted_rate + 1e-3).contains(&accepted_rate), "{status:?}");
     }
 }
 

@@ -84,7 +84,7 @@ fn measure_lag_after_faulty_block(is_restarted: bool, transaction_count: u32, ch
     cluster.run_seconds(if is_restarted { 2.0 } else { 60.0 });
     let tip = cluster.nodes[0].engine.tree().tip();
     let (height, time_ms) = (tip.height() + 1, tip.block.header().timestamp_ms);
-    let leader = tip.state.leader_draw().list_leaders(height)[0];
+    let leader = cluster.nodes[0].engine.list_likely_leaders(tip.hash())[0];
     let leader_index = cluster.nodes.iter().position(|node| node.key.public_key() == leader).unwrap();
     let quorum_block = tip.state.get_quorum_block(&cluster.genesis.parameters);
     let attempts = (0..).map(|nonce| Vote::new(quorum_block.hash, leader, time_ms, nonce));

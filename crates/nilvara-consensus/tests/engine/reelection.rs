@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use nilvara_consensus::{Input, Variant, is_term_start};
+use nilvara_consensus::{Input, is_term_start};
 use nilvara_types::{ConsensusMessage, PublicKey};
 
 use crate::cluster::Cluster;
 
 fn start_cluster() -> Cluster {
     let mut cluster = Cluster::new(12);
-    cluster.options.variant = Some(Variant::Reelection);
-    (0..12).for_each(|index| cluster.restart_node(index, None));
     cluster.run_seconds(10.0);
     cluster
 }

@@ -89,7 +89,12 @@ fn finality_waits_for_more_signers_while_the_attacker_may_hold_a_third() {
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
     let tip_height = cluster.get_status(2).tip_height;
     // The reason appears 6.75 s after the last block from before the partition has met the vote bound.
-    cluster.run_seconds(14.0);
+    cluster.run_seconds(7.0);
+    let mut final_height = 0;
+    while final_height < cluster.get_status(2).final_height && final_height <= tip_height {
+        final_height = cluster.get_status(2).final_height;
+        cluster.run_seconds(7.0);
+    }
     let status = cluster.get_status(2);
     assert!(status.final_height <= tip_height);
     assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));

@@ -19,8 +19,11 @@ fn a_thief_that_does_not_mine_gains_no_weight_for_its_own_key() {
     thief.votes_per_step = 0;
     cluster.nodes.push(thief);
     cluster.connect_nodes();
-    run_epochs(&mut cluster, 2);
-    let index = cluster.nodes[0].engine.pool().checkpoint().table.find_index(&cluster.nodes[8].key.public_key());
+    // The thief must first be drawn as a leader.
+    let index = (0..8).find_map(|_| {
+        run_epochs(&mut cluster, 1);
+        cluster.nodes[0].engine.pool().checkpoint().table.find_index(&cluster.nodes[8].key.public_key())
+    });
     assert_eq!(index, None, "assumption: the key alone proves ownership");
 }
 

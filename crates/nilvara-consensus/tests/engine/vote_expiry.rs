@@ -31,7 +31,7 @@ fn stall_cluster(seconds: f64) -> (Cluster, usize) {
 
 fn find_leader_index(cluster: &Cluster, index: usize) -> usize {
     let engine = &cluster.nodes[index].engine;
-    let leader = engine.leader_draw().list_leaders(engine.tree().tip().height() + 1)[0];
+    let leader = engine.list_likely_leaders(engine.tree().tip().hash())[0];
     cluster.nodes.iter().position(|node| node.key.public_key() == leader).unwrap()
 }
 

@@ -49,10 +49,10 @@ impl DelayChooser {
         }
         let checkpoint = participant.consensus.pool().checkpoint();
         let leaders = self.better_leaders.entry((checkpoint.epoch, height + 1)).or_insert_with(|| {
-            participant
-                .consensus
-                .leader_draw()
-                .list_leaders(height + 1)
+            let parent = participant.tree().list_blocks(height..=height).next();
+            let list_drawn_leaders = || participant.consensus.leader_draw().list_leaders(height + 1);
+            parent
+                .map_or_else(list_drawn_leaders, |parent| participant.consensus.list_likely_leaders(parent.hash()))
                 .into_iter()
                 .take_while(|key| !participant.keyrings.contains_key(key))
                 .collect()

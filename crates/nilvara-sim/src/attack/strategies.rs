@@ -27,7 +27,7 @@ pub fn create_strategy(attack: AttackKind, account: Option<Arc<AttackerAccount>>
     match attack {
         AttackKind::Silent => Box::new(Silent),
         AttackKind::PrivateFork => Box::new(PrivateFork { payloads, release_time: Duration::ZERO }),
-        AttackKind::Withhold => Box::new(Withhold { release_height: 0 }),
+        AttackKind::Withhold => Box::new(Withhold { release_height: 0, hoard_end_height: 0 }),
         AttackKind::Balance => Box::new(Balance),
         AttackKind::Equivocate => Box::new(Equivocate { payloads, recent_blocks: VecDeque::new() }),
         AttackKind::Bounce => Box::new(Bounce(payloads)),
@@ -89,6 +89,8 @@ impl Strategy for PrivateFork {
 /// one burst just before they expire. In a stall it fills the vote limits of earlier heights, to gain weight.
 struct Withhold {
     release_height: u64,
+    /// Below this height, a block can include the votes from the last stall.
+    hoard_end_height: u64,
 }
 
 impl Strategy for Withhold {
@@ -96,9 +98,11 @@ impl Strategy for Withhold {
         Policy { contests_heights: true, ..Policy::DEFAULT }
     }
 
-    fn plan_blocks(&mut self, _participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
-        let plan = ranks.find_leading_key().map(plan_late_block);
-        Vec::from_iter(plan.map(|plan| BlockPlan { release: Trigger::RivalPrepares(0.1), ..plan }))
+    fn plan_blocks(&mut self, participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
+        // The votes from a stall earn weight only in a block that wins.
+        let has_hoard = participant.tree().tip().height() < self.hoard_end_height;
+        let release = if has_hoard { Trigger::IMMEDIATE } else { Trigger::RivalPrepares(0.1) };
+        Vec::from_iter(ranks.find_leading_key().map(|key| BlockPlan { release, ..plan_late_block(key) }))
     }
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
@@ -108,6 +112,7 @@ impl Strategy for Withhold {
         let block_interval = Duration::from_millis(participant.parameters().block_interval_ms);
         if now > (start_time + 8 * participant.delay_bound()).max(tip_time + 2 * block_interval) {
             (self.release_height, participant.includes_expired_votes) = (0, true);
+            self.hoard_end_height = tip_height + participant.parameters().late_vote_heights;
             let tree = participant.tree();
             let has_room = |entry: &&TreeBlock| {
                 entry.votes().len() + participant.list_own_votes(&entry.block).len()

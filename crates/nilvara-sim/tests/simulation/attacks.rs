@@ -65,7 +65,9 @@ fn votes_mined_during_a_stall_earn_weight_only_without_vote_expiry() {
     for faults in [["20s partition 0-3", "260s heal"], ["20s crash 0-7", "260s restart 0-7"]] {
         let mut options = create_options(AttackKind::Withhold, 0.25, 400);
         options.faults = faults.iter().chain(&["1s load 100"]).map(|fault| fault.parse().unwrap()).collect();
-        assert!(run_safely(&options).longest_recovery_seconds < 60.0);
+        for variant in [None, Some(Variant::DrawnLeaders)] {
+            assert!(run_safely(&SimulationOptions { variant, ..options.clone() }).longest_recovery_seconds < 60.0);
+        }
         options.variant = Some(Variant::NoVoteExpiry);
         let report = run_simulation(&options).unwrap();
         assert!(report.attacker_weight_share.to_ratio() > 0.3, "{faults:?}: {report:?}");

@@ -127,9 +127,9 @@ fn a_tenfold_miner_that_leaves_after_a_minute_stalls_for_under_20_seconds() {
     assert!(stall_seconds < 20.0, "a stall of {stall_seconds} s");
 }
 
-/// Returns the longest stall under chosen delays. In this seed's leader draw, the attacker leads the heights 4 to 9.
-fn measure_stall_of_consecutive_leaders(attack: LivenessAttack) -> f64 {
-    let mut options = create_options(attack, 100, 240, &[]);
+/// Returns the longest stall under chosen delays. In this seed's leader draw, the attacker has the heights 4 to 9.
+fn measure_stall_of_consecutive_leaders(attack: LivenessAttack, variant: Option<Variant>) -> f64 {
+    let mut options = SimulationOptions { variant, ..create_options(attack, 100, 240, &[]) };
     (options.seed, options.transfer_rate, options.tick) = (2_127, 100, Duration::from_millis(100));
     let report = run_simulation(&options).unwrap();
     assert_eq!([report.conflict_count, report.honest_penalty_count, report.halt_count], [0; 3]);
@@ -138,17 +138,23 @@ fn measure_stall_of_consecutive_leaders(attack: LivenessAttack) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn twin_blocks_that_suppress_honest_leaders_stall_for_at_most_a_minute() {
-    let stall_seconds = measure_stall_of_consecutive_leaders(LivenessAttack::LeaderSuppression);
-    assert!(stall_seconds <= 60.0, "known issue: a stall of {stall_seconds} s");
+    let stall_seconds = measure_stall_of_consecutive_leaders(LivenessAttack::LeaderSuppression, None);
+    assert!(stall_seconds <= 60.0, "a stall of {stall_seconds} s");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_attacker_that_leads_consecutive_heights_stalls_for_at_most_a_minute() {
-    let stall_seconds = measure_stall_of_consecutive_leaders(LivenessAttack::ForcedBackoff);
-    assert!(stall_seconds <= 60.0, "known issue: a stall of {stall_seconds} s");
+    let stall_seconds = measure_stall_of_consecutive_leaders(LivenessAttack::ForcedBackoff, None);
+    assert!(stall_seconds <= 60.0, "a stall of {stall_seconds} s");
+}
+
+/// The last heights of an epoch are all drawn.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_attacker_that_wins_six_draws_in_a_row_stalls_for_at_most_a_minute() {
+    let seconds = measure_stall_of_consecutive_leaders(LivenessAttack::LeaderSuppression, Some(Variant::DrawnLeaders));
+    assert!(seconds <= 60.0, "known issue: a stall of {seconds} s");
 }
 
 /// Returns the options of `node_count` honest nodes with ordinary delays and epochs of 8 heights.
@@ -188,6 +194,7 @@ fn finality_resumes_by_itself_after_a_tenfold_miner_has_stayed_for_a_signer_wind
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
 fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds() {
     let faults = [
         "12007ms restart 0,8,11,7,10,9,4,6,2,5",
@@ -200,17 +207,18 @@ fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds()
         "70860ms restart 6,3,9,8 empty",
         "77965ms heal",
     ];
-    for seed in [15, 39, 9, 54, 51, 26, 41, 730_493] {
+    // About one seed in 50 exceeds the limit, and which ones depends on the blocks' hashes.
+    for seed in 1..=400 {
         let mut options = SimulationOptions { seed, ..create_honest_options(12, 125, &faults) };
         (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
         let seconds = run_within_limits(&options).longest_recovery_seconds;
-        assert!(seconds <= 15.0, "a recovery of {seconds} s with seed {seed}");
+        assert!(seconds < 20.0, "a recovery of {seconds} s");
+        assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s with seed {seed}");
     }
 }
 
-/// Of the seeds 1 to 16, only this one exceeds the limit.
+/// With drawn leaders and fixed timeouts, this seed had a p99 of 74 s.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_delay_near_the_bound_beside_a_withholding_attacker_keeps_the_p99_within_a_minute() {
     let options = SimulationOptions {
         attacker: Some(AttackerOptions::new(AttackKind::Withhold, 0.25)),
@@ -222,8 +230,7 @@ fn a_delay_near_the_bound_beside_a_withholding_attacker_keeps_the_p99_within_a_m
         ..SimulationOptions::new(Profile::Fast, 12, u64::MAX, 11)
     };
     let seconds = run_within_limits(&options).latencies.compute_quantile(0.99);
-    assert!(seconds < 120.0, "a p99 of {seconds} s");
-    assert!(seconds <= 60.0, "known issue: a p99 of {seconds} s");
+    assert!(seconds <= 60.0, "a p99 of {seconds} s");
 }
 
 #[test]
@@ -233,7 +240,6 @@ fn an_incumbent_gains_no_weight_and_censors_only_briefly() {
     {
         let report = run_within_limits(&SimulationOptions {
             delay_mode: DelayMode::Ordinary,
-            variant: Some(Variant::Reelection),
             ..create_options(attack, 4, 60, &[])
         });
         let reelection_count = report.attacker_counters.get("reelections").copied().unwrap_or(0);

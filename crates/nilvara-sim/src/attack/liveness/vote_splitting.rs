@@ -60,7 +60,7 @@ impl Strategy for VoteSplitting {
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
         let (tip, now) = (participant.tree().tip(), participant.now.monotonic);
-        let leaders = participant.consensus.leader_draw().list_leaders(tip.height() + 1);
+        let leaders = participant.consensus.list_likely_leaders(tip.hash());
         let is_due_early = leaders.iter().take(MAX_PAYLOAD_RANK + 1).any(|key| participant.keyrings.contains_key(key));
         if !is_due_early {
             return None;
