@@ -17,6 +17,24 @@
 
 The first 20 s of excess are free, because leaders can hold the ledger time back for 16 s, and bursts of 30,000/s should not move the price.
 
+## Measurement
+
+Real processes on a busy 32-core machine, one run: 4 nodes without a link cap, 1,000 honest payments/s, and a spammer that offers 100,000/s in batches of 256 and pays at most 8 floors.
+
+```sh
+scripts/measure_spam.py target/release/nilvara rising-fee --nodes 4 --spam-rate 100000 --seconds 100 \
+    --spam-option=--max-fee-factor=8 --spam-option=--max-backlog=500000
+```
+
+| Seconds | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 | 60-70 | 70-80 | 80-90 | 90-100 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Base fee at the end | 11 | 39 | 72 | 76 | 67 | 56 | 49 | 50 | 76 | 72 |
+| Final spam, thousand/s | 55 | 94 | 57 | 22 | 11 | 8 | 13 | 17 | 48 | 14 |
+| Honest p99, s (3.0 before) | 6.5 | 6.9 | 7.9 | 3.6 | 2.9 | 2.8 | 2.8 | 4.9 | 3.4 | 3.2 |
+
+From 30 s on, both together averaged 19,900/s against the target of 20,000. A spammer's maximum sets how long that takes: each doubling buys 400,000 more payments. With a maximum of 1,024 floors,
+an earlier build reached a fee of 505 after 100 s, at about 45,000/s, and the honest p99 was 8 to 19 s. That build lacked step 3 of [fair sharing](fair-sharing.md).
+
 ## What went wrong
 
 - `exchange accept` checked the offer's fee before it signed. Repeated after a timeout and a fee change, it exited with "not settled", although the first run's acceptance was valid again once the fee fell.

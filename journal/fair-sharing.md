@@ -1,3 +1,40 @@
 # Fair sharing among paying accounts
 
-**Problem.** A 25 Mbit/s link is full at about 8,000 transfers/s, far below the target rate, so the base fee never rises. Every node's queue was first come, first served, and congestion throttled all of them.
+**Problem.** A 25 Mbit/s link is full at 8,000 to 15,000 transfers/s, far below the target rate, so the base fee never rises. Every node's queue was first come, first served, and congestion throttled all of them.
+
+## Who gets priority
+
+| Measure of an account's recent bytes | Result |
+|---|---|
+| Equal shares | Rejected on paper. 1,000 accounts get 77% against 300 brokers, and the busiest honest account sends about 20 times as much as one of them |
+| Shares by NIL balance | Splitting gains nothing, but a rich spammer wins, and on a devnet all balances are equal. Kept as one of two measures |
+| Shares by the account's usual bytes without congestion | Separates established brokers from any new flood, but not a new broker. Kept as the other |
+| A fair queue in every link | Not built. Two classes need no state per account in the network thread |
+
+A node does not know its links' capacity, so the threshold of each measure is the median of the recent traffic. A count-min sketch holds the bytes, in 1.5 MiB for any number of accounts.
+
+A full block was limited to a quarter per account, which four accounts defeat. It is now divided max-min fairly, in bytes or in payments, whichever limit is nearer.
+
+## Steps
+
+Real processes: `scripts/measure_spam.py`, 8 nodes in four regions with 25 Mbit/s each, 1,000 honest payments/s and 20,000/s of spam. The 32 cores had a load average of 70 to 175 from other
+jobs, which moved one build's result by a factor of almost three. So the gain of a single step is uncertain. Figures are the honest p99 of the worst 10 s, in seconds, one per run.
+
+| Build | Before the flood | One account | 1,000 accounts | Honest refusals per run |
+|---|---|---|---|---|
+| `9d47542` | 2.9 to 4.7 | 29.3, 10.6 | 21.0, 22.4 | 25,000 to 195,000 |
+| 1. Two classes, by the medians of the last second | 3.7 | 4.9 | 10.0 | 0 and 4,784 |
+| 2. Also normal within four times the usual bytes; medians over 3 s; excess enters blocks 1.5 s later | 3.3 to 4.1 | | 15.8, 5.8 | 10,081 and 1,281 |
+| 3. Large requests and more of the mempool for normal senders | 2.7 to 3.5 | 4.8, 3.9 | 7.5, 4.3, 5.6 | 0 |
+
+The builds of the first and last rows alternated, apart from the runs with 29.3 and 7.5 s. The run with 7.5 s had its history checked.
+
+- Step 1 had a flaw, found by reasoning about its refusals: while congestion throttles the spam, the last second is mostly honest, so the median falls among the honest accounts.
+- A flood's first seconds precede the detection of congestion, and would become its history. So traffic counts only 3 s later, if no congestion has followed.
+- After step 2 honest clients were still refused. A node refused every request over 64 KiB undecoded, and the requests of a refused broker only grow. Step 3 looks at the first transaction.
+- Leaving fresh excess out of a block could reject a payment whose funds it carries. So the funding timeout stops at the oldest transaction that is left out.
+
+## Open
+
+A spammer that is richer than the brokers and has built up a history wins both measures. A broker with neither history nor balance is treated like spam. Untested:
+a spammer that only sends rivals, or one that runs its own node.

@@ -38,6 +38,22 @@ with its output hidden, and the old binary had been timed twice.
 On a 4-node devnet (development profile) at 1,000 transfers/s, `wrk -t1 -c64` on one final id reached 17,500 and 20,300
 queries/s. The p99 from submission to final was 7.23 and 7.21 s, against 7.20 and 7.23 s without queries.
 
+### Ids in transit
+
+At 20,000 queries/s the p99 was 141 ms, although a final status costs 50 µs. Clients mostly ask for transactions that have just been sent, and a node that did not know one yet searched for a
+mistyped original. For a batch that reads about 4,000 slots of the index. Now a client has a budget of four such searches per second that find nothing, so a person's typo is still reported.
+
+| Real processes, load average 70 to 100 | `dbad8599` | With the budget |
+|---|---|---|
+| Server CPU per unknown id; per final id (one run) | 10,368 µs; 50 µs | 64 µs; 56 µs |
+| `load --rate 2000 --query-rate 20000` on 4 nodes: query p50, in two alternating runs | 256, 48 ms | 8, 5 ms |
+| Query p99 | 1,665, 635 ms | 194, 121 ms |
+| Cores per node | 0.83, 0.83 | 0.47, 0.45 |
+| p99 to final | 2.67, 3.73 s | 2.41, 2.39 s |
+
+The second build has other changes too, which affect the last two rows. In an earlier pair of runs, at a load average above 100, the generator reached only 5,000 queries/s with either. The target of 20 ms
+needs a quiet machine to check, since the API's threads have a low priority. A profile of final ids has no function above 4%.
+
 ## Answers that could make a client pay twice
 
 - The mempool is read before the final state. In the other order, a transaction that turns final between the two reads is
