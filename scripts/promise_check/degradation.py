@@ -89,7 +89,7 @@ def probe_capacity(brokers: Brokers) -> None:
     network.restart_nodes([EMPTY_NODE])
     network.record_recovery(brokers.recorder)
     expected = asdict(brokers.create_client(0).get_prices())
-    expected["accounts"] = {"count": ACCOUNT_CAPACITY + 10, "capacity": 2**53 - 1, "reserve": Decimal("0.004")}
+    expected["accounts"] = {"count": ACCOUNT_CAPACITY + 10, "capacity": 2**53 - 1, "reserve": Decimal("0.004000")}
     for url in network.urls:
         record_probe(f"prices at {url}", expected, asdict(Client(url, network.genesis).get_prices()))
 

@@ -144,6 +144,7 @@ pub fn run_node(
         }
         state => state?,
     };
+    store.hold_lock_until_exit();
     let mut setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
     setup.options.confirmed_recoveries = crate::recovery::read_confirmed_recoveries(&config)?;
     if recovered.is_retired {

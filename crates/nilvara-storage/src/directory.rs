@@ -5,6 +5,7 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -68,7 +69,7 @@ pub struct DataDirectory {
     pub has_legacy_format: bool,
     is_format_outdated: bool,
     _mount_guard: MountGuard,
-    _lock: FileLock,
+    pub lock: Arc<FileLock>,
 }
 
 pub struct FileLock(File);
@@ -114,7 +115,7 @@ impl DataDirectory {
             is_initialized,
             has_legacy_format,
             is_format_outdated,
-            _lock: lock,
+            lock: lock.into(),
         })
     }
 

@@ -249,6 +249,11 @@ impl Store {
         self.log.state.stored_hash
     }
 
+    /// Keeps the data directory locked after this store is dropped, for the other threads that write there.
+    pub fn hold_lock_until_exit(&self) {
+        std::mem::forget(self.directory.lock.clone());
+    }
+
     pub fn create_reader(&self) -> StoreReader {
         self.reader.clone()
     }
