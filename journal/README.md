@@ -79,10 +79,12 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [HTTP API: streams without queues, and the cost of a status query](http-api.md)
 - [Final and tentative state](ledger-state.md)
 - [Balances at a past height](past-balances.md)
+- [Statements in bounded memory](statement-streaming.md)
 - [The price of state](state-reserve.md)
 
 ## Storage and sync
 
+- [A backfill that fills the link](backfill.md)
 - [The bytes of an archived transfer](archive-format.md)
 - [The disk use of an idle network](compaction.md)
 - [Disk identity](disk-identity.md)
