@@ -1,12 +1,10 @@
 //! Parallel proof-of-work and certificates as a state machine without I/O. `docs/protocol.md` defines the rules that the
 //! modules cite.
 
-mod ambiguous_boundaries;
 mod certificates;
 pub mod chain;
 mod consensus;
 mod delay_monitor;
-mod echoes;
 mod engine;
 mod finality;
 mod inbox;
@@ -22,13 +20,12 @@ pub mod signing;
 mod status;
 mod timing;
 mod tree;
-mod vote_bound;
 mod vote_expiry;
 
-pub use ambiguous_boundaries::AmbiguousBoundaries;
 pub use certificates::CertificatePool;
 pub use consensus::*;
 pub use engine::*;
+pub use finality::ambiguous_boundaries::AmbiguousBoundaries;
 pub use insecure_keyring::*;
 pub use pacemaker::{MAX_PAYLOAD_RANK, Round, is_approval, is_term_start};
 pub use recovery::*;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nilvara_types::{FinalityLevel, Hash, HashRate, ParameterChange, PendingReason, PublicKey, Work};
 
 use crate::chain::Schedules;
-pub use crate::vote_bound::VoteRequirement;
+pub use crate::finality::vote_bound::VoteRequirement;
 
 #[derive(Clone, Debug, Default)]
 pub struct ConsensusStatus {

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, iter, ops::RangeBounds, sync::Arc
 use foldhash::{HashMap, HashSet};
 use nilvara_types::{Block, Hash, LEDGER_TIME_BLOCK_VERSION, Parameters, PeerId, Vote, Work};
 
-use crate::{chain::ChainState, vote_bound::BlockBound};
+use crate::{chain::ChainState, finality::vote_bound::BlockBound};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {

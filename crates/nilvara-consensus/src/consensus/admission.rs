@@ -93,7 +93,7 @@ impl Consensus {
     ) -> Result<(), BlockError> {
         let parent = self.chain.tree.find_block(&block.parent()).expect("the tree holds the parent");
         let state = check_transition(&self.genesis, &parent.state, block)?;
-        let bound = self.vote_bound.create_bound(block, &parent.bound, self.find_signer_index());
+        let bound = self.finality.votes.create_bound(block, &parent.bound, self.find_signer_index());
         let epoch = block.get_epoch(self.parameters().epoch_length);
         let mut entry = TreeBlock::new(&self.genesis.parameters, block.clone(), epoch, state, source, bound);
         let is_expired = source != LOCAL_PEER

@@ -8,7 +8,7 @@ use super::{
     legacy_basis::{LEGACY_BASIS_VERSION, LegacyBasis},
     recovery::RecoveryRecord,
 };
-use crate::{Effect, SetupError, signing::DurableState, vote_bound::extract_nonce};
+use crate::{Effect, SetupError, finality::vote_bound::extract_nonce, signing::DurableState};
 
 /// The first byte of the encoded limits and certificates.
 pub const SIGNING_STATE_VERSION: u8 = 2;
@@ -20,7 +20,7 @@ const RECOVERY_STATE_VERSION: u8 = 8;
 const VOTE_BASIS_VERSION: u8 = 7;
 
 /// Returns the basis at the start of `bytes`, if there is one, and the remaining bytes.
-pub(super) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {
+pub(crate) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {
     let mut remainder = bytes.get(1..).unwrap_or_default();
     let basis = match bytes.first() {
         Some(&VOTE_BASIS_VERSION) => VoteBasis::deserialize(&mut remainder).ok(),
@@ -75,7 +75,12 @@ impl Consensus {
             let statement = self.chain.pool.build_statement(self.epoch(), height, hash, phase);
             let signature = self.sign_statement(&statement);
             if phase == Phase::Prepare {
-                self.vote_bound.record_anchor(self.now.monotonic, &self.chain.tree, height, extract_nonce(&signature));
+                self.finality.votes.record_anchor(
+                    self.now.monotonic,
+                    &self.chain.tree,
+                    height,
+                    extract_nonce(&signature),
+                );
             }
             messages.push(ConsensusMessage::Attestation(Attestation { statement, signer_index, signature }));
         }
@@ -103,7 +108,7 @@ impl Consensus {
         let blocks = self.chain.take_unpersisted_blocks(hashes);
         self.signer.prune_evidence(self.chain.tree.stored().height() / self.parameters().epoch_length);
         let state = self.signer.rules.state();
-        let (basis, evidence, record) = (&self.vote_basis, self.signer.evidence(), &self.recovery.record);
+        let (basis, evidence, record) = (&self.finality.basis, self.signer.evidence(), &self.recovery.record);
         let signing_state = match *record == RecoveryRecord::default() {
             true => encode(&(VOTE_BASIS_VERSION, basis, SIGNING_STATE_VERSION, state, evidence)),
             false => encode(&(VOTE_BASIS_VERSION, basis, RECOVERY_STATE_VERSION, state, evidence, record)),

@@ -1,11 +1,11 @@
-//! Makes, relays and verifies the [echoes](crate::echoes) of votes (section V).
+//! Makes, relays and verifies the [echoes](crate::finality::echoes) of votes (section V).
 
 use std::sync::Arc;
 
 use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase, PrepareDigest, Statement, Vote, VoteEcho};
 
 use super::Consensus;
-use crate::{LOCAL_PEER, Variant, vote_bound::extract_nonce};
+use crate::{LOCAL_PEER, Variant, finality::vote_bound::extract_nonce};
 
 /// Echoes are accepted on the blocks up to this many heights below the tip. Miners vote on the tip and on its parent.
 pub(super) const ECHO_HEIGHTS: u64 = 3;
@@ -68,15 +68,15 @@ impl Consensus {
             return self.penalize_peer(source, format!("an echo on block {} has no valid vote", statement.block));
         };
         let (own_index, max_count) = (self.find_signer_index(), 2 * self.parameters().get_vote_limit());
-        if self.vote_bound.echoes.insert_echo(statement, (&vote, &echo), own_index, max_count) {
+        if self.finality.votes.echoes.insert_echo(statement, (&vote, &echo), own_index, max_count) {
             self.broadcast_message(source, ConsensusMessage::Echo(statement, echo));
         }
     }
 
     /// Adds the echoes whose prepares have all arrived to the bounds of their blocks.
     pub(super) fn verify_echoes(&mut self) {
-        self.vote_bound.echoes.prune_heights(self.chain.tree.tip().height().saturating_sub(ECHO_HEIGHTS));
-        for statement in self.vote_bound.echoes.list_unverified_statements() {
+        self.finality.votes.echoes.prune_heights(self.chain.tree.tip().height().saturating_sub(ECHO_HEIGHTS));
+        for statement in self.finality.votes.echoes.list_unverified_statements() {
             let is_current = self.find_prepare_statement(statement.block) == Some(statement);
             let own_index = self.find_signer_index();
             let Some(block) = self
@@ -85,14 +85,14 @@ impl Consensus {
                 .find_block_mut(&statement.block)
                 .filter(|block| is_current && block.bound.vote_risk.is_none())
             else {
-                self.vote_bound.echoes.discard_unverified(&statement);
+                self.finality.votes.echoes.discard_unverified(&statement);
                 continue;
             };
             if let Some(certificate) = self.chain.pool.build_full_certificate(statement)
                 && let Some((_, own_prepare)) = certificate.signatures.iter().find(|entry| Some(entry.0) == own_index)
             {
-                let vote_count = self.vote_bound.echoes.verify_echoes(&statement, &certificate.signatures);
-                self.vote_bound.record_echoed_votes(&mut block.bound, &extract_nonce(own_prepare), vote_count);
+                let vote_count = self.finality.votes.echoes.verify_echoes(&statement, &certificate.signatures);
+                self.finality.votes.record_echoed_votes(&mut block.bound, &extract_nonce(own_prepare), vote_count);
             }
         }
     }

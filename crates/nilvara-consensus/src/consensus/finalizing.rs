@@ -7,8 +7,8 @@ use nilvara_types::{BlockRisk, FinalityLevel, FinalityProof, PendingReason};
 use super::Consensus;
 use crate::{
     Conflict, Effect, Finalization, Variant,
+    finality::vote_bound::{VoteRequirement, VoteRiskTracker},
     finality::{Target, list_targets},
-    vote_bound::{VoteRequirement, VoteRiskTracker},
 };
 
 /// Committed blocks that are not final go to the store once there are this many.
@@ -27,18 +27,18 @@ impl Consensus {
         match self.options.variant {
             Some(Variant::NoVoteBound) => VoteRequirement::None,
             // Old keys can certify any weight for a node that has no final block.
-            _ if self.finality.height == 0 => self.vote_basis.requirement.max(self.initial_requirement),
+            _ if self.finality.height == 0 => self.finality.basis.requirement.max(self.finality.initial_requirement),
             _ if self.recovery.needs_vote_bound(self.finality.height) => {
-                self.vote_basis.requirement.max(VoteRequirement::IncludedAttacker)
+                self.finality.basis.requirement.max(VoteRequirement::IncludedAttacker)
             }
             _ if self.get_finality_level() == FinalityLevel::Certificate => VoteRequirement::None,
-            _ => self.vote_basis.requirement,
+            _ => self.finality.basis.requirement,
         }
     }
 
     pub(super) fn update_vote_risks(&mut self) {
         self.verify_echoes();
-        let hash_rate = self.vote_basis.hash_rate.to_attempts_per_second();
+        let hash_rate = self.finality.basis.hash_rate.to_attempts_per_second();
         let lowered =
             VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.chain.tree, &self.parameters, hash_rate);
         self.update_reference_rate();
@@ -70,7 +70,8 @@ impl Consensus {
         if lacks_votes {
             return Some((Duration::MAX, PendingReason::AwaitingVotes));
         }
-        (!self.has_required_weight(target.certificate)).then_some((Duration::MAX, PendingReason::InsufficientSigners))
+        (!self.finality.has_required_weight(&self.chain.pool, target.certificate))
+            .then_some((Duration::MAX, PendingReason::InsufficientSigners))
     }
 
     pub(super) fn finalize_blocks(&mut self) {
@@ -149,7 +150,7 @@ impl Consensus {
         let (is_final, unreported_height) = (finalization.is_final, self.chain.tree.stored().height());
         // A weaker level must be durable before its first block, and a stronger one holds only after it.
         let level = self.get_finality_level();
-        self.record_final_level(level.min(self.vote_basis.final_level));
+        self.record_final_level(level.min(self.finality.basis.final_level));
         let hashes: Vec<_> = finalization.blocks.iter().map(|(block, _)| block.hash()).collect();
         self.effects.push(Effect::Finalize(finalization));
         hashes.into_iter().for_each(|hash| self.advance_stored_block(hash));
@@ -167,7 +168,7 @@ impl Consensus {
 
     /// Stores `level` as the one that all final blocks have met.
     pub(super) fn record_final_level(&mut self, level: FinalityLevel) {
-        if std::mem::replace(&mut self.vote_basis.final_level, level) != level {
+        if std::mem::replace(&mut self.finality.basis.final_level, level) != level {
             self.persist_evidence(None);
         }
     }

@@ -72,9 +72,9 @@ impl Consensus {
 
     pub(super) fn record_own_vote(&mut self, vote: Vote) {
         if let Some(votes) = self.chain.tree.find_votes(&vote.parent()) {
-            self.vote_bound.record_anchor(self.now.monotonic, &self.chain.tree, votes.height, vote.hash());
-            self.vote_bound.last_vote_time = self.now.monotonic;
-            self.vote_bound.recent_mined_work += votes.work as f64;
+            self.finality.votes.record_anchor(self.now.monotonic, &self.chain.tree, votes.height, vote.hash());
+            self.finality.votes.last_vote_time = self.now.monotonic;
+            self.finality.votes.recent_mined_work += votes.work as f64;
             self.receive_vote(LOCAL_PEER, vote);
         }
     }
@@ -90,7 +90,7 @@ impl Consensus {
             && !self.chain.vote_expiry.is_closed(votes)
             && self.chain.tree.insert_vote(vote, vote.miner() == self.miner)
         {
-            self.vote_bound.record_work(work, vote.miner() == self.miner);
+            self.finality.votes.record_work(work, vote.miner() == self.miner);
             if vote.meets_work(compute_credit_work(self.parameters(), work)) {
                 self.signer.reporter.add_credit(vote.miner());
             }

@@ -4,7 +4,7 @@ use borsh::BorshDeserialize;
 use nilvara_types::HashRate;
 
 use super::VoteBasis;
-use crate::vote_bound::VoteRequirement;
+use crate::finality::vote_bound::VoteRequirement;
 
 pub(super) const LEGACY_BASIS_VERSION: u8 = 6;
 

@@ -9,7 +9,7 @@
 //!        rank, fetch and propose         proposing.rs    L1 to L5
 //!        sign                            attesting.rs    S
 //!        finalize                        finalizing.rs   F, V
-//!                                        commit_weight.rs  F1, W
+//!                                        finality_inputs.rs  F1, W
 //!        ask a peer for missing items    repair.rs       L6
 //!        select the mining job           voting.rs       C2, C4
 //! ```
@@ -17,8 +17,8 @@
 mod admission;
 mod approving;
 mod attesting;
-mod commit_weight;
 mod echoing;
+mod finality_inputs;
 mod finalizing;
 mod handover;
 mod intake;
@@ -31,25 +31,24 @@ mod repair;
 mod reports;
 mod stale_blocks;
 mod status;
-mod vote_basis;
 mod voting;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use nilvara_types::{
-    ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable, TableBounds,
-};
+use nilvara_types::{ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable};
 
+pub(crate) use self::attesting::split_vote_basis;
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_final_level, decode_lowered_risks, decode_signing_state};
 pub(crate) use self::finalizing::MAX_UNSTORED_HEIGHTS;
-use self::{repair::RepairSchedule, vote_basis::VoteBasis};
+use self::repair::RepairSchedule;
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
-    ambiguous_boundaries::AmbiguousBoundaries,
     chain::{BoundaryLog, ChainState, LeaderDraw},
     delay_monitor::DelayMonitor,
-    finality::Finality,
+    finality::ambiguous_boundaries::AmbiguousBoundaries,
+    finality::vote_bound::{BlockBound, VoteRiskTracker},
+    finality::{Finality, VoteBasis},
     inbox::{Inbox, Received},
     local_chain::LocalChain,
     local_signer::LocalSigner,
@@ -58,7 +57,6 @@ use crate::{
     signing::{SigningRules, Term},
     status::ConsensusStatus,
     timing::Timing,
-    vote_bound::{BlockBound, VoteRequirement, VoteRiskTracker},
     vote_expiry::VoteExpiry,
 };
 
@@ -96,16 +94,7 @@ pub struct Consensus {
     /// The tip's height when a third of the weight was last seen to restart (rule C5).
     restart_height: u64,
 
-    vote_bound: VoteRiskTracker,
-    vote_basis: VoteBasis,
-    /// The lowest requirement for this node's first final block. No founder has a lower one.
-    initial_requirement: VoteRequirement,
-    /// By epoch, from that of the stored block's child to the current one.
-    table_bounds: BTreeMap<u64, TableBounds>,
-    ambiguous_boundaries: AmbiguousBoundaries,
     boundary_log: BoundaryLog,
-    /// When the current epoch ends although its boundary has too few commits.
-    boundary_deadline: Option<Duration>,
     finality: Finality,
     repair: RepairSchedule,
     recovery: recovery::Recovery,
@@ -163,15 +152,15 @@ impl Consensus {
                 CertificatePool::new(checkpoint, height),
                 VoteExpiry::new(timing, time),
             ),
-            finality: Finality::new(timing, time, final_block),
-            table_bounds: BTreeMap::new(),
-            ambiguous_boundaries,
+            finality: Finality::new(
+                &genesis,
+                timing,
+                time,
+                final_block,
+                (vote_basis, vote_bound),
+                ambiguous_boundaries,
+            ),
             boundary_log,
-            boundary_deadline: None,
-            initial_requirement: VoteRequirement::from_weight_share(
-                genesis.build_signer_table().compute_largest_share(),
-            )
-            .min(VoteRequirement::IncludedAttacker),
             parameters: genesis.parameters.clone(),
             genesis,
             keyring,
@@ -194,8 +183,6 @@ impl Consensus {
             signer: LocalSigner::new(timing, signing, signing_evidence.clone(), is_key_in_use),
             monitor: DelayMonitor::new(timing, key),
             restart_height: 0,
-            vote_bound,
-            vote_basis,
             repair: RepairSchedule::default(),
             recovery,
         };
@@ -334,7 +321,7 @@ impl Consensus {
         if was_paused || was_cut_off {
             self.start_hold();
         }
-        self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout, &self.parameters);
+        self.finality.votes.update_hash_rate(now, self.timing.withheld_timeout, &self.parameters);
         self.update_vote_risks();
         self.prune_state();
         self.request_reports();

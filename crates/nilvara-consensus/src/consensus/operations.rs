@@ -72,14 +72,14 @@ impl Consensus {
     /// Replaces the operator's approval, which this node's heartbeats carry from now on.
     pub(super) fn approve_parameter_change(&mut self, change: ParameterChange) {
         let proposal = ParameterProposal { sequence: self.chain.tree.committed().state.get_proposal_count(), change };
-        self.vote_basis.approval = Some((proposal, self.epoch() + APPROVAL_EPOCH_COUNT));
+        self.finality.basis.approval = Some((proposal, self.epoch() + APPROVAL_EPOCH_COUNT));
         self.update_reference_rate();
         self.persist_evidence(None);
     }
 
     /// Returns the operator's approval, until it expires or the chain has committed a proposal with its sequence number.
     pub(super) fn sign_approval(&self) -> Option<(ParameterProposal, ParameterApproval)> {
-        let (proposal, last_epoch) = self.vote_basis.approval?;
+        let (proposal, last_epoch) = self.finality.basis.approval?;
         let is_open =
             self.epoch() <= last_epoch && proposal.sequence >= self.chain.tree.committed().state.get_proposal_count();
         let message = proposal.compute_signing_hash(&self.chain.pool.checkpoint().network_id, last_epoch);
@@ -91,7 +91,8 @@ impl Consensus {
     }
 
     pub(super) fn build_approval_status(&self) -> Option<ApprovalStatus> {
-        let (proposal, last_epoch) = self.vote_basis.approval.filter(|(_, last_epoch)| self.epoch() <= *last_epoch)?;
+        let (proposal, last_epoch) =
+            self.finality.basis.approval.filter(|(_, last_epoch)| self.epoch() <= *last_epoch)?;
         let state = &self.chain.tree.committed().state;
         let (signers, total_weight) = (&state.table().signers, state.table().compute_total_weight() as f64);
         let approvers =

@@ -51,7 +51,9 @@ impl Consensus {
     /// Commits the highest prepared block that a commit certificate covers (rule E2).
     fn advance_committed_block(&mut self) {
         let (covered, end_height) = (self.chain.list_covered_blocks(), self.chain.pool.checkpoint().get_end_height());
-        let best = covered.max_by_key(|(block, certificate)| (block.height(), self.has_required_weight(certificate)));
+        let best = covered.max_by_key(|(block, certificate)| {
+            (block.height(), self.finality.has_required_weight(&self.chain.pool, certificate))
+        });
         let Some((block, certificate)) = best else { return };
         let (hash, closing_certificate) = (block.hash(), (block.height() == end_height).then(|| certificate.clone()));
         if closing_certificate.as_ref().is_some_and(|certificate| self.poll_boundary_wait(certificate)) {
@@ -117,7 +119,7 @@ impl Consensus {
     pub(super) fn prune_state(&mut self) {
         let now = self.now.monotonic;
         self.chain.prune_state(now, self.timing.delay_bound / 2);
-        self.vote_bound.prune_anchors(self.chain.tree.get_lowest_height());
+        self.finality.votes.prune_anchors(self.chain.tree.get_lowest_height());
         self.inbox.prune_deferred(now.saturating_sub(4 * self.timing.delay_bound));
     }
 }

@@ -162,7 +162,7 @@ impl Consensus {
             genesis: &self.genesis,
             chain: &self.chain,
             position: self.get_signing_position(),
-            mined_share: self.table_bounds().mined_share,
+            mined_share: self.finality.get_table_bounds().mined_share,
         }
     }
 

@@ -7,7 +7,7 @@ use nilvara_types::{PendingReason, Signer, TableBounds, is_quorum};
 
 use super::Consensus;
 use crate::{
-    ConsensusStatus, SigningStatus, TentativeBlockStatus, finality::is_contested, vote_bound::VoteRequirement,
+    ConsensusStatus, SigningStatus, TentativeBlockStatus, finality::is_contested, finality::vote_bound::VoteRequirement,
 };
 
 impl Consensus {
@@ -31,7 +31,7 @@ impl Consensus {
             vote_risk: block.bound.vote_risk,
         });
         ConsensusStatus {
-            final_level: self.vote_basis.final_level,
+            final_level: self.finality.basis.final_level,
             final_height: self.finality.height,
             final_hash: self.finality.hash,
             committed_height,
@@ -40,8 +40,8 @@ impl Consensus {
             withheld_reason: self.find_withheld_reason(now),
             conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
             vote_work,
-            measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
-            reference_vote_rate: self.vote_basis.hash_rate.to_attempts_per_second() / vote_work as f64,
+            measured_vote_rate: self.finality.votes.hash_rate() / vote_work as f64,
+            reference_vote_rate: self.finality.basis.hash_rate.to_attempts_per_second() / vote_work as f64,
             reference_hash_rate: self.chain.tree.committed().state.get_reference_hash_rate(&self.genesis),
             proposal_count: self.chain.tree.committed().state.get_proposal_count(),
             schedules: self.chain.tree.committed().state.get_schedules(),
@@ -69,11 +69,11 @@ impl Consensus {
             VoteRequirement::HiddenAttacker => VoteBound::new(self.parameters()).get_min_rate_share(),
         };
         // The bound ignores this node's votes.
-        let other_hash_rate = self.vote_bound.hash_rate() - self.vote_bound.own_hash_rate();
+        let other_hash_rate = self.finality.votes.hash_rate() - self.finality.votes.own_hash_rate();
         let is_commit_share_unattainable = self.finality.lacks_commit_weight
-            && self.get_required_commit_share(self.epoch(), &[]) >= 1.0
+            && self.finality.get_required_commit_share(self.epoch(), &[]) >= 1.0
             && self.table().compute_largest_share() < 2.0 / 3.0;
-        other_hash_rate < min_rate_share * self.vote_basis.hash_rate.to_attempts_per_second()
+        other_hash_rate < min_rate_share * self.finality.basis.hash_rate.to_attempts_per_second()
             || is_commit_share_unattainable
     }
 
@@ -121,7 +121,7 @@ impl Consensus {
             return None;
         }
         let keys = Vec::from_iter(signers.iter().map(|signer| signer.key));
-        let required_share = self.get_required_commit_share(self.epoch(), &keys).max(2.0 / 3.0);
+        let required_share = self.finality.get_required_commit_share(self.epoch(), &keys).max(2.0 / 3.0);
         (signing_share <= required_share).then_some(required_share)
     }
 
@@ -133,14 +133,14 @@ impl Consensus {
         let (signing, mut missing): (Vec<&Signer>, Vec<_>) = signers.partition(|signer| self.is_signing(&signer.key));
         missing.sort_by_key(|signer| std::cmp::Reverse(signer.weight));
         let participating_weight_share = to_share(signing.iter().map(|signer| u128::from(signer.weight)).sum());
-        let is_risk_bounded =
-            self.signer.resume_position.is_some() && 3 * self.table_bounds().attacker_share < TableBounds::SCALE;
+        let is_risk_bounded = self.signer.resume_position.is_some()
+            && 3 * self.finality.get_table_bounds().attacker_share < TableBounds::SCALE;
         let own_keys = self.options.retired_keys.iter().chain([&self.key]);
         SigningStatus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
             signer_risk: if is_risk_bounded { table.signer_risk } else { 1.0 },
-            max_attacker_share: TableBounds::to_fraction(self.table_bounds().attacker_share),
+            max_attacker_share: TableBounds::to_fraction(self.finality.get_table_bounds().attacker_share),
             own_weight_share: own_keys.map(|key| self.chain.get_weight_share(key)).sum(),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.can_sign() && self.find_signer_index().is_some(),

@@ -233,7 +233,7 @@ impl Consensus {
 
         if proposal.needs_confirmation {
             // The operator has stated that no rival history exists.
-            self.ambiguous_boundaries = crate::AmbiguousBoundaries::new(0);
+            self.finality.thresholds.ambiguous_boundaries = crate::AmbiguousBoundaries::new(0);
             self.options.confirmed_recoveries.insert(proposal.compute_hash());
         }
         let previous_table = self.table().clone();
@@ -244,8 +244,8 @@ impl Consensus {
         self.apply_table(&previous_table);
         if has_approved {
             // The operator has checked this table, so the node's new weight needs no final block (rule V).
-            self.vote_basis.requirement = self.compute_vote_requirement(self.table());
-            self.vote_basis.height = proposal.base_height + 1;
+            self.finality.basis.requirement = self.compute_vote_requirement(self.table());
+            self.finality.basis.height = proposal.base_height + 1;
         }
         if self.signer.rules.is_resumed() && !was_resumed {
             self.record_resumption();

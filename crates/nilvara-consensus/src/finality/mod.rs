@@ -1,9 +1,21 @@
-//! When a committed block is reported final (section F).
+//! When a committed block is reported final (sections F and V).
+
+pub(crate) mod ambiguous_boundaries;
+mod basis;
+pub(crate) mod echoes;
+mod thresholds;
+pub(crate) mod vote_bound;
 
 use std::time::Duration;
 
-use nilvara_types::{Certificate, FinalityLevel, Hash, Parameters, PendingReason};
+use nilvara_types::{Certificate, FinalityLevel, Genesis, Hash, Parameters, PendingReason};
 
+pub(crate) use self::basis::VoteBasis;
+use self::{
+    ambiguous_boundaries::AmbiguousBoundaries,
+    thresholds::Thresholds,
+    vote_bound::{VoteRequirement, VoteRiskTracker},
+};
 use crate::{BlockTree, CertificatePool, Conflict, TreeBlock, timing::Timing};
 
 pub(crate) struct Finality {
@@ -19,6 +31,11 @@ pub(crate) struct Finality {
     /// Whether a commit certificate since the final block has had too few signers (rule F1).
     pub lacks_commit_weight: bool,
     pub conflict: Option<Conflict>,
+    pub thresholds: Thresholds,
+    pub votes: VoteRiskTracker,
+    pub basis: VoteBasis,
+    /// The lowest requirement for this node's first final block. No founder has a lower one.
+    pub initial_requirement: VoteRequirement,
 }
 
 /// A commit certificate on a prepared descendant of the stored block, in the epoch of that block's child.
@@ -68,7 +85,15 @@ pub(crate) fn is_contested(
 }
 
 impl Finality {
-    pub fn new(timing: Timing, now: Duration, (height, hash): (u64, Hash)) -> Self {
+    pub fn new(
+        genesis: &Genesis,
+        timing: Timing,
+        now: Duration,
+        (height, hash): (u64, Hash),
+        (basis, votes): (VoteBasis, VoteRiskTracker),
+        ambiguous_boundaries: AmbiguousBoundaries,
+    ) -> Self {
+        let largest_founder_share = genesis.build_signer_table().compute_largest_share();
         let mut finality = Self {
             timing,
             height,
@@ -78,6 +103,11 @@ impl Finality {
             catch_up_height: None,
             lacks_commit_weight: false,
             conflict: None,
+            thresholds: Thresholds::new(genesis.parameters.epoch_length, ambiguous_boundaries),
+            votes,
+            basis,
+            initial_requirement: VoteRequirement::from_weight_share(largest_founder_share)
+                .min(VoteRequirement::IncludedAttacker),
         };
         finality.start_hold(now);
         finality

@@ -1,63 +1,50 @@
-//! The inputs of the vote bound (section V). Stolen keys can commit any block, so a commit can only make them stricter.
+//! Gives [finality](crate::finality) the thresholds, the reference hash rate and the vote requirement that follow from the chain.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_risk::{RATE_HEADROOM, compute_min_hash_rate};
-use nilvara_types::{FinalityLevel, HashRate, ParameterChange, ParameterProposal, SignerTable};
+use std::borrow::Cow;
 
-use super::{Consensus, attesting::split_vote_basis};
-use crate::{Effect, EngineSetup, vote_bound::VoteRequirement};
+use nilvara_types::{Certificate, ParameterChange, ParameterProposal, SignerTable};
+
+use super::Consensus;
+use crate::{Effect, chain::ChainState, finality::vote_bound::VoteRequirement};
 
 /// Anchors at this multiple of `anchor_interval` earn too little weight to enter a signer table.
 const DECAY_ANCHOR_FACTOR: u32 = 32;
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct VoteBasis {
-    /// The height of the block that set `requirement`.
-    pub height: u64,
-    pub requirement: VoteRequirement,
-    /// The reference hash rate that this node has accepted from the chain, at `rate_height`.
-    pub hash_rate: HashRate,
-    pub rate_height: u64,
-    /// The proposal that the operator has approved, and the last epoch of that approval.
-    pub approval: Option<(ParameterProposal, u64)>,
-    /// The bounds that fell after their blocks were stored. Each covers all blocks up to its height, and none covers another.
-    pub lowered_risks: Vec<(u64, f64)>,
-    /// The level of the latest final block, which covers its ancestors.
-    pub final_level: FinalityLevel,
-}
-
-impl VoteBasis {
-    /// Returns the basis with which an engine starts at `height`, and whether it is new.
-    pub fn from_setup(setup: &EngineSetup, height: u64) -> (Self, bool) {
-        let stored = setup.signing_state.as_deref().and_then(|bytes| split_vote_basis(bytes).0);
-        let (final_height, hash_rate) =
-            (setup.final_block.map_or(0, |block| block.0), compute_min_hash_rate(&setup.genesis.parameters, 0));
-        let is_new = stored.is_none();
-        // Stolen keys can certify a snapshot with any rate.
-        let mut basis = stored.unwrap_or(Self { height, hash_rate, ..Self::default() });
-        if let Some((trusted_height, rate)) = setup.trusted_rate
-            && (final_height + 1..=height).contains(&trusted_height)
-        {
-            basis.accept_hash_rate(trusted_height, rate);
-        }
-        (basis, is_new)
-    }
-
-    /// Takes the `rate` of the block at `height`, unless the present rate is from a later block.
-    fn accept_hash_rate(&mut self, height: u64, rate: HashRate) {
-        if height >= self.rate_height {
-            (self.rate_height, self.hash_rate) = (height, rate);
-        }
-    }
-}
-
 impl Consensus {
+    /// Ends the epoch of the committed block, which `certificate` commits.
+    pub(super) fn close_signer_epoch(&mut self, certificate: Option<&Certificate>) {
+        self.finality.close_epoch(&self.genesis.parameters, &self.chain.pool, certificate);
+        self.boundary_log.add_boundary(&self.genesis.parameters, self.chain.tree.committed().block.header());
+    }
+
+    /// Returns `state`, of a block of the current epoch, with what it lacks about lost work before block version 4.
+    pub(super) fn complete_state<'a>(&self, state: &'a ChainState) -> Cow<'a, ChainState> {
+        state.with_upgrade_history(&self.boundary_log.build_history(self.parameters()))
+    }
+
+    /// Takes the bounds of the current epoch, whose table the committed block has.
+    pub(super) fn update_signer_bound(&mut self) {
+        let compute_bounds = || self.complete_state(&self.chain.tree.committed().state).get_table_bounds(&self.genesis);
+        let bounds = self.table().bounds.unwrap_or_else(compute_bounds);
+        self.finality.set_table_bounds(&mut self.chain, bounds);
+    }
+
+    /// Returns whether the epoch's boundary, which `certificate` commits, waits for further commits.
+    pub(super) fn poll_boundary_wait(&mut self, certificate: &Certificate) -> bool {
+        let deadline = self.finality.start_boundary_wait(self.now.monotonic, &self.chain.pool, certificate);
+        !self.poll_timer(deadline)
+    }
+
+    pub(super) fn raise_vote_requirement(&mut self, requirement: VoteRequirement) {
+        self.finality.basis.raise_requirement(requirement);
+    }
+
     /// Takes the requirement from the stored block, which must be final unless the node has no basis yet.
     pub(super) fn update_vote_basis(&mut self) {
         let stored = self.chain.tree.stored();
-        if stored.height() >= self.vote_basis.height {
+        if stored.height() >= self.finality.basis.height {
             let requirements = [stored.state.table(), self.table()].map(|table| self.compute_vote_requirement(table));
-            (self.vote_basis.height, self.vote_basis.requirement) =
+            (self.finality.basis.height, self.finality.basis.requirement) =
                 (stored.height(), requirements[0].max(requirements[1]));
         }
     }
@@ -66,7 +53,7 @@ impl Consensus {
     /// the vote bound at the present rate, to that of the checkpoint, or to one that the operator has approved.
     pub(super) fn update_reference_rate(&mut self) {
         let chain_rate = self.complete_state(&self.chain.tree.committed().state).get_reference_hash_rate(&self.genesis);
-        let (committed, epoch, basis) = (self.chain.tree.committed(), self.epoch(), &mut self.vote_basis);
+        let (committed, epoch, basis) = (self.chain.tree.committed(), self.epoch(), &mut self.finality.basis);
         if chain_rate < basis.hash_rate {
             if let Some(proposal) = &committed.state.recoveries().last_confirmed
                 && self.options.confirmed_recoveries.contains(&proposal.compute_hash())
@@ -94,20 +81,10 @@ impl Consensus {
         }
     }
 
-    /// A stronger requirement needs no final block.
-    pub(super) fn raise_vote_requirement(&mut self, requirement: VoteRequirement) {
-        self.vote_basis.requirement = self.vote_basis.requirement.max(requirement);
-    }
-
-    /// Returns the lowest reference hash rate that agrees with the accepted one, within the headroom of the vote bound.
-    pub(super) fn get_min_hash_rate(&self) -> HashRate {
-        HashRate::from_attempts_per_second(self.vote_basis.hash_rate.to_attempts_per_second() / RATE_HEADROOM)
-    }
-
     /// Returns whether the node must mine a vote: to meet the bound that it waits for, or rarely to accept a lower rate.
     pub(super) fn needs_anchor(&self) -> bool {
         let (tip, interval) = (self.chain.tree.tip(), self.timing.anchor_interval);
-        let is_overdue = |interval| self.vote_bound.is_anchor_overdue(tip, interval);
+        let is_overdue = |interval| self.finality.votes.is_anchor_overdue(tip, interval);
         // `anchor_interval` would delay a join by 10 minutes on `k51`.
         let is_first_anchor = self.finality.height == 0 && !tip.bound.has_anchor();
         match self.get_vote_requirement() > VoteRequirement::None {
@@ -115,7 +92,7 @@ impl Consensus {
             false => {
                 is_overdue(interval * DECAY_ANCHOR_FACTOR)
                     && self.chain.tree.committed().state.get_reference_hash_rate(&self.genesis)
-                        < self.get_min_hash_rate()
+                        < self.finality.basis.get_min_hash_rate()
             }
         }
     }
@@ -129,15 +106,9 @@ impl Consensus {
 
     /// Stores and reports those of `risks` that are new. Each is the bound of the final blocks up to its height.
     pub(super) fn lower_vote_risks(&mut self, risks: impl IntoIterator<Item = (u64, f64)>) {
-        let (known, mut effects) = (&mut self.vote_basis.lowered_risks, Vec::new());
-        let covers = |first: (u64, f64), second: (u64, f64)| first.0 >= second.0 && first.1 <= second.1;
-        for entry @ (height, vote_risk) in risks {
-            if !known.iter().any(|other| covers(*other, entry)) {
-                known.retain(|other| !covers(entry, *other));
-                known.push(entry);
-                effects.push(Effect::RiskLowered { height, vote_risk });
-            }
-        }
+        let lowered =
+            risks.into_iter().filter(|(height, vote_risk)| self.finality.basis.lower_risk(*height, *vote_risk));
+        let mut effects = Vec::from_iter(lowered.map(|(height, vote_risk)| Effect::RiskLowered { height, vote_risk }));
         if !effects.is_empty() {
             self.persist_evidence(None);
             self.effects.append(&mut effects);

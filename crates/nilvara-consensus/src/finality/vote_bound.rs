@@ -9,7 +9,7 @@ use nilvara_types::{Block, Hash, Parameters, PublicKey, Signature, SignerIndex, 
 
 use crate::{
     BlockTree, TreeBlock,
-    echoes::{ECHO_RATE_FACTOR, EchoPool, MAX_HOARD_ATTEMPTS},
+    finality::echoes::{ECHO_RATE_FACTOR, EchoPool, MAX_HOARD_ATTEMPTS},
 };
 
 /// A value that nobody could predict before `time`.

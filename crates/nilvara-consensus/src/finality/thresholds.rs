@@ -1,0 +1,86 @@
+//! Applies the thresholds of a signer table to commit certificates (rule F1).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use nilvara_types::{Certificate, Parameters, PublicKey, TableBounds};
+
+use super::{
+    Finality,
+    ambiguous_boundaries::{AmbiguousBoundaries, list_signer_keys},
+};
+use crate::{CertificatePool, local_chain::LocalChain};
+
+/// Commits are relayed beyond this node's threshold by this share of the weight, since a peer may assume a higher hash rate.
+const RELAY_MARGIN: f64 = 0.02;
+
+pub(crate) struct Thresholds {
+    epoch_length: u64,
+    /// By epoch, from that of the stored block's child to the current one.
+    table_bounds: BTreeMap<u64, TableBounds>,
+    pub ambiguous_boundaries: AmbiguousBoundaries,
+    /// When the current epoch ends although its boundary has too few commits.
+    boundary_deadline: Option<Duration>,
+}
+
+impl Thresholds {
+    pub fn new(epoch_length: u64, ambiguous_boundaries: AmbiguousBoundaries) -> Self {
+        Self { epoch_length, table_bounds: BTreeMap::new(), ambiguous_boundaries, boundary_deadline: None }
+    }
+}
+
+impl Finality {
+    /// Returns the bounds of the current table.
+    pub fn get_table_bounds(&self) -> &TableBounds {
+        self.thresholds.table_bounds.values().next_back().expect("the current epoch has bounds")
+    }
+
+    /// Takes the `bounds` of the current epoch of `chain`.
+    pub fn set_table_bounds(&mut self, chain: &mut LocalChain, bounds: TableBounds) {
+        chain.pool.set_relayed_commit_share(bounds.compute_unique_share(self.basis.hash_rate) + RELAY_MARGIN);
+        let epochs = chain.tree.stored().height() / self.thresholds.epoch_length..=chain.pool.checkpoint().epoch;
+        self.thresholds.table_bounds.retain(|epoch, _| epochs.contains(epoch));
+        self.thresholds.table_bounds.insert(*epochs.end(), bounds);
+    }
+
+    /// Records whether `certificate` excludes a rival of the committed block, which ends the epoch.
+    pub fn close_epoch(&mut self, parameters: &Parameters, pool: &CertificatePool, certificate: Option<&Certificate>) {
+        let signed_share = certificate.map_or(2.0 / 3.0, |certificate| pool.compute_signed_share(certificate));
+        let intersection_share = self.get_table_bounds().get_intersection_share();
+        let boundaries = &mut self.thresholds.ambiguous_boundaries;
+        boundaries.prune_boundaries(self.height);
+        boundaries.record_boundary(parameters, pool.checkpoint(), signed_share, intersection_share);
+        self.thresholds.boundary_deadline = None;
+    }
+
+    /// Returns the share of the weight that a commit certificate of `epoch` by `keys` must exceed to make its block final.
+    pub fn get_required_commit_share(&self, epoch: u64, keys: &[PublicKey]) -> f64 {
+        let Thresholds { epoch_length, table_bounds, ambiguous_boundaries, .. } = &self.thresholds;
+        match ambiguous_boundaries.excludes_rivals(self.height, epoch * epoch_length, keys) {
+            true => table_bounds[&epoch].get_intersection_share(),
+            false => table_bounds[&epoch].compute_unique_share(self.basis.get_min_hash_rate()),
+        }
+    }
+
+    pub fn has_required_weight(&self, pool: &CertificatePool, certificate: &Certificate) -> bool {
+        let epoch = certificate.statement.epoch;
+        self.get_required_commit_share(epoch, &[]) <= 2.0 / 3.0
+            || pool.find_checkpoint(&certificate.statement).is_some_and(|checkpoint| {
+                let keys = list_signer_keys(&checkpoint.table, certificate);
+                pool.compute_signed_share(certificate) > self.get_required_commit_share(epoch, &keys)
+            })
+    }
+
+    /// Returns until when the epoch's boundary, which `certificate` commits, waits for further commits. The old signers
+    /// send none once they have left the epoch.
+    pub fn start_boundary_wait(
+        &mut self,
+        now: Duration,
+        pool: &CertificatePool,
+        certificate: &Certificate,
+    ) -> Duration {
+        match self.has_required_weight(pool, certificate) {
+            true => now,
+            false => *self.thresholds.boundary_deadline.get_or_insert(now + self.timing.delay_bound),
+        }
+    }
+}
