@@ -329,6 +329,7 @@ impl LedgerWorker {
     ) -> anyhow::Result<()> {
         self.context.state_store.closing_states.capture_state(&mut self.ledger);
         self.ledger.install_snapshot(importer)?;
+        self.context.state_store.closing_states.remove_unneeded_states(&self.context.store);
         tracing::info!(height = metadata.block.height(), "installed a snapshot");
         let snapshot = Some(ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state });
         if has_current_rules(&self.context.genesis, snapshot.as_ref()) {

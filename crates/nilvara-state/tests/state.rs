@@ -278,3 +278,13 @@ fn concurrent_reads_of_a_large_tree_keep_the_order_of_their_keys() {
         assert!(values.iter().map(Record::value).eq(expected));
     }
 }
+
+#[test]
+fn opening_deletes_only_the_stores_of_other_processes() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut records, other_path) =
+        (load_model(&open_backend(directory.path(), 0), &Model::new()), directory.path().join("temporary-0"));
+    fs::create_dir(&other_path).unwrap();
+    open_backend(directory.path(), 0);
+    assert_eq!((other_path.exists(), records.create_checkpoint("test").wait_for_result()), (false, Ok(())));
+}

@@ -78,14 +78,12 @@ impl ClosingStates {
     }
 
     /// Deletes the states whose gap has been filled, or whose blocks have been pruned.
-    pub(super) fn remove_unneeded_states(&self, store: &StoreReader) {
+    pub fn remove_unneeded_states(&self, store: &StoreReader) {
         // A snapshot that is installed during this call can end the last range at `stored_height` or above.
         let stored_height = store.get_stored_height();
         let ranges = store.list_held_ranges();
-        let is_needed = |height: u64| {
-            height >= stored_height
-                || (height + 1 >= *ranges[0].start() && !ranges.iter().any(|range| range.contains(&(height + 1))))
-        };
+        let is_needed =
+            |height| height >= stored_height || ranges.iter().any(|range| !range.is_empty() && *range.end() == height);
         let mut states = self.0.lock();
         states
             .extract_if(.., |block, _| !is_needed(block.0))

@@ -11,7 +11,7 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
     },
     thread,
@@ -42,6 +42,9 @@ const MAX_OPEN_FILE_COUNT: usize = 128;
 /// The share of the memory that holds filters and index blocks.
 const BLOCK_CACHE_DIVISOR: usize = 3;
 
+/// Marks the directories of this process. The writer of a dropped store may still run when the backend is opened again.
+static PROCESS_TOKEN: LazyLock<String> = LazyLock::new(|| format!("{:08x}", rand::random::<u32>()));
+
 #[derive(Clone, Debug)]
 pub struct DiskOptions {
     pub directory: PathBuf,
@@ -65,7 +68,7 @@ struct Shared {
 
 impl Shared {
     fn create_path(&self, label: &str) -> PathBuf {
-        self.options.directory.join(format!("{label}-{:016x}", rand::random::<u64>()))
+        self.options.directory.join(format!("{label}-{}{:016x}", *PROCESS_TOKEN, rand::random::<u64>()))
     }
 
     fn record_damage(&self, error: &StoreError) {
@@ -103,7 +106,8 @@ impl DiskBackend {
                     path.display()
                 )));
             }
-            if find_label(&path) == Some(TEMPORARY_LABEL) {
+            let is_own = name.to_string_lossy().starts_with(&format!("{TEMPORARY_LABEL}-{}", *PROCESS_TOKEN));
+            if find_label(&path) == Some(TEMPORARY_LABEL) && !is_own {
                 fs::remove_dir_all(path)?;
             }
         }
