@@ -3,6 +3,7 @@
 //! A store's directory is discarded at the next start, so only checkpoints need to survive a crash.
 
 mod checkpoint;
+mod readers;
 mod tree;
 mod writer;
 
@@ -11,14 +12,14 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::{
-        Arc, LazyLock,
+        Arc, LazyLock, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
-    thread,
 };
 
 pub use checkpoint::DiskCheckpoint;
 use crossbeam_channel::Sender;
+use readers::{MIN_PART_LENGTH, ReaderPool};
 use tree::Tree;
 use writer::Job;
 
@@ -32,10 +33,6 @@ const FORMAT_FILE: &str = "format-1";
 const DAMAGE_FILE: &str = "damaged";
 /// Starts the name of each directory that the next start deletes.
 const TEMPORARY_LABEL: &str = "temporary";
-/// A disk serves this many reads in little more than the time of one.
-const MAX_READ_THREAD_COUNT: usize = 16;
-/// Starting a thread costs as much CPU time as a few reads.
-const MIN_THREAD_READ_COUNT: usize = 16;
 /// A smaller tree is in the page cache, so further threads would only add their own cost.
 const MIN_SLOW_TREE_BYTES: u64 = 32 << 20;
 const MAX_OPEN_FILE_COUNT: usize = 128;
@@ -62,6 +59,8 @@ struct Shared {
     options: DiskOptions,
     block_cache: Arc<lsm_tree::Cache>,
     descriptor_table: Arc<lsm_tree::DescriptorTable>,
+    /// Started by the first concurrent read.
+    readers: OnceLock<ReaderPool>,
     /// The free space that the next compaction needs.
     compaction_bytes: AtomicU64,
 }
@@ -117,6 +116,7 @@ impl DiskBackend {
             block_cache: lsm_tree::Cache::with_capacity_bytes((options.cache_bytes / BLOCK_CACHE_DIVISOR) as u64)
                 .into(),
             descriptor_table: lsm_tree::DescriptorTable::new(MAX_OPEN_FILE_COUNT).into(),
+            readers: OnceLock::new(),
             compaction_bytes: 0.into(),
             options,
         })))
@@ -196,23 +196,11 @@ impl Store for DiskStore {
     }
 
     fn read_records(&self, keys: &[&Key]) -> Result<Vec<Record>> {
-        let read_part = |keys: &[&Key]| keys.iter().map(|key| self.tree.read_record(key)).collect::<Result<Vec<_>>>();
-        if keys.len() <= MIN_THREAD_READ_COUNT || !self.has_slow_reads() {
-            return read_part(keys);
+        if keys.len() > MIN_PART_LENGTH && self.has_slow_reads() {
+            self.shared.readers.get_or_init(ReaderPool::spawn).read_records(&self.tree, keys)
+        } else {
+            self.tree.read_records(keys.iter().copied())
         }
-        // Unlike those of a pool, these threads have the caller's priority, and never queue the ledger behind another caller.
-        let mut parts = keys.chunks(keys.len().div_ceil(MAX_READ_THREAD_COUNT).max(MIN_THREAD_READ_COUNT));
-        thread::scope(|scope| {
-            let own_part = parts.next().unwrap_or_default();
-            let spawn_reader = |part| {
-                (part, thread::Builder::new().name("state-reader".into()).spawn_scoped(scope, move || read_part(part)))
-            };
-            let (readers, mut records) = (Vec::from_iter(parts.map(spawn_reader)), read_part(own_part)?);
-            for (part, reader) in readers {
-                records.extend(reader.ok().and_then(|reader| reader.join().ok()).unwrap_or_else(|| read_part(part))?);
-            }
-            Ok(records)
-        })
     }
 
     fn scan_records(&self, positions: RangeInclusive<Position>) -> Result<Vec<PositionedRecord>> {

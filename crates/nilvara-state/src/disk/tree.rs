@@ -109,7 +109,11 @@ impl Tree {
         self.disk_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn read_record(&self, key: &Key) -> Result<Record> {
+    pub fn read_records<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) -> Result<Vec<Record>> {
+        keys.into_iter().map(|key| self.read_record(key)).collect()
+    }
+
+    fn read_record(&self, key: &Key) -> Result<Record> {
         let value = self.tree.get(encode_record_key(key.compute_position(), key.as_bytes()), SeqNo::MAX)?;
         Ok(Record::new(key, value.as_deref().unwrap_or_default()))
     }
