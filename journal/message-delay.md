@@ -77,8 +77,12 @@ An origin without weight still pays three trips per further hop, once. With `sim
 below took p50 / p99 from 17.7 / 26.5 s to 16.5 / 19.6 s, and the longest stall from 15.2 to 6.7 s, under unchanged consensus rules.
 
 On 12 real nodes at 4,000/s and 1.8 s, the first payloads of a load now lacked 0 to 17 transactions at the traced node, and needed no request. That machine's load spoiled the latencies: p99 was 28, 32 and 85 s at load averages of 70, 117
-and 151. Executing 20,000 transfers took up to 1.5 s, and heartbeats, which have 200 ms of slack, were late. Three changes followed, and are not measured: a node's own heartbeat leaves at once, a long path keeps the short cycle,
+and 151. Executing 20,000 transfers took up to 1.5 s, and heartbeats, which have 200 ms of slack, were late. Three changes followed: a node's own heartbeat leaves at once, a long path keeps the short cycle,
 and the delay estimates of such a path ignore 20 ms of jitter per further 400 ms of round trip.
+
+With them, two further runs at a load average of 70 had a p99 of 16 to 19 s from the 20th second on, but still 36 s in the first ten. The trace showed a second cause, which the simulator's even origins hide. The busiest origin sends about
+300 kB/s on each link, so its first window of 1.1 MB closed just before the first acknowledgement. The second full block had 10,301 transactions instead of 16,000, and lacked 60 at the traced nodes. Their fetch took 3.6 s, a rival appeared, and finality
+stalled for 22 s. The first window of such a path is now 2.8 MB. A simulated test shows that the origin no longer waits, but **real nodes have not run with it**.
 
 ## The node that stayed `delay_exceeded`
 

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::compute_path_factor;
 use crate::{
     base_delay::BaseDelay,
     interface::Priority,
@@ -84,7 +85,10 @@ pub struct SendWindow {
     mark_time: Duration,
 }
 
+/// A window grows only after a round trip. Beyond one of a second, it must start with the rate of a busy origin, or the first
+/// payloads of a load need a fetch.
 fn compute_initial_windows(path_factor: f64) -> [f64; 2] {
+    let path_factor = path_factor + 2.0 * (path_factor - compute_path_factor(Duration::from_secs(1))).max(0.0);
     [0.0, RESERVED_BYTES].map(|reserved_bytes| INITIAL_WINDOW_BYTES * path_factor - reserved_bytes)
 }
 

@@ -282,3 +282,15 @@ fn a_node_whose_full_link_delays_a_payload_gets_only_what_it_requests() {
     submit_transactions(&mut simulation, 0, &create_transactions(8_000..8_010));
     assert_eq!(trace_run(&mut simulation, SECOND).count_transactions(11), 10);
 }
+
+#[test]
+fn a_busy_origin_on_long_links_needs_no_acknowledgement_before_its_first_round_trip_ends() {
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
+    simulation.extra_delay = SECOND * 7 / 4;
+    trace_run(&mut simulation, 15 * SECOND);
+    for _ in 0..6 {
+        run_one_second(&mut simulation, 1, 2_500, &mut counts);
+    }
+    // Only the last two seconds are still on their way.
+    assert!(counts[1..].iter().all(|count| *count >= 2_500 * 4), "{counts:?}");
+}
