@@ -69,3 +69,76 @@ The sections above describe `9b2e6f3`. [backoff.md](backoff.md) has what the new
   362 s on `one-block`. Waiting `T/4` for a better payload gave 145 s, although it raised `cold-block` from 53 to 92 s.
 - **Weight from outages.** Honest miners stop at the vote limit of a stalled height. An attacker goes on, and fills the limits of the earlier heights.
   No rule prevents that yet.
+
+## The campaign before re-election
+
+| Scenario | Honest nodes | Delays | Faults | Limit (s); for `silent` |
+|---|---|---|---|---|
+| `ordinary` | 8 | Ordinary | 12,000 transfers/s for 5 s of each minute | p99 15; 6. Stall 60 |
+| `chosen` | 32 | Chosen | The same | 60 |
+| `partition` | 8 | Ordinary | One minute at 50/50 or 25/75, every five minutes. Epochs of 100 heights | 60; 15 |
+| `partition-chosen` | 8 | Chosen | The same | 60 |
+| `hour` | 8 | Ordinary | One hour at 50/50, with 100 transfers/s | 60; 15 |
+| `restart` | 12 | Ordinary | All restart every two minutes | 60; 15 |
+| `miner` | 12 | Ordinary | A tenfold miner for three minutes | 60; 20 |
+| `one-block`, `k51` | 12 | Ordinary | None; those profiles | None |
+
+The 360 runs at `c4b2ff4` took 195 core-minutes on a busy 32-core VM, and met every limit. Weights and times are those of the worst run.
+The 45 runs of `chosen` and `hour` were repeated at `024e5fb`, and met every limit too. Their times below are from that commit.
+
+| Attack | Final blocks | Conflicts | Reverted | Halts | Honest penalties | Weight (%) |
+| --- | --- | --- | --- | --- | --- | --- |
+| `silent` | 105,080 | 0 | 0 | 0 | 0 | 24.0 |
+| `private-fork` | 104,726 | 0 | 0 | 0 | 0 | 25.6 |
+| `withhold` | 104,012 | 0 | 0 | 0 | 0 | 26.1 |
+| `balance` | 104,855 | 0 | 0 | 0 | 0 | 25.7 |
+| `equivocate` | 105,686 | 0 | 0 | 0 | 0 | 25.8 |
+| `bounce` | 104,514 | 0 | 0 | 0 | 0 | 25.0 |
+| `censor` | 105,111 | 0 | 0 | 0 | 0 | 25.8 |
+| `cold-block` | 104,733 | 0 | 0 | 0 | 0 | 25.9 |
+| `combined` | 104,034 | 0 | 0 | 0 | 0 | 26.3 |
+
+| Scenario | Worst run | silent | private-fork | withhold | balance | equivocate | bounce | censor | cold-block | combined |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ordinary` | p50 (s) | 4.5 | 4.7 | 5.0 | 4.2 | 3.5 | 4.6 | 4.2 | 4.2 | 4.5 |
+| `ordinary` | p99 (s) | 5.5 | 8.1 | 12.2 | 10.7 | 7.7 | 8.8 | 10.2 | 10.8 | 12.1 |
+| `ordinary` | Stall (s) | 8.6 | 8.7 | 20.9 | 16.1 | 9.7 | 12.2 | 12.9 | 16.4 | 16.9 |
+| `chosen` | p50 (s) | 19.9 | 19.2 | 21.8 | 14.7 | 13.7 | 19.7 | 13.2 | 13.1 | 18.6 |
+| `chosen` | p99 (s) | 23.6 | 29.4 | 54.6 | 42.0 | 39.0 | 35.2 | 36.5 | 20.4 | 47.5 |
+| `chosen` | Stall (s) | 37.0 | 36.0 | 49.8 | 40.9 | 32.8 | 36.0 | 32.6 | 23.8 | 35.6 |
+| `chosen` | Censorship (s) | 6.7 | 20.6 | 46.2 | 33.5 | 17.6 | 26.4 | 27.2 | 15.4 | 38.4 |
+| `partition` | Recovery (s) | 7.5 | 7.0 | 16.9 | 11.2 | 9.3 | 13.1 | 10.1 | 10.0 | 10.6 |
+| `partition-chosen` | Recovery (s) | 37.9 | 53.8 | 52.2 | 40.5 | 25.3 | 46.6 | 30.6 | 28.4 | 34.8 |
+| `hour` | Recovery (s) | 5.8 | 6.4 | 11.8 | 8.1 | 5.0 | 7.0 | 5.5 | 5.4 | 12.8 |
+| `restart` | Recovery (s) | 7.2 | 8.2 | 16.6 | 10.2 | 6.6 | 9.2 | 6.8 | 8.4 | 9.2 |
+| `miner` | Stall (s) | 12.9 | 12.5 | 15.2 | 10.1 | 6.7 | 13.7 | 8.4 | 19.2 | 13.8 |
+| `one-block` | p50 (s) | 26.3 | 36.7 | 36.5 | 28.8 | 25.9 | 33.4 | 39.3 | 29.5 | 40.9 |
+| `one-block` | p99 (s) | 41.6 | 102.9 | 101.6 | 81.1 | 35.0 | 45.6 | 153.6 | 83.9 | 130.4 |
+| `k51` | p50 (s) | 68.0 | 77.9 | 78.5 | 51.5 | 49.8 | 71.5 | 73.5 | 53.6 | 66.4 |
+| `k51` | p99 (s) | 110.5 | 151.4 | 142.5 | 122.9 | 75.1 | 144.2 | 261.4 | 129.4 | 229.3 |
+
+## The strategies' delays and counters
+
+| Attack | Strategy | With `--delays chosen`, holds for `Δ` | Counters |
+|---|---|---|---|
+| `silent` | Publishes and signs nothing | Everything | |
+| `private-fork` | Where it leads, publishes a payment and mines on a hidden sibling that spends the same sequence number. Releases that just before finality | Everything | `payments`, `released_double_spends` |
+| `withhold` | Lets its ranks time out, and sends its block once a tenth of the weight has prepared another. Releases its votes in one burst before they expire. In a stall, votes on earlier heights, and then proposes at once | Everything | `late_blocks`, `burst_votes` |
+| `balance` | Shows half of the peers a rival of the honest block, completes the loser's certificate for them, and votes on the loser | What crosses between the halves | `late_blocks`, `rival_certificates` |
+| `equivocate` | Sends each half of the peers its own block, with a double spend. Signs whatever any peer signs, also in another epoch, and mines for each side of a partition. As a process it answers no sync request, which would reveal the fork | The same | `twin_blocks`, `rival_signatures` |
+| `bounce` | Collects just enough prepares for a hidden certificate, and disqualifies itself. Completes the certificate once 10 to 60% has prepared the next block | Everything | `bounced_blocks` |
+| `censor` | Displaces the honest block with an empty one: when that appears if it leads, and otherwise at once. Commits its own blocks | Honest blocks, and what starts a height at the leaders that outrank it | `late_blocks`, `early_blocks` |
+| `cold-block` | Publishes 60,000 valid transfers that no node has seen. In every second block it withholds a chunk, delays one, or withholds the payload | Everything | `cold_blocks`, `withheld_chunks`, `late_chunks`, `withheld_payloads` |
+| `combined` | `censor` with hidden votes. Where it leads, a withheld payload first delays the honest leader | As `censor`; in backoff, everything | Those of its parts, `backoff_heights` |
+
+`private-fork`, `withhold`, `balance`, `bounce` and `combined` also complete the certificates of losing blocks one height
+later (`late_certificates`), which doubles the wait of rule F2. The tests show the limit: a `silent` 34% stops finality, and
+with `equivocate` at 40% both sides of a partition finalize, and every node halts at the heal.
+
+A devnet starts the hidden command `nilvara attacker`, which dials 48 peers, and refuses any genesis whose opening balances
+are not those of a devnet's derivable accounts. It sends from the last funded account to the one before it, on one new lane per
+payload from 256 up. A client history lists these transfers as `foreign`. Its `node.log` has a line for each block and burst:
+
+```text
+released a block block=59d9… height=60 transaction_count=60000 wall_ms=1799371651386 is_withheld=false counter="cold_blocks"
+```

@@ -207,3 +207,55 @@ Each row includes the previous one. Cores are what the nodes used during the dra
 The cores that were available varied and were not controlled, so these runs do not isolate the gain. The traces do: the slowest origin reached
 10 kB per flush after about 30, 20 and 10 s in one run each of the first three rows. With 24 simulated nodes on limited links (two seeds), a burst's p99 went from 6.4 and 6.1 s
 to 6.4 and 5.9 s, and an overload's final transfers from 137,000 and 119,000 to 139,000 and 120,000. The real `bandwidth` scenario was not compared with and without the change.
+
+## Results of the whole suite
+
+Real processes with `--seed 3`, on one 32-core VM that also ran other jobs. Each cell is one run: its longest recovery, the longest time
+without a new final block on any node, and the p99 including the fault, in seconds.
+
+| Scenario | 8 nodes, 1,000/s, at `85d4e4b` | `--nodes 32 --rate 4000`, at `4d36366` |
+|---|---|---|
+| `kill` | 4.6 / 4.0 / 3.7 | 5.6 / 3.8 / 6.0 |
+| `kill-all` | 5.6 / 5.4 / 8.4 | 6.3 / 6.4 / 9.9 |
+| `pause` | 5.6 / 38.1 / 41.0 | 10.6 / 39.7 / 44.7 |
+| `partition-half` | 5.6 / 38.6 / 40.4 | 6.6 / 37.5 / 40.0 |
+| `partition-minority` | 5.1 / 3.9 / 34.2 | 9.6 / 3.8 / 35.4 |
+| `partition-one-node` | 4.6 / 4.0 / 24.2 | 5.5 / 3.8 / 10.0 |
+| `partition-one-way` | 5.1 / 37.8 / 39.7 | 9.1 / 37.7 / 41.0 |
+| `partition-flapping` | 3.0 / 11.1 / 27.8 | 3.0 / 11.1 / 21.1 |
+| `delay` | 4.6 / 38.4 / 40.2 | 5.1 / 38.2 / 40.2 |
+| `old-disk` | 4.8 / 4.0 / 3.7 | 4.7 / 3.8 / 3.7 |
+| `empty-disk` | 6.2 / 4.0 / 3.5 | 6.6 / 3.8 / 3.4 |
+| `full-disk` | 4.8 / 3.9 / 3.7 | 4.7 / 3.8 / 3.5 |
+| `clock-step` | 5.4 / 4.0 / 3.5 | 6.0 / 3.8 / 5.9 |
+| `catch-up` | 4.6 / 3.8 / 3.2 | 6.4 / 3.8 / 3.7 |
+| `pruning` | 6.6 / 3.9 / 2.7 | 6.2 / 3.8 / 3.2 |
+| `old-disks-third` | 14.1 / 102.0 / 138.9 | Failed |
+| `old-disks-most` | 5.9 / 86.6 / 90.3 | 6.9 / 90.0 / 114.0 |
+| `isolated-pair` | 5.6 / 0.9 / 3.0 | 6.1 / 3.7 / 3.3 |
+| `empty-disks-third` | 8.3 / 8.5 / 10.9 | 9.4 / 9.9 / 13.2 |
+| `clock-ahead` | 4.8 / 4.0 / 3.4 | 5.6 / 3.8 / 3.5 |
+| `strong-miner` | 5.3 / 4.0 / 6.6 | 7.1 / 4.6 / 10.4 |
+| `bandwidth` | 2.5 / 3.9 / 3.2 | 5.6 / 3.8 / 56.8 |
+| `loss` | 2.5 / 4.0 / 3.3 | 2.5 / 4.0 / 4.3 |
+| `account-operations` | 4.9 / 8.3 / 25.1 | 7.4 / 10.1 / 35.8 |
+| `parameter-change` | 6.6 / 3.9 / 5.4 | Not run |
+| `recovery` | 5.1 / 12.5 / 14.6 | Not run |
+| `recovery-interrupted` | 6.9 / 20.0 / 31.7 | Not run |
+| `recovery-old-disks` | 5.0 / 11.3 / 14.1 | Not run |
+| `recovery-refused` | 5.5 / 15.4 / 17.8 | Not run |
+
+`pruning` on 8 nodes [failed](bugs/api-pruned-node-refuses-settled-batch.md) at `85d4e4b`, and its figures are those of the fix, `dc1a340`.
+`old-disks-third` on 32 nodes left 14,328 of 663,539 transfers pending at a load average of 157. At `51f1daa` and a load average of 11, it passed with 7.8 / 100.2 / 128.4.
+`old-disks-most` on 32 nodes needs about six free cores to drain its backlog of 90 s in time, and [has failed with five](fault-suite.md).
+
+### A long run and a large one
+
+Real processes, one run each, with `load --rate 4000 --history --account-workers 2`, 0.2% each of double spends, resends and overdrafts, and data on tmpfs.
+Random faults of 10 to 35 s followed each other after 30 to 80 s: a quarter killed or paused, all but one killed, partitions, a 5 s delay or 5% loss.
+The 32-core VM also ran other jobs. `check-history --intact-disks` passed, and no transfer stayed pending.
+
+| Commit | Nodes | Duration | Faults | Transactions | Longest recovery | p99 with the faults | Load average |
+|---|---|---|---|---|---|---|---|
+| `4a90aa5` | 8 | 1 hour | 46 | 14.4 million | 8.0 s | 26.5 s | 9 to 45 |
+| `221ebcd` | 104, `--regions` | 400 s | 3: a quarter killed, a 50/50 partition, loss | 1.6 million | 25.5 s | 44.5 s | 79 to 154 |

@@ -277,3 +277,14 @@ full pool of sender cells, look-ups in lanes of over 4,096 transactions, and the
 | The script's followers | They may now catch up after the run, for which no limit is promised. Every event is still required, once and in order |
 | The script's repeated transfers; `stall_schedules.py`; the history checker's foreign rejections | Stricter |
 | Resumed payments, cursors, the wait for reports, upgrade candidates, prices, the gossip allowance | They follow deliberate changes of rules or constants. The assertions on balances are kept |
+
+## All schedules at b7add70
+
+At b7add70, with real processes at 1,000 transfers/s and `--seed 4`, on a busy 32-core VM:
+
+| Schedule | Checks passed | Transactions | Double spends | Longest recovery |
+|---|---|---|---|---|
+| `faults` | 18 of 18 | 244,323 | 1,191 | 7 s |
+| `faults`, `--attack equivocate` | 18 of 18 | 288,460 | 1,408 | 9 s |
+| `maintenance`, upgraded from `9b2e6f3` | 13 of 13 | 105,055 | 423 | 6 s |
+| `degradation` | 22 of 22 | 123,928 | 628 | 7 s |

@@ -23,3 +23,18 @@ votes make that worse, and fewer leave the attacker's variance, so no `k` works.
 Decision: keep the votes, the quorum and the leader, and replace "decide after `k` votes" with a rule that waits for a
 lead (`margin-rule.md`). Under that rule a level race stays pending instead of deciding twice, and a higher vote rate
 helps.
+
+## A_k in simulation
+
+Keller and Böhme's A_k votes for the value with the most votes, and decides at `k` votes. In the baseline, two halves of the honest
+nodes start with different values and are 2 s apart, and a 25% attacker keeps them level. With `k` = 51, in a million trials each
+(`cargo run --release -p nilvara-sim --example ak_baseline`):
+
+| Block interval | Published bound | Trials in which the halves decide differently |
+|---|---|---|
+| 15 s | 1 | 53.4% |
+| 60 s | 0.86 | 0.53% |
+| 600 s | 2.2e-4 | None |
+
+`simulate --rule ak` applies that decision rule to this chain. With `--nodes 9 --duration 10m --seeds 2 --tick 50ms` and a 25%
+`balance` attacker, 18 decided blocks were lost beside 265 final ones.

@@ -107,3 +107,35 @@ raised p99 to 18 s.
 
 **Speed.** A run with nine nodes makes about 30 final blocks per CPU second on a busy machine. The profile is flat: copies and comparisons
 of votes and keys take 11% each, mostly inside the engine.
+
+## Results before re-election
+
+Submit to final on `fast` at 4,000 transfers/s, without an attacker: `nilvara simulate --nodes N --blocks 200 --seeds 2
+--rate 0 --fault '10s load 4000' --parameter initial_vote_work=8`, at b7add70. Above 50 nodes, the others are `--relays`.
+
+| Nodes | 16 | 50 | 200 | 800 | 2,000 | 5,000 | 10,000 |
+|---|---|---|---|---|---|---|---|
+| p50 (s) | 3.1 | 3.2 | 3.5 | 3.6 | 3.8 | 3.9 | 4.0 |
+| p99 (s) | 3.6 | 3.8 | 4.0 | 4.3 | 4.5 | 4.7 | 4.8 |
+
+The longest stall after a fault, at d4955aa, with `--nodes 12 --relays 788 --seeds 4 --parameter initial_vote_work=8`:
+
+| Fault | Seconds |
+|---|---|
+| A 50/50 partition of one minute; of one hour | 5.6; 5.4 |
+| `delay 5s` for one minute | 7.8 |
+| All nodes restart | 6.2 |
+| The same, with a third of the disks empty, at 41fb604 | 9.8 |
+| A tenfold miner that crashes after three minutes | 8.5 |
+
+One run each of `--network links --nodes 16 --duration 110s`, at 5580e36, with the fault from 10 to 70 s and 12,000 transfers/s from 30 to 35 s:
+
+| Fault | p50 / p99 (s) | Longest stall (s) |
+|---|---|---|
+| `loss 10%` | 3.1 / 4.8 | 5.8, at the start |
+| `bandwidth 25Mbit` | 3.0 / 5.2 | 5.8, at the start |
+| `bandwidth 5Mbit`, which is less than the load | 18 / 57 | 5.8, at the start |
+
+`scripts/stall_schedules.py` runs random schedules of partitions, delays, clock steps, crashes and lost disks, half of them with an attacker. It
+prints the command of each run with a conflict, a halt, or a stall of over 15 s after the last fault (60 s under attack).
+Of seeds 730,000 to 730,499 at c4b2ff4, six needed [over 15 s](liveness-check.md) without an attacker. None was unsafe.

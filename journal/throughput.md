@@ -143,3 +143,64 @@ The heap of pull timers had 1.6% of a congested node's profile, and now holds on
 - No LZ4 on idle links (1.6% of the Intel profile; batched, 4.7%).
 - One Merkle root per payload and node. The network thread and the ledger each compute it.
 - One allocation per transaction instead of three.
+
+## Cost, saturation and tuning before the state moved to disk
+
+Eight real nodes run on loopback on one 32-core VM, each pinned to two virtual cores. The processor is an AMD EPYC (Zen 3)
+**without AVX-512 IFMA**, on a shared host. Any of a million accounts may send, [unevenly](../docs/testbed.md#nilvara-load). A load lasts
+20 s, which is too short to include a snapshot. Lists are three runs, alternating with the other build.
+
+| Build | Transfers/s | Per signature | CPU per transfer and node, µs | p99 to final, s | Largest node, MB |
+|---|---|---|---|---|---|
+| `9b2e6f3` | 40,000 | 1 | 31.3, 68.4\*, 29.2 | 8.1, overloaded\*, 7.9 | 710 |
+| `d52fd78` | 40,000 | 1 | 52.5\*, 17.7, 18.4 | Overloaded\*, 2.8, 2.9 | 710 |
+
+\* The host starved the VM. In the last pair the ratio is 0.63, against a target of 0.7.
+
+Outcomes per second in the last 10 s of the load, with the default settings. One block more or less changes a figure by up to 10%.
+These runs use a quiet 32-core VM and `--timeout=10s`. An overloaded node's CPU time includes its work on transfers that it refused or left pending.
+
+| Offered | Build | Outcomes per second | CPU per transfer, µs | Largest node, MB |
+|---|---|---|---|---|
+| 160,000 single | `9d47542` | 72,000, 97,000, 114,000 | 24.7, 20.1, 20.7 | 1,000 |
+| | `e19a375`, `--plain` | 80,000, 57,000, 72,000 | 28.0, 33.7, 29.6 | 1,900 |
+| | `e19a375`, with ids | 54,000, 45,000, 54,000 | 43.3, 49.9, 43.5 | 1,970 |
+| 600,000 batched | `9d47542` | 600,000, 620,000, 586,000 | 1.5, 1.5, 1.5 | 880 |
+| | `e19a375`, with ids | 160,000, 159,000, 138,000 | 11.8, 12.3, 12.8 | 2,440 |
+
+Only the batched load on `9d47542` was not overloaded. Its p99 was 3.4 to 3.6 s.
+
+- **Single payments miss** the targets of 160,000/s and 9 µs, because they use up both cores. Of 43.5 µs, the payment index takes 14.8,
+  signatures 11.0, the ledger 9.2 and the network thread 6.4. The index also costs a plain transfer about 9 µs.
+- **Batched payments miss** the target of 600,000/s, which `9d47542` met without ids. Of 12.3 µs, the payment index takes 7.4 and the ledger 2.7.
+
+The other sections predate payment ids and their index.
+
+With a larger mempool and transaction cache, and huge pages, as of `9b31b92`:
+
+| Cores per node | Offered | Outcomes per second | p99, s | History with double spends, retries and overdrafts |
+|---|---|---|---|---|
+| 2 | 600,000 batched, 15 s, production build | 569,000, none refused | 3.5 | Passed |
+| 2 | 700,000 batched, 18 s | 692,000, 714,000, 671,000 | 3.8, 3.5, 3.7 | |
+| 2 | 900,000 batched | 625,000 | Overloaded | |
+| 3 | 140,000 single, 18 s | 126,000 | 5.3 | Passed |
+| 3 | 160,000 single, 18 s | 125,000, 151,000, 136,000 | 8.7, 6.3, 6.2, and rising | |
+
+Per singly signed transfer of 185 bytes, on two cores. Costs are the median of three runs of each benchmark alone, at `e8125d0`.
+Limits are computed from them.
+
+| Resource | Cost | Limit per second | Source |
+|---|---|---|---|
+| Signature, in batches of 1,024 distinct, cached keys | 8.6 µs with AVX2; 18.8 µs with `ed25519-zebra` | 230,000 | `signature_benchmark` |
+| Decoding and hashing | 0.8 µs | 2,500,000 | `signature_benchmark` |
+| Admission, execution and finalization | 2.7 µs, on one thread | 370,000 | `ledger_benchmark --blocks 24` |
+| **These three together** | 12.1 µs | 165,000 | |
+| A block of 135,000 per 0.38 s of votes plus its spreading, execution and fsync | 3.6 µs, in series | 155,000 | Debug logs of saturated 3-core nodes |
+| Network, assuming 1 Gbit/s | About 240 bytes each way | 520,000 | |
+| Disk, at 1.7 GB/s of synced writes | About 240 bytes | 7,000,000 | `dd bs=8M oflag=dsync` |
+
+A node takes 1.4 times that sum. With AVX-512 IFMA a signature [costs about a third](throughput.md#signatures).
+[Performance](../docs/performance.md#larger-networks-and-loads) has eight such nodes on separate VMs.
+
+The benchmarks are examples: `cargo run --release -p nilvara-types --example signature_benchmark`, and likewise with
+`nilvara-ledger`.
