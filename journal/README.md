@@ -12,6 +12,8 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [A commit that leaves with a later prepare](deferred-commit.md)
 - [Echo anchors](echo-anchors.md)
 - [Attackers against re-election](re-election-attackers.md)
+- [Committing at once](immediate-commit.md)
+- [Votes in the grandchild](pipelined-votes.md)
 - [Measuring delay with signed heartbeats](delay-monitor.md)
 - [Mining before the certificate](early-mining.md)
 - [Preparing before confirmation](early-prepare.md)

@@ -9,6 +9,9 @@ Found by the simulator's [random schedules](../liveness-check.md#random-schedule
 
 **Cost.** More report requests while an excess delay varies, within the same backoff.
 
-**What remains.** Of the ten known schedules, two still exceed 15 s, against seven before: 730,203 with 15.8 s, and 730,493 with 26 s. In the second, no block is prepared for 14 s after the nodes
-have caught up, probably because rule C7 delays an honest one. That rule limits the attacker's weight, and no change of it was tried.
-`nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds` is expected to fail.
+**What remained.** Of the ten known schedules, two still exceeded 15 s, against seven before: 730,203 with 15.8 s, and 730,493 with 26 s. In the second, no block is prepared for 14 s after the nodes
+have caught up.
+
+**The last cause.** A trace confirmed rule C7. Nodes with empty disks lacked the 3,336 late votes of an honest block from before the stall, and delayed it for 12 s. Prepares of a third of the weight end that delay,
+but they had been sent before those nodes started, and rule L6 repaired only the prepares on the requester's own candidate. It now also sends those on the answering node's. Rule C7 is unchanged.
+A change of rule T3 had only moved the failing seeds. With the fix, the slowest of 60 seeds recovers in 13.8 s, against three over 20 s before. `nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds` fails without it.
