@@ -54,6 +54,9 @@ A stall at tip `s` lets the attacker fill the quorums on `s - 1`, `s` and `s + 1
 | Ordinary | 25.0% | 24.7% | 4.1 s | 2.2 s |
 | Chosen | 25.1% | 25.4% | 16.3 s | 8.3 s |
 
+With [immediate commits](immediate-commit.md) and before re-election, 65 runs of the [campaign](../docs/attacks.md#the-campaign) met every limit, with at most 25.7% of the weight: one seed of each attack
+in seven scenarios, and `withhold` in `chosen` and `hour`.
+
 ## Tried without a gain
 
 **Pacing.** While `d < T`, a block is prepared before the miners have left its parent. A wait that makes both coincide should save `T - d`, and 1.7 times that in the vote bound. It was estimated from the missing votes and
