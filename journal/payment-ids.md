@@ -114,7 +114,7 @@ Its thread has a low priority, and we did not record whether it kept up, so its 
 | `9d47542`, batched | | 0.5, 0.6, 0.6 | 0.2, 0.2, 0.2 | 0.5, 0.5, 0.5 | 0, 0, 0 |
 | `e19a375`, batched, with ids | 7.2, 7.4, 7.9 | 2.6, 2.7, 2.5 | 0.4, 0.4, 0.5 | 0.9, 1.1, 1.3 | 7.50, 7.64, 7.79 |
 
-The index is the largest cost with ids, so its [headroom](payment-index.md#headroom) comes first. In earlier series on a shared host, `b7add70` reached 106,000 to 110,000 single and 546,000 to 595,000
+The index is the largest cost with ids, so its [replacement](payment-index.md#sorted-tables-of-pointers) comes first. In earlier series on a shared host, `b7add70` reached 106,000 to 110,000 single and 546,000 to 595,000
 batched transfers per second, and `9b2e6f3` reached 70,000 to 85,000 and 293,000 to 335,000.
 
 ## The model test
@@ -131,3 +131,16 @@ mutations:
 
 It also found a bug in admission. A retention record has only the tip's last outcome, so a tentative outcome hid a final one, and a decided batch
 stayed in the mempool. The check now consults the window as well. Block validity was not affected.
+
+## Python with a thread per call
+
+Timing each stage of 18,000 calls at 1,200/s, with real nodes on a busy machine, showed three causes of its p99:
+
+| Cause | Size | Change |
+|---|---|---|
+| One run per block stored the last final block before it reported | 50 to 150 ms for a sixth of the runs | It reports first if later calls are running |
+| Full garbage collections | 60 to 190 ms, five times | Fewer objects per waiting call: four times |
+| The pool starts its 3,000 threads in the loop that schedules the calls | 3 to 16 s for 4,000 threads at a load average of 70 to 140 | None: it is the caller's |
+
+With the threads started first, the two changes together took the p99 from 2.53, 2.59, 2.56 and 2.58 s to 2.53, 2.50, 2.55 and 2.53 s (alternating pairs), against about 2.4 s for plain transactions. `time_clients.py`, whose pool grows
+during the run, still gave 8.08, 2.80 and 3.02 s against 2.37 s at a load average of 60 to 75. It was not repeated on a quiet machine.

@@ -5,6 +5,8 @@
 The ledger remembers a payment id for 256 blocks. A client looks its ids up before it signs, so some node must know every older outcome, also after pruning, and
 must never say `not_found` when it does not know. One account makes 10,000 payments/s, and each needs a negative look-up.
 
+The first version, in the next three sections, used fjall. [The second](#sorted-tables-of-pointers) replaced it.
+
 ## Decisions
 
 | Question | Options | Choice |
@@ -58,14 +60,70 @@ A test that deletes, truncates and flips each file found three faults that we ha
 
 A new journal is also a sparse file of 64 MiB, which filled small volumes when copied, and decoding whole blocks broke the API's memory test.
 
-## Headroom
+## Sorted tables of pointers
 
-The index is far from the roofline, and costs more CPU time than the ledger's 2.7 µs. About 40% of the samples are in the memtable's skip list and its key comparisons. A hash map
-for recent blocks, ingested as sorted tables without a journal, should remove most of that. It needs pruning to wait for those flushes.
+The first version was a node's largest cost, never shrank, and closed on a nearly full disk. A node whose peers had all pruned an account's blocks answered `unknown` for good.
 
-The look-ups' p99 of 170 ms is open. A look-up waits for the index to reach the ledger's height, and a block of 4,096 payments takes that thread 70 ms (computed), so a higher priority would not remove the tail. Answering
-at the index's height would say `not_found` for a payment that another route has just reported final. The sound rule is to wait only for ids with an outcome in the unindexed blocks. The ledger's window knows them, but only
-its worker thread can read it.
+| Option | Verdict |
+|---|---|
+| fjall for the served and looked-up accounts only | Cheap, but a broker that fails over waits until the new node has fetched its whole history, from the node that has just failed. Rejected on paper |
+| fjall with ingested tables and no journal | Its compaction alone took 7 to 33 µs per payment. Not built |
+| More entries in the log's index | No filters, no locality by account, and it ends with pruning. Not built |
+| **Own immutable tables of 16-byte keys that point to transactions** | Chosen. Indexing every account is cheap enough to be the default, and only a node that prunes copies the transactions |
 
-A node whose peers have all pruned an account's blocks answers `unknown` for it. Fetching the account's records from a peer's index is not built. The hash chain would prove
-their ids, heights, outcomes and content hashes, but not their transaction ids, positions or references.
+Entries are only added, so tables merge in any order, and a block needs no read. There is no journal: a manifest lists tables together with their coverage. That removed the three workarounds above.
+
+### Fetching an account
+
+The outcome chain had one link per payment, over its id, height, outcome and content hash. A peer could then not prove a transaction id, a position or a reference. A link now has the batch's digest, location and
+rejections, so the batch itself is the record, and the ledger hashes once per batch instead of twice per payment. Only the block's hash remains unproven, and reads null.
+
+Fetching newest first would verify each page alone, but the peer would need the chain's hash at each page, and so a read per sender and block. We fetch oldest first, and limit a peer by the ledger's count and by time.
+Plain transactions stay out of the chain, which would cost each of their senders 40 bytes of state.
+
+### Dropping accounts
+
+A node with served accounts drops the others' old entries during merges. The default keeps all, because a key would be lost if every node dropped it. Heights leave the manifest's coverage before any merge drops them.
+
+A wrong guess: an account's mark first had only a height, which each flush advanced. A fetch that outlasted one flush then always ended behind the dropped heights, and started again. A mark now records from which height the account is retained.
+A seeded test interleaves blocks, flushes, merges, imports, discards and crashes, and checks that a view has every payment that it claims.
+
+### Measurements
+
+`index_benchmark` with 3 million payments, one run each, in CPU time, on a shared 32-core VM at a load average of 70. It omits the read of the block.
+
+| Payments | Index thread, µs | Merges, µs | Bytes | Id present / absent, µs |
+|---|---|---|---|---|
+| One account, batches of 256 | 0.71 | 0.30 | 43 | |
+| The same, with copies | 0.81 | 0.64 | 118 | 92 / 11 |
+| 100,000 accounts, batches of 1 | 0.93 | 0.41 | 64 | |
+| The same, with copies | 1.02 | 0.99 | 207 | 15 / 8 |
+| 100,000 accounts, plain, without references | 0.21 | 0.14 | 25 | |
+
+A random present id is slower than before in a large batch, because the whole batch is decoded. The ids of a request usually share their batches.
+
+Two real nodes with two cores each carried 15,000 single payments/s for 20 s on that busy machine (`scripts/measure_throughput.py --nodes 2 --seconds 20 --rate 15000`), alternating. These runs precede the two changes below.
+
+| Build | Index threads, µs per transfer | Whole node, µs | MB |
+|---|---|---|---|
+| `dbad859` | 19.1, 18.9, 19.6 | 46.9, 45.9, 47.6 | 693, 703, 711 |
+| Sorted tables | 2.6, 2.7, 2.7 | 30.4, 31.3, 31.8 | 502, 502, 509 |
+
+### 100 million payments
+
+`index_benchmark --data-directory` added 100 million ids of one account to a real node's index (2.1 GB), which then started with those files evicted from the page cache. New Rust clients sent 10,000 payments/s for 20 s each, at a load average of
+95 to 125. All became final.
+
+| Version | CPU of the look-ups, µs per payment | p99 (s) | Plain p99 (s) |
+|---|---|---|---|
+| Every look-up searches every table | 69, 74, 77 | 14.0, 15.1, 11.1 | 12.8, 16.9, 8.8 |
+| With a cache of absent ids, and fingerprints | 51, 46, 48 | 3.24, 3.95, 2.98 | 2.87, 3.37, 2.67 |
+
+The two versions did not alternate, and had 17 and 9 tables after the build. A waiting client repeats its look-up at each block, which the cache confines to the new tables. The fingerprints are for the archive: with 35 bits of hash, one new id in 350
+collided, and needed an old block.
+
+### Headroom
+
+- About half of the index thread's time in a node is outside the benchmark, mostly the second decoding of each block. The ledger could hand over its transactions.
+- An absent id costs a read of 4 KB per table, which leads the profile of the look-ups. Filter blocks with their own checksums would need 64 bytes.
+- The index is now under a tenth of a single transfer's cost, so 120,000/s on two cores (16.7 µs) depends on the ledger, the signatures and the network.
