@@ -196,3 +196,13 @@ With the faster growth of an underused allowance, one run each on 64 real nodes:
 capacity rose from 43 to about 55 s. Whether that change caused either is unknown. In the second run, the steady clients settled only about 4,000/s for the first 30 s after
 the overload, and then 7,500/s. Probably the nodes were still releasing what they had accepted from the other generator.
 The guess that small requests bypass the limit was wrong: [the causes](bugs/network-k50-slow-recovery-after-overload.md) were found later. On 32 loopback nodes, the same load recovered within 40 s.
+
+## Refusals and repeated announcements, in detail
+
+Clients are refused first, so overload stops where it enters the network. Meanwhile a request over 64 KiB is refused without being decoded, unless it is binary, has at most 512 KiB and starts with a normal transaction. A leader leaves out the transactions that it has
+not sent yet.
+
+A node announces a client's transaction again if no block has included it for 5 s. Once a block with it has lost, a further
+tentative block does not count. Time counts toward that only while
+finality advances, nothing waits for the links, and the network thread is under 75% busy. All nodes together repeat at most
+16,384 announcements per 5 s, and down to a sixteenth of that as their mempools grow.
