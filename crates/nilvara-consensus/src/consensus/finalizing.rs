@@ -15,10 +15,13 @@ use crate::{
 pub(crate) const MAX_UNSTORED_HEIGHTS: u64 = 128;
 
 impl Consensus {
-    /// A node without weight waits for no vote bound, so the age is its only protection against stolen keys.
+    /// For a node that waits for no vote bound, the age is the only protection against stolen keys, which can also certify
+    /// that it has a third of the weight.
     fn get_finality_level(&self) -> FinalityLevel {
         match self.options.finality_level {
-            FinalityLevel::VoteBound if self.find_signer_index().is_none() => FinalityLevel::DelayBound,
+            FinalityLevel::VoteBound if self.finality.basis.requirement == VoteRequirement::None => {
+                FinalityLevel::DelayBound
+            }
             level => level,
         }
     }

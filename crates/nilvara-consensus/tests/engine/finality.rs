@@ -56,6 +56,16 @@ fn the_lower_levels_wait_for_an_age_only_at_a_contested_height() {
 }
 
 #[test]
+fn a_node_that_waits_for_no_vote_bound_keeps_the_age() {
+    let mut cluster = Cluster::new(3);
+    cluster.options.finality_level = FinalityLevel::VoteBound;
+    cluster.restart_node(0, None);
+    cluster.run_seconds(10.0);
+    let status = cluster.get_status(0);
+    assert!(status.final_height > 0 && status.final_level == FinalityLevel::DelayBound, "{status:?}");
+}
+
+#[test]
 fn a_restarted_node_states_a_stronger_level_only_once_a_block_has_met_it() {
     let mut cluster = start_cluster(4);
     let mut stated_level = FinalityLevel::DelayBound;

@@ -157,6 +157,13 @@ fn an_attacker_that_wins_six_draws_in_a_row_stalls_for_at_most_a_minute() {
     assert!(seconds <= 60.0, "known issue: a stall of {seconds} s");
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_attacker_that_forces_backoff_at_drawn_heights_stalls_for_at_most_a_minute() {
+    let seconds = measure_stall_of_consecutive_leaders(LivenessAttack::ForcedBackoff, Some(Variant::DrawnLeaders));
+    assert!(seconds <= 60.0, "known issue: a stall of {seconds} s");
+}
+
 /// Returns the options of `node_count` honest nodes with ordinary delays and epochs of 8 heights.
 fn create_honest_options(node_count: usize, seconds: u64, faults: &[&str]) -> SimulationOptions {
     let mut options = SimulationOptions {
