@@ -68,8 +68,10 @@ def probe_missing_history(brokers: Brokers) -> None:
     network.record_recovery(brokers.recorder)
     answers = _fetch_answers(network, REPLACED_NODE, brokers.transaction_ids[:1])
     record_probe("old outcome", [["unknown", "history_unavailable", None]], answers)
+    pay_command = ["pay", network.directory / "pending.csv", "--key", brokers.key_files["pay"], "--node", url]
+    actual = [network.run_command(*pay_command).returncode, _read_results(network, "pending")[0]["status"]]
+    record_probe("pay with the account's payments from a peer", [0, "already_paid"], actual)
     for command in [
-        ["pay", network.directory / "pending.csv", "--key", brokers.key_files["pay"]],
         ["statement", brokers.recipient],
         ["receipt", "get", brokers.transaction_ids[0], "--output", network.directory / "unavailable.json"],
     ]:

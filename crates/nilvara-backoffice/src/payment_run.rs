@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use jiff::Timestamp;
-use nilvara_api::{Account, PaymentState, Reason};
+use nilvara_api::{Account, NodeStatus, PaymentState, Reason};
 use nilvara_client::{Client, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet};
 use nilvara_spreadsheet::is_formatted_letter_amount;
 use nilvara_types::{Action, Payment, SecretKey};
@@ -126,16 +126,17 @@ impl PaymentRun {
     }
 
     /// Only a run of `pay` has the secondary ids, so they do not exclude other transfers. So this waits for the delay bound, after which a connected node holds
-    /// every earlier transfer, and then for a new final block, which shows that it is connected. Returns that block's height.
+    /// every earlier transfer, and then until a block above its tip is final, which shows that it is connected. A partitioned node can still
+    /// finalize the lower ones. Returns that block's height.
     async fn wait_for_propagation(&self) -> Result<u64> {
         sleep_until(self.start_time + Duration::from_millis(self.client.genesis().parameters.delay_bound_ms)).await;
-        let get_final_height = async || {
+        let get_max_height = async |read_height: fn(&NodeStatus) -> u64| {
             let statuses = self.client.list_node_statuses().await?;
-            anyhow::Ok(statuses.iter().map(|status| status.final_height).max().unwrap_or_default())
+            anyhow::Ok(statuses.iter().map(read_height).max().unwrap_or_default())
         };
-        let min_height = get_final_height().await? + 1;
+        let min_height = get_max_height(|status| status.tip_height).await? + 1;
         // The wait survives the restart of a node.
-        while !get_final_height().await.is_ok_and(|height| height >= min_height) {
+        while !get_max_height(|status| status.final_height).await.is_ok_and(|height| height >= min_height) {
             self.wait_for_next_poll(describe_lag(min_height)).await?;
         }
         Ok(min_height)

@@ -147,6 +147,21 @@ async fn state_of_a_partitioned_node_is_not_trusted() {
 }
 
 #[tokio::test]
+async fn blocks_from_before_a_partition_do_not_show_that_a_node_is_connected() {
+    let (node, rows) = (start_node(), format_rows(0..1));
+    let delay_bound_ms = node.genesis().parameters.delay_bound_ms;
+    node.update_consensus(|status| status.tip_height = node.store().get_stored_height() + 2);
+    let finalize_committed_blocks = async {
+        tokio::time::sleep(Duration::from_millis(delay_bound_ms + 500)).await;
+        (0..2).for_each(|_| drop(node.finalize_mempool()));
+    };
+    let options = RunOptions { skips_propagation: false, ..create_options_with_timeout(delay_bound_ms + 1_500) };
+    let nodes = [&node];
+    let run = tokio::join!(finalize_committed_blocks, prepare_run_with(&nodes, &rows, options)).1;
+    assert!(run.is_err_and(|error| error.is::<UncertainRows>()));
+}
+
+#[tokio::test]
 async fn concurrent_runs_with_one_identity_pay_it_once() {
     for ([first, second], is_same_payment) in [
         (["1,INV-1", "1,inv-1"], true),

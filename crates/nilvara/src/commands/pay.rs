@@ -60,7 +60,7 @@ pub struct Arguments {
     /// because a row whose key has changed is then paid again. Use it if references recur. See journal/row-identity.md.
     #[arg(long)]
     allow_repeated_references: bool,
-    /// Does not wait for the sender's other transfers to reach the nodes, which saves 2 s. Off because `transfer` or an SDK
+    /// Does not wait for the sender's other transfers to reach the nodes, which saves 4 s. Off because `transfer` or an SDK
     /// may just have sent a row. Use it if they never pay these rows. See journal/row-identity.md.
     #[arg(long)]
     ignore_other_transfers: bool,
