@@ -288,3 +288,16 @@ At b7add70, with real processes at 1,000 transfers/s and `--seed 4`, on a busy 3
 | `faults`, `--attack equivocate` | 18 of 18 | 288,460 | 1,408 | 9 s |
 | `maintenance`, upgraded from `9b2e6f3` | 13 of 13 | 105,055 | 423 | 6 s |
 | `degradation` | 22 of 22 | 123,928 | 628 | 7 s |
+
+## The state on disk, the archive and the base fee
+
+Real processes with a debug build on a busy 32-core VM, from `e457394c` to `a5d59c74`, mostly at 200 transfers/s. Nodes were killed while their state, index, log, catalog
+and archive files were damaged, deleted or replaced by older ones. No node gave a wrong answer.
+
+| Finding | Result |
+|---|---|
+| [`pay` trusted a partitioned node](bugs/pay-trusts-partitioned-node.md) | Fixed |
+| A node that prunes for space never compacted its state | Fixed, and run again |
+| A damaged pack and a damaged state prevented every start | Fixed, and run again |
+| The directory's lock ended before the last writes of a stopping node | Fixed |
+| A joiner installs snapshots without end if all peers prune faster than one download | Seen with `retained_heights = 30`, 45 MB of state and 15 Mbit/s |

@@ -56,7 +56,7 @@ Adding or changing a key changes the id. A keyless row with the same amount is `
 recognized: `rent` with a new key may as well be next month's payment, and `already_paid` would then be a wrong answer.
 `--allow-repeated-references` makes keys the only identity. It is off because a regenerated key column would pay a whole file again.
 
-Guards are gone, so nothing excludes a concurrent transfer with another id. `pay` still waits for the delay bound and a new final block
+Guards are gone, so nothing excludes a concurrent transfer with another id. `pay` still waits for the delay bound and a final block above the tip
 before the look-up by reference, because a partitioned node would otherwise hide a final transfer. Parsing and the look-up by id overlap with
 that wait. `--ignore-other-transfers` skips only the wait. Skipping the look-up, as its name once implied, would pay the rows of earlier
 releases again.
