@@ -80,6 +80,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Hash-chaining a lane](hash-chained-lanes.md)
 - [HTTP API: streams without queues, and the cost of a status query](http-api.md)
 - [Final and tentative state](ledger-state.md)
+- [The state on disk](state-on-disk.md)
 - [Balances at a past height](past-balances.md)
 - [Statements in bounded memory](statement-streaming.md)
 - [The price of state](state-reserve.md)
