@@ -40,7 +40,7 @@ is its journal, and each batch is ingested as sorted tables. Those are immutable
 We use LtHash over the leaves of a trie that splits at 2 MiB. The manifest is a function of the records alone, so a node's own leaves may be finer: their sums add up.
 It splits a leaf at 7/8 of the limit, one per block. So the moment at which all uniform chunks cross the limit together costs no read.
 
-A change costs two expansions to 2 KiB. They were first on the ledger's thread, and tripled the time of a finalization. Now a thread hashes each final block, and only the
+A change costs two expansions to 2 KiB. They were first on the ledger's thread, where a finalization took three times as long as before. Now a thread hashes each final block, and only the
 tentative blocks below a snapshot height are hashed on the critical path.
 
 ## Other decisions
@@ -51,7 +51,7 @@ tentative blocks below a snapshot height are hashed on the critical path.
 | A second engine for old blocks | No. They run on the same records, and a table in memory keeps the row order. Five tests pin roots that the release 9d47542 computed for a full state |
 | Expiry of retention records | An index by time needs an ordered scan through three layers, and a heap 27 writes per removal. An expired record reads as absent, and each new one reclaims up to two |
 | A limit on the window | A budget that shrinks the blocks as the window fills lets 250 NIL throttle `one-block` for 40 minutes (computed). A constant 98,304 ids per block has no such state, and caps that profile at 6,550 payments/s |
-| Concurrent reads | A `rayon` pool spent about 30% of its samples on yielding and task switches. Each large read now starts its own threads |
+| Concurrent reads | A `rayon` pool took 25 µs per cold read with 10 million accounts, and about 30% of its samples were yields and task switches. We guessed that a thread per read would be cheaper: it took 39 µs. The present pool blocks on a channel, and is not measured |
 | A devnet's keys | 100 million key derivations took over 15 minutes at the rate of the first 2 million. Consecutive scalars need one addition each, and took 141 s |
 
 ## What failed
@@ -59,15 +59,47 @@ tentative blocks below a snapshot height are hashed on the critical path.
 - Compaction waited for free space, and pruning kept less than that free. A pruning node then added one table per snapshot until it stopped, and `lsm-tree` counts such
   tables in one byte. Pruning now keeps the space, and the store refuses a batch beyond 128.
 - `lsm-tree` never verifies its list of tables, so opening does. The test that flips bits in every file then found one byte that nothing read.
+- A start that rolled the log back opened the directory again, and deleted the first attempt's tree under its writer.
+- A node that had rebuilt its state from the genesis could not start its engine, which read archived blocks without permission.
 - The first passes over a large genesis spent two thirds of their time on decoding and hashing the file again.
 
 ## Measurements
 
-MEASUREMENTS
+One real node, alone in its network, with the default cache, and `load --rate 10000 --broker-skew 0 --sender-skew 0` for 40 to 170 s. "Cold" evicts the state's files from
+the page cache every second; otherwise the machine's memory holds what has been read. One run per row, and every transfer became final. The rows do not alternate, so they
+do not establish the added latency.
+
+| Accounts | Load average | p50, p99 in s | Peak resident MB | Cores: all, reads | State written, MB/s |
+|---|---|---|---|---|---|
+| 30,000 | 138 | 2.33, 2.81 | 470 | 0.54, 0 | 0.3 |
+| 10 million, cold, with a thread per read | 85; 72; 69 | 2.35, 6.0; 2.32, 4.5; 2.28, 2.52 | 1,040 | 1.4 to 1.5, about 0.8 | 2.6; 4.8; 1.3 |
+| 100 million, cold, with `rayon` | 65 | 3.6, 10.1, but a p99 of 2.5 in the last 40 s | 1,390 | 1.53, 0.95 | 4.6 |
+| 100 million, with `rayon` | 37 | 2.26, 2.66 | 1,620 | 1.32, 0.74 | 1.6 |
+
+The two slow runs with 10 million accounts are those with a compaction. We suspect that its `fsync` delays the log's, and have not shown that. The runs are too short for
+compactions into the last level, so the bytes written will be higher in the long run.
+
+| Step | Result |
+|---|---|
+| Size | 5.8 GB for 100 million accounts that have never sent. The opening balances take 8.4 GB |
+| Loading that genesis | 385 s and 631 s, with at most 1.3 GB resident |
+| Restart with 100 million accounts, on two shared cores | Just after a snapshot, answers in 0.6 s and is ready in 4.7 s. Cold, and killed under load 120 heights after one, in 22.6 s and 26.8 s, which misses the target of 15 s |
+| Join with 10 million accounts, on loopback | 23 s for the genesis, 10 s for the snapshot of about 600 MB, and 5 s until its first final block |
+
+`ledger_benchmark --blocks 50 --transfers-per-block 4000 --payment-ids --currencies 1`, with a million accounts, in three alternating pairs at a load average of 33. The new
+version also has the base fee and fair sharing, and hashes and prefetches on other threads.
+
+| µs per transfer on the ledger's thread | Admission | Validation | Finalization | A state root over 8 tentative blocks, ms |
+|---|---|---|---|---|
+| Tables in memory | 1.9 to 2.1 | 2.4 to 2.6 | 1.6 to 1.7 | 39 to 43 |
+| Records | 3.0 to 3.5 | 3.3 to 3.5 | 2.4 to 2.7 | 119 to 126 |
+
+So that thread needs half as much time again. A record is two dependent cache misses in each of two hash tables, and nothing overlaps them yet.
 
 ## Headroom
 
 - Both snapshots share most files, so one damaged block loses both. Fetching only the damaged chunk from a peer would repair it in a second.
+- A restart replays up to a snapshot interval with a cold cache. A durable checkpoint every few seconds would bound that.
 - An empty node loads the genesis before it asks for a snapshot, on one thread.
 - The window and the overlay have no prefetch, and a batch's ids are hashed three times.
 - Without AVX-512, BLAKE3 expands one block at a time. That was not measured.

@@ -176,7 +176,9 @@ fn main() {
     let parameters = Parameters { snapshot_interval, ..Profile::Fast.to_parameters() };
     let currencies: Vec<_> =
         (0..arguments.currencies).map(|index| Currency { code: format!("C{index}"), decimals: 2 }).collect();
-    let genesis = Arc::new(Genesis::new("benchmark", 0, parameters, &currencies, Vec::new(), &balances));
+    let genesis = Genesis::new("benchmark", 0, parameters, &currencies, Vec::new(), &balances);
+    // The ledger time stands still here, so any lower target would raise the base fee.
+    let genesis = Arc::new(Genesis { target_rate: Some(std::num::NonZeroU32::MAX), ..genesis });
     let (limits, mut timings) = (MempoolLimits::default(), Timings::default());
     let directory = tempfile::tempdir().unwrap();
     let options = DiskOptions {

@@ -36,9 +36,12 @@ impl EngineLauncher {
         while first_height <= last_height {
             let end_height = last_height.min(first_height.next_multiple_of(context.genesis.parameters.epoch_length));
             let read_block = |height| read_stored_block(&context.genesis, &context.store, height);
-            let blocks = (first_height..=end_height).map(read_block).collect::<anyhow::Result<_>>()?;
-            let certificate =
-                context.store.read_finality_proof(end_height)?.into_option().map(|proof| proof.certificate);
+            // Without a snapshot, these blocks can be in the archive. No engine runs yet that the wait would delay.
+            let (blocks, proof) = nilvara_storage::allow_archive_reads(|| {
+                let blocks = (first_height..=end_height).map(read_block).collect::<anyhow::Result<_>>()?;
+                anyhow::Ok((blocks, context.store.read_finality_proof(end_height)?))
+            })?;
+            let certificate = proof.into_option().map(|proof| proof.certificate);
             engine.handle_input(now, Input::CommittedBlocks { blocks, certificate });
             first_height = end_height + 1;
         }
