@@ -130,8 +130,11 @@ impl PaymentFile {
         let results = references.results.into_iter().zip(references.lossy_results);
         for ((index, status), (mut matches, mut lossy_matches)) in open_rows.into_iter().zip(results) {
             let row = &mut self.rows[index];
-            if !matches!(status.status, PaymentState::Final | PaymentState::Cancelled) {
-                let settled = matches.iter().filter(|transfer| transfer.position.is_some());
+            let settled = matches.iter().filter(|transfer| transfer.position.is_some());
+            // The row may have settled since `status` was read, and must then not take a second secondary id.
+            let has_settled = settled.clone().any(|transfer| transfer.payment_id == Some(row.id));
+            row.secondary_id = None;
+            if !has_settled && !matches!(status.status, PaymentState::Final | PaymentState::Cancelled) {
                 let list_unused_ids = || {
                     let used_ids = HashSet::from_iter(settled.filter_map(|transfer| transfer.secondary_id));
                     list_secondary_ids(row.keyless_id, row.transfer.amount).filter(move |id| !used_ids.contains(id))

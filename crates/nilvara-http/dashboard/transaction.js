@@ -34,7 +34,7 @@ const TRANSACTION_REASONS = {
   state_full: "The ledger has no capacity for the new account, balance or keys. Only the fee was paid.",
   offer_consumed: "The withdrawal came too late: look up the exchange itself. Only the fee was paid.",
   guard_conflict: "A concurrent transaction of the sender may have made the same payment. Only the fee was paid.",
-  conflict: "Another transaction of the sender used its sequence number. This one moved no funds.",
+  conflict: "Another transaction of the sender used its sequence number or secondary id. This one moved no funds.",
 };
 const RESEND_ADVICE =
   "The sender can safely resend the same signed transaction, or repeat the payment with the same idempotency key. " +
@@ -131,7 +131,7 @@ export async function describeTransaction(genesis, id, reference) {
   const { status, reason, position } = answer;
   const fetchContent = status === "final" ? fetchJson : fetchDetail;
   const content =
-    status === "unknown" || reason === "conflict" ? null : await fetchContent(`v1/transactions/${id}/content`);
+    status === "unknown" || answer.conflicting_id ? null : await fetchContent(`v1/transactions/${id}/content`);
   const advice =
     (await describeCancellation(answer)) ??
     ADVICE[reason] ??

@@ -39,6 +39,8 @@ const MAX_FAILURE_COUNT: usize = 4_096;
 const MIN_PEER_TIME: Duration = Duration::from_secs(3);
 const TIME_PER_PAYMENT: Duration = Duration::from_millis(2);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a fetch that needs files leaves to the log, beyond `storage.min_free_bytes`.
+const FREE_SPACE_MARGIN: u64 = 1 << 30;
 const HEIGHTS_PER_READ: usize = 1_024;
 
 /// What the ledger counts of one account, at one final height.
@@ -319,6 +321,12 @@ impl<'a> AccountCopy<'a> {
         }
     }
 
+    /// The index's own limit is half of the one below which the store deletes blocks, and a fetch must never cause that.
+    fn check_free_space(&self, byte_count: u64) -> std::io::Result<()> {
+        self.database
+            .check_free_space(self.database.options.min_free_bytes.saturating_add(FREE_SPACE_MARGIN + byte_count))
+    }
+
     fn add_record(&mut self, record: &Record) -> Result<()> {
         self.database.check_open()?;
         match record.transaction.as_batch() {
@@ -328,10 +336,11 @@ impl<'a> AccountCopy<'a> {
         let is_legacy = record.location.height <= self.last_legacy_height;
         self.builder.add_transaction(record.location, record.get_result(), is_legacy, true);
         if self.builder.count_bytes() >= FLUSH_BYTES {
-            self.database.check_free_space(FLUSH_BYTES)?;
+            self.check_free_space(FLUSH_BYTES)?;
             self.tables
                 .extend(self.builder.take_table(TableWriter::create(Some(&self.database.options.directory), 0)?)?);
             while let Some(merge) = select_similar_tables(self.tables.iter()).map(Merge::new) {
+                self.check_free_space(merge.tables.iter().map(|table| table.byte_count).sum())?;
                 self.tables.retain(|table| !merge.tables.iter().any(|input| Arc::ptr_eq(input, table)));
                 self.tables.push(self.database.write_table(&merge)?);
             }

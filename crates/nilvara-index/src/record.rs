@@ -56,6 +56,10 @@ impl Record {
                 (Transaction::from_batch(signed).ok()?, reasons)
             }
         };
+        // This bounds the size of a peer's record by its payments.
+        let is_ascending = reasons.is_sorted_by(|left, right| left.0 < right.0);
+        let payment_count = transaction.count_operations().max(1);
+        (is_ascending && reasons.last().is_none_or(|last| usize::from(last.0) < payment_count)).then_some(())?;
         let transaction_index = location.transaction_index;
         let rejections =
             reasons.into_iter().map(|(payment_index, reason)| Rejection { transaction_index, payment_index, reason });

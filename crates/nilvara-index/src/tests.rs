@@ -12,6 +12,7 @@ use crate::{
     database::Merge,
     keys::{Item, KeyHasher},
     manifest::AccountMark,
+    record::{Record, StoredRecord},
     table::TableWriter,
 };
 
@@ -185,5 +186,15 @@ fn ids_with_equal_keys_are_told_apart_without_a_read_of_their_transactions() {
             view.create_reader(None, u64::MAX).find_outcomes(&[derive_id(*height)]).unwrap()[0].is_some()
         };
         assert_eq!(Vec::from_iter(looked_up.iter().map(is_found)), expected);
+    }
+}
+
+#[test]
+fn a_record_has_at_most_one_reason_per_payment() {
+    let (location, transaction) = create_batch(0, 1);
+    for (indexes, is_valid) in [(&[0][..], true), (&[0, 0], false), (&[0, 1], false)] {
+        let reasons = indexes.iter().map(|&index| (index, RejectionReason::Expired)).collect();
+        let stored = StoredRecord::Batch(transaction.as_batch().unwrap().clone(), reasons);
+        assert_eq!(Record::from_stored(location, stored).is_some(), is_valid, "{indexes:?}");
     }
 }

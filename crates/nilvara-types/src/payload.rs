@@ -20,7 +20,8 @@ pub fn compute_transactions_root(transactions: &[Transaction]) -> Hash {
 pub enum RejectionReason {
     InsufficientFunds,
     Expired,
-    /// Another transaction consumed the sequence number. No block contains the losing transaction.
+    /// Another transaction consumed the sequence number. No block contains the losing transaction. In a batch, which
+    /// is in a block, the payment's secondary id was taken.
     Conflict,
     /// A payer's native balance would fall below the reserve for the state that it has created.
     InsufficientReserve,

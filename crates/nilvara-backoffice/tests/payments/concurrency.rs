@@ -192,6 +192,23 @@ async fn concurrent_runs_with_different_keys_pay_a_row_once() {
     }
 }
 
+#[tokio::test]
+async fn row_that_settles_between_the_two_look_ups_takes_no_further_secondary_id() {
+    let (node, format_keys) = (start_node(), |key| format!("@,USD,1,rent,a\n@,USD,1,rent,{key}\n"));
+    let transactions = kill_run(&node, prepare_run(&node, "@,USD,1,rent,a\n").await.unwrap()).await;
+    node.set_submit_hook(|_| None);
+    let settle_first_row = async {
+        tokio::time::sleep(Duration::from_millis(node.genesis().parameters.delay_bound_ms / 2)).await;
+        node.finalize_transactions(&transactions);
+    };
+    let (nodes, rows) = ([&node], format_keys("b"));
+    let preparation = node.finalize_until(prepare_run_with(&nodes, &rows, RunOptions::default()));
+    let mut run = tokio::join!(settle_first_row, preparation).1.unwrap();
+    assert_eq!(pay_rows(&node, &format_keys("c")).await, [1, 1, 0]);
+    assert!(node.finalize_until(run.settle_rows(|_| {})).await.is_err_and(|error| error.is::<RowErrors>()));
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 200);
+}
+
 /// Each payment of the killed runs arrives alone, at any later time.
 #[tokio::test]
 async fn runs_with_changing_keys_pay_no_more_equal_rows_than_one_file_has() {
