@@ -86,6 +86,8 @@ compactions into the last level, so the bytes written will be higher in the long
 | Restart with 100 million accounts, on two shared cores | Just after a snapshot, answers in 0.6 s and is ready in 4.7 s. Cold, and killed under load 120 heights after one, in 22.6 s and 26.8 s, which misses the target of 15 s |
 | Join with 10 million accounts, on loopback | 23 s for the genesis, 10 s for the snapshot of about 600 MB, and 5 s until its first final block |
 
+Four nodes with 600,000 accounts and a cache of 4 MiB ran 15,473 transactions with conflicts, currencies and key changes, and `check-history` found no violation.
+
 `ledger_benchmark --blocks 50 --transfers-per-block 4000 --payment-ids --currencies 1`, with a million accounts, in three alternating pairs at a load average of 33. The new
 version also has the base fee and fair sharing, and hashes and prefetches on other threads.
 
