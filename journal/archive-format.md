@@ -40,3 +40,16 @@ The index has a fingerprint of 11 bits beyond the key count, and the number of a
 
 With 800 signers an empty height takes 2,848 bytes with 200 votes, and 5,086 with 410, against 18,900 in the [compacted log](compaction.md). That is 10.7 bytes per further vote, of which 8 are its nonce,
 and about 700 per height, of which 410 are the certificate of every 128th. Votes arrive at a fixed rate, so three times the heights add 0.15 GB to 0.55 GB a day (computed).
+
+## Bytes per transfer, with indexes
+
+| Bytes per transfer, with indexes | Log | Archive | Of that, random |
+|---|---|---|---|
+| With an id, Zipf over 100,000 accounts | 266 | 107 | 88 |
+| The same, 100 per transaction | 74 | 24 | 17 |
+| With an id, Zipf over 100 million | 276 | 129 | 88 |
+| With an id, uniform over 100 million | 286 | 163 | 152 |
+| Plain, Zipf over 100,000 | 216 | 91 | 72 |
+
+The last column counts signatures, ids, nonces, and keys that never repeat. Votes add 12 bytes each: 0.55 GB a day with 800 signers. All are from generated blocks
+(`cargo run --release -p nilvara-storage --example archive_benchmark`).

@@ -61,3 +61,36 @@ its own tree. Otherwise all twelve would pull the same oldest transactions from 
 
 While a payload downloads on a lagging node, gossip requests are limited to 32 per peer. At 10 Mbit/s and 12,000/s, that alone took the
 median time to a prepare certificate from 4.1 to 2.1 s.
+
+## The rules and the limits in wire version 5
+
+| Stage | Rule |
+|---|---|
+| Send window | Keys, chunks and transactions wait for a window per peer, which shrinks above 100 ms of queueing delay, and for excess transactions above 35 ms. Consensus frames bypass it |
+| Order | Chunks and keys, then normal transactions, then excess ones. Requested ones precede relayed ones, and those the node's own |
+| Closed window | A transaction is announced instead of pushed. 16 KiB beyond the window, it reaches that peer from others or with its block |
+| Duplicates | For 10 s after congestion, a node pushes fewer keys, tries no second parent, and waits 450 ms for a push |
+| Starvation | A node whose full downlink delays a payload for a second, while most peers keep up, pauses its transaction gossip, and downloads the lowest heights first. For a minute, its links carry no echoes, and blocks only on request |
+| Leaders | A node whose transactions arrive late while most of its links have a queue says so in its heartbeat, and [does not lead](lagging-leaders.md) |
+| Origin | If most windows are closed, each local transaction goes to one peer, which spreads it. The rest waits in a queue per priority |
+| Release | It is [limited](overload.md) while most peers lag, or [payloads are limited](../docs/protocol.md#l-leaders) for a slow quorum. That affects normal transactions only if under a quarter of the gossip is excess |
+| Clients | A queue that needs over about 5 s refuses new transactions as `overloaded`, and delays that answer to a request over 64 KiB by up to 3 s. For the next 10 s, it accepts about 5 s worth per request |
+| Transport | QUIC's window shrinks above 120 ms of queueing delay, above 20% loss, or above 3% loss with 50 ms |
+
+Windows and timeouts are sized for a round trip of 400 ms, and grow with a longer one, up to 5 s. A lasting rise of the delay counts as congestion for about 5 s.
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Bytes from a peer, decompressed | 8 MB/s in bursts of 32 MiB (consensus); 125 MB/s in bursts of 256 MiB (bulk) | Flow control slows the peer |
+| Work for a peer's frames | About 50 ms/s (consensus); 500 ms/s (bulk) | Dropped |
+| Addresses from a peer | 4/s, in bursts of 512; the book holds 4,096 | Ignored |
+| Malformed frames and invalid messages | 4, and one more per 10 s | The key is banned for 60 s |
+| New inbound links from one public IP address or IPv6 /64 | 8 per minute | Refused |
+| Incomplete frames | 32 MiB per link, 128 MiB in all, 1 KiB before `Hello` | Disconnected |
+| Bytes that QUIC holds for a link | 8 MiB; 16 KiB before `Hello` | Flow control stops the peer |
+| Send queues | See the wire format; 192 MiB in all | A bulk frame is dropped, and a consensus frame ends the link |
+| Handshakes | 256 per direction, 18 s each. Above 64 inbound, a dialer first proves its address | Ignored, and the timeout falls to 2 s |
+| No valid packet on a link | 8 s | Disconnected |
+| Per peer: unverified statements; announced certificates | 64; 256 | Ignored |
+| Sync requests to one peer | 16 | `TooManyRequests` |
+| Cached items | 20 s. A transaction that is not final: 10 minutes, or 2 minutes after its last payload | Evicted |

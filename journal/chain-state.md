@@ -68,3 +68,14 @@ overloaded 32-core VM. It excludes decoding and signatures.
 | Assembly, on the leader only | 1 ms | 7 ms |
 
 The p99 includes preemption, and the 1.3% of these blocks that hash a snapshot or build a table.
+
+## Rules C1 to C4 in block version 4
+
+1. A block carries `k` new votes on its *quorum block*: its grandparent if `2T ≤ Δ` and the parent has version 4, so that collecting votes delays no height, and otherwise its parent.
+   Unless it starts an epoch, it also carries the parent's prepare certificate, which names its epoch. Any key may sign a block.
+2. The *tip* is the highest prepared block that extends the committed one, then that with most votes, then the smallest hash. Miners complete the votes that its child needs, and then vote on the tip.
+3. A block includes up to `C` late votes of the last 32 heights, also on *uncles*, the blocks that lost, and a chain at most `C` per height. Each earns a reward and weight.
+   If `2T ≤ Δ`, none is on the parent's height, or a leader could use up the next quorum.
+4. A miner stops at `C` votes on its tip.
+
+A header at a snapshot height commits to the ledger and to all state that validation reads. The body hash covers signatures through their own hash, so [old blocks](../docs/storage.md#compaction) can drop them.

@@ -130,3 +130,8 @@ one flag per signer says whether its offset is in doubt.
 
 Peers took a report request from a clock that had stepped back for a replay, and each fix had added a budget. A node now stamps a request with the median of the signers' clocks if its own differs by over `5Δ`.
 After three starts with falling clocks, signers with a quarter and with 1/10,000 of the weight resume within 10 s (engine test). Before, that took up to 32 s and 320 s per start.
+
+## Clock offsets, as built
+
+Clocks need not agree, and a node reads its own only at the start. The round trip of a [report request](../docs/protocol.md#r-restarts), less the time for which the signer has held it, gives each signer's clock offset:
+the delay is half of it, unless the clocks show less. A signer that alone is late three times is presumed to have a slow clock, and a node requests a round trip once its quorum depends on such a signer.

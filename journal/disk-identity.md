@@ -35,3 +35,15 @@ report now makes a founder, and does not count toward the third that preserves f
 - `crates/nilvara-storage/tests/disk_identity.rs` runs 21 sequences of real `cp`, `tar` and `mv`. `rsync` was not run.
 - Power loss, on real processes: a signer on ext4 in a loop device was killed, its image was copied without a sync, and the copy
   was mounted. All 8 restarts were trusted and finalized again. In 5 of them the last rename had been lost.
+
+## The rule in storage format 4
+
+A copy of the data directory may lack the key's latest signatures, so [section R](../docs/protocol.md#r-restarts) counts only the reports of *trusted* disks. A disk is trusted if its log names the key's *marker*,
+a file in `key-state/` beside the key file. The marker gets a new random name before each signature leaves, and counts only with its inode and birth time or generation, which its file system must have.
+So a directory that lacks a signature is untrusted, and so is any after a copy or restore of `key-state`.
+
+A crash, a backup, `chown`, a move within a machine and a start with another key keep the trust. So does a start with a wrong directory, until the node signs or has synced.
+A key without a marker is trusted in an original directory of format 2 that has its last signature, or with the mark of `key generate --data-directory`. That mark has no effect in a copy or a container image.
+
+`key-state` also records confirmed [recoveries](../docs/operations.md#recovering-from-lost-signers), and keys that an earlier release has retired for a successor network. Such a key never signs there again,
+and its node is `syncing` until it has fetched the last block that it reported, and is restarted.

@@ -46,3 +46,21 @@ Simulator, level `vote_bound`, two seeds of 90 s, p50 / p99 in seconds. The atta
 | Alone, every delay 2 s | 17.15 / 20.50 | 16.70 / 19.90 |
 
 Alone, the commit certificate comes about as late as the bound, and hides most of the gain.
+
+## Anchors, units and echoes, as built
+
+An *anchor* is a value that nobody could predict, which this process made `w` seconds ago, and to which a block `X` commits, itself or
+through an ancestor: its own vote, or its own prepare in a carried certificate. Prepares are therefore signed with a random nonce, and
+leaders include every prepare that they hold. `X` is `B` or a descendant. `S` counts other keys' votes on `X` and its descendants, none of
+which can precede the anchor. The unit is fixed with the anchor: the largest of the `vote_work` of the node's tip, that of its last stored block, and the work at which
+the node alone mines the target vote rate. A vote counts its work in that unit, at most 1.
+
+*Echoes* give a fresher anchor. The first seven bytes of a vote's nonce derive from a salt and from the prepares that its miner holds on `X`. Gossip carries
+the salt, the list of those signers and their digest. A node that recomputes the digest with its own prepare counts the vote from that prepare, once per
+salt, and uses the lower of the two bounds. That saves a round trip. A faulty signer that shows miners different prepares can undo this gain, but no bound.
+
+A waiting node whose tip has had no new anchor for `2,000/r` mines one vote, even with a `hash_rate` of 0. Any other node does so every `64,000/r`, and only
+while its accepted rate is over 1.1 times the chain's.
+
+A node takes its weight from its last final block, and stores every `vote_risk` before it reports it. Old keys can certify any weight for a new node, so its first final
+block meets at least the reduced bound, unless a founder has a third of the founding weight. For that it mines a vote every `Δ` until its tip has an anchor. `w` includes the time in a suspend.

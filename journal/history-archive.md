@@ -31,3 +31,18 @@ The wrong guess was that the log needs protection from snapshots. A snapshot is 
 
 Recording the pruning bound needs a disk block itself. The pruned segments' heights files are deleted first to provide it, since
 start-up can rebuild them.
+
+## Thresholds of free space in storage format 4
+
+By default a node deletes only archived blocks: all of them below 1 GiB of free space. It stops below 4 MiB, and restarts itself at 32 MiB, plus half of `ledger.state_cache_bytes` if the state's writes have stopped it. Archiving, compaction and index merges leave 256 MiB free.
+
+With `storage.min_free_bytes`, it deletes its oldest local blocks whenever less is free, archived or not. With that setting or `storage.retained_heights`, it has no archive unless `storage.archive` is set.
+It always keeps the blocks from its older snapshot on, or from the newer one if space is short.
+
+The headers of deleted blocks stay, up to 1.7 GB, because a returning node needs them to [accept a snapshot](../docs/architecture.md#sync). They go last when space is short.
+
+Copy the directory with `cp -a` or `rsync -H`, which keep hard links. Leave space for twice the state: a snapshot that a peer downloads keeps replaced files.
+Compaction waits while less than the state's size, at most 2 GiB, is free, so [pruning](../docs/storage.md#pruning) keeps twice that free in addition.
+
+Below half of `storage.min_free_bytes`, or 8 MiB, the index writes nothing, and keeps up to 48 MiB of new entries in memory. A merge needs free space equal to its inputs, and a GB of the index under 1 MB of memory (computed).
+[The journal](payment-index.md) has the measurements.

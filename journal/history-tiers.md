@@ -43,3 +43,32 @@ but would need its own rules for gaps, repairs and added accounts.
 
 A plain transaction's id names no height, so its search probes the packs from the newest on. Merged slot indexes need 48-bit keys in every pack and about 4 bytes per level (computed), which would
 cost much of the saving. The search remembers its progress instead.
+
+## The files of storage format 4
+
+| Path in the data directory | Content | If it is deleted |
+|---|---|---|
+| `format`, `lock` | `nilvara-storage 4`. Formats 1 to 3 are upgraded in place, if 1 and 2 are intact | Written again |
+| `identity/` | The mark of a [new key](../docs/storage.md#disk-identity) | The disk is untrusted |
+| `log/*.log`, `*.heights` | Segments of 64 MiB, bound to the network id, and the locations of their heights | [Repaired](../docs/storage.md#repair) |
+| `log/checkpoint-1`, `log/required-proof-1` | The [own checkpoint](../docs/operations.md#joining), and a [client's proof](../docs/api.md#rollbacks) | Forgotten |
+| `log/*.running` | Exists until a clean stop | The node may serve withdrawn outcomes |
+| `index/*.run` | The log's transactions and accounts | Rebuilt |
+| `index/*.span` | Vote counts, sampled balances, and chain states from before block version 4 | Statements are slower; old [receipts](../docs/receipts.md#signer-risk) can have a risk of 1 |
+| `index/dropped-ids-1` | Recently dropped transactions | The loser of a conflict reads `unknown` |
+| `archive/*.log`, `*.heights`, `*.run` | [Blocks from peers](../docs/storage.md#backfill), until they are archived | Fetched again |
+| `archive/packs/` | The default archive | See [repair](../docs/storage.md#repair) |
+| `catalog/`, `served/` | The digests of the archive, and the history of served accounts | Rebuilt from the archive |
+| `epochs/*.proof` | The proof that closes each epoch | Fetched again |
+| `epochs/headers/` | The headers of 8 million [deleted](../docs/storage.md#pruning) blocks | Returning peers need another node |
+| `epochs/upgrade-3.record` | Signatures of the [upgrade](../docs/operations.md#upgrading-from-9b2e6f3) | Do not delete it |
+| `network/` | Peer addresses, and the token for the operator's commands | The node needs `bootstrap_addresses` |
+| `payment-index/` | The [payment index](../docs/storage.md#payment-index) | Rebuilt from the stored blocks. The outcomes in pruned blocks come from peers |
+| `snapshots/<height>.snapshot` | One of the two newest snapshots | The node needs the other one, or every block since genesis |
+| `state/` | The [state](../docs/storage.md#state), and the chunks of those snapshots | The node replays from the genesis, or fetches a snapshot |
+
+| Directory in `state/` | Contents |
+|---|---|
+| `temporary-*` | The running tree, or a download. It has no journal, because each start deletes it, links the newest snapshot, and replays the log above that |
+| `snapshot-<height>-*` | Hard links to the tree's immutable files. It is durable before its `.snapshot` file is written |
+| `closing-<height>-*` | The same for the last block below a gap, from which past balances derive |

@@ -70,3 +70,14 @@ A quorum can return before half of the weight has sent honest heartbeats, since 
 
 The engine test now holds every payload check for 10 s and 40 s, also after a restart a year later. An honest block wins each time. What remains is inherent: a block that was prepared before a pause
 can become final after it, so a deadline bounds when signers accept a payment, and not when it is final.
+
+## Section T with its constants
+
+1. A *clock proof* of time `t` holds heartbeats of over half of the weight, each signed at `t` or later, and at most `32 + 8Δ/T` heights below the parent.
+   A leader includes one if it raises the chain's *proven time* by `1.5Δ`. The first block of version 4 after an upgrade must have one.
+2. The ledger time is the median timestamp of the block's `k` votes, limited to between the proven time and `4Δ` above it, and at least the parent's.
+3. A leader can omit the proof. So a node refuses a block with transactions as *stale* once it can prove a time `8Δ` above the block's, unless that has a certificate.
+   During the `2Δ` of F4, its own clock counts as proof. An empty block is never stale.
+
+While faulty signers and wrong clocks have under half of the weight, the time is at most `4Δ` ahead of a correct clock. While over half is honest, connected and has correct clocks,
+a payment settles only if honest signers have prepared it within `11Δ` of its deadline. That block keeps its time, however late it becomes final.

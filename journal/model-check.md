@@ -28,3 +28,35 @@ A weakening wraps the real code: it changes an argument, ignores a refusal or re
 
 The check found no flaw. Two weakenings, `trust-at-boundary` and `resume-in-earlier-epoch`, first looked harmless with heights 2,2.
 Both need two heights above the boundary, so a model with only one says nothing about those rules.
+
+## The models and their weakenings, with immediate commits
+
+No conflict exists in these models at `825e227e`. Each has one faulty signer. Times are for a debug build on one core of a busy AMD EPYC VM.
+
+| Signers | Quorum, reports | Options | States after reduction | Time |
+|---|---|---|---|---|
+| 4 | 3, 3 | `--height-counts 5 --recovery` | 201,440 | 49 s |
+| 4 | 3, 3 | `--height-counts 3,3 --epoch-length 2` | 749,898 | 156 s |
+| 4 | 3, 3 | `--height-counts 3,2 --epoch-length 1` | 641,768 | 143 s |
+| 4 | 3, 3 | `--height-counts 2,2 --epoch-length 1 --recovery` | 288,907 | 42 s |
+| 4 | 3, 3 | `--height-counts 2,2,1 --epoch-length 1` | 1,206,744 | 261 s |
+| 5 | 4, 3 | `--height-counts 2 --honest-count 4 --recovery` | 264,421 | 141 s |
+
+`cargo test -p nilvara-model-check` runs smaller models, and finds a conflict for each `--weakening`:
+
+| Rule | Weakenings |
+|---|---|
+| S1 | `prepare-after-commit`, `descending-prepare` |
+| S2 | `commit-after-rival` |
+| S3, the disk's identity | `undetected-rollback` |
+| R1 | `low-report` |
+| R2 | `untrusted-reports`, `fewer-reports`, `prepare-at-resume-height`, `commit-at-limit`, `resume-in-earlier-epoch` |
+| R3 | `missing-lock`, `fewer-waivers`, `untrusted-waiver`, `volatile-waiver`, `waiver-after-commit` |
+| R4, G3 (with `--recovery`) | `unrecorded-lock` |
+| R4, E3 | `early-trust`, `trust-at-boundary`, `fresh-epoch-state` |
+
+| Model | Weakenings that yield a conflict |
+|---|---|
+| An approver is restored from an empty or an old disk | Trusted reports while stopped, a withdrawn pledge, a base below a commit, a binding pledge of a restored disk, an abort after an approval, a false confirmation, a threshold of `(1 + f)/2` |
+| The base is a boundary between two different tables | The weight of one table suffices |
+| Two recoveries, in a row or as rivals | A second binding approval |

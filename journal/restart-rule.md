@@ -70,3 +70,22 @@ node that found its peers late. No wait would have lowered the margin from a thi
 | 8 real nodes, with those changes | 13.5 | 8.3 |
 
 The runs were not alternated.
+
+## Rule R1 with its rate limits
+
+1. After every start, a node signs nothing, answers `syncing`, and gossips a fresh nonce. Each signer's next heartbeat repeats it, and *reports* its epoch, its
+   highest prepared height, and whether its disk is trusted. Requests have a rate limit per signer, and otherwise per link. A key below 1/1,000 of the weight
+   pays for a further one with one of the rarest votes, about 16 per second in all, which it mines after three unanswered requests even with `hash_rate = 0`.
+
+## The reports that a restored node needs
+
+| Running weight with trusted disks | Untrusted nodes |
+|---|---|
+| At least 60%, and over `1/3 + f` | Catch up, sign again, and are trusted a few blocks later (`nilvara_disk_trusted`) |
+| At least 60%, up to `1/3 + f` | Stay `syncing`, and log `required_share`. Start the missing trusted nodes. While blocks are still committed, a [lower reference rate](../docs/operations.md#changing-parameters) also lowers `f` |
+| Less | Stay `syncing`, like every restarted node. No timeout ends this. Start the missing trusted nodes, or [recover](../docs/operations.md#recovering-from-lost-signers) |
+
+[`f`](../docs/protocol.md#lost-work) is the weight that the attacker may hold. `1/3 + f` exceeds 60% once the signer window lacks about 5% of the reference hash rate, and is 67% if it lacks a quarter (computed).
+With a much shorter signer window it can exceed 60% at any setting, once a reporter has gained weight or replaced its key: 61.5% with two epochs of 128 blocks (measured).
+`f` is also at least the share of the largest reporting key, whatever the setting. So the other trusted disks need over a third of the weight, or it takes a recovery.
+The protocol has exceptions for a founder or a restored node with a third.

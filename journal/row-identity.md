@@ -113,3 +113,33 @@ which other builds kept at a load average of 40 or more.
 
 The two changes were not timed apart, and the load varied. The profile of `pay` is flat: about 7 s of CPU, of which parsing takes 1.7 s. The rows
 settle in five blocks. A repetition needs only the look-up by id.
+
+## The checks of `pay`, as built
+
+- **Accepted:** ASCII text with a word that no date or number contains (`INV-1001`), a UUID, or an integer of up to 11 digits without leading zeros.
+- **Refused:** other numbers, amounts (`kr 5`), dates and times in any language (`Okt 27`, `OUT-1`), booleans, non-ASCII, `?`, `"`, a leading symbol, a trailing `,` or `;`.
+
+`pay` also looks up each unpaid row's recipient, asset and reference among all transfers, after waiting 2 s and one block for recent ones. A
+[secondary id](../docs/ledger.md#batches) makes concurrent runs with other keys repeat that check. A later `transfer` is not excluded.
+
+| Already settled | Result |
+|---|---|
+| The row's id, with other content | Refused |
+| A keyless row's reference | `already_paid`, or refused if the amount differs |
+| A keyed row's reference, under an id that no row has | Refused: the key may have changed |
+| The row's amount, with a reference that had further non-ASCII characters, or by an earlier release with one that a spreadsheet may have turned into the row's | Refused. Restore the reference, or use a key and the first option below |
+
+| Option | Use | Risk of paying again |
+|---|---|---|
+| `--allow-repeated-references` | Keyed rows whose references recur | A row whose key has changed |
+| `--ignore-other-transfers` | Skips the wait | A row that another program has just sent |
+| `--from-height H` | No node has the earlier history | A row paid there |
+| `--ignore-cancellations` | An earlier release's cancellation names only a lane, which blocks 1 in 1,024 rows | Such a cancelled row |
+
+| Rule | Reason |
+|---|---|
+| Amounts are in major units: `1234.5`, `1.234,50`, `$5`. Write `1.2340` for three decimals | `1.234` has two readings |
+| Between commas, an amount with a comma is quoted. No row is longer than the header | `1,250.00` could be two cells |
+| An unpaid last row ends in a line break, unless no continuation could change it | `1.25` may be cut from `1.250.000` |
+| `--total ASSET=AMOUNT` must equal the sum. It replaces that line break, except after a keyless reference or a date | Only a total reveals a cut between rows |
+| A `value_date`, or a similar column, is empty or a `YYYY-MM-DD` that has begun in ledger time and `--time-zone` | `pay` does not schedule |

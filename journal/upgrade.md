@@ -109,3 +109,11 @@ a partition. The engine validates both versions, and the first block of version 
 
 `tests/scenarios/test_upgrade_under_load.py` upgrades four nodes one by one at 200 transfers/s, and kills one just after its first start. From `9d47542` and `c5a38ba`, stopped by SIGTERM and by SIGKILL,
 finality resumed 5.5 to 7.9 s after the third node in eight runs (real processes, load average 50 to 70). Every history passed the checker.
+
+## Which data directories count, as built
+
+| Data directory of the old release | Counts toward the two thirds |
+|---|---|
+| The original | Yes |
+| Copied, restored, or changed with `chown` or `chmod`, and not run by the old release since; or never run | Only once **every** signer waits for the upgrade, and it has caught up with all of them. The log names those that are missing. If one never returns, start the originals, or found a successor network with `9d47542` |
+| Any, after its key has upgraded with another directory | Never. It waits for upgraded peers. An aborted attempt does not count once the old release has stored a higher block. After one with `c5a38ba`, the directory then counts as a copy |

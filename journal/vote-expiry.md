@@ -61,3 +61,16 @@ The existing attackers include all their votes, so the rule delayed their blocks
 because it asserts that its attacker wins blocks. They now omit what an honest leader omits, except `withhold` after a stall.
 That test's attacker, `payload-shrinking`, then still won only 29% of the blocks where the test requires 30%, so it now also publishes its certificate. The test is
 unchanged, and still fails without the rule that it guards: transfers are then censored for 71 s.
+
+## Rules C5 to C7 with their constants
+
+5. Over 32 heights above its committed block, a node proposes no transactions and starts each height `2Δ` later, except the first four after its own restart, or that of a third of the weight. Over 64, it
+   prepares no block with transactions.
+6. `vote_work` follows the votes' median timestamps over 16 heights, so that all miners together find `r` votes a second.
+   A step is at most +25% or -50%, and one under 10% is skipped. So is a rise after a height of over twice the median duration.
+   If the [proven time](../docs/protocol.md#t-ledger-time) shows under `r/2` in the last four heights, a work of over twice that of the [reference hash rate](../docs/protocol.md#v-the-vote-bound) returns to it at once.
+7. Votes that could have been [mined during a stall](vote-expiry.md) expire. After `max(10Δ, 8T)` at tip `s`, or on resuming there, a leader omits the late votes up to height `s + 2`.
+   After another `2Δ`, or on a chain of that age, a node accepts only quorums up to `s + 1`, and delays by `6Δ` a block with late votes on those heights or their uncles. Blocks up to `s + 2` may predate the stall, and may have `C/4`
+   that the node lacks. The delays end if others have seen no stall: on a certificate above `s + 2`, or once over a third of the weight prepares a delayed block.
+8. A block's version is at least its parent's. Nodes validate versions 3 and 4, and propose 4, so an upgrade from 3 needs no agreement on a last
+   block. Version 4 adds *operations*: clock proofs and proposals.
