@@ -57,8 +57,10 @@ impl Consensus {
         }
     }
 
+    /// Blocks from before a stall can become final seconds into it, which helps no new transfer. So the tip must advance too.
     fn is_advancing(&self, now: Duration) -> bool {
-        self.finality.last_time.is_some_and(|time| now < time + self.timing.withheld_timeout)
+        let time = self.finality.last_time.min(self.chain.tree.tip().get_prepare_time());
+        time.is_some_and(|time| now < time + self.timing.withheld_timeout)
     }
 
     /// Returns whether the vote bound or the signer bound is out of reach at the present hash rate.

@@ -56,6 +56,16 @@ fn the_lower_levels_wait_for_an_age_only_at_a_contested_height() {
 }
 
 #[test]
+fn earlier_blocks_that_become_final_during_a_stall_do_not_delay_its_report() {
+    let mut cluster = start_cluster(4);
+    cluster.nodes[2..].iter_mut().for_each(|node| node.side = 1);
+    let final_height = cluster.get_status(0).final_height;
+    cluster.run_seconds(nilvara_consensus::compute_withheld_timeout(&cluster.genesis.parameters).as_secs_f64() + 0.5);
+    let status = cluster.get_status(0);
+    assert!(status.final_height > final_height && status.withheld_reason.is_some(), "{status:?}");
+}
+
+#[test]
 fn a_node_that_waits_for_no_vote_bound_keeps_the_age() {
     let mut cluster = Cluster::new(3);
     cluster.options.finality_level = FinalityLevel::VoteBound;
