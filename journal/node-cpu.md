@@ -60,3 +60,19 @@ proposed. Such payloads are rare, so the queue took minutes to fill. They are no
 | `ledger.verification_delay` of 2 and 50 ms instead of 25 | 0.203 and 0.156 cores (one run each) against 0.170, 0.168, 0.169. About half of the saving is fewer HTTP requests. The delay is paid at every hop, so 25 ms stays |
 | `ledger.min_transaction_age` of 600 ms, on 28 nodes with two outbound peers each | Block delay p99 0.6, 0.5, 0.6 s against 0.7, 1.0, 0.6; copies 1.00 against 1.01; 0.127, 0.121, 0.129 cores against 0.136, 0.136, 0.116; p99 to final 9.6, 9.3, 9.4 s against 9.3, 9.3, 8.8. It can pay only where gossip needs more hops |
 | `MIMALLOC_PURGE_DELAY=60000`, at 200,000/s | 0.35 against 0.33 cores, one run each. The guess that the page faults came from returned memory was wrong |
+
+## With the state on disk and cycles of 20 ms
+
+Real nodes, 20 in four regions on one busy 32-core VM, 8,000 payments/s from 200,000 accounts, one run each. The counts are `perf` samples of six nodes over 8 s. The newer build had no link-time optimization.
+
+| Thread | `dbad859` | `e33eeee` |
+|---|---|---|
+| Ledger, and the state's hasher | 1,966 | 5,473 + 690 |
+| Network | 3,005 | 4,917 |
+| Verifier | 1,373 | 2,330 |
+| Payment index, with its background threads | 4,605 | 833 |
+| Consensus | 372 | 707 |
+| Cores per node; p99 | 0.43; 4.1 s | 0.65; 3.0 s |
+
+The profile is flat: no function has 4%. On the ledger's thread, the record cache and the overlay take 16%, reads of `lsm-tree` tables about 16% although the state fits in the cache (probably first uses and absent keys),
+and B-tree searches 7%. The verifier does the same work in smaller batches. Not tried: prefetching records in batches, as the former tables did; reusing the selection for the check of omissions; a cycle that grows with the load.

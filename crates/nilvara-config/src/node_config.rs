@@ -24,7 +24,7 @@ pub struct NodeConfig {
     /// read-only or does not survive a reboot.
     pub key_state_directory: Option<PathBuf>,
     pub data_directory: PathBuf,
-    /// Puzzle attempts per second. A node with 0 follows the ledger, and neither mines nor signs.
+    /// Puzzle attempts per second. A node with 0 follows the ledger, and earns no weight.
     pub hash_rate: f64,
     #[serde(default)]
     pub api: ApiConfig,

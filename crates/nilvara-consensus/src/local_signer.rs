@@ -61,7 +61,7 @@ impl ReportContext<'_> {
         let max_mined_share =
             founding_share + TableBounds::to_fraction(compute_moved_share(&founders, table, is_reporter));
         // Without this allowance the largest of three signers could never be restored. With it, a faulty key above `f` can hide
-        // final blocks. See `journal/bug-consensus-restored-nodes-fork-with-28-percent.md`.
+        // final blocks. See `journal/bugs/consensus-restored-nodes-fork-with-28-percent.md`.
         let own_excess = (self.chain.get_weight_share(&self.key) - 1.0 / 3.0).max(0.0);
         1.0 / 3.0 + TableBounds::to_fraction(self.mined_share).min(max_mined_share).max(key_share - own_excess)
     }

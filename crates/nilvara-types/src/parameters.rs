@@ -89,7 +89,7 @@ impl Parameters {
     }
 }
 
-/// Returns the heights of about one hour. On a large network a height takes a second, even if its votes take less.
+/// Returns the heights of one hour at a second per height or more. On `fast`, a height takes about half of that.
 pub fn compute_default_epoch_length(block_interval_ms: u64) -> u64 {
     3_600_000u64.div_ceil(block_interval_ms.max(1_000))
 }

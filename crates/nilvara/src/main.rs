@@ -92,7 +92,7 @@ enum Command {
     Status(commands::status::Arguments),
     /// Prints the final balances of an account.
     Balance(commands::balance::Arguments),
-    /// Prints the fee, and the reserve and the capacity of each kind of state.
+    /// Prints the fee, and the reserve for each kind of state.
     Prices(commands::prices::Arguments),
     /// Fetches or verifies the proof that a transaction settled.
     Receipt(commands::receipt::Arguments),

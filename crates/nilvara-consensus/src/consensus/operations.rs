@@ -13,7 +13,7 @@ use crate::{
     timing::Timing,
 };
 
-/// An approval expires this many epochs after that of its command: about a day.
+/// An approval expires this many epochs after that of its command: a default signer window.
 const APPROVAL_EPOCH_COUNT: u64 = 24;
 
 /// What the latest verified heartbeat of each signer contributes to chain operations.

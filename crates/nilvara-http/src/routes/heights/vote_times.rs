@@ -2,7 +2,7 @@
 //! blocks, and must not change, because it has closed those periods.
 //!
 //! No rule made their timestamps ascend. So a period closes only when the time has reached its end in small steps, and it ends
-//! where the time last crossed that end. See `journal/bug-history-closed-statement-changes.md`.
+//! where the time last crossed that end. See `journal/bugs/history-closed-statement-changes.md`.
 
 use std::ops::{ControlFlow, RangeInclusive};
 
