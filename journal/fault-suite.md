@@ -259,3 +259,44 @@ The 32-core VM also ran other jobs. `check-history --intact-disks` passed, and n
 |---|---|---|---|---|---|---|---|
 | `4a90aa5` | 8 | 1 hour | 46 | 14.4 million | 8.0 s | 26.5 s | 9 to 45 |
 | `221ebcd` | 104, `--regions` | 400 s | 3: a quarter killed, a 50/50 partition, loss | 1.6 million | 25.5 s | 44.5 s | 79 to 154 |
+
+### With the state on disk, the immediate commit and re-election
+
+Commit `fbfb535`, debug build, 8 real nodes at 1,000 transfers/s, seed 3, three scenarios at a time on a busy 32-core VM. All 32 scenarios passed in one run.
+
+| Scenario | Recovery (s) | Longest stall (s) | p99 (s) |
+|---|---|---|---|
+| `account-operations` | 2.5, 6.1, 5.3, 5.0 | 15.1 | 18.5 |
+| `bandwidth` | 2.5 | 3.8 | 3.3 |
+| `block-version` | 4.9, 6.2 | 3.8 | 3.3 |
+| `catch-up` | 5.1 | 3.9 | 3.1 |
+| `clock-ahead` | 4.7, 4.8, 4.9, 5.0 | 3.8 | 3.4 |
+| `clock-step` | 4.7, 5.2 | 4.1 | 3.5 |
+| `delay` | 5.0 | 31.6 | 39.7 |
+| `empty-disk` | 6.6 | 3.8 | 3.5 |
+| `empty-disks-third` | 8.3 | 8.3 | 10.7 |
+| `full-disk` | 4.7 | 3.9 | 3.8 |
+| `isolated-pair` | 5.0, 6.5 | 3.8 | 3.0 |
+| `kill-all` | 5.7 | 5.4 | 8.0 |
+| `kill` | 6.0 | 3.8 | 3.6 |
+| `loss` | 2.6 | 4.1 | 3.3 |
+| `old-disk` | 4.6, 4.6 | 3.9 | 3.8 |
+| `old-disks-most` | 5.9 | 85.0 | 88.3 |
+| `old-disks-third` | 6.1 | 99.7 | 129.4 |
+| `parameter-change` | 4.8, 6.7 | 3.8 | 3.4 |
+| `partition-flapping` | 2.5 | 13.7 | 15.9 |
+| `partition-half` | 4.5 | 34.7 | 39.2 |
+| `partition-minority` | 5.0 | 3.8 | 33.8 |
+| `partition-one-node` | 4.5 | 3.8 | 24.1 |
+| `partition-one-way` | 5.0 | 37.5 | 39.4 |
+| `pause` | 8.1 | 36.1 | 40.3 |
+| `pruning` | 6.7, 4.7, 5.2 | 3.8 | 2.4 |
+| `recovery-interrupted` | 6.8, 5.0, 4.5, 5.5 | 19.4 | 31.1 |
+| `recovery-old-disks` | 5.5 | 11.2 | 14.6 |
+| `recovery-refused` | 5.0 | 9.6 | 14.2 |
+| `recovery` | 6.1, 6.0 | 6.6 | 11.8 |
+| `strong-miner` | 8.5, 5.8 | 4.1 | 7.8 |
+| `upgrade` | 5.9, 4.8 | 6.4 | 18.6 |
+| `vote-rate` | 4.8, 6.6 | 3.8 | 3.5 |
+
+On 4 nodes, `recovery-refused` failed once: blocks from before the partition became final three seconds into it, so two nodes still reported that finality advances. A node now reports that only while its tip advances too.
