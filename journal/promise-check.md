@@ -301,3 +301,5 @@ and archive files were damaged, deleted or replaced by older ones. No node gave 
 | A damaged pack and a damaged state prevented every start | Fixed, and run again |
 | The directory's lock ended before the last writes of a stopping node | Fixed |
 | A joiner installs snapshots without end if all peers prune faster than one download | Seen with `retained_heights = 30`, 45 MB of state and 15 Mbit/s |
+
+At `e33eeee`, the schedules `maintenance` and `degradation` passed on 8 real nodes, one run each.

@@ -62,3 +62,5 @@ With the last version, the original case of 13 nodes stalled for 18 to 28 s in f
 On real nodes, at a load average above 100, the original script stalled for 123 s, and for 114 s once a slow link was remembered for a minute. Both stalls lasted until the end, while the tip kept rising slowly. The likely cause,
 which I did not trace: after about 17 s without a block, each block carries thousands of late votes in full, takes seconds on such a link, and delays the heartbeats behind it, so the next height is as slow. The simulator's ideal congestion control
 hides that. A limit on late votes while signers lag is untried.
+
+At `e33eeee`, three runs of 13 real nodes stalled for at most 31, 48 and 53 s at a load average near 45, and one of `dbad859` for 55 s. Two runs of a commit between them, at a load average over 100, stalled for 114 and 123 s.
