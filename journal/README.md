@@ -24,6 +24,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Tickets against table ranks](leader-tickets.md)
 - [Ledger time](ledger-time.md)
 - [The vote margin: count votes, not seconds](margin-rule.md)
+- [Finality levels](finality-levels.md)
 - [Finality after one block](one-block-finality.md)
 - [The attacker's weight while honest miners are down](outage-weight.md)
 - [Recovery from a partition](partition-recovery.md)

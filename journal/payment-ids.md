@@ -78,8 +78,19 @@ Recording the repetitions at insertion and hashing a list first took finalizatio
 
 ## Whole nodes
 
-Release builds on a quiet 32-core VM (AMD EPYC without AVX-512 IFMA), with real nodes on loopback. [Performance](../docs/performance.md#payments-with-ids) has the commands
-and the main figures. These are the other figures of the same `kill` runs, in their order. Each had an intended rejection rate of 1%, no other rejection, no refusal and a longest stall of 3.8 s.
+Release builds on a quiet 32-core VM (AMD EPYC without AVX-512 IFMA), with real nodes on loopback. [Performance](../docs/performance.md#payments-with-ids) has the clients' figures.
+
+In `nilvara fault-suite --nodes 32 --rate 10000 --scenario kill`, eight nodes are killed and restarted four times during 30 s of load. The builds alternate.
+Every history passed its check, and nothing stayed pending.
+
+| Figure | `9d47542`, plain transactions | Payments with ids |
+|---|---|---|
+| p99 (s) | 3.60, 6.22, 3.59 | 3.59, 3.55, 4.47 |
+| p99 of the worst 10 s (s) | 3.79, 6.50, 3.76 | 3.77, 3.75, 4.69 |
+| CPU time per transfer and node (µs) | 23.6, 24.2, 23.1 | 44.2, 43.2, 42.3 |
+| Largest node (MB) | 217, 222, 224 | 471, 479, 516 |
+
+These are the other figures of the same `kill` runs, in their order. Each had an intended rejection rate of 1%, no other rejection, no refusal and a longest stall of 3.8 s.
 
 | Build | Transfers | Decided double spends | p50 / maximum (s) | Recovery (s) | Largest `risk` | Cores per node | Mbit/s sent |
 |---|---|---|---|---|---|---|---|
