@@ -50,7 +50,7 @@ for exponent in range(14):
     try:
         signal.setitimer(signal.ITIMER_REAL, 1e-5 * 2**exponent)
         wallet.send_transfer(transfer, idempotency_key=sys.argv[3])
-        threading.Event().wait()
+        threading.Event().wait(1)  # Python discards an interrupt that arrives in a finalizer.
     except KeyboardInterrupt:
         pass
 print(wallet.send_transfer(transfer, idempotency_key=sys.argv[3]).is_final)

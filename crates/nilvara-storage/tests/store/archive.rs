@@ -192,6 +192,8 @@ fn the_history_of_served_accounts_needs_no_archive() {
         serve_accounts(&mut fixture, numbers);
         let (store, _) = fixture.open_store().unwrap();
         wait_until(|| is_served_locally(&fixture, &store.create_reader(), added_number, expected));
+        let count_packs = |path: &std::path::Path| list_objects(path, "blocks").len();
+        wait_until(|| count_packs(&fixture.path().join("served")) == count_packs(&get_archive_path(&fixture)));
     }
     let extracts = list_objects(&fixture.path().join("served"), "blocks");
     assert_eq!(extracts.len(), list_objects(&get_archive_path(&fixture), "blocks").len());
