@@ -173,6 +173,7 @@ impl Backend for NodeBackend {
     }
 
     fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {
+        crate::phase_log::log_transactions("submitted", &transactions, None);
         if Duration::from_millis(self.genesis().parameters.block_interval_ms) > RECHECK_TIMEOUT {
             return Box::pin(self.precheck_and_admit(transactions));
         }

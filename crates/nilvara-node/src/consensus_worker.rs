@@ -227,6 +227,7 @@ impl ConsensusWorker {
     }
 
     fn start_effect(&mut self, effect: Effect) -> anyhow::Result<()> {
+        crate::phase_log::log_effect(&effect);
         let (context, setup) = (&self.context, &mut self.launcher.setup);
         match effect {
             Effect::Mine(job) => self.miner.job = job,
@@ -243,6 +244,7 @@ impl ConsensusWorker {
                     .remove(&request_id)
                     .with_context(|| format!("the engine proposed a block for the unknown request {request_id}"))?;
                 self.network.publish_payload(block.clone(), built.transactions().clone());
+                crate::phase_log::log_transactions("included", built.transactions(), Some(block.hash()));
                 context.insert_tentative_block(&block, built.payload());
                 context.send_to_ledger(LedgerTask::BindPayload { built, block });
             }

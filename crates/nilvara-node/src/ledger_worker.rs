@@ -315,6 +315,7 @@ impl LedgerWorker {
                     state.record_report(std::time::Instant::now(), &self.context.genesis.parameters);
                 });
                 tracing::debug!(height, %hash, "final block");
+                tracing::trace!(target: "phase", height, block = hash.get_prefix(), "final");
             }
             BatchOrigin::Engine { .. } => {}
             BatchOrigin::Sync => self.context.send_to_sync(SyncInput::Applied),
@@ -362,6 +363,7 @@ impl LedgerWorker {
             .filter(|entry| *entry.1 == Ok(Admission::Admitted))
             .map(|entry| entry.0)
             .collect();
+        crate::phase_log::log_transactions("admitted", &admitted, None);
         self.publish_transactions(admitted, source);
         match submitter {
             Submitter::Peer(peer) if results.len() < transactions.len() => {

@@ -16,6 +16,7 @@ mod metrics;
 mod miner;
 mod own_checkpoint;
 mod parameter_approval;
+mod phase_log;
 mod recovery;
 mod regossip;
 mod run_token;

@@ -47,6 +47,7 @@ impl Histograms {
         let newest_vote_ms = block.body().votes.iter().chain(&block.body().late_votes).map(Vote::timestamp_ms).max();
         let delay_seconds = compute_age_seconds(now, newest_vote_ms.unwrap_or(now.wall_ms));
         self.block_delay.observe(delay_seconds);
+        crate::phase_log::log_block("executed", block.hash());
         let transaction_count = block.header().payload.transaction_count;
         tracing::debug!(height = block.height(), hash = %block.hash(), transaction_count, delay_seconds, "validated block");
     }

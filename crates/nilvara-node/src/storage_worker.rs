@@ -183,10 +183,15 @@ impl StorageWorker {
     fn release_results(&mut self) {
         if !self.held_messages.is_empty() {
             self.held_messages.iter().for_each(|message| self.network.broadcast_message(message.clone(), None));
-            tracing::debug!(signature_count = self.held_messages.len(), "sent signatures");
+            crate::phase_log::log_signatures("prepare_synced", "commit_synced", &self.held_messages);
             let messages = self.held_messages.drain(..).map(|message| (LOCAL_PEER, message)).collect();
             self.context.send_to_consensus(ConsensusTask::Event(Event::Messages(messages)));
         }
-        self.held_ledger_tasks.drain(..).for_each(|task| self.context.send_to_ledger(task));
+        for task in self.held_ledger_tasks.drain(..) {
+            if let LedgerTask::BatchStored { batch, .. } = &task {
+                crate::phase_log::log_height("stored", batch.proof.headers[0].height);
+            }
+            self.context.send_to_ledger(task);
+        }
     }
 }

@@ -268,6 +268,7 @@ impl VerifierQueue {
         let unverified: Vec<_> =
             payload.iter().filter(|entry| !entry.is_verified(&context.network_id)).cloned().collect();
         tracing::debug!(%block, unverified_count = unverified.len(), "assembled payload");
+        crate::phase_log::log_block("assembled", block);
         let check = Arc::new(PayloadCheck { block, payload, has_failed: AtomicBool::new(false) });
         let chunks = unverified.chunks(PAYLOAD_BATCH_SIZE);
         self.push_payload_batches(
@@ -280,6 +281,7 @@ impl VerifierQueue {
 /// Reports the result if `check` is the last reference.
 fn release_check(context: &Context, check: Arc<PayloadCheck>) {
     if let Some(PayloadCheck { block, payload, has_failed }) = Arc::into_inner(check) {
+        crate::phase_log::log_block("verified", block);
         context.send_to_ledger(LedgerTask::PayloadVerified { block, payload, is_valid: !has_failed.into_inner() });
     }
 }

@@ -55,6 +55,11 @@ impl TransactionId {
     pub fn is_batch(&self) -> bool {
         self.digest.0.starts_with(&self.lane_key.0)
     }
+
+    /// Returns a short id for one transaction in 512, which all processes select for their phase logs.
+    pub fn get_sample_id(&self) -> Option<u64> {
+        Some(self.digest.get_prefix()).filter(|prefix| prefix.is_multiple_of(512))
+    }
 }
 
 impl fmt::Display for TransactionId {

@@ -21,6 +21,7 @@ impl Consensus {
                 self.request_payload(hash);
             } else if parent.is_some_and(|parent| parent.get_prepare_time().is_some()) {
                 self.chain.tree.get_block_mut(&hash).stage = Stage::Prepared(self.now.monotonic);
+                tracing::trace!(target: "phase", block = hash.get_prefix(), "prepared");
             }
         }
         self.advance_committed_block();
@@ -60,6 +61,7 @@ impl Consensus {
             return;
         }
         self.chain.tree.set_committed(hash);
+        tracing::trace!(target: "phase", height = self.chain.tree.committed().height(), "committed");
         if let Some(certificate) = closing_certificate {
             self.enter_next_epoch(Some(&certificate));
             self.persist_evidence(Some(certificate));

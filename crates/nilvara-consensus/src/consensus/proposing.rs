@@ -173,6 +173,7 @@ impl Consensus {
         let expects_all = !is_quorum(weights.signing, weights.total);
         let keys = self.table().signers.iter().map(|signer| signer.key);
         let expected_leaders = keys.filter(|key| expects_all || self.is_expected_leader(key)).collect();
+        tracing::trace!(target: "phase", height = position.1, "round_started");
         let (pacemaker, context) = self.borrow_pacemaker();
         pacemaker.start_round(context, position, start_time, expected_leaders);
     }

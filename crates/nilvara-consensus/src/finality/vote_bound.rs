@@ -211,6 +211,9 @@ impl VoteRiskTracker {
         }
         for (hash, requirement) in supported {
             tree.get_block_mut(&hash).bound.met_requirement = requirement;
+            if requirement == VoteRequirement::HiddenAttacker {
+                tracing::trace!(target: "phase", block = hash.get_prefix(), "vote_bound_met");
+            }
         }
         for (hash, _, risk) in &lowered {
             tree.get_block_mut(hash).bound.vote_risk = Some(*risk);

@@ -76,7 +76,10 @@ struct Run {
 impl Run {
     /// Returns time 0 of the schedule. The first call sets it.
     fn get_start_time(&self) -> Instant {
-        *self.start_time.get_or_init(Instant::now)
+        *self.start_time.get_or_init(|| {
+            tracing::trace!(target: "phase", "load_started");
+            Instant::now()
+        })
     }
 
     fn get_elapsed_time(&self) -> Duration {

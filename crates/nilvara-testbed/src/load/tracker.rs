@@ -103,10 +103,15 @@ struct Waiter {
     transfer_count: u16,
     nodes: NodeGroup,
     is_selected: bool,
+    sample_id: Option<u64>,
 }
 
 impl Waiter {
-    fn record_outcome(&self, statistics: &mut Statistics, time: Duration) {
+    fn record_outcome(&self, statistics: &mut Statistics, node: usize, time: Duration) {
+        if let (Some(transaction), Observation::FinalAtSender) = (self.sample_id, self.observation) {
+            let (send_us, answer_us) = (self.send_time.as_micros(), time.as_micros());
+            tracing::trace!(target: "phase", transaction, node, send_us, answer_us, "answered");
+        }
         statistics.record_observation(self.observation, self.send_time, time, self.transfer_count.into());
         if let Some(selection) = statistics.selection.as_mut().filter(|_| self.is_selected) {
             selection.record_observation(
@@ -404,7 +409,7 @@ impl Tracker {
         }
         for waiter in node.waiters.extract_if(..=height, |_, _| true).flat_map(|entry| entry.1) {
             self.backlog_count -= 1;
-            waiter.record_outcome(&mut self.statistics, now);
+            waiter.record_outcome(&mut self.statistics, node_index, now);
         }
     }
 
@@ -416,7 +421,7 @@ impl Tracker {
         }
         let report_time = node.report_times.range(height..).next().map_or(Duration::ZERO, |entry| *entry.1);
         let time = report_time.max(earliest_time);
-        waiter.record_outcome(&mut self.statistics, time);
+        waiter.record_outcome(&mut self.statistics, node_index, time);
     }
 
     /// Settles all entries in the slot that `transaction` consumed at `height`. Returns whether it was one of them.
@@ -447,8 +452,14 @@ impl Tracker {
             | (Some(RejectionReason::InsufficientFunds), Kind::Overdraft) => Observation::ExpectedRejection,
             _ => Observation::UnexpectedRejection,
         };
-        let waiter =
-            Waiter { observation, send_time, transfer_count, nodes: sender_nodes, is_selected: entry.is_selected[0] };
+        let waiter = Waiter {
+            observation,
+            send_time,
+            transfer_count,
+            nodes: sender_nodes,
+            is_selected: entry.is_selected[0],
+            sample_id: entry.transaction.id().get_sample_id(),
+        };
         match rejection {
             Some(reason) => {
                 increase_count(&mut self.statistics.counts.rejection_reasons, reason, transfer_count.into())

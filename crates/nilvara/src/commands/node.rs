@@ -29,6 +29,9 @@ pub struct Arguments {
     /// One of error, warn, info, debug and trace.
     #[arg(long, env = "NILVARA_LOG_LEVEL", default_value = "info")]
     log_level: Level,
+    /// Logs when each block and a sample of the transactions pass each phase, for `scripts/time_breakdown.py`.
+    #[arg(long, env = "NILVARA_LOG_PHASES")]
+    log_phases: bool,
 }
 
 pub fn run(
@@ -41,7 +44,7 @@ pub fn run(
     let (mut writer, flush_guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).lossy(true).finish(std::io::stderr());
     tracing_subscriber::fmt()
-        .with_max_level(arguments.log_level)
+        .with_max_level(Level::TRACE)
         .with_writer(writer.clone())
         .with_ansi(std::io::stderr().is_terminal())
         .finish()
@@ -49,6 +52,7 @@ pub fn run(
         .with(
             Targets::new()
                 .with_default(arguments.log_level)
+                .with_target("phase", arguments.log_phases.then_some(Level::TRACE))
                 .with_targets(["fjall", "lsm_tree"].map(|name| (name, Level::ERROR))),
         )
         .init();
