@@ -94,7 +94,7 @@ pub fn serialize_optional_risk<S: Serializer>(risk: &Option<Risk>, serializer: S
 }
 
 /// The schema of what [`serialize_optional_risk`] writes.
-pub(crate) struct OptionalRisk;
+pub struct OptionalRisk;
 
 impl PartialSchema for OptionalRisk {
     fn schema() -> RefOr<Schema> {

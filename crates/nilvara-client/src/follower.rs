@@ -88,12 +88,21 @@ impl EventFollower {
     /// node refuses permanently for 10 s, as when none stores the history at the cursor or accepts the password.
     /// Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
+        loop {
+            if let StreamMessage::Outcome(event) = self.receive_message().await? {
+                return Ok(*event);
+            }
+        }
+    }
+
+    /// Like [`Self::receive_event`], but also returns the progress after each block.
+    pub async fn receive_message(&mut self) -> Result<StreamMessage, RequestError> {
         let attempt_count = REFUSAL_DURATION.min(self.client.failover_timeout).div_duration_f64(RECONNECT_DELAY);
         let max_refusal_count = self.client.count_nodes().max(attempt_count as usize);
         loop {
             self.message_timeout = self.message_timeout.min(self.client.failover_timeout);
             let deadline = *self.deadline.get_or_insert(Instant::now() + self.message_timeout);
-            let result = timeout_at(deadline, self.receive_message()).await;
+            let result = timeout_at(deadline, self.read_stream()).await;
             self.deadline = None;
             match result {
                 Ok(Ok(Some(message))) => {
@@ -101,10 +110,7 @@ impl EventFollower {
                         self.message_timeout = MIN_MESSAGE_TIMEOUT;
                     }
                     (self.cursor, self.refusal_count) = (message.get_cursor(), 0);
-                    match message {
-                        StreamMessage::Outcome(event) => return Ok(*event),
-                        StreamMessage::Progress(_) => continue,
-                    }
+                    return Ok(message);
                 }
                 // Another node may still deliver either of the conflicting histories.
                 Ok(Err(error)) if error.get_code() == Some(ErrorCode::Halted) => {
@@ -128,7 +134,7 @@ impl EventFollower {
         }
     }
 
-    async fn receive_message(&mut self) -> Result<Option<StreamMessage>, RequestError> {
+    async fn read_stream(&mut self) -> Result<Option<StreamMessage>, RequestError> {
         let stream = match &mut self.stream {
             Some(stream) => stream,
             empty => {

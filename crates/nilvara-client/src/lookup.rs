@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{
-    ApiError, ErrorCode, MAX_BATCH_LENGTH, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason,
-    ReferenceList, ReferenceLookupRequest, ReferenceQuery, WaitQuery,
+    ApiError, ErrorCode, EventPage, HistoryQuery, MAX_BATCH_LENGTH, PaymentList, PaymentLookupRequest, PaymentState,
+    PaymentStatus, Reason, ReferenceList, ReferenceLookupRequest, ReferenceQuery, WaitQuery,
 };
 use nilvara_types::{PaymentId, PublicKey};
 
@@ -70,6 +70,14 @@ impl Client {
             merged
         });
         Ok(merged.expect("there is at least one request"))
+    }
+
+    /// Like [`Self::get_history`], but prefers a node whose finality advances, so that polling leaves one that is cut off.
+    pub async fn get_current_history(&self, address: &PublicKey, query: &HistoryQuery) -> Result<EventPage> {
+        let call = |node: NodeClient| async move {
+            node.get_history(address, query.clone()).await.map(|page| (page.freshness.withheld_reason, page))
+        };
+        self.call_current_node(call).await
     }
 
     /// `call` returns a node's `withheld_reason` and answer. Returns the first answer without one, or else the last.

@@ -7,7 +7,8 @@ use std::{
 };
 
 use nilvara_api::{
-    ApiError, ErrorCode, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, Status, WaitQuery,
+    ApiError, ErrorCode, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, Status,
+    TransactionStatus, WaitQuery,
 };
 use nilvara_types::{
     Action, Amount, Batch, ContentHash, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PublicKey, Transaction,
@@ -18,8 +19,8 @@ use tokio::{
 };
 
 use crate::{
-    Client, NodeClient, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, PaymentResult, RequestError,
-    SettlementFailure,
+    Client, NodeClient, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, PaymentReport, PaymentResult,
+    RequestError, SettlementFailure,
     failover::{Failover, MIN_BACKOFF, POLL_WAIT, STATUS_BYTES},
     lookup::check_completeness,
     settlement::check_max_risk,
@@ -33,18 +34,14 @@ pub(crate) struct GroupOptions {
     skips_outcome: bool,
     from_height: Option<u64>,
     max_checked_height: Option<u64>,
+    keeps_first_outcome: bool,
 }
 
 impl From<PaymentOptions> for GroupOptions {
-    fn from(PaymentOptions { wait, skips_outcome, from_height, max_checked_height }: PaymentOptions) -> Self {
-        Self { max_risk: wait.max_risk, skips_outcome, from_height, max_checked_height }
+    fn from(options: PaymentOptions) -> Self {
+        let PaymentOptions { wait, skips_outcome, from_height, max_checked_height, keeps_first_outcome } = options;
+        Self { max_risk: wait.max_risk, skips_outcome, from_height, max_checked_height, keeps_first_outcome }
     }
-}
-
-pub(crate) enum Report {
-    /// The result if the call's timeout passes now.
-    Provisional(Box<PaymentError>),
-    Result(Box<PaymentResult>),
 }
 
 #[derive(Debug)]
@@ -54,7 +51,7 @@ pub(crate) struct Entry {
     /// The payment's index in its call.
     index: usize,
     /// `None` once the result is sent.
-    reports: Option<UnboundedSender<(usize, Report)>>,
+    reports: Option<UnboundedSender<(usize, PaymentReport)>>,
     /// The call's own attempts. Only the last one is resent.
     attempt_indexes: Vec<usize>,
     is_closing: bool,
@@ -64,7 +61,7 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    pub fn new(payment: Payment, index: usize, reports: UnboundedSender<(usize, Report)>) -> Self {
+    pub fn new(payment: Payment, index: usize, reports: UnboundedSender<(usize, PaymentReport)>) -> Self {
         let (content_hash, reports) = (payment.action.compute_content_hash(), Some(reports));
         Self {
             payment,
@@ -84,7 +81,19 @@ impl Entry {
 
     fn finish(&mut self, result: PaymentResult) {
         if let Some(reports) = self.reports.take() {
-            let _ = reports.send((self.index, Report::Result(result.into())));
+            let _ = reports.send((self.index, PaymentReport::Result(result.into())));
+        }
+    }
+
+    /// `submission` is a node's `pending` answer to the entry's last attempt.
+    fn record_acceptance(&mut self, submission: &TransactionStatus, skips_outcome: bool) {
+        let (id, state, reason) = (submission.id, PaymentState::Pending, submission.reason);
+        if skips_outcome {
+            self.finish(Ok(PaymentOutcome::without_block(self.payment.id, id, state, reason)));
+        } else if let Some(status) = self.last_status.as_mut().filter(|status| status.status == PaymentState::NotFound)
+        {
+            (status.status, status.reason, status.transaction_id) = (state, reason, Some(id));
+            (status.content_hash, status.action) = (Some(self.content_hash), Some((&self.payment.action).into()));
         }
     }
 
@@ -242,7 +251,8 @@ impl Group {
         let after_height = last_attempts.map(|&index| self.attempts[index].get_batch().checked_height).min();
         let request = PaymentLookupRequest {
             ids: self.entries.iter().map(|entry| entry.payment.id).collect(),
-            after_height,
+            // A pending attempt hides the outcomes up to `after_height`.
+            after_height: if self.options.keeps_first_outcome { Some(0) } else { after_height },
             from_height: self.options.from_height,
         };
         let close_times = self
@@ -266,9 +276,14 @@ impl Group {
                 hash != entry.content_hash && !is_withdrawal(hash) && !is_withdrawal(entry.content_hash)
             })
         };
+        let is_permanent = match status.status {
+            PaymentState::Final | PaymentState::Cancelled => true,
+            PaymentState::Rejected | PaymentState::Expired => self.options.keeps_first_outcome,
+            _ => false,
+        };
         match (status.status, status.transaction_id) {
             (PaymentState::Unknown, _) => return Step::Wait,
-            (PaymentState::Final, Some(id)) if has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
+            (_, Some(id)) if is_permanent && has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
             // An earlier call with this content may be pending on another node, and win.
             (PaymentState::Pending, _) if entry.attempt_indexes.is_empty() && has_other_content() => return Step::Wait,
             (PaymentState::Pending, Some(id))
@@ -277,7 +292,7 @@ impl Group {
                 return Step::Finish(PaymentOutcome::new(status.clone(), id, !is_own).into());
             }
             (PaymentState::Pending, _) => {}
-            (state, Some(id)) if is_own || matches!(state, PaymentState::Final | PaymentState::Cancelled) => {
+            (_, Some(id)) if is_own || is_permanent => {
                 return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
                     Err(cause) => Step::Fail(cause.into()),
                     Ok(()) if status.meets_max_risk == Some(false) => Step::Wait,
@@ -395,21 +410,14 @@ impl Group {
             attempt.refusal_count += usize::from(refusal.is_some());
             // A lagging node may not see the fee's funds, so every node gets a turn.
             let refusal = refusal.filter(|_| attempt.refusal_count >= self.client.count_nodes());
-            let is_accepted = self.options.skips_outcome && status.status == Status::Pending;
-            if refusal.is_some() || is_accepted {
+            if refusal.is_some() || status.status == Status::Pending {
                 for entry in self.entries.iter_mut().filter(|entry| entry.attempt_indexes.last() == Some(&index)) {
-                    let outcome = PaymentOutcome::without_block(
-                        entry.payment.id,
-                        status.id,
-                        PaymentState::Pending,
-                        status.reason,
-                    );
                     match refusal {
                         Some(_) if entry.attempt_indexes.iter().any(|&index| self.attempts[index].may_be_delivered) => {
                         }
                         Some(error) => entry.fail(SettlementFailure::Refused(error.clone()).into()),
                         None if entry.is_closing => {}
-                        None => entry.finish(Ok(outcome)),
+                        None => entry.record_acceptance(&status, self.options.skips_outcome),
                     }
                 }
             }
@@ -444,7 +452,8 @@ impl Group {
             } else if let Some(reports) = &entry.reports
                 && (std::mem::replace(&mut entry.reported_state, state) != state || error.is_some())
             {
-                let _ = reports.send((entry.index, Report::Provisional(entry.create_error(timeout.into()).into())));
+                let _ =
+                    reports.send((entry.index, PaymentReport::Provisional(entry.create_error(timeout.into()).into())));
             }
         }
     }

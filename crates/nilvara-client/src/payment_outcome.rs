@@ -17,6 +17,9 @@ pub struct PaymentOptions {
     /// The height at which the caller has made checks of its own. An attempt signs no later one, so the ledger skips it if
     /// the id has an outcome since then.
     pub max_checked_height: Option<u64>,
+    /// Reports another call's `rejected` or `expired` instead of signing again. If all calls set this, an id has one outcome,
+    /// so a delayed duplicate cannot pay after a rejection.
+    pub keeps_first_outcome: bool,
 }
 
 impl From<WaitOptions> for PaymentOptions {
@@ -108,6 +111,15 @@ impl PaymentOutcome {
             is_repeated: false,
         }
     }
+}
+
+pub type PaymentResult = Result<PaymentOutcome, PaymentError>;
+
+#[derive(Debug)]
+pub enum PaymentReport {
+    /// The result if the call's timeout passes now.
+    Provisional(Box<PaymentError>),
+    Result(Box<PaymentResult>),
 }
 
 /// A call has ended without an outcome.

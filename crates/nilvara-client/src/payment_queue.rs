@@ -19,8 +19,8 @@ use tokio::{
 };
 
 use crate::{
-    Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, SettlementFailure, Wallet,
-    payment_group::{Entry, Group, GroupOptions, Report},
+    Client, PaymentError, PaymentFailure, PaymentOptions, PaymentReport, PaymentResult, SettlementFailure, Wallet,
+    payment_group::{Entry, Group, GroupOptions},
     signer::Signer,
 };
 
@@ -30,9 +30,10 @@ use crate::{
 const GROUP_INTERVAL_UNIT: Duration = Duration::from_micros(20);
 const MAX_CACHED_RECIPIENT_COUNT: usize = 1 << 16;
 
-pub type PaymentResult = Result<PaymentOutcome, PaymentError>;
 /// Yields the index and the result of each payment once. After it is dropped, nothing more is signed or sent.
 pub type PaymentStream = BoxStream<'static, (usize, PaymentResult)>;
+/// Like [`PaymentStream`], but without a timeout, and with each change of a payment's status before its result.
+pub type ReportReceiver = mpsc::UnboundedReceiver<(usize, PaymentReport)>;
 
 #[derive(Debug, Default)]
 pub(crate) struct PaymentQueue {
@@ -52,10 +53,26 @@ impl Wallet {
 
     /// Starts any number of independent payments, as [`Self::send_payment`] does, and yields each result as it arrives.
     pub fn send_payments(&self, payments: Vec<Payment>, options: PaymentOptions) -> PaymentStream {
-        let (mut entries, results) = create_entries(payments, options.wait.timeout);
+        let (entries, results) = create_entries(payments, options.wait.timeout);
+        self.enqueue_entries(entries, options);
+        results
+    }
+
+    /// Like [`Self::send_payment`], but runs until the receiver is dropped, and also reports the progress.
+    pub fn watch_payment(&self, payment: Payment, options: PaymentOptions) -> ReportReceiver {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.enqueue_entries(vec![Entry::new(payment, 0, sender)], options);
+        receiver
+    }
+
+    /// Returns the cause with which sending `payment` would fail as [`PaymentFailure::Invalid`].
+    pub fn check_payment(&self, payment: &Payment) -> Result<(), String> {
+        self.queue.check_payment(payment)
+    }
+
+    fn enqueue_entries(&self, mut entries: Vec<Entry>, options: PaymentOptions) {
         entries.retain_mut(|entry| {
-            let result =
-                self.queue.check_payment(&entry.payment).map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
+            let result = self.check_payment(&entry.payment).map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
             result.is_ok()
         });
         let from_height = options.from_height.or(self.client.from_height);
@@ -68,7 +85,6 @@ impl Wallet {
             Some((_, other_entries)) => other_entries.extend(entries),
             None => waiting.push_back((options, entries.into())),
         }
-        results
     }
 }
 
@@ -135,8 +151,8 @@ pub(crate) fn create_entries(payments: Vec<Payment>, timeout: Duration) -> (Vec<
             tokio::select! {
                 biased;
                 report = receiver.recv() => match report {
-                    Some((index, Report::Provisional(error))) => open_errors[index] = Some(*error),
-                    Some((index, Report::Result(result))) => {
+                    Some((index, PaymentReport::Provisional(error))) => open_errors[index] = Some(*error),
+                    Some((index, PaymentReport::Result(result))) => {
                         open_errors[index] = None;
                         break (index, *result);
                     }

@@ -63,6 +63,10 @@ impl Wallet {
         Self { queue: Arc::default(), ..self }
     }
 
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     pub fn address(&self) -> PublicKey {
         self.signer.key.address()
     }

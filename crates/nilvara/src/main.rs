@@ -14,6 +14,7 @@ mod commands {
     pub mod fault;
     pub mod fault_suite;
     pub mod find;
+    pub mod gateway;
     pub mod genesis;
     pub mod key;
     pub mod load;
@@ -33,6 +34,7 @@ mod csv_output;
 mod draft_output;
 mod files;
 mod lane_lock;
+mod logging;
 mod outcome;
 mod output;
 mod shutdown;
@@ -84,6 +86,8 @@ enum Command {
     Transfer(commands::transfer::Arguments),
     /// Pays the rows of a CSV file, each at most once.
     Pay(commands::pay::Arguments),
+    /// Serves one account's payments over HTTP, and sends webhooks, until SIGTERM or Ctrl-C.
+    Gateway(commands::gateway::Arguments),
     /// Exports an account's history as CSV.
     Statement(commands::statement::Arguments),
     /// Finds a payment by its idempotency key, or an account's transfers by reference.
@@ -135,6 +139,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Transfer(arguments) => commands::transfer::run(arguments),
         Command::Parameters(arguments) => commands::parameters::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),
+        Command::Gateway(arguments) => commands::gateway::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),
         Command::Find(arguments) => commands::find::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),

@@ -1,7 +1,7 @@
 //! `nilvara node`.
 
 use std::{
-    io::{IsTerminal, Write},
+    io::Write,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
@@ -12,12 +12,8 @@ use nilvara_config::NodeConfig;
 use nilvara_node::{ActionHook, EngineFactory};
 use nilvara_storage::{StorageError, read_available_bytes};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::Level;
-use tracing_appender::non_blocking::NonBlockingBuilder;
-use tracing_subscriber::{filter::Targets, prelude::*};
 
-/// Further lines are dropped while standard error is blocked, so that a full pipe cannot stop the node.
-const MAX_BUFFERED_LINES: usize = 16_384;
+use crate::logging::LogArguments;
 
 const RESTART_FREE_BYTES: u64 = 32 << 20;
 
@@ -26,9 +22,8 @@ pub struct Arguments {
     /// The node's configuration file (TOML).
     #[arg(long)]
     pub config: PathBuf,
-    /// One of error, warn, info, debug and trace.
-    #[arg(long, env = "NILVARA_LOG_LEVEL", default_value = "info")]
-    log_level: Level,
+    #[command(flatten)]
+    log: LogArguments,
     /// Logs when each block and a sample of the transactions pass each phase, for `scripts/time_breakdown.py`.
     #[arg(long, env = "NILVARA_LOG_PHASES")]
     log_phases: bool,
@@ -41,21 +36,7 @@ pub fn run(
     action_hook: Option<ActionHook>,
 ) -> anyhow::Result<()> {
     nilvara_http::check_descriptor_limit()?;
-    let (mut writer, flush_guard) =
-        NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).lossy(true).finish(std::io::stderr());
-    tracing_subscriber::fmt()
-        .with_max_level(Level::TRACE)
-        .with_writer(writer.clone())
-        .with_ansi(std::io::stderr().is_terminal())
-        .finish()
-        // The payment index's database logs each flush, and warns about cache sizes that do not affect it.
-        .with(
-            Targets::new()
-                .with_default(arguments.log_level)
-                .with_target("phase", arguments.log_phases.then_some(Level::TRACE))
-                .with_targets(["fjall", "lsm_tree"].map(|name| (name, Level::ERROR))),
-        )
-        .init();
+    let (mut writer, flush_guard) = arguments.log.start_logging();
     ignore_hangup()?;
     let config = edit_config(NodeConfig::read(&arguments.config)?);
     if let Err(error) = nilvara_node::run_node(config.clone(), create_engine, action_hook) {

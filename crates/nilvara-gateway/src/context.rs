@@ -1,0 +1,101 @@
+//! What all requests share.
+
+use std::{sync::Arc, time::Duration};
+
+use nilvara_client::{Client, RequestError, Wallet};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    error::{ErrorCode, Result},
+    jobs::JobTable,
+    metrics::Metrics,
+    tokens::TokenTable,
+};
+
+const MAX_BUFFERED_BODY_BYTES: usize = 64 << 20;
+const MAX_READ_COUNT: usize = 4_096;
+/// Further reads wait, so that they leave the nodes' connections to payments.
+const MAX_ACTIVE_READ_COUNT: usize = 64;
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Refuses work at once instead of queueing it.
+pub struct Limit {
+    semaphore: Arc<Semaphore>,
+    capacity: usize,
+    unit: &'static str,
+}
+
+impl Limit {
+    pub fn new(capacity: usize, unit: &'static str) -> Self {
+        Self { semaphore: Semaphore::new(capacity).into(), capacity, unit }
+    }
+
+    pub fn acquire_permit(&self, amount: usize) -> Result<OwnedSemaphorePermit> {
+        self.semaphore.clone().try_acquire_many_owned(amount as u32).map_err(|_| {
+            ErrorCode::Overloaded
+                .with_message(format!("the gateway is at its limit of {} {}", self.capacity, self.unit))
+        })
+    }
+}
+
+pub struct Context {
+    pub wallet: Wallet,
+    pub tokens: TokenTable,
+    pub jobs: JobTable,
+    pub metrics: Metrics,
+    pub body_bytes: Limit,
+    pub reads: Limit,
+    pub shutdown: CancellationToken,
+    active_reads: Semaphore,
+}
+
+impl Context {
+    pub fn new(wallet: Wallet, tokens: TokenTable, max_payment_count: usize) -> Self {
+        Self {
+            wallet,
+            tokens,
+            jobs: JobTable::new(max_payment_count),
+            metrics: Metrics::new(),
+            body_bytes: Limit::new(MAX_BUFFERED_BODY_BYTES, "bytes of request bodies"),
+            reads: Limit::new(MAX_READ_COUNT, "concurrent reads"),
+            shutdown: CancellationToken::new(),
+            active_reads: Semaphore::new(MAX_ACTIVE_READ_COUNT),
+        }
+    }
+
+    pub fn client(&self) -> &Client {
+        self.wallet.client()
+    }
+
+    /// The caller holds a permit of `reads`.
+    pub async fn query_nodes<T>(&self, query: impl Future<Output = std::result::Result<T, RequestError>>) -> Result<T> {
+        let run_query = Box::pin(async {
+            let _permit = self.active_reads.acquire().await;
+            query.await
+        });
+        let create_error =
+            |_| ErrorCode::Unavailable.with_message(format!("no node has answered within {READ_TIMEOUT:?}"));
+        Ok(timeout(READ_TIMEOUT, run_query).await.map_err(create_error)??)
+    }
+
+    /// Also moves the client away from a silent node, before a payment has to wait for it.
+    pub async fn monitor_nodes(self: Arc<Self>) {
+        loop {
+            let result = timeout(3 * MONITOR_INTERVAL, self.client().list_node_statuses()).await;
+            let statuses = result.ok().and_then(std::result::Result::ok).unwrap_or_default();
+            let ready_count = statuses.iter().filter(|status| status.withheld_reason.is_none()).count() as i64;
+            if self.metrics.ready_nodes.set(ready_count) != ready_count {
+                tracing::info!(ready_count, "the number of nodes whose finality advances has changed");
+            }
+            if let Some(height) = statuses.iter().map(|status| status.final_height).max() {
+                self.metrics.final_height.set(height as i64);
+            }
+            sleep(MONITOR_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The payments that the gateway is working on. A job outlives its request, and identical requests share one.
+//!
+//! Jobs exist only in memory. Losing one loses no answer, because clients repeat a request until it has an outcome.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use nilvara_api::{ActionKind, PaymentState};
+use nilvara_client::{
+    PaymentError, PaymentFailure, PaymentOptions, PaymentReport, ReportReceiver, SettlementFailure, WaitOptions,
+};
+use nilvara_types::{Action, ContentHash, Payment, PaymentId};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, watch},
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::{
+    context::{Context, Limit},
+    error::{ErrorCode, Result},
+    payment_view::{PaymentView, Status},
+};
+
+const JOB_TIMEOUT: Duration = nilvara_api::MAX_WAIT;
+/// A request with a shorter `wait` waits this long for the first answer of a node.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// `None` until a node has answered. The channel closes when the job ends.
+type Answer = Option<Box<Result<PaymentView>>>;
+
+struct Job {
+    /// The content hash, the deadline and `max_risk`.
+    request: (ContentHash, Option<u64>, Option<f64>),
+    answers: watch::Receiver<Answer>,
+}
+
+pub struct JobTable {
+    jobs: Mutex<HashMap<PaymentId, Vec<Job>>>,
+    payments: Limit,
+    /// Separate, so that an overloaded gateway can still cancel.
+    cancellations: Limit,
+    waiters: Limit,
+}
+
+impl JobTable {
+    pub fn new(max_payment_count: usize) -> Self {
+        Self {
+            jobs: Mutex::default(),
+            payments: Limit::new(max_payment_count, "pending payments"),
+            cancellations: Limit::new(max_payment_count.div_ceil(8), "pending cancellations"),
+            waiters: Limit::new(max_payment_count, "repeated requests"),
+        }
+    }
+
+    pub fn has_job(&self, id: &PaymentId) -> bool {
+        self.jobs.lock().contains_key(id)
+    }
+}
+
+pub struct JobHandle {
+    id: PaymentId,
+    answers: watch::Receiver<Answer>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl JobHandle {
+    /// Returns the job's result, or its state after `wait`.
+    pub async fn wait_for_answer(
+        mut self,
+        context: &Context,
+        start_time: Instant,
+        wait: Duration,
+    ) -> Result<PaymentView> {
+        let wait_for_reports = async {
+            let _ = timeout_at(start_time + wait, async { while self.answers.changed().await.is_ok() {} }).await;
+            if self.answers.borrow().is_none() {
+                let _ = timeout_at(start_time + FIRST_REPORT_TIMEOUT, self.answers.changed()).await;
+            }
+        };
+        context.shutdown.run_until_cancelled(wait_for_reports).await;
+        let answer = self.answers.borrow().as_deref().cloned();
+        answer.unwrap_or_else(|| {
+            Ok(PaymentView::without_outcome(self.id, Status::Unknown, Some("no node has answered yet".into())))
+        })
+    }
+}
+
+/// Joins the job with the same `payment` and `max_risk`, or starts one. `payment` has passed the wallet's check.
+pub fn start_job(context: &Arc<Context>, payment: Payment, max_risk: Option<f64>) -> Result<JobHandle> {
+    let (table, id, content_hash) = (&context.jobs, payment.id, payment.action.compute_content_hash());
+    let is_cancellation = payment.action == Action::Cancel;
+    let mut jobs = table.jobs.lock();
+    let request = (content_hash, payment.deadline_ms, max_risk);
+    if let Some(job) = jobs.get(&id).and_then(|jobs| jobs.iter().find(|job| job.request == request)) {
+        return Ok(JobHandle { id, answers: job.answers.clone(), _permit: Some(table.waiters.acquire_permit(1)?) });
+    }
+    let permit = if is_cancellation { &table.cancellations } else { &table.payments }.acquire_permit(1)?;
+    let (sender, answers) = watch::channel(None);
+    jobs.entry(id).or_default().push(Job { request, answers: answers.clone() });
+    drop(jobs);
+    // A cancellation must also claim an id whose attempt was rejected, since other clients of the account may retry that.
+    let wait = WaitOptions { timeout: JOB_TIMEOUT, max_risk };
+    let options = PaymentOptions { keeps_first_outcome: !is_cancellation, ..wait.into() };
+    let (reports, context) = (context.wallet.watch_payment(payment, options), context.clone());
+    context.metrics.pending_payments.inc();
+    tokio::spawn(async move {
+        let _ = timeout(JOB_TIMEOUT, forward_reports(&context, id, content_hash, reports, &sender)).await;
+        let mut jobs = context.jobs.jobs.lock();
+        let mut other_jobs = jobs.remove(&id).unwrap_or_default();
+        other_jobs.retain(|job| job.request != request);
+        jobs.extend((!other_jobs.is_empty()).then_some((id, other_jobs)));
+        context.metrics.pending_payments.dec();
+        // The waiting requests wake last, so that their clients find the capacity free.
+        drop((jobs, permit, sender));
+    });
+    Ok(JobHandle { id, answers, _permit: None })
+}
+
+async fn forward_reports(
+    context: &Context,
+    id: PaymentId,
+    content_hash: ContentHash,
+    mut reports: ReportReceiver,
+    answers: &watch::Sender<Answer>,
+) {
+    let start_time = Instant::now();
+    while let Some((_, report)) = reports.recv().await {
+        let result = match report {
+            PaymentReport::Provisional(error) => Err(*error),
+            PaymentReport::Result(result) => *result,
+        };
+        if let Some(outcome) = result.as_ref().ok().filter(|outcome| !outcome.is_repeated) {
+            context.metrics.outcomes.get_or_create(&[("status", outcome.status.to_string())]).inc();
+            context.metrics.outcome_seconds.observe(start_time.elapsed().as_secs_f64());
+        }
+        let answer = match result {
+            Ok(outcome) => Ok(PaymentView::from_outcome(id, outcome)),
+            Err(error) => convert_error(error, content_hash),
+        };
+        // Only the first answer and the end of the job concern a waiting request.
+        answers.send_if_modified(|last_answer| last_answer.replace(answer.into()).is_none());
+    }
+}
+
+fn convert_error(error: PaymentError, content_hash: ContentHash) -> Result<PaymentView> {
+    let detail = match error.cause {
+        PaymentFailure::KeyReuse(id) => {
+            let message = format!("the idempotency key belongs to a different payment, in transaction {id}");
+            return Err(ErrorCode::KeyReuse.with_message(message));
+        }
+        PaymentFailure::Unresolved(SettlementFailure::Timeout { last_error }) => {
+            last_error.map(|error| error.to_string())
+        }
+        cause => return Ok(PaymentView::without_outcome(error.payment_id, Status::Unknown, Some(cause.to_string()))),
+    };
+    let status = match error.last_status {
+        Some(status)
+            if status.status == PaymentState::Pending
+                && status.content_hash != Some(content_hash)
+                && !matches!(status.action, Some(ActionKind::Cancel | ActionKind::Close))
+                && content_hash != Action::Cancel.compute_content_hash() =>
+        {
+            return Err(ErrorCode::KeyInUse.with_message("a different payment with this idempotency key is pending"));
+        }
+        // The status is an outcome while that does not meet `max_risk`.
+        Some(status) if status.transaction_id.is_some() => Status::Pending,
+        _ => Status::Unknown,
+    };
+    Ok(PaymentView::without_outcome(error.payment_id, status, detail))
+}

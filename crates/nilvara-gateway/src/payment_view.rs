@@ -1,0 +1,89 @@
+//! The state of one payment, as a response.
+
+use axum::{
+    Json,
+    http::{StatusCode, header::RETRY_AFTER},
+    response::{IntoResponse, Response},
+};
+use nilvara_api::{OptionalRisk, PaymentState, PaymentStatus, Position, Reason, Risk, serialize_optional_risk};
+use nilvara_client::PaymentOutcome;
+use nilvara_types::{PaymentId, TransactionId};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// `final`, `rejected`, `expired` and `cancelled` are outcomes, and only `final` has paid. After `pending` or `unknown`, repeat
+/// the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Final,
+    Rejected,
+    Expired,
+    Cancelled,
+    Pending,
+    Unknown,
+}
+
+impl From<PaymentState> for Status {
+    fn from(state: PaymentState) -> Self {
+        match state {
+            PaymentState::Final => Self::Final,
+            PaymentState::Rejected => Self::Rejected,
+            PaymentState::Expired => Self::Expired,
+            PaymentState::Cancelled => Self::Cancelled,
+            PaymentState::Pending => Self::Pending,
+            PaymentState::Unknown | PaymentState::NotFound => Self::Unknown,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Payment)]
+pub struct PaymentView {
+    /// The hash of the idempotency key. Events name the payment by it.
+    #[schema(value_type = String)]
+    pub payment_id: PaymentId,
+    pub status: Status,
+    /// Why the payment is `rejected` or `expired`.
+    #[schema(required)]
+    pub reason: Option<Reason>,
+    /// The transaction of the outcome. It can carry other payments too.
+    #[schema(value_type = Option<String>, required)]
+    pub transaction_id: Option<TransactionId>,
+    #[schema(required)]
+    pub position: Option<Position>,
+    /// What prevents an outcome, for logs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub detail: Option<String>,
+    #[serde(flatten, serialize_with = "serialize_optional_risk")]
+    #[schema(value_type = OptionalRisk)]
+    pub risk: Option<Risk>,
+}
+
+impl PaymentView {
+    pub fn without_outcome(payment_id: PaymentId, status: Status, detail: Option<String>) -> Self {
+        Self { payment_id, status, reason: None, transaction_id: None, position: None, detail, risk: None }
+    }
+
+    pub fn from_outcome(payment_id: PaymentId, outcome: PaymentOutcome) -> Self {
+        let PaymentOutcome { id, status, reason, position, risk, .. } = outcome;
+        Self { payment_id, status: status.into(), reason, transaction_id: Some(id), position, detail: None, risk }
+    }
+
+    /// `status` has an outcome.
+    pub fn from_status(status: PaymentStatus) -> Self {
+        let PaymentStatus { payment_id, status, reason, transaction_id, position, risk, .. } = status;
+        Self { payment_id, status: status.into(), reason, transaction_id, position, detail: None, risk }
+    }
+}
+
+impl IntoResponse for PaymentView {
+    fn into_response(self) -> Response {
+        match self.status {
+            Status::Pending | Status::Unknown => {
+                (StatusCode::ACCEPTED, [(RETRY_AFTER, "1")], Json(self)).into_response()
+            }
+            _ => Json(self).into_response(),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Makes, looks up and cancels payments.
+
+use std::time::Duration;
+
+use axum::{Json, extract::State};
+use nilvara_api::{MIN_RISK, PaymentState};
+use nilvara_types::{Action, Amount, Payment, PublicKey, Transfer};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+use tokio::time::{Instant, sleep};
+use utoipa::{IntoParams, IntoResponses, ToSchema};
+
+use super::{EmptyQuery, SharedContext};
+use crate::{
+    context::Context,
+    error::{ErrorCode, ErrorResponse, Result, create_malformed_error},
+    extract::{Caller, IdempotencyKey, JsonBody, Path, Query, deserialize_wait},
+    jobs::start_job,
+    payment_view::{PaymentView, Status},
+    tokens::{Scope, Token},
+};
+
+const DEFAULT_WAIT: Duration = Duration::from_secs(30);
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_LIST_LENGTH: usize = 1_000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// How long to wait for the outcome. Default `30s`, at most `120s`. With `0s`, only for a node's first answer.
+    #[serde(default, deserialize_with = "deserialize_wait")]
+    #[param(value_type = Option<String>)]
+    wait: Option<Duration>,
+    /// Reports an outcome only once its risk is at most this, from 1e-30 to 1.
+    max_risk: Option<f64>,
+}
+
+impl WaitQuery {
+    fn check_values(&self) -> Result<(Duration, Option<f64>)> {
+        match self.max_risk.filter(|risk| !(MIN_RISK..=1.0).contains(risk)) {
+            Some(risk) => Err(create_malformed_error(format!("max_risk is {risk:e}, expected {MIN_RISK:e} to 1"))),
+            None => Ok((self.wait.unwrap_or(DEFAULT_WAIT), self.max_risk)),
+        }
+    }
+}
+
+#[serde_as]
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentRequest {
+    #[schema(value_type = String)]
+    recipient: PublicKey,
+    /// The currency code, or `CODE:ISSUER` for an issued currency.
+    asset: String,
+    /// In minor units: 12.50 USD is `"1250"`.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    amount: Amount,
+    /// Public, and at most 140 bytes.
+    #[serde(default)]
+    reference: String,
+    /// After this time, in milliseconds since the Unix epoch, the outcome is `expired`. A repeated request cannot change it.
+    deadline_ms: Option<u64>,
+}
+
+impl PaymentRequest {
+    fn into_payment(self, context: &Context, token: &Token, idempotency_key: &str) -> Result<Payment> {
+        let Self { recipient, asset, amount, reference, deadline_ms } = self;
+        let id = token.derive_payment_id(idempotency_key)?;
+        let asset = context.client().genesis().parse_asset(&asset).map_err(create_malformed_error)?;
+        token.check_debit(&recipient, &asset, amount)?;
+        let payment = Payment::new(id, deadline_ms, Action::Transfer(Transfer { recipient, asset, amount, reference }));
+        context.wallet.check_payment(&payment).map_err(create_malformed_error)?;
+        Ok(payment)
+    }
+}
+
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "only describes the schema")]
+enum PaymentResponses {
+    /// The outcome.
+    #[response(status = 200)]
+    Outcome(PaymentView),
+    /// No outcome yet.
+    #[response(status = 202)]
+    Unresolved(PaymentView),
+    /// Error.
+    #[response(status = "default")]
+    Error(ErrorResponse),
+}
+
+/// Pays at most once for the idempotency key. Repeat the request, on any gateway, until it returns 200. Scope: `pay`.
+#[utoipa::path(
+    post,
+    path = "/v1/payments",
+    params(("Idempotency-Key" = String, Header, description = "1 to 255 printable ASCII characters"), WaitQuery),
+    request_body = PaymentRequest,
+    responses(PaymentResponses)
+)]
+pub async fn create_payment(
+    State(context): SharedContext,
+    Caller(token): Caller,
+    IdempotencyKey(key): IdempotencyKey,
+    Query(query): Query<WaitQuery>,
+    JsonBody(request): JsonBody<PaymentRequest>,
+) -> Result<PaymentView> {
+    token.check_scope(&[Scope::Pay])?;
+    let (wait, max_risk) = query.check_values()?;
+    let job = start_job(&context, request.into_payment(&context, &token, &key)?, max_risk)?;
+    job.wait_for_answer(&context, Instant::now(), wait).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KeyedPayment {
+    idempotency_key: String,
+    payment: PaymentRequest,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentListRequest {
+    /// Up to 1,000.
+    payments: Vec<KeyedPayment>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum PaymentResult {
+    Payment(Box<PaymentView>),
+    Error(ErrorResponse),
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct PaymentResultList {
+    /// For each payment in order, the body that a request of its own would get.
+    results: Vec<PaymentResult>,
+}
+
+/// Makes several independent payments with one request. Scope: `pay`.
+#[utoipa::path(
+    post,
+    path = "/v1/payment-lists",
+    params(WaitQuery),
+    request_body = PaymentListRequest,
+    responses(
+        (status = OK, description = "One result per payment", body = PaymentResultList),
+        (status = "default", description = "Error", body = ErrorResponse),
+    )
+)]
+pub async fn create_payments(
+    State(context): SharedContext,
+    Caller(token): Caller,
+    Query(query): Query<WaitQuery>,
+    JsonBody(PaymentListRequest { payments }): JsonBody<PaymentListRequest>,
+) -> Result<Json<PaymentResultList>> {
+    token.check_scope(&[Scope::Pay])?;
+    let ((wait, max_risk), start_time) = (query.check_values()?, Instant::now());
+    if payments.len() > MAX_LIST_LENGTH {
+        let message = format!("the list has {} payments, expected at most {MAX_LIST_LENGTH}", payments.len());
+        return Err(ErrorCode::RequestTooLarge.with_message(message));
+    }
+    let jobs = Vec::from_iter(payments.into_iter().map(|KeyedPayment { idempotency_key, payment }| {
+        start_job(&context, payment.into_payment(&context, &token, &idempotency_key)?, max_risk)
+    }));
+    let mut results = Vec::with_capacity(jobs.len());
+    for job in jobs {
+        let answer = async { job?.wait_for_answer(&context, start_time, wait).await }.await;
+        results.push(answer.map_or_else(PaymentResult::Error, |view| PaymentResult::Payment(view.into())));
+    }
+    Ok(Json(PaymentResultList { results }))
+}
+
+/// The payment's state, or 404 if a node has none. A request that is under way can still pay after a 404. Scope: `read`, `pay`
+/// or `cancel`.
+#[utoipa::path(get, path = "/v1/payments/{key}", params(("key" = String, Path)), responses(PaymentResponses))]
+pub async fn get_payment(
+    State(context): SharedContext,
+    Caller(token): Caller,
+    Path(key): Path,
+    _: Query<EmptyQuery>,
+) -> Result<PaymentView> {
+    token.check_scope(&[Scope::Read, Scope::Pay, Scope::Cancel])?;
+    let (id, _permit) = (token.derive_payment_id(&key)?, context.reads.acquire_permit(1)?);
+    let had_job = context.jobs.has_job(&id);
+    let create_unknown = |detail| Ok(PaymentView::without_outcome(id, Status::Unknown, Some(detail)));
+    let (address, known_height) = (context.wallet.address(), context.metrics.final_height.get() as u64);
+    // A node that lags behind the others would miss an outcome that another gateway has reported.
+    let look_up_payment = async {
+        loop {
+            let list = context.client().look_up_payments(&address, &[id], None).await?;
+            if list.checked_height >= known_height || list.results[0].transaction_id.is_some() {
+                return Ok(list);
+            }
+            sleep(LOOKUP_INTERVAL).await;
+        }
+    };
+    let mut list = match context.query_nodes(look_up_payment).await {
+        Ok(list) => list,
+        Err(response) => return create_unknown(response.error.message),
+    };
+    let status = list.results.remove(0);
+    match (status.status, list.withheld_reason) {
+        (PaymentState::NotFound, Some(reason)) => create_unknown(format!("finality is withheld ({reason})")),
+        (PaymentState::NotFound, None) if had_job => create_unknown("no node holds the payment yet".into()),
+        (PaymentState::NotFound, None) => {
+            let message = format!("no payment has this idempotency key at height {}", list.checked_height);
+            Err(ErrorCode::NotFound.with_message(message))
+        }
+        (PaymentState::Pending, _) => Ok(PaymentView::without_outcome(id, Status::Pending, None)),
+        _ => Ok(PaymentView::from_status(status)),
+    }
+}
+
+/// Claims the key for good, also before its payment is sent. The outcome is `cancelled`, or `final` if the payment has settled
+/// first. Scope: `cancel`.
+#[utoipa::path(
+    post,
+    path = "/v1/payments/{key}/cancel",
+    params(("key" = String, Path), WaitQuery),
+    responses(PaymentResponses)
+)]
+pub async fn cancel_payment(
+    State(context): SharedContext,
+    Caller(token): Caller,
+    Path(key): Path,
+    Query(query): Query<WaitQuery>,
+) -> Result<PaymentView> {
+    token.check_scope(&[Scope::Cancel])?;
+    let (wait, max_risk) = query.check_values()?;
+    let job = start_job(&context, Payment::new(token.derive_payment_id(&key)?, None, Action::Cancel), max_risk)?;
+    job.wait_for_answer(&context, Instant::now(), wait).await
+}

@@ -1,0 +1,165 @@
+//! Accepts connections of HTTP/1.1 and HTTP/2, and bounds their number and their idle time.
+
+use std::{net::SocketAddr, path::Path, pin::pin, sync::Arc, time::Duration};
+
+use anyhow::{Context as _, Result, ensure};
+use axum::{
+    Router,
+    http::{HeaderValue, Request, header::CACHE_CONTROL},
+    serve::Listener,
+};
+use futures::TryFutureExt;
+use hyper::{
+    body::Incoming,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto,
+    service::TowerToHyperService,
+};
+use parking_lot::Mutex;
+use rustls::{
+    ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{GatewayOptions, context::Context, routes::build_router};
+
+/// A connection must send a valid token within this time.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// From the start of a connection's last authenticated request. It exceeds the longest request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// One connection then carries 10,000 payments/s at a latency of 5 s.
+const MAX_STREAM_COUNT: u32 = 50_000;
+/// Clients of HTTP/1.1 open a connection for each pending payment, thousands at once. The kernel may lower it.
+const LISTEN_BACKLOG: u32 = 65_535;
+
+/// When the server closes a connection.
+#[derive(Clone)]
+pub struct ConnectionDeadline(Arc<Mutex<Instant>>);
+
+impl ConnectionDeadline {
+    pub fn extend(&self) {
+        *self.0.lock() = Instant::now() + IDLE_TIMEOUT;
+    }
+
+    async fn wait_until_expired(&self) {
+        let get_deadline = || *self.0.lock();
+        while get_deadline() > Instant::now() {
+            sleep_until(get_deadline()).await;
+        }
+    }
+}
+
+pub struct Server {
+    listener: TcpListener,
+    tls_acceptor: Option<TlsAcceptor>,
+    max_connection_count: usize,
+}
+
+impl Server {
+    pub async fn bind(options: &GatewayOptions) -> Result<Self> {
+        let (address, tls_paths) = (options.listen, options.tls_certificate.as_deref().zip(options.tls_key.as_deref()));
+        ensure!(
+            tls_paths.is_some() || options.allow_plaintext || !options.is_public(),
+            "--listen {address} would send tokens over the network unencrypted; pass --tls-certificate and --tls-key, or \
+             --allow-plaintext behind a proxy that encrypts"
+        );
+        let tls_acceptor = tls_paths.map(create_tls_acceptor).transpose()?;
+        let bind_listener = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(LISTEN_BACKLOG)
+        };
+        let listener = bind_listener().with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self { listener, tls_acceptor, max_connection_count: options.max_connections as usize })
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.listener.local_addr().expect("the listener is bound")
+    }
+
+    pub async fn run(mut self, context: Arc<Context>, shutdown: impl Future<Output = ()>) {
+        let (router, mut connections, mut shutdown) = (build_router(context.clone()), JoinSet::new(), pin!(shutdown));
+        loop {
+            tokio::select! {
+                (stream, _) = Listener::accept(&mut self.listener), if connections.len() < self.max_connection_count => {
+                    connections.spawn(accept_connection(context.clone(), router.clone(), self.tls_acceptor.clone(), stream));
+                }
+                Some(_) = connections.join_next() => {}
+                () = &mut shutdown => break,
+            }
+            context.metrics.connections.set(connections.len() as i64);
+        }
+        drop(self.listener);
+        context.shutdown.cancel();
+        let _ = timeout(SHUTDOWN_TIMEOUT, connections.join_all()).await;
+    }
+}
+
+fn create_tls_acceptor((certificate_path, key_path): (&Path, &Path)) -> Result<TlsAcceptor> {
+    let certificates = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read --tls-certificate {}", certificate_path.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key_path)
+        .with_context(|| format!("cannot read --tls-key {}", key_path.display()))?;
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but the peer links already depend on it")]
+    let mut config = ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(certificates, key)
+        .context("cannot use --tls-certificate with --tls-key")?;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(Arc::new(config).into())
+}
+
+async fn accept_connection(context: Arc<Context>, router: Router, acceptor: Option<TlsAcceptor>, stream: TcpStream) {
+    let _ = stream.set_nodelay(true);
+    // The boxes keep the state of TLS out of each plain connection's task.
+    let Some(acceptor) = acceptor else { return Box::pin(serve_connection(context, router, stream)).await };
+    if let Ok(Ok(stream)) =
+        Box::pin(timeout(AUTHENTICATION_TIMEOUT, acceptor.accept(stream))).await.map(|result| result.map(Box::new))
+    {
+        Box::pin(serve_connection(context, router, stream)).await;
+    }
+}
+
+async fn serve_connection(
+    context: Arc<Context>,
+    router: Router,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) {
+    let deadline = ConnectionDeadline(Mutex::new(Instant::now() + AUTHENTICATION_TIMEOUT).into());
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(deadline.clone());
+        let context = context.clone();
+        router.call(request).map_ok(move |mut response| {
+            context.metrics.responses.get_or_create(&[("code", response.status().as_u16())]).inc();
+            response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+            response
+        })
+    });
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(MAX_HEADER_BYTES as usize);
+    builder.http2().max_header_list_size(MAX_HEADER_BYTES).max_concurrent_streams(MAX_STREAM_COUNT);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        _ = &mut connection => return,
+        () = deadline.wait_until_expired() => {}
+        () = context.shutdown.cancelled() => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    let _ = timeout(SHUTDOWN_TIMEOUT, connection).await;
+}
