@@ -1,0 +1,178 @@
+//! Seeded properties of `find_settlement_set`, checked with an independent sum.
+
+use std::collections::HashMap;
+
+use nilvara_netting::{Instruction, Leg, find_settlement_set};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+type TestInstruction = Instruction<u32, u32>;
+/// By account and asset.
+type Balances = HashMap<(u32, u32), i128>;
+
+fn make_payment(payer: u32, payee: u32, amount: u64) -> TestInstruction {
+    Instruction { first_leg: Leg { payer, payee, asset: 0, amount }, second_leg: None }
+}
+
+fn find_set(instructions: &[TestInstruction], balances: &Balances, max_count: Option<usize>) -> Vec<usize> {
+    let get_balance = |&account: &u32, &asset: &u32| balances.get(&(account, asset)).map_or(0, |&value| value as u64);
+    let set = find_settlement_set(instructions, get_balance, max_count);
+    assert!(set.is_sorted_by(|left, right| left < right), "the indexes are not strictly ascending");
+    assert!(set.len() <= max_count.unwrap_or(usize::MAX));
+    assert!(is_feasible(set.iter().map(|&index| &instructions[index]), balances), "a balance is negative");
+    set
+}
+
+fn apply_all<'a>(instructions: impl IntoIterator<Item = &'a TestInstruction>, balances: &Balances) -> Balances {
+    let mut balances = balances.clone();
+    for leg in instructions.into_iter().flat_map(Instruction::iter_legs) {
+        *balances.entry((leg.payer, leg.asset)).or_default() -= i128::from(leg.amount);
+        *balances.entry((leg.payee, leg.asset)).or_default() += i128::from(leg.amount);
+    }
+    balances
+}
+
+fn is_feasible<'a>(instructions: impl IntoIterator<Item = &'a TestInstruction>, balances: &Balances) -> bool {
+    apply_all(instructions, balances).values().all(|&balance| balance >= 0)
+}
+
+fn compute_net_debits<'a>(instructions: impl IntoIterator<Item = &'a TestInstruction>) -> Balances {
+    apply_all(instructions, &Balances::new()).into_iter().map(|(key, net)| (key, (-net).max(0))).collect()
+}
+
+/// Generates uneven trades among 40 brokers in 4 assets, at prices within 0.3% of 1. Broker 0 is the largest.
+fn generate_trades(rng: &mut ChaCha8Rng, count: usize) -> Vec<TestInstruction> {
+    let generate_trade = |_| {
+        let payer = (40.0 * rng.random::<f64>().powi(2)) as u32;
+        let (payee, asset) = ((payer + rng.random_range(1..40)) % 40, rng.random_range(0..4));
+        let amount = 10f64.powf(rng.random_range(3.0..6.0)) as u64;
+        let second_leg = Leg {
+            payer: payee,
+            payee: payer,
+            asset: (asset + rng.random_range(1..4)) % 4,
+            amount: (amount as f64 * rng.random_range(0.997..1.003)) as u64,
+        };
+        Instruction { first_leg: Leg { payer, payee, asset, amount }, second_leg: Some(second_leg) }
+    };
+    (0..count).map(generate_trade).collect()
+}
+
+fn sum_values<'a>(instructions: impl IntoIterator<Item = &'a TestInstruction>) -> f64 {
+    instructions.into_iter().map(|instruction| instruction.first_leg.amount as f64).sum()
+}
+
+#[test]
+fn arbitrary_inputs_give_feasible_deterministic_sets() {
+    for seed in 0..5_000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let generate_amount = |rng: &mut ChaCha8Rng| match rng.random_range(0..12) {
+            0 => u64::MAX - rng.random_range(0..3),
+            _ => rng.random_range(0..10),
+        };
+        // The legs include zero amounts, payments to the payer, and two debits of one balance.
+        let generate_leg = |rng: &mut ChaCha8Rng| Leg {
+            payer: rng.random_range(0..4),
+            payee: rng.random_range(0..4),
+            asset: rng.random_range(0..2),
+            amount: generate_amount(rng),
+        };
+        let instructions: Vec<TestInstruction> = (0..rng.random_range(0..30))
+            .map(|_| Instruction {
+                first_leg: generate_leg(&mut rng),
+                second_leg: rng.random_bool(0.5).then(|| generate_leg(&mut rng)),
+            })
+            .collect();
+        let balances: Balances =
+            (0..8).map(|index| ((index / 2, index % 2), generate_amount(&mut rng).into())).collect();
+
+        let set = find_set(&instructions, &balances, None);
+        assert_eq!(set, find_set(&instructions, &balances, None), "seed {seed}");
+        if instructions.iter().any(|instruction| is_feasible([instruction], &balances)) {
+            assert!(!set.is_empty(), "seed {seed}");
+        }
+        if is_feasible(&instructions, &balances) {
+            assert_eq!(set.len(), instructions.len(), "seed {seed}");
+        }
+        find_set(&instructions, &balances, Some(rng.random_range(0..10)));
+    }
+}
+
+#[test]
+fn cycle_settles_without_funds() {
+    let payments = [make_payment(0, 1, 100), make_payment(0, 3, 70), make_payment(1, 2, 100), make_payment(2, 0, 100)];
+    assert_eq!(find_set(&payments, &Balances::new(), None), [0, 2, 3]);
+}
+
+#[test]
+fn trade_with_one_unfunded_leg_does_not_settle() {
+    let second_leg = Some(Leg { payer: 1, payee: 0, asset: 1, amount: 9 });
+    let trades = [Instruction { second_leg, ..make_payment(0, 1, 10) }];
+    assert!(find_set(&trades, &Balances::from([((0, 0), 10), ((1, 1), 8)]), None).is_empty());
+    assert_eq!(find_set(&trades, &Balances::from([((0, 0), 10), ((1, 1), 9)]), None), [0]);
+}
+
+#[test]
+fn net_debits_fund_all_trades_in_limited_sets() {
+    let mut trades = generate_trades(&mut ChaCha8Rng::seed_from_u64(1), 10_000);
+    let mut balances = compute_net_debits(&trades);
+    assert_eq!(find_set(&trades, &balances, None).len(), trades.len());
+    for _ in 0..6 {
+        let set = find_set(&trades, &balances, Some(2_500));
+        let settled: Vec<_> = set.iter().rev().map(|&index| trades.swap_remove(index)).collect();
+        balances = apply_all(&settled, &balances);
+    }
+    assert_eq!(trades.len(), 0);
+}
+
+#[test]
+fn default_of_largest_broker_leaves_most_value_settled() {
+    for seed in 0..6 {
+        let trades = generate_trades(&mut ChaCha8Rng::seed_from_u64(seed), 20_000);
+        let mut balances = compute_net_debits(&trades);
+        balances.retain(|&(account, _), _| account != 0);
+        let set = find_set(&trades, &balances, None);
+        let share = sum_values(set.iter().map(|&index| &trades[index])) / sum_values(&trades);
+        assert!(share > 0.95 && share < 1.0, "seed {seed} settled a share of {share}");
+    }
+}
+
+#[test]
+fn infeasible_instructions_displace_no_feasible_ones() {
+    const SPAMMER: u32 = 1_000;
+    const SPAM_COUNT: u32 = 100_000;
+    let spam_generators: [fn(u32) -> TestInstruction; 4] = [
+        // One account without funds pays the brokers.
+        |index| make_payment(SPAMMER, index % 40, u64::MAX - u64::from(index)),
+        // A chain has no funds at its start, and ends at a broker.
+        |index| make_payment(SPAMMER + index, if index == 0 { 1 } else { SPAMMER + index - 1 }, 1 << 40),
+        // Two accounts pay each other, but each instruction also pays a broker without funds.
+        |index| Instruction {
+            second_leg: Some(Leg { payer: SPAMMER + index % 2, payee: index % 40, asset: 0, amount: 1 << 20 }),
+            ..make_payment(SPAMMER + index % 2, SPAMMER + 1 - index % 2, (1 << 40) + u64::from(index))
+        },
+        // Every account of a ring does the same.
+        |index| Instruction {
+            second_leg: Some(Leg { payer: SPAMMER + index % 999, payee: index % 40, asset: 0, amount: 1 }),
+            ..make_payment(SPAMMER + index % 999, SPAMMER + (index + 1) % 999, 1 << 30)
+        },
+    ];
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let trades = generate_trades(&mut rng, 2_000);
+    let balances = compute_net_debits(&trades);
+    for generate_spam in spam_generators {
+        let mut instructions: Vec<_> = (0..SPAM_COUNT).map(generate_spam).chain(trades.iter().copied()).collect();
+        instructions.shuffle(&mut rng);
+        let set = find_set(&instructions, &balances, Some(trades.len()));
+        assert_eq!(set.len(), trades.len());
+        assert!(set.iter().all(|&index| instructions[index].first_leg.payer < SPAMMER));
+    }
+}
+
+#[test]
+fn feasible_cycle_above_max_count_blocks_no_other_cycle() {
+    let large_cycle = (0..25).map(|index| make_payment(100 + index, 100 + (index + 1) % 25, 1 << 50));
+    let small_cycle = (0..3).map(|index| make_payment(index, (index + 1) % 3, 5));
+    let payments: Vec<_> = large_cycle.chain(small_cycle).collect();
+    assert_eq!(find_set(&payments, &Balances::new(), Some(10)), [25, 26, 27]);
+}
