@@ -27,6 +27,8 @@ pub enum ErrorCode {
     OutdatedBatch,
     /// The signers have changed `operation_fee`, and the transaction's fee does not match it. Sign again.
     OutdatedFee,
+    /// The settlement set names an instruction that cannot settle, or overdraws an account.
+    InvalidSettlementSet,
     ForbiddenHost,
     NotFound,
     MethodNotAllowed,
@@ -56,6 +58,7 @@ impl ErrorCode {
             | Self::InvalidTransaction
             | Self::OutdatedBatch
             | Self::OutdatedFee
+            | Self::InvalidSettlementSet
             | Self::UnauthorizedSigner => 400,
             Self::UnfundedFee | Self::StateFull => 402,
             Self::ForbiddenHost => 403,

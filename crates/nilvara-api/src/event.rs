@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, StringWithSeparator, formats::CommaSeparator, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Cursor, Freshness, PaymentOutcome, Position, Reason, Risk, Status, TransferView};
+use crate::{Cursor, Freshness, InstructionView, PaymentOutcome, Position, Reason, Risk, Status, TransferView};
 
 /// The name of a server-sent message whose data is an [`Event`].
 pub const OUTCOME_MESSAGE: &str = "outcome";
@@ -60,6 +60,12 @@ pub struct Event {
     /// sender and the fee payer, only those of `transfers`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub payments: Vec<PaymentOutcome>,
+    /// The instructions that the transaction queues or resolves. Under an account filter, only those of these accounts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub instructions: Vec<InstructionView>,
+    /// Whether the ledger has created this batch, without a signature or a fee, to end instructions of `sender`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_resolution: bool,
     #[serde(flatten)]
     pub risk: Risk,
 }

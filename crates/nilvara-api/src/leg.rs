@@ -1,8 +1,8 @@
 //! The movements of funds in a transaction.
 
 use nilvara_types::{
-    Action, Amount, Asset, Batch, Genesis, Operation, Payment, PaymentId, PublicKey, Transaction, TransactionBody,
-    Transfer,
+    Action, Amount, Asset, Batch, Genesis, Instruction, InstructionLeg, InstructionResult, Operation, Payment,
+    PaymentId, PublicKey, Transaction, TransactionBody, Transfer,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -80,9 +80,39 @@ pub fn list_legs<'a>(source: impl Into<LegSource<'a>>) -> impl Iterator<Item = L
             let taker = (trade.taker, &trade.taker_asset, trade.taker_amount);
             create_exchange_legs(index, Some(payment.id), [maker, taker], &trade.reference)
         }
-        Action::SetPolicy(_) | Action::Cancel | Action::Close | Action::Retain(_) => [None, None],
+        Action::Queue(instruction) => create_instruction_legs(index, payment.id, sender, instruction),
+        Action::Resolve(resolution) => {
+            let legs = create_instruction_legs(index, payment.id, sender, &resolution.instruction);
+            match resolution.result {
+                InstructionResult::Settled => legs,
+                InstructionResult::Posted(amount) => legs.map(|leg| Some(Leg { amount, ..leg? })),
+                InstructionResult::Cancelled | InstructionResult::Expired | InstructionResult::KeysChanged => {
+                    [None, None]
+                }
+            }
+        }
+        Action::SetPolicy(_)
+        | Action::Cancel
+        | Action::Close
+        | Action::Retain(_)
+        | Action::Decide(_)
+        | Action::Outline(_) => [None, None],
     });
     plain_legs.chain(batch_legs).flatten()
+}
+
+pub(crate) fn create_instruction_legs<'a>(
+    operation_index: usize,
+    payment_id: PaymentId,
+    sender: &'a PublicKey,
+    instruction: &'a Instruction,
+) -> [Option<Leg<'a>>; 2] {
+    let ((sender_leg, taker_leg), reference) = (instruction.get_legs(sender), instruction.get_reference());
+    let (kind, payment_id) = (taker_leg.map_or(TransferKind::Transfer, |_| TransferKind::Exchange), Some(payment_id));
+    [Some(sender_leg), taker_leg].map(|leg| {
+        let InstructionLeg { payer: &sender, payee: &recipient, asset, amount } = leg?;
+        Some(Leg { operation_index, payment_id, kind, sender, recipient, asset, amount, reference })
+    })
 }
 
 fn create_transfer_leg<'a>(

@@ -26,12 +26,15 @@ pub enum PaymentState {
     Rejected,
     /// Like `rejected`, because of a deadline or a close.
     Expired,
+    /// An open queued transfer, trade or hold. Sign nothing: the ledger settles, cancels or expires it.
+    Queued,
 }
 
 impl From<Outcome> for PaymentState {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Settled => Self::Final,
+            Outcome::Queued => Self::Queued,
             Outcome::Cancelled => Self::Cancelled,
             Outcome::Rejected(RejectionReason::Expired) => Self::Expired,
             Outcome::Rejected(_) => Self::Rejected,

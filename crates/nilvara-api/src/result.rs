@@ -1,11 +1,13 @@
 //! What a final block has decided about one transaction.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Action, Outcome, Payment, PaymentId, Rejection, RejectionReason, Transaction};
+use nilvara_types::{
+    Action, Genesis, Instruction, Outcome, Payment, PaymentId, Rejection, RejectionReason, Terms, Transaction,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Leg, PaymentState, Reason, list_legs};
+use crate::{InstructionView, Leg, PaymentState, Reason, list_legs};
 
 /// The payment index stores the variant, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema)]
@@ -17,6 +19,22 @@ pub enum ActionKind {
     Cancel,
     Close,
     Retain,
+    /// This and the next two are also the kinds of their resolutions.
+    QueuedTransfer,
+    Trade,
+    Hold,
+    Post,
+    Void,
+}
+
+impl From<&Instruction> for ActionKind {
+    fn from(instruction: &Instruction) -> Self {
+        match instruction.terms {
+            Terms::Transfer(_) => Self::QueuedTransfer,
+            Terms::Trade(_) => Self::Trade,
+            Terms::Hold(_) => Self::Hold,
+        }
+    }
 }
 
 impl From<&Action> for ActionKind {
@@ -26,8 +44,13 @@ impl From<&Action> for ActionKind {
             Action::Exchange(_) => Self::Exchange,
             Action::SetPolicy(_) => Self::SetPolicy,
             Action::Cancel => Self::Cancel,
-            Action::Close => Self::Close,
+            // No outline is ever pending or stored.
+            Action::Close | Action::Outline(_) => Self::Close,
             Action::Retain(_) => Self::Retain,
+            Action::Queue(instruction) => (&**instruction).into(),
+            Action::Decide(decision) if decision.posted_amount > 0 => Self::Post,
+            Action::Decide(_) => Self::Void,
+            Action::Resolve(resolution) => (&resolution.instruction).into(),
         }
     }
 }
@@ -39,7 +62,7 @@ pub struct PaymentOutcome {
     #[schema(value_type = String)]
     pub payment_id: PaymentId,
     pub action: ActionKind,
-    /// `final`, `cancelled`, `rejected` or `expired`.
+    /// `final`, `queued`, `cancelled`, `rejected` or `expired`.
     pub status: PaymentState,
     /// Set if `status` is `rejected` or `expired`.
     pub reason: Option<Reason>,
@@ -80,9 +103,24 @@ impl<'a> TransactionResult<'a> {
         })
     }
 
+    /// Returns the instructions that the transaction has queued, failed to queue, or resolved, each with its payment index.
+    pub fn list_instructions(self, genesis: &Genesis) -> impl Iterator<Item = (u8, InstructionView)> {
+        self.list_outcomes().filter_map(move |(index, payment, outcome)| {
+            let (sender, instruction) = (*self.transaction.sender(), payment.action.find_instruction()?);
+            let mut view = InstructionView::new(genesis, sender, payment.id, payment.deadline_ms?, instruction)?;
+            view.legs.iter_mut().for_each(|leg| leg.operation_index = index.into());
+            let number = if let Action::Resolve(resolution) = &payment.action { Some(resolution.number) } else { None };
+            Some((
+                index,
+                InstructionView { number, status: outcome.into(), reason: Reason::from_outcome(outcome), ..view },
+            ))
+        })
+    }
+
     /// Returns the movements of funds that have happened.
     pub fn list_settled_legs(self) -> impl Iterator<Item = Leg<'a>> {
-        list_legs(self.transaction).filter(move |leg| self.find_reason(leg.operation_index).is_none())
+        list_legs(self.transaction)
+            .filter(move |leg| self.find_reason(leg.operation_index).is_none() && !self.is_queued(leg))
     }
 
     /// Returns the legs that share the transaction's status: the settled ones if it is final, and otherwise the rejected ones.
@@ -90,8 +128,14 @@ impl<'a> TransactionResult<'a> {
         let is_rejected = self.find_rejection().is_some();
         list_legs(self.transaction).filter(move |leg| match self.find_reason(leg.operation_index) {
             Some(reason) => is_rejected && reason != RejectionReason::Duplicate,
-            None => true,
+            None => !self.is_queued(leg),
         })
+    }
+
+    /// Only its resolution moves the funds of an instruction.
+    fn is_queued(self, leg: &Leg) -> bool {
+        let batch = self.transaction.as_batch();
+        batch.is_some_and(|batch| matches!(batch.payments[leg.operation_index].action, Action::Queue(_)))
     }
 
     /// The operations of a plain transaction share one result.

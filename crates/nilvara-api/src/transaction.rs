@@ -58,6 +58,8 @@ macro_rules! define_reason {
             StateFull,
             /// Another transaction has given the payment id an outcome, so this one skipped it.
             Duplicate,
+            KeysChanged,
+            InstructionUnavailable,
         }
 
         impl From<PendingReason> for Reason {
@@ -92,6 +94,8 @@ impl From<RejectionReason> for Reason {
             RejectionReason::GuardConflict => Self::GuardConflict,
             RejectionReason::StateFull => Self::StateFull,
             RejectionReason::Duplicate => Self::Duplicate,
+            RejectionReason::KeysChanged => Self::KeysChanged,
+            RejectionReason::InstructionUnavailable => Self::InstructionUnavailable,
         }
     }
 }

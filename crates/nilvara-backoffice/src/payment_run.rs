@@ -301,7 +301,9 @@ fn convert_outcome(outcome: &PaymentOutcome) -> RowResult {
         PaymentState::Final => RowStatus::Paid,
         PaymentState::Cancelled => RowStatus::Cancelled,
         PaymentState::Rejected | PaymentState::Expired => RowStatus::Rejected,
-        PaymentState::Unknown | PaymentState::NotFound | PaymentState::Pending => RowStatus::Pending,
+        PaymentState::Unknown | PaymentState::NotFound | PaymentState::Pending | PaymentState::Queued => {
+            RowStatus::Pending
+        }
     };
     RowResult {
         reason: outcome.reason,

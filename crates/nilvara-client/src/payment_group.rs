@@ -292,6 +292,7 @@ impl Group {
                 return Step::Finish(PaymentOutcome::new(status.clone(), id, !is_own).into());
             }
             (PaymentState::Pending, _) => {}
+            (PaymentState::Queued, _) if !is_own => return Step::Wait,
             (_, Some(id)) if is_own || is_permanent => {
                 return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
                     Err(cause) => Step::Fail(cause.into()),

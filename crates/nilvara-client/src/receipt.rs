@@ -9,7 +9,7 @@ use nilvara_risk::{
 };
 use nilvara_types::{
     Action, Batch, Checkpoint, ConfirmedRecoveries, EpochProof, FinalityProof, Genesis, Hash, HashRate, NetworkId,
-    Payment, PaymentId, ProofError, StateProof, TransactionId, merkle, verify_batch, verify_transactions,
+    Outcome, Payment, PaymentId, ProofError, StateProof, TransactionId, merkle, verify_batch, verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +112,7 @@ pub enum ReceiptError {
     InvalidTransaction,
     #[error("the transaction has several payments; select one by its payment id or idempotency key")]
     SeveralPayments,
-    #[error("the transaction has no such transfer or exchange")]
+    #[error("the transaction settles no such transfer or exchange")]
     MissingPayment,
     /// `duplicate` means that the transaction has skipped the payment.
     #[error("the payment was rejected ({0}) and moved no funds in this transaction")]
@@ -386,7 +386,10 @@ fn select_payment(batch: &Batch, payment_id: Option<PaymentId>) -> Result<usize,
     check_condition(payment_id.is_some() || batch.payments.len() == 1, ReceiptError::SeveralPayments)?;
     let is_selected = |payment: &Payment| {
         payment_id.is_none_or(|id| id == payment.id)
-            && matches!(payment.action, Action::Transfer(_) | Action::Exchange(_))
+            && match &payment.action {
+                Action::Resolve(resolution) => resolution.result.to_outcome() == Outcome::Settled,
+                action => matches!(action, Action::Transfer(_) | Action::Exchange(_)),
+            }
     };
     batch.payments.iter().position(is_selected).ok_or(ReceiptError::MissingPayment)
 }

@@ -31,7 +31,7 @@ impl From<PaymentState> for Status {
             PaymentState::Rejected => Self::Rejected,
             PaymentState::Expired => Self::Expired,
             PaymentState::Cancelled => Self::Cancelled,
-            PaymentState::Pending => Self::Pending,
+            PaymentState::Pending | PaymentState::Queued => Self::Pending,
             PaymentState::Unknown | PaymentState::NotFound => Self::Unknown,
         }
     }

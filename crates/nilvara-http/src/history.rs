@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use nilvara_api::{
-    Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, PaymentOutcome, Position, Reason, Risk, Status, TransactionResult,
-    TransferView,
+    Cursor, Event, EventPage, InstructionView, Leg, MAX_BATCH_LENGTH, PaymentOutcome, Position, Reason, Risk, Status,
+    TransactionResult, TransferView,
 };
 use nilvara_types::PublicKey;
 
@@ -55,11 +55,15 @@ impl AccountFilter {
         let (body, batch) = (transaction.as_plain().map(|plain| &plain.body), transaction.as_batch());
         let is_signer = self.includes_account(&sender) || self.includes_account(transaction.get_paying_account());
         let transfers = convert_legs(context, result.list_reported_legs().filter(|leg| self.includes_leg(leg)));
-        if !is_signer && transfers.is_empty() {
+        let has_party = |view: &InstructionView| is_signer || self.includes_account(&view.legs[0].recipient);
+        let (instruction_indexes, instructions): (Vec<_>, Vec<_>) =
+            result.list_instructions(context.backend.genesis()).filter(|entry| has_party(&entry.1)).unzip();
+        if !is_signer && transfers.is_empty() && instructions.is_empty() {
             return None;
         }
         let is_listed = |payment: &PaymentOutcome| {
             is_signer
+                || instruction_indexes.binary_search(&payment.payment_index).is_ok()
                 || transfers.binary_search_by_key(&payment.payment_index.into(), |view| view.operation_index).is_ok()
         };
         let rejection = result.find_rejection();
@@ -79,9 +83,20 @@ impl AccountFilter {
             fee: transaction.compute_charge(base_fee),
             payments: result.list_payment_outcomes().filter(is_listed).collect(),
             transfers,
+            instructions,
+            is_resolution: transaction.is_resolution(),
             risk: risk.clone(),
         })
     }
+}
+
+/// Returns the length of a page.
+pub fn validate_limit(limit: Option<usize>) -> Result<usize> {
+    let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
+    if !(1..=MAX_BATCH_LENGTH).contains(&limit) {
+        return Err(HttpError::from_malformed(format!("limit is {limit}, expected 1 to {MAX_BATCH_LENGTH}")));
+    }
+    Ok(limit)
 }
 
 pub fn convert_legs<'a>(context: &Context, legs: impl Iterator<Item = Leg<'a>>) -> Vec<TransferView> {
@@ -161,10 +176,7 @@ pub struct PageBuilder {
 
 impl PageBuilder {
     pub fn new(filter: AccountFilter, cursor: Cursor, limit: Option<usize>) -> Result<Self> {
-        let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
-        if !(1..=MAX_BATCH_LENGTH).contains(&limit) {
-            return Err(HttpError::from_malformed(format!("limit is {limit}, expected 1 to {MAX_BATCH_LENGTH}")));
-        }
+        let limit = validate_limit(limit)?;
         let cursor = Cursor::new(cursor.height, cursor.index);
         Ok(Self { filter, cursor, limit, events: Vec::new(), event_count: 0, transfer_count: 0 })
     }

@@ -45,6 +45,9 @@ impl Record {
         let (transaction, reasons) = match stored {
             StoredRecord::BatchPointer | StoredRecord::PlainPointer(_) => return None,
             StoredRecord::Plain(transaction, reasons) => (transaction, reasons),
+            StoredRecord::Batch(batch, reasons) if batch.is_resolution() => {
+                (Transaction::from_batch(batch.into()).ok().filter(|full| !full.is_outline())?, reasons)
+            }
             StoredRecord::Batch(batch, reasons) => {
                 let approve = |key: PublicKey| ApprovalList(vec![Approval { key, signature: Signature::ZERO }]);
                 let (sender_approvals, fee_payer_approvals) = (approve(batch.sender), batch.fee_payer.map(approve));

@@ -72,6 +72,8 @@ pub struct Account {
     pub prepaid_cells: SmallVec<[(Field, u64); PREPAID_CELL_COUNT]>,
     pub further_cell_count: u64,
     pub retention_count: u64,
+    /// The open instructions that it has sent.
+    pub instruction_count: u64,
     pub chain: OutcomeChain,
     pub policy: Option<Arc<SigningPolicy>>,
 }
@@ -97,7 +99,7 @@ impl Account {
     /// Replaces `bytes` by a byte with the flags and the cell count, each cell's code and value, and the parts that the flags
     /// name. Numbers are LEB128.
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        let has_counts = self.further_cell_count > 0 || self.retention_count > 0;
+        let has_counts = self.further_cell_count > 0 || self.retention_count > 0 || self.instruction_count > 0;
         let flags = [
             (self.is_open, OPEN_FLAG),
             (self.chain.count > 0, CHAIN_FLAG),
@@ -122,6 +124,9 @@ impl Account {
         if has_counts {
             write_number(bytes, self.further_cell_count);
             write_number(bytes, self.retention_count);
+            if self.instruction_count > 0 {
+                write_number(bytes, self.instruction_count);
+            }
         }
     }
 
@@ -142,6 +147,7 @@ impl Account {
         }
         if header & COUNTS_FLAG != 0 {
             (account.further_cell_count, account.retention_count) = (read_number(bytes)?, read_number(bytes)?);
+            account.instruction_count = if bytes.is_empty() { 0 } else { read_number(bytes)? };
         }
         bytes.is_empty().then_some(account)
     }

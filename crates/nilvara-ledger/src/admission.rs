@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use nilvara_types::{
-    Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, MAX_BASE_FEE_FACTOR, PAYMENT_WINDOW_HEIGHTS,
-    PaymentId, Priority, Transaction,
+    Action, Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, MAX_BASE_FEE_FACTOR, PAYMENT_WINDOW_HEIGHTS,
+    Payment, PaymentId, Priority, Transaction,
 };
 
 use crate::{
@@ -118,7 +118,7 @@ pub enum AdmissionError {
     #[error("checked_height is {checked_height}, expected at least {min_checked_height}; look the payments up again")]
     OutdatedBatch { checked_height: u64, min_checked_height: u64 },
     /// This batch or other attempts are final.
-    #[error("the payment ids have an outcome above checked_height {checked_height}; look them up again")]
+    #[error("the payment ids are queued, or have an outcome above checked_height {checked_height}; look them up again")]
     PaymentsDecided { checked_height: u64 },
     #[error("checked_height is {checked_height}, but this node's final height is only {final_height}; retry later")]
     CheckedHeightAhead { checked_height: u64, final_height: u64 },
@@ -126,6 +126,8 @@ pub enum AdmissionError {
     TooManyAttempts(PaymentId),
     #[error("guards and the lanes from 31744 to 32767 are retired; upgrade the client, or sign in another lane")]
     RetiredFormat,
+    #[error("only a block's leader creates resolutions; offer a set at /v1/settlement-sets")]
+    Resolution,
     #[error("the sender's waiting transactions exceed its share of the mempool; retry later")]
     SenderLimit,
     #[error("the node's links are congested for transactions of priority {0:?}; retry later")]
@@ -232,7 +234,11 @@ impl SenderState {
 
 /// Returns an upper bound on the native units that the operations of `transaction` debit from its paying account.
 pub fn sum_native_payments(transaction: &Transaction) -> u128 {
-    if transaction.as_batch().is_some_and(|batch| batch.fee_payer.is_some() && batch.find_trade().is_none()) {
+    let is_queued = |payment: &Payment| matches!(payment.action, Action::Queue(_));
+    let debits_nothing = |batch: &Batch| {
+        (batch.fee_payer.is_some() && batch.find_trade().is_none()) || batch.payments.iter().all(is_queued)
+    };
+    if transaction.as_batch().is_some_and(debits_nothing) {
         return 0;
     }
     let native_credits = list_credits(transaction).filter(|&(_, asset, _)| *asset == Asset::NATIVE);
@@ -319,6 +325,9 @@ pub fn check_includable(
     tip: Option<&Tip>,
     transaction: &Transaction,
 ) -> Result<SenderState, AdmissionError> {
+    if transaction.is_resolution() {
+        return Err(AdmissionError::Resolution);
+    }
     if has_retired_format(transaction) {
         return Err(AdmissionError::RetiredFormat);
     }

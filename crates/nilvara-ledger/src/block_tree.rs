@@ -3,7 +3,9 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_types::{BlockHeader, Content, Hash, Payload, PlainTransaction, Rejections, SignedBatch, Transaction};
+use nilvara_types::{
+    BlockHeader, Content, Hash, Payload, PlainTransaction, Rejections, SignedBatch, Transaction, split_payload,
+};
 
 use crate::{
     BlockContext, PayloadError,
@@ -20,6 +22,13 @@ use crate::{
 pub struct ExecutedPayload {
     pub transactions: Payload,
     pub rejections: Arc<Rejections>,
+}
+
+impl ExecutedPayload {
+    /// Returns the transactions without the resolutions, which no mempool holds.
+    pub fn get_signed_transactions(&self) -> &[Transaction] {
+        split_payload(&self.transactions).0
+    }
 }
 
 pub struct TentativeBlock {
@@ -122,7 +131,7 @@ impl BlockTree {
             self.active_branch.push_back(block.hash);
         }
         self.children.entry(block.parent).or_default().push(block.hash);
-        if !block.payload.transactions.is_empty() {
+        if !block.payload.get_signed_transactions().is_empty() {
             self.nonempty_blocks.insert(block.hash, RivalFilter { first_arrival, superseded_by: None });
         }
         self.blocks.insert(block.hash, block);
@@ -204,8 +213,9 @@ impl BlockTree {
             batch.iter().all(is_consumed)
         };
         // The newest transactions are the likeliest to end the search.
-        let is_superseded =
-            |block: &&TentativeBlock| block.payload.transactions.rchunks(BATCH_OPERATION_COUNT).all(is_batch_consumed);
+        let is_superseded = |block: &&TentativeBlock| {
+            block.payload.get_signed_transactions().rchunks(BATCH_OPERATION_COUNT).all(is_batch_consumed)
+        };
         let hashes: Vec<_> =
             self.list_open_rivals(Duration::MAX).filter(is_superseded).map(|block| block.hash).collect();
         for hash in hashes {

@@ -132,7 +132,9 @@ impl DeltaWriter<'_> {
             }
         }
         self.edit_account(account).policy = Some(policy.clone().into());
-        self.policy_changes.push(*self.get_address(account));
+        let address = *self.get_address(account);
+        self.policy_changes.push(address);
+        self.record_policy_change(&address);
     }
 
     /// If the balance `key` is a further cell and empty, removes it and returns its deposit.

@@ -3,7 +3,7 @@
 use nilvara_state::StoreError;
 use nilvara_types::{Amount, AssetId, Hash, InvalidKey};
 
-use crate::WindowError;
+use crate::{SetError, WindowError};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
@@ -78,6 +78,8 @@ pub enum PayloadError {
     TooLarge { byte_count: u64, limit: u64 },
     #[error("transaction {index}: {cause}")]
     Transaction { index: usize, cause: InclusionError },
+    #[error("the resolutions are invalid: {0}")]
+    Resolutions(#[from] SetError),
     #[error("the execution results do not match the header's rejections_hash")]
     RejectionsHash,
     #[error("the header's base_fee is {stated}, expected {expected}")]

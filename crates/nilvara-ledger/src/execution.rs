@@ -1,13 +1,15 @@
 //! The rules that execute the rewards and transactions of one block.
 
 mod batches;
+mod instructions;
+mod resolutions;
 
 use std::{borrow::Borrow, ops::RangeInclusive};
 
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Content, Genesis, InvalidKey, Operation, PlainTransaction, PublicKey,
-    RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction, TransactionBody, TransactionId,
-    compute_max_use_units,
+    Action, Amount, Asset, AssetId, Content, Genesis, InstructionNumber, InvalidKey, Operation, PlainTransaction,
+    PublicKey, RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction, TransactionBody, TransactionId,
+    compute_max_use_units, split_payload,
 };
 
 use crate::{
@@ -85,7 +87,12 @@ pub fn list_credits(transaction: &Transaction) -> impl Iterator<Item = (&PublicK
     let payments = payments.iter().filter_map(|payment| match &payment.action {
         Action::Transfer(transfer) => Some((&transfer.recipient, &transfer.asset, transfer.amount)),
         Action::Exchange(trade) => Some((&trade.taker, &trade.maker_asset, trade.maker_amount)),
-        Action::SetPolicy(_) | Action::Cancel | Action::Close | Action::Retain(_) => None,
+        Action::Queue(instruction) => {
+            let (leg, _) = instruction.get_legs(transaction.sender());
+            Some((leg.payee, leg.asset, leg.amount))
+        }
+        Action::SetPolicy(_) | Action::Cancel | Action::Close | Action::Retain(_) | Action::Decide(_) => None,
+        Action::Resolve(_) | Action::Outline(_) => None,
     });
     operations.chain(payments).chain(taker_leg)
 }
@@ -108,8 +115,11 @@ fn is_allowed_in_version(transaction: &Transaction, version: u8) -> bool {
     }
 }
 
+/// A resolution counts as its outline.
 pub fn count_payload_bytes(transactions: &[Transaction]) -> u64 {
-    transactions.iter().map(|transaction| transaction.encoded_length() as u64).sum()
+    let (signed, resolutions) = split_payload(transactions);
+    let outline_lengths = resolutions.iter().map(|resolution| resolution.to_outline().encoded_length());
+    signed.iter().map(Transaction::encoded_length).chain(outline_lengths).map(|length| length as u64).sum()
 }
 
 /// What to do with a transaction whose payments exceed a balance.
@@ -164,6 +174,8 @@ pub struct Executor<'a> {
     free_payment_count: u64,
     transaction_count: u32,
     rejections: Rejections,
+    /// Includes the instructions that the block has queued or marked.
+    touched_numbers: Vec<InstructionNumber>,
 }
 
 impl<'a> Executor<'a> {
@@ -231,6 +243,7 @@ impl<'a> Executor<'a> {
             free_payment_count: compute_max_payment_count(genesis),
             transaction_count: 0,
             rejections: Rejections::default(),
+            touched_numbers: Vec::new(),
         }
     }
 

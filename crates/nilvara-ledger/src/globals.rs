@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{Amount, DEFAULT_TARGET_RATE, Demand, FeeChange, FeeSchedule, Genesis};
 
-use crate::pricing::RowCounts;
+use crate::{instructions::InstructionCounts, pricing::RowCounts};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Globals {
@@ -21,6 +21,7 @@ pub struct Globals {
     pub demand: Demand,
     /// The indexes of the entries in the [queue of retention records](crate::retention).
     pub retention_queue: (u64, u64),
+    pub instructions: InstructionCounts,
 }
 
 impl Globals {

@@ -21,6 +21,7 @@ use crate::{
     arrival_order::Arrival,
     block_tree::{BlockTree, TentativeBlock},
     execution::{ExecutionResults, Executor, count_payload_bytes},
+    instructions::InstructionFeed,
     mempool::{Mempool, get_slot},
     prefetch::{prefetch_senders, split_batches},
     records::StateReader,
@@ -72,6 +73,7 @@ pub struct Ledger {
     state: State,
     tree: BlockTree,
     mempool: Arc<RwLock<Mempool>>,
+    instruction_feed: Arc<InstructionFeed>,
     /// The summary of the final state, if it has been computed.
     final_summary: Option<StateSummary>,
     next_eviction_time: Duration,
@@ -122,6 +124,7 @@ impl Ledger {
             state,
             tree,
             mempool,
+            instruction_feed: Arc::default(),
             final_summary: None,
             next_eviction_time: Duration::ZERO,
             next_congestion_check_time: Duration::ZERO,
@@ -139,6 +142,7 @@ impl Ledger {
         }
         let tree = BlockTree::new(&importer.header);
         self.state.replace_state(importer.into_state()?);
+        self.instruction_feed.record_replacement();
         self.final_summary = None;
         let old_tree = std::mem::replace(&mut self.tree, tree);
         self.release_blocks(old_tree.into_blocks());
@@ -161,7 +165,8 @@ impl Ledger {
     }
 
     pub fn reader(&self) -> LedgerReader {
-        LedgerReader { genesis: self.genesis.clone(), tables: self.state.tables.clone(), mempool: self.mempool.clone() }
+        let (genesis, tables, mempool) = (self.genesis.clone(), self.state.tables.clone(), self.mempool.clone());
+        LedgerReader { genesis, tables, mempool, instruction_feed: self.instruction_feed.clone() }
     }
 
     pub fn final_height(&self) -> u64 {
@@ -309,9 +314,12 @@ impl Ledger {
             Selection::Given(transactions) => Candidates::from_given(transactions),
         };
         let max_payload_bytes = self.genesis.parameters.max_payload_bytes;
-        let limits = SelectionLimits::new(selection, max_payload_bytes, mempool.limits.funding_timeout);
+        let proposal = self.instruction_feed.get_proposal();
+        let max_signed_bytes = max_payload_bytes - proposal.compute_reserved_bytes(max_payload_bytes);
+        let limits = SelectionLimits::new(selection, max_signed_bytes, mempool.limits.funding_timeout);
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);
-        let transactions = select_transactions(&mut executor, &candidates, limits);
+        let mut transactions = select_transactions(&mut executor, &candidates, limits);
+        executor.append_resolutions(&mut transactions, &proposal, selection);
         let ExecutionResults { delta, rejections, equivalent_times, base_fee, use_unit_count } =
             executor.into_results();
         drop(candidates);
@@ -408,7 +416,8 @@ impl Ledger {
     pub fn finalize_block(&mut self, block: &Hash) -> Result<ExecutedPayload, PayloadError> {
         let (block, conflicting_blocks) = self.tree.finalize_block(&mut self.state, block)?;
         self.final_summary = block.summary;
-        self.remove_slots(&block.payload.transactions);
+        self.instruction_feed.record_block(block.height, &block.delta);
+        self.remove_slots(block.payload.get_signed_transactions());
         self.release_blocks(conflicting_blocks);
         self.update_fees();
         self.remove_invalid_batches(&block.payload.transactions);
@@ -487,12 +496,14 @@ impl Ledger {
         self.tree.mark_superseded_rivals(&self.state);
         let rewarded_miners = block.body().list_rewarded_miners();
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, &rewarded_miners);
-        let result = executor.execute_transactions(&transactions);
+        let result = executor.execute_payload(transactions);
         let ExecutionResults { delta, rejections, base_fee, .. } = executor.into_results();
         let fee_error = PayloadError::BaseFee { stated: stated.base_fee, expected: base_fee };
-        let summary = result
-            .and((stated.base_fee == base_fee).then_some(()).ok_or(fee_error))
-            .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
+        let (transactions, summary) = result
+            .and_then(|transactions| (stated.base_fee == base_fee).then_some(transactions).ok_or(fee_error))
+            .and_then(|transactions| {
+                Ok((transactions, self.check_results(&stated, height, rejections.compute_hash())?))
+            })
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
         Ok(TentativeBlock {
@@ -532,7 +543,7 @@ impl Ledger {
     /// Returns the arrival time of the block's oldest transaction.
     fn record_inclusions(&self, block: &TentativeBlock, now: Duration) -> Duration {
         let (reference, mut first_arrival) = (Arc::new((block.height, block.hash)), Duration::MAX);
-        self.update_mempool(&block.payload.transactions, |mempool, transaction| {
+        self.update_mempool(block.payload.get_signed_transactions(), |mempool, transaction| {
             first_arrival = first_arrival.min(mempool.add_inclusion(transaction, &reference, now));
         });
         self.mempool.write().policy_changes.extend(block.delta.policy_changes.iter().map(|key| (*key, block.hash)));
@@ -541,7 +552,7 @@ impl Ledger {
 
     fn release_blocks(&self, blocks: impl IntoIterator<Item = TentativeBlock>) {
         for block in blocks {
-            self.update_mempool(&block.payload.transactions, |mempool, transaction| {
+            self.update_mempool(block.payload.get_signed_transactions(), |mempool, transaction| {
                 mempool.remove_inclusion(transaction.id(), &block.hash);
             });
             self.remove_policy_changes(&block.hash);

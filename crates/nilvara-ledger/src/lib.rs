@@ -20,6 +20,7 @@ mod execution;
 mod fair_share;
 mod globals;
 mod hashed_slab;
+mod instructions;
 mod ledger;
 mod legacy;
 mod mempool;
@@ -47,6 +48,10 @@ pub use block_context::BlockContext;
 pub use block_tree::ExecutedPayload;
 pub use dropped_ids::MAX_DROPPED_ID_COUNT;
 pub use error::{GenesisError, InclusionError, PayloadError, SnapshotError};
+pub use instructions::{
+    AccountInstructions, InstructionBook, InstructionFilter, InstructionTotals, Mark, OpenInstruction, SetError,
+    SetFinder,
+};
 pub use ledger::{BuiltPayload, Ledger};
 pub use legacy::LegacyManifest;
 pub use mempool::{MempoolUsage, PendingTransaction};

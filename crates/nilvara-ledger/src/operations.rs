@@ -114,7 +114,7 @@ impl DeltaWriter<'_> {
 
     /// `payer` has the index `account`. An issuer's debit raises the supply, which its own cell holds.
     #[inline]
-    fn debit_payer<'t>(
+    pub fn debit_payer<'t>(
         &mut self,
         payer: &'t PublicKey,
         account: AccountIndex,
@@ -132,8 +132,8 @@ impl DeltaWriter<'_> {
             self.set_value(key, self.get_value(key).checked_add(amount).ok_or(overflow)?);
             return Ok(());
         }
-        let field = self.find_balance_field(asset);
-        if !field.is_some_and(|field| self.decrease_value(CellKey { account, field }, amount)) {
+        let key = self.find_balance_field(asset).map(|field| CellKey { account, field });
+        if !key.is_some_and(|key| self.decrease_value(key, amount) && self.covers_holds(key, asset)) {
             return Err((RejectionReason::InsufficientFunds, payer));
         }
         if *asset == Asset::NATIVE && !self.covers_reserve(account) {
@@ -144,7 +144,7 @@ impl DeltaWriter<'_> {
 
     /// An issuer's supply stays.
     #[inline]
-    fn remove_emptied_balance(&mut self, payer: &PublicKey, account: AccountIndex, asset: &Asset) {
+    pub fn remove_emptied_balance(&mut self, payer: &PublicKey, account: AccountIndex, asset: &Asset) {
         let is_removable =
             self.get_account(account).further_cell_count > 0 && *asset != Asset::NATIVE && !asset.is_issued_by(payer);
         if is_removable
@@ -157,7 +157,7 @@ impl DeltaWriter<'_> {
 
     /// Credits funds that [`Self::debit_payer`] has debited. An issuer's credit lowers the supply.
     #[inline]
-    fn credit_recipient(&mut self, recipient: &PublicKey, asset: &Asset, amount: Amount) {
+    pub fn credit_recipient(&mut self, recipient: &PublicKey, asset: &Asset, amount: Amount) {
         let field = self.find_balance_field(asset).expect("a debited currency exists");
         let key = CellKey { account: self.find_or_create_account(recipient), field };
         if asset.is_issued_by(recipient) {

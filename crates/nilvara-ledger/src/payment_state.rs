@@ -1,10 +1,12 @@
 //! The rule that lets each payment id settle at most once.
 
-use nilvara_types::{Batch, PAYMENT_WINDOW_HEIGHTS, PaymentId, PublicKey};
+use nilvara_types::{Batch, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, PublicKey};
 use smallvec::SmallVec;
 
 use crate::{
     delta_writer::DeltaWriter,
+    globals::Globals,
+    instructions::InstructionReader,
     payment_window::{PaymentWindow, create_window_key},
     records::StateReader,
     retention::find_retention,
@@ -17,7 +19,9 @@ use crate::{
 pub enum WindowError {
     #[error("checked_height is {checked_height}, expected at least {min_checked_height}")]
     Outdated { checked_height: u64, min_checked_height: u64 },
-    #[error("every payment id, or one of an atomic batch, has an outcome above checked_height {checked_height}")]
+    #[error(
+        "every payment id, or one of an atomic batch, is queued or has an outcome above checked_height {checked_height}"
+    )]
     Decided { checked_height: u64 },
 }
 
@@ -28,7 +32,7 @@ pub type Skips = SmallVec<[bool; 16]>;
 struct PaymentMemory<'a, R> {
     state: &'a R,
     window: &'a PaymentWindow,
-    last_legacy_height: Option<u64>,
+    globals: &'a Globals,
     height: u64,
     max_outcome_height: u64,
 }
@@ -37,14 +41,20 @@ impl<R: StateReader> PaymentMemory<'_, R> {
     /// `is_past` tells whether a retention record with an expiry has expired.
     fn list_skips(&self, batch: &Batch, mut is_past: impl FnMut(u64) -> bool) -> Result<Skips, WindowError> {
         let (checked_height, max_outcome_height) = (batch.checked_height, self.max_outcome_height);
-        let legacy_height = self.last_legacy_height.filter(|&legacy_height| legacy_height < max_outcome_height);
+        let legacy_height = self.globals.last_legacy_height.filter(|&legacy_height| legacy_height < max_outcome_height);
         let min_checked_height = self.height.saturating_sub(PAYMENT_WINDOW_HEIGHTS).max(legacy_height.unwrap_or(0));
         let outdated = WindowError::Outdated { checked_height, min_checked_height };
         let needs_retention = checked_height < min_checked_height;
         if needs_retention && (!batch.is_long_lived || Some(checked_height) < legacy_height) {
             return Err(outdated);
         }
-        let mut is_skipped = |id: &PaymentId| {
+        // A batch with a later checked height may follow a resolution that this state lacks.
+        let may_be_open = self.globals.instructions.open_count > 0 && checked_height <= max_outcome_height;
+        let is_open = |payment: &Payment| {
+            let open = self.state.find_instruction_by_id(&batch.sender, &payment.id);
+            open.is_some_and(|open| open.height <= max_outcome_height && !open.is_cancelled_by(payment))
+        };
+        let mut is_skipped = |payment @ Payment { id, .. }: &Payment| {
             let mut last_height =
                 self.window.find_last_height(&create_window_key(&batch.sender, id), max_outcome_height);
             if needs_retention {
@@ -53,9 +63,9 @@ impl<R: StateReader> PaymentMemory<'_, R> {
                 last_height =
                     last_height.max(Some(record.last_outcome_height).filter(|&height| height <= max_outcome_height));
             }
-            Ok(last_height > Some(checked_height))
+            Ok(last_height > Some(checked_height) || (may_be_open && is_open(payment)))
         };
-        let skips = batch.payments.iter().map(|payment| is_skipped(&payment.id)).collect::<Result<Skips, _>>()?;
+        let skips = batch.payments.iter().map(&mut is_skipped).collect::<Result<Skips, _>>()?;
         if !skips.contains(&false) || (batch.is_atomic && skips.contains(&true)) {
             return Err(WindowError::Decided { checked_height });
         }
@@ -72,8 +82,8 @@ impl Tip {
         height: u64,
         max_outcome_height: u64,
     ) -> Result<(), WindowError> {
-        let (state, last_legacy_height) = (&tables.view_state(Some(self)), self.globals.last_legacy_height);
-        let memory = PaymentMemory { state, window: &self.window, last_legacy_height, height, max_outcome_height };
+        let (state, globals) = (&tables.view_state(Some(self)), &self.globals);
+        let memory = PaymentMemory { state, window: &self.window, globals, height, max_outcome_height };
         memory.list_skips(batch, |expiry_ms| expiry_ms < tables.final_time_ms).map(drop)
     }
 }
@@ -97,13 +107,13 @@ impl DeltaWriter<'_> {
         height: u64,
         is_past: impl FnMut(u64) -> bool,
     ) -> Result<Skips, WindowError> {
-        let (window, last_legacy_height) = (&self.tip.window, self.globals.last_legacy_height);
-        PaymentMemory { state: self, window, last_legacy_height, height, max_outcome_height: height }
-            .list_skips(batch, is_past)
+        let (window, globals) = (&self.tip.window, &self.globals);
+        PaymentMemory { state: self, window, globals, height, max_outcome_height: height }.list_skips(batch, is_past)
     }
 
-    /// `checked_height` must be within the window.
+    /// `checked_height` must be within the window. An open instruction counts at any height.
     pub fn has_outcome_above(&self, sender: &PublicKey, id: &PaymentId, checked_height: u64) -> bool {
         self.tip.window.find_last_height(&create_window_key(sender, id), u64::MAX) > Some(checked_height)
+            || self.find_instruction_by_id(sender, id).is_some()
     }
 }

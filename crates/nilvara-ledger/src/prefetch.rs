@@ -25,7 +25,10 @@ pub fn split_batches<T: Borrow<Transaction>>(mut transactions: &[T]) -> impl Ite
             match transaction.content() {
                 Content::Plain(plain) => _ = black_box(std::mem::discriminant(&plain.body.operations[0])),
                 Content::Batch(signed) => {
-                    _ = black_box((signed.batch.payments[0].id, signed.sender_approvals.0[0].key))
+                    _ = black_box((
+                        signed.batch.payments[0].id,
+                        signed.sender_approvals.0.first().map(|first| first.key),
+                    ))
                 }
             }
             operation_count += transaction.count_operations();

@@ -23,6 +23,8 @@ const BASE_PRICE_FEES: u64 = 100;
 const CURRENCY_PRICE_UNITS: u64 = 256;
 /// From this many accounts on, the rewards of a block create at most one, because nobody holds a reserve for it.
 pub const FREE_REWARD_ACCOUNT_COUNT: u64 = 1_125_000;
+/// The reserve for an open instruction rises by that of an account with each this many, because nodes keep them in memory.
+const INSTRUCTION_PRICE_STEP: u64 = 1_000_000;
 const GROWTH_UNITS_PER_MILLISECOND: u64 = 16;
 /// Exceeds the growth of any one transaction.
 const MIN_BLOCK_GROWTH_UNITS: u64 = 4_096;
@@ -177,6 +179,10 @@ impl PriceSchedule {
             .capacity
             .map_or(1 + self.counts[kind] / step, |capacity| capacity.compute_price_factor(kind, self.counts));
         self.operation_fee.saturating_mul(BASE_PRICE_FEES * unit_count * factor)
+    }
+
+    pub fn compute_instruction_price(&self, open_count: u64) -> Amount {
+        self.operation_fee.saturating_mul(BASE_PRICE_FEES * ACCOUNT_UNITS * (1 + open_count / INSTRUCTION_PRICE_STEP))
     }
 
     pub fn compute_reserve(&self, new_counts: RowCounts) -> Amount {

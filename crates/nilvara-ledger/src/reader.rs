@@ -18,6 +18,7 @@ use crate::{
     account_state::read_final_account,
     admission::{SenderState, check_includable},
     execution::list_credits,
+    instructions::InstructionFeed,
     legacy::Capacity,
     mempool::{Mempool, Slot, get_slot},
     prefetch::{BATCH_OPERATION_COUNT, prefetch_execution, split_batches},
@@ -59,12 +60,13 @@ pub struct LedgerReader {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) tables: Arc<RwLock<Tables>>,
     pub(crate) mempool: Arc<RwLock<Mempool>>,
+    pub(crate) instruction_feed: Arc<InstructionFeed>,
 }
 
 impl LedgerReader {
     /// Runs `read` on one final state. It does not hold the lock, so that the ledger does not wait for its disk reads. `read`
     /// must not panic on parts of two states; such a result is discarded.
-    fn read_final<T>(&self, read: impl Fn(&Tables) -> T) -> T {
+    pub(crate) fn read_final<T>(&self, read: impl Fn(&Tables) -> T) -> T {
         for _ in 0..OPTIMISTIC_READ_COUNT {
             let tables = self.tables.read().clone();
             let result = read(&tables);

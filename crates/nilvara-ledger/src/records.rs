@@ -3,12 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_state::{Key, Record};
 use nilvara_types::{
-    ApprovalList, Asset, Content, IssuedCurrency, LaneKey, PublicKey, SigningPolicy, Transaction, encode,
+    ApprovalList, Asset, Content, InstructionNumber, IssuedCurrency, LaneKey, PaymentId, PublicKey, SigningPolicy,
+    Transaction, encode,
 };
 
 use crate::{
     account::{Account, CurrencyIndex, Field, FurtherCell},
     globals::Globals,
+    instructions::OpenInstruction,
     retention::{QueueEntry, RetentionKey, RetentionRecord},
 };
 
@@ -23,9 +25,18 @@ const HOLDER: u8 = 5;
 const WINDOW: u8 = 6;
 const RETENTION: u8 = 7;
 const RETENTION_QUEUE: u8 = 8;
+pub const INSTRUCTION: u8 = 9;
+/// Finds an instruction by its sender and id.
+const INSTRUCTION_ID: u8 = 10;
+/// The sum of an account's holds in one asset.
+const HELD: u8 = 11;
+/// The number of the first instruction after an account's last change of keys.
+const POLICY_CHANGE: u8 = 12;
 
 /// This many consecutive entries of a list are one group, and so adjacent on disk.
 const LIST_GROUP_LENGTH: u64 = 64;
+/// Likewise for instructions. A group stays well below the size of a chunk.
+pub const INSTRUCTION_GROUP_LENGTH: u64 = 1_024;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct CurrencyRecord {
@@ -79,6 +90,35 @@ pub fn create_queue_key(index: u64) -> Key {
     Key::new(RETENTION_QUEUE, &(index / LIST_GROUP_LENGTH).to_le_bytes(), (index % LIST_GROUP_LENGTH) as u32)
 }
 
+pub fn create_instruction_key(number: InstructionNumber) -> Key {
+    Key::new(
+        INSTRUCTION,
+        &(number / INSTRUCTION_GROUP_LENGTH).to_le_bytes(),
+        (number % INSTRUCTION_GROUP_LENGTH) as u32,
+    )
+}
+
+/// `record` is of the kind [`INSTRUCTION`], and may be absent.
+pub fn decode_instruction_number(record: &Record) -> InstructionNumber {
+    let group = u64::from_le_bytes(record.identifier().try_into().expect("the group is a number"));
+    group * INSTRUCTION_GROUP_LENGTH + u64::from(record.member())
+}
+
+pub fn create_instruction_id_key(sender: &PublicKey, id: &PaymentId) -> Key {
+    let mut identifier = [0; 48];
+    identifier[..32].copy_from_slice(&sender.0);
+    identifier[32..].copy_from_slice(&id.0);
+    Key::new(INSTRUCTION_ID, &identifier, 0)
+}
+
+pub fn create_held_key(address: &PublicKey, asset: &Asset) -> Key {
+    Key::new(HELD, &encode(&(address, asset)), 0)
+}
+
+pub fn create_policy_change_key(address: &PublicKey) -> Key {
+    Key::new(POLICY_CHANGE, &address.0, 0)
+}
+
 /// Returns whether the value of `record` has the format of its kind.
 pub fn is_well_formed(record: &Record) -> bool {
     fn has_format<T: BorshDeserialize>(record: &Record) -> bool {
@@ -95,6 +135,8 @@ pub fn is_well_formed(record: &Record) -> bool {
         (WINDOW, _) => record.value().len().is_multiple_of(size_of::<crate::payment_window::WindowKey>()),
         (RETENTION, _) => has_format::<RetentionRecord>(record),
         (RETENTION_QUEUE, _) => has_format::<QueueEntry>(record),
+        (INSTRUCTION, _) => has_format::<OpenInstruction>(record),
+        (INSTRUCTION_ID | HELD | POLICY_CHANGE, _) => has_format::<u64>(record),
         _ => false,
     }
 }
@@ -166,13 +208,14 @@ pub trait StateReader {
         }
     }
 
-    /// Returns whether the signers of `transaction` control its sender and any fee payer.
+    /// Returns whether the signers of `transaction` control its sender and any fee payer. A resolution has none.
     #[inline]
     fn is_transaction_authorized(&self, transaction: &Transaction) -> bool {
         match transaction.content() {
             Content::Plain(plain) => self.is_authorized(&plain.body.sender, plain.approvals().map(|list| &list.sender)),
             Content::Batch(signed) => {
-                self.is_authorized(&signed.batch.sender, Some(&signed.sender_approvals))
+                !signed.batch.is_resolution()
+                    && self.is_authorized(&signed.batch.sender, Some(&signed.sender_approvals))
                     && signed
                         .batch
                         .fee_payer

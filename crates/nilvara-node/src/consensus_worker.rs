@@ -243,8 +243,9 @@ impl ConsensusWorker {
                     .built_payloads
                     .remove(&request_id)
                     .with_context(|| format!("the engine proposed a block for the unknown request {request_id}"))?;
-                self.network.publish_payload(block.clone(), built.transactions().clone());
                 crate::phase_log::log_transactions("included", built.transactions(), Some(block.hash()));
+                self.network
+                    .publish_payload(block.clone(), nilvara_types::build_outlined_payload(built.transactions()));
                 context.insert_tentative_block(&block, built.payload());
                 context.send_to_ledger(LedgerTask::BindPayload { built, block });
             }

@@ -263,7 +263,7 @@ impl LedgerWorker {
     fn start_check(&mut self, block: Arc<Block>) {
         let payload = self.ledger.get_executed(&block.hash()).map(|executed| executed.transactions);
         if let Some(payload) = &payload {
-            self.network.publish_payload(block.clone(), payload.clone());
+            self.network.publish_payload(block.clone(), nilvara_types::build_outlined_payload(payload));
         }
         self.unchecked_blocks.entry(block.hash()).or_insert(UncheckedBlock { block, payload });
         self.execute_ready_blocks();

@@ -22,6 +22,7 @@ mod regossip;
 mod run_token;
 mod runtime;
 mod snapshots;
+mod solver;
 mod state_loading;
 mod state_store;
 mod status_age;

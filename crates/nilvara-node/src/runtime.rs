@@ -33,6 +33,7 @@ use crate::{
     key_state::list_key_state_directories,
     ledger_worker::LedgerWorker,
     run_token::{RunToken, TOKEN_DIRECTORY},
+    solver::run_solver,
     state_loading::{UnreadableBlock, recover_state},
     state_store::StateStore,
     storage_worker::{StorageTask, StorageWorker},
@@ -225,6 +226,12 @@ pub fn run_node(
             run_verifier(&context, &submission_sender)
         })?;
     }
+
+    let solver_context = context.clone();
+    spawn_worker("solver", &failures, move || {
+        lower_thread_priority();
+        run_solver(&solver_context.ledger)
+    })?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(default_thread_count.div_ceil(2))

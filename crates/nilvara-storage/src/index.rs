@@ -65,7 +65,8 @@ impl KeyHasher {
     }
 }
 
-/// Appends the accounts whose balances `transaction` may change. A taker is its sender or its fee payer.
+/// Appends the accounts whose balances or instructions `transaction` may change. The taker of an exchange is its sender or its
+/// fee payer.
 pub(crate) fn collect_accounts(transaction: &Transaction, accounts: &mut Vec<PublicKey>) {
     accounts.push(*transaction.sender());
     match transaction.content() {
@@ -79,7 +80,7 @@ pub(crate) fn collect_accounts(transaction: &Transaction, accounts: &mut Vec<Pub
         Content::Batch(signed) => {
             let recipients = signed.batch.payments.iter().filter_map(|payment| match &payment.action {
                 Action::Transfer(transfer) => Some(transfer.recipient),
-                _ => None,
+                action => action.find_instruction().map(|instruction| *instruction.get_counterparty()),
             });
             accounts.extend(recipients.chain(signed.batch.fee_payer));
         }

@@ -45,6 +45,9 @@ impl Batch {
         if !(1..=MAX_OPERATIONS).contains(&self.payments.len()) {
             return Err(TransactionFormatError::OperationCount(self.payments.len()));
         }
+        if self.is_resolution() {
+            return self.check_resolution_format();
+        }
         if self.fee_payer == Some(self.sender) {
             return Err(TransactionFormatError::FeePayerIsSender);
         }
@@ -55,14 +58,18 @@ impl Batch {
             return Err(TransactionFormatError::MissingDeadline);
         }
         for payment in &self.payments {
+            match payment.action.find_trade() {
+                Some(_) if self.payments.len() > 1 => return Err(TransactionFormatError::ExchangeNotAlone),
+                Some(trade) if self.fee_payer != Some(trade.taker) => {
+                    return Err(TransactionFormatError::ExchangeFeePayer(trade.taker));
+                }
+                _ => {}
+            }
             match &payment.action {
-                Action::Exchange(_) if self.payments.len() > 1 => return Err(TransactionFormatError::ExchangeNotAlone),
                 Action::SetPolicy(_) if self.payments.len() > 1 => {
                     return Err(TransactionFormatError::OperationNotAlone);
                 }
-                Action::Exchange(trade) if self.fee_payer != Some(trade.taker) => {
-                    return Err(TransactionFormatError::ExchangeFeePayer(trade.taker));
-                }
+                Action::Queue(instruction) => instruction.check_format(&self.sender, payment)?,
                 action => action.check_format()?,
             }
         }
@@ -86,12 +93,9 @@ impl Batch {
         self.fee_payer.as_ref().unwrap_or(&self.sender)
     }
 
+    /// Returns the legs of an exchange, or of a trade that the batch queues.
     pub fn find_trade(&self) -> Option<&Trade> {
-        if let [Payment { action: Action::Exchange(trade), .. }] = self.payments.as_slice() {
-            Some(trade)
-        } else {
-            None
-        }
+        if let [payment] = self.payments.as_slice() { payment.action.find_trade() } else { None }
     }
 
     /// Returns the last height at which the batch is valid, unless it is long-lived.
@@ -172,6 +176,9 @@ impl SignedBatch {
     /// Checks the batch, and that exactly its roles have signatures.
     pub(crate) fn check_format(&self) -> Result<(), TransactionFormatError> {
         self.batch.check_format()?;
+        if self.batch.is_resolution() {
+            return (self.count_signatures() == 0).then_some(()).ok_or(TransactionFormatError::Resolution);
+        }
         if self.batch.fee_payer.is_some() == self.fee_payer_approvals.is_empty() {
             return Err(TransactionFormatError::FeePayerApprovals);
         }

@@ -69,6 +69,7 @@ pub enum Domain {
     PaymentRow = 65,
     BatchTaker = 66,
     SecondaryRowId = 67,
+    ResolutionWitness = 80,
     WindowKey = 90,
 }
 

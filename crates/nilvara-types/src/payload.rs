@@ -39,6 +39,10 @@ pub enum RejectionReason {
     StateFull,
     /// The payment was skipped, because its id has an outcome above the batch's `checked_height`. This is not an outcome.
     Duplicate,
+    /// The signing policy of a party has changed since the instruction was queued.
+    KeysChanged,
+    /// The instruction of a decision is not open, is already decided or past its deadline, or does not permit that decision.
+    InstructionUnavailable,
 }
 
 /// A rejected plain transaction, or a rejected or skipped payment of a batch.

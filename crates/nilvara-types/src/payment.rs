@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::{
-    Amount, Asset, Domain, Hash, MAX_REFERENCE_BYTES, ParseError, PublicKey, Rejection, RejectionReason, SigningPolicy,
-    Transaction, TransactionFormatError, Transfer, operation::decode_reference,
+    Amount, Asset, Decision, Domain, Hash, Instruction, MAX_REFERENCE_BYTES, Outline, ParseError, PublicKey, Rejection,
+    RejectionReason, Resolution, SigningPolicy, Transaction, TransactionFormatError, Transfer,
+    operation::decode_reference,
 };
 
 /// `W`: the number of blocks for which the ledger remembers an outcome. Block validity depends on it, so it never changes.
@@ -142,6 +143,12 @@ pub enum Action {
     /// Records `expired`, which voids every attempt that was signed before it.
     Close,
     Retain(Retention),
+    /// Records `queued`. Needs a deadline.
+    Queue(Box<Instruction>),
+    Decide(Decision),
+    /// Only in the unsigned batches at the end of a block.
+    Resolve(Box<Resolution>),
+    Outline(Box<Outline>),
 }
 
 /// The two legs of an exchange. Neither funds the other.
@@ -169,8 +176,31 @@ pub struct Retention {
 }
 
 impl Action {
+    /// A resolution has the hash of the action that has queued it.
     pub fn compute_content_hash(&self) -> ContentHash {
-        Hash::compute(Domain::PaymentContent, self).into()
+        match self {
+            Self::Resolve(resolution) => Self::Queue(resolution.instruction.clone().into()).compute_content_hash(),
+            _ => Hash::compute(Domain::PaymentContent, self).into(),
+        }
+    }
+
+    /// Returns the instruction that the action queues or resolves.
+    pub fn find_instruction(&self) -> Option<&Instruction> {
+        match self {
+            Self::Queue(instruction) => Some(instruction),
+            Self::Resolve(resolution) => Some(&resolution.instruction),
+            _ => None,
+        }
+    }
+
+    /// Returns the legs of an exchange, or of a trade that the action queues.
+    #[inline]
+    pub fn find_trade(&self) -> Option<&Trade> {
+        match self {
+            Self::Exchange(trade) => Some(trade),
+            Self::Queue(instruction) => instruction.find_trade(),
+            _ => None,
+        }
     }
 
     /// Returns the action's part of the minimum fee, in operation fees.
@@ -179,6 +209,7 @@ impl Action {
             Self::Retain(retention) => {
                 RETENTION_FEE_UNITS_PER_DAY * u64::from(retention.duration_seconds.div_ceil(SECONDS_PER_DAY))
             }
+            Self::Resolve(_) | Self::Outline(_) => 0,
             _ => 1,
         }
     }
@@ -193,7 +224,9 @@ impl Action {
             {
                 Err(TransactionFormatError::RetentionDuration(*duration_seconds))
             }
-            Self::Cancel | Self::Close | Self::Retain(_) => Ok(()),
+            Self::Resolve(_) | Self::Outline(_) => Err(TransactionFormatError::Resolution),
+            // `Batch::check_format` checks an instruction together with its payment.
+            Self::Cancel | Self::Close | Self::Retain(_) | Self::Queue(_) | Self::Decide(_) => Ok(()),
         }
     }
 }
@@ -212,6 +245,8 @@ pub enum Outcome {
     Cancelled,
     /// A later attempt may settle.
     Rejected(RejectionReason),
+    /// An open instruction. Its resolution is the next outcome.
+    Queued,
 }
 
 impl Outcome {
@@ -222,6 +257,8 @@ impl Outcome {
             (Some(RejectionReason::Duplicate), _) => None,
             (Some(reason), _) => Some(Self::Rejected(reason)),
             (None, Action::Cancel) => Some(Self::Cancelled),
+            (None, Action::Queue(_)) => Some(Self::Queued),
+            (None, Action::Resolve(resolution)) => Some(resolution.result.to_outcome()),
             (None, _) => Some(Self::Settled),
         }
     }

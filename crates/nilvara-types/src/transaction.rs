@@ -75,6 +75,18 @@ pub enum TransactionFormatError {
     MissingDeadline,
     #[error("no payment of a long-lived batch can have a secondary_id")]
     LongLivedSecondaryId,
+    #[error("a queued transfer, a trade or a hold needs a deadline_ms of at least its not_before_ms of {0}")]
+    InstructionDeadline(u64),
+    #[error("a queued transfer, a trade or a hold cannot have a secondary_id")]
+    InstructionSecondaryId,
+    #[error("a hold cannot be in the native currency, or in one that its sender issues")]
+    HoldAsset,
+    #[error("not_before_ms of a hold is {0}, expected 0")]
+    HoldStart(u64),
+    #[error(
+        "a resolution must have only resolved instructions by ascending number, and no signature, fee, nonce or flag"
+    )]
+    Resolution,
 }
 
 /// The fields and signatures of a transaction.
@@ -116,6 +128,10 @@ impl Transaction {
                 plain.check_format()?;
                 let id = plain.body.compute_id();
                 (id, Hash::compute(Domain::TransactionWitness, &(id.digest, &plain.authorization)))
+            }
+            Content::Batch(signed) if signed.batch.is_resolution() => {
+                signed.check_format()?;
+                signed.batch.compute_resolution_hashes()
             }
             Content::Batch(signed) => {
                 signed.check_format()?;

@@ -90,6 +90,9 @@ impl Description<'_> {
             Action::Retain(retention) => {
                 self.fields.push(("Retains", format!("payment {} of {}", retention.id, retention.account)))
             }
+            Action::Queue(_) | Action::Decide(_) | Action::Resolve(_) | Action::Outline(_) => {
+                anyhow::bail!("the draft has a queued transfer, trade, hold or decision, which drafts do not support")
+            }
         }
         self.fields.push(("Payment", payment.id.to_string()));
         self.fields.push(("Checked height", batch.checked_height.to_string()));

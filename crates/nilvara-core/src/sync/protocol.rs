@@ -15,8 +15,8 @@ pub const MAX_PROOF_HEIGHTS: u64 = 128;
 pub const MAX_PRUNED_PROOF_HEIGHTS: usize = 10_000;
 /// Holds the certificate and the table of 10,000 signers, and 10,000 headers above an epoch boundary.
 const MAX_PROOF_BYTES: u64 = 4 << 20;
-/// Space for a block's votes, certificates and rejections, beyond its payload.
-const MAX_BLOCK_OVERHEAD_BYTES: u64 = 16 << 20;
+/// Space for a block's votes, certificates, rejections and expanded resolutions, beyond `max_payload_bytes`.
+const MAX_BLOCK_OVERHEAD_BYTES: u64 = (16 << 20) + nilvara_types::MAX_EXPANSION_BYTES;
 const MAX_SNAPSHOT_METADATA_BYTES: u64 = 64 << 20;
 pub const MAX_RUN_BYTES: usize = 4 << 20;
 const MAX_STATUS_BYTES: u64 = 64;

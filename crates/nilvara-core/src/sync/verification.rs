@@ -56,6 +56,7 @@ pub fn verify_block(keyring: &dyn Keyring, header: &BlockHeader, bytes: &[u8]) -
     let (mut transactions, mut hashes, mut memory_bytes) = (Vec::new(), Vec::new(), 0);
     for _ in 0..transaction_count {
         let transaction = Transaction::deserialize(input)?;
+        ensure!(!transaction.is_outline(), describe_mismatch());
         hashes.push(transaction.witness_hash());
         memory_bytes += transaction.estimate_memory_bytes();
         if memory_bytes <= MAX_UNVERIFIED_EXPANSION * bytes.len() {

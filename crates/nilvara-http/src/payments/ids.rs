@@ -7,7 +7,7 @@ use nilvara_api::{PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus
 use nilvara_index::{AccountReader, OutcomeEntry, select_retired_lane};
 use nilvara_ledger::PendingTransaction;
 use nilvara_storage::BlockSummary;
-use nilvara_types::{Action, BlockRisk, Payment, PaymentId, PublicKey};
+use nilvara_types::{Action, BlockRisk, Outcome, Payment, PaymentId, PublicKey};
 use tokio::time::{Instant, sleep_until};
 
 use super::{completeness::AccountIndex, convert_index_error, create_position};
@@ -156,7 +156,9 @@ fn read_records(
             return Ok(Record::Unknown(reason));
         }
         let outcome_height = entry.map_or(0, |entry| entry.location.height);
-        let is_awaited = after_height.is_some_and(|height| outcome_height > height);
+        // No attempt can settle beside an open instruction.
+        let is_awaited = after_height.is_some_and(|height| outcome_height > height)
+            || entry.is_some_and(|entry| entry.outcome == Outcome::Queued);
         match (select_attempt(id, attempts, outcome_height).filter(|_| !is_awaited), entry) {
             (Some(attempt), _) => Ok(Record::Pending(attempt)),
             (None, Some(entry)) => read_outcome(&mut reader, entry),

@@ -6,6 +6,7 @@ mod currencies;
 mod finality_proofs;
 mod height_rate;
 mod heights;
+mod instructions;
 mod node;
 mod payments;
 mod proofs;
@@ -57,6 +58,8 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(payments::get_payments))
         .routes(routes!(payments::get_payment))
         .routes(routes!(payments::get_references))
+        .routes(routes!(instructions::get_instructions))
+        .routes(routes!(instructions::offer_settlement_set))
         .routes(routes!(heights::find_height))
         .routes(routes!(currencies::get_supply))
         .routes(routes!(currencies::get_prices))

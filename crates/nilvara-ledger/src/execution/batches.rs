@@ -19,10 +19,10 @@ fn count_ids(batch: &Batch) -> u64 {
 
 /// A batch, with the indexes of its sender and of its paying account.
 #[derive(Clone, Copy)]
-struct OpenBatch<'t> {
-    batch: &'t Batch,
-    sender: AccountIndex,
-    payer: AccountIndex,
+pub(super) struct OpenBatch<'t> {
+    pub batch: &'t Batch,
+    pub sender: AccountIndex,
+    pub payer: AccountIndex,
 }
 
 impl Executor<'_> {
@@ -60,6 +60,7 @@ impl Executor<'_> {
             }
         }
         self.record_outcomes(transaction, open, &reasons);
+        self.free_payment_count -= count_ids(batch);
         Ok(Execution::Included { is_settled: reasons.contains(&None) })
     }
 
@@ -104,7 +105,7 @@ impl Executor<'_> {
         }
         let start = self.writer.create_savepoint();
         for payment in payments {
-            if let Err(failure) = self.execute_action(open, &payment.action) {
+            if let Err(failure) = self.execute_action(open, payment) {
                 return Ok(Some(failure));
             }
             self.check_growth()?;
@@ -112,24 +113,32 @@ impl Executor<'_> {
         Ok(self.raise_reserve(open.payer, start, 0).err().map(|reason| (reason, open.batch.get_paying_account())))
     }
 
-    fn execute_action<'t>(&mut self, open: OpenBatch<'t>, action: &'t Action) -> Result<(), Failure<'t>> {
+    fn execute_action<'t>(&mut self, open: OpenBatch<'t>, payment: &'t Payment) -> Result<(), Failure<'t>> {
         let address = &open.batch.sender;
-        match action {
+        match &payment.action {
             Action::Transfer(transfer) => self.writer.execute_transfer(address, open.sender, transfer)?,
             Action::Exchange(trade) => self.writer.swap_funds([
                 (address, open.sender, &trade.maker_asset, trade.maker_amount),
                 (&trade.taker, open.payer, &trade.taker_asset, trade.taker_amount),
             ])?,
             Action::SetPolicy(policy) => self.writer.set_policy(open.sender, policy),
-            Action::Cancel => {}
+            Action::Cancel => self.touched_numbers.extend(self.writer.cancel_instruction(address, payment)),
             Action::Close => return Err((RejectionReason::Expired, address)),
             Action::Retain(retention) => self.writer.retain_id(retention, self.height, self.clock.read_exact_time()),
+            Action::Queue(instruction) => self.queue_instruction(open, payment, instruction)?,
+            Action::Decide(decision) => self.decide_instruction(address, decision)?,
+            Action::Resolve(_) | Action::Outline(_) => unreachable!("a resolution is never authorized"),
         }
         Ok(())
     }
 
     /// `reasons` has the entry of each payment in the block's rejections.
-    fn record_outcomes(&mut self, transaction: &Transaction, open: OpenBatch, reasons: &[Option<RejectionReason>]) {
+    pub(super) fn record_outcomes(
+        &mut self,
+        transaction: &Transaction,
+        open: OpenBatch,
+        reasons: &[Option<RejectionReason>],
+    ) {
         let (OpenBatch { batch, sender, .. }, height, transaction_index) = (open, self.height, self.transaction_count);
         let results = batch.payments.iter().zip(reasons).filter(|result| *result.1 != Some(RejectionReason::Duplicate));
         let ids = results.flat_map(|(payment, reason)| {
@@ -143,6 +152,5 @@ impl Executor<'_> {
         self.rejections.0.extend(reasons.iter().zip(0..=u8::MAX).filter_map(create_rejection));
         let rejections = &self.rejections.0[first_index..];
         self.writer.edit_account(sender).chain.append_batch(height, transaction_index, transaction, rejections);
-        self.free_payment_count -= count_ids(batch);
     }
 }

@@ -21,6 +21,6 @@ impl Ledger {
         }
         let context = BlockContext::new(block.hash(), height, block.header().timestamp_ms);
         let built = self.build_payload(context, &[], Selection::Mempool { arrived_by, max_bytes: 1 });
-        built.is_ok_and(|built| !built.transactions().is_empty())
+        built.is_ok_and(|built| !built.payload().get_signed_transactions().is_empty())
     }
 }

@@ -12,6 +12,7 @@ mod fee_changes;
 mod fixture;
 mod growth;
 mod guards;
+mod instructions;
 mod invalid_keys;
 mod mempool;
 mod model;

@@ -14,8 +14,8 @@ use std::{
 use borsh::BorshDeserialize;
 use nilvara_columns::{Records, decode_frame};
 use nilvara_types::{
-    Block, BlockHeader, BlockRisk, Checkpoint, ConfirmedRecoveries, ExecutedBlock, FinalityProof, Hash, ProofError,
-    RecoveryError, Rejections, compute_transactions_root, verify_batch,
+    Block, BlockHeader, BlockRisk, Checkpoint, ConfirmedRecoveries, ExecutedBlock, FinalityProof, Hash,
+    MAX_EXPANSION_BYTES, ProofError, RecoveryError, Rejections, compute_transactions_root, verify_batch,
 };
 
 use super::{
@@ -145,7 +145,12 @@ impl ObjectReader {
             let packed = self.take_transaction(height)?;
             byte_count += packed.transaction.encoded_length() as u64;
             let has_own_rejections = packed.rejections.len() <= packed.transaction.count_operations();
-            require_valid(byte_count <= self.max_payload_bytes && has_own_rejections, describe_mismatch)?;
+            require_valid(
+                byte_count <= self.max_payload_bytes.saturating_add(MAX_EXPANSION_BYTES)
+                    && has_own_rejections
+                    && !packed.transaction.is_outline(),
+                describe_mismatch,
+            )?;
             payload.push(packed.transaction);
             rejections.0.extend(packed.rejections);
         }

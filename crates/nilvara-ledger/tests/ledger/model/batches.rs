@@ -93,6 +93,9 @@ impl ModelState {
                 }
                 Action::SetPolicy(policy) => next.set_policy(batch.sender, policy),
                 Action::Cancel => {}
+                Action::Queue(_) | Action::Decide(_) | Action::Resolve(_) | Action::Outline(_) => {
+                    unreachable!("the model's workloads have no instructions")
+                }
                 Action::Close => return Err(RejectionReason::Expired),
                 Action::Retain(retention) => {
                     let entry = next.retentions.entry((retention.account, retention.id)).or_insert((header.height, 0));

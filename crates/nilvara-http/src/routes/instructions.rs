@@ -1,0 +1,100 @@
+//! An account's open instructions, and the settlement sets that clients offer.
+
+use axum::{Json, extract::State};
+use nilvara_api::{
+    ErrorCode, ErrorResponse, InstructionPage, InstructionQuery, InstructionView, NetPosition, SettlementSetRequest,
+    SettlementSetResponse,
+};
+use nilvara_ledger::{InstructionFilter, InstructionTotals, Mark, OpenInstruction, SetError};
+use nilvara_types::{Asset, Genesis, PublicKey};
+
+use super::SharedContext;
+use crate::{
+    context::{Context, Pool},
+    error::{HttpError, Result},
+    extract::{Path, Query, RequestBody},
+    history::validate_limit,
+};
+
+/// The account's queued transfers, trades and holds, and how much of each currency it must pay in for them.
+#[utoipa::path(get, path = "/v1/accounts/{address}/instructions", params(("address" = String, Path), InstructionQuery), responses(
+    (status = OK, body = InstructionPage),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_instructions(
+    State(context): SharedContext,
+    Path(address): Path<PublicKey>,
+    Query(query): Query<InstructionQuery>,
+) -> Result<Json<InstructionPage>> {
+    if query.sender.is_some() && query.payment_id.is_none() {
+        return Err(HttpError::from_malformed("sender needs a payment_id"));
+    }
+    let filter = InstructionFilter {
+        max_deadline_ms: query.deadline_ms.unwrap_or(u64::MAX),
+        payment: query.payment_id.map(|id| (query.sender.unwrap_or(address), id)),
+        first_number: query.from_number.unwrap_or(0),
+        max_count: validate_limit(query.limit)?,
+    };
+    context.check_current()?;
+    let read_list = move |context: &Context| Ok(context.backend.ledger().list_instructions(&address, filter));
+    let list = context.run_blocking(Pool::Scans, read_list).await?;
+    context.wait_until_reported(list.final_height).await?;
+    context.check_not_withdrawn(list.final_height)?;
+    let genesis = context.backend.genesis();
+    let mut positions =
+        Vec::from_iter(list.totals.iter().map(|(asset, totals)| convert_totals(genesis, asset, totals)));
+    positions.sort_unstable_by(|left, right| left.asset.cmp(&right.asset));
+    Ok(Json(InstructionPage {
+        address,
+        height: list.final_height,
+        instruction_count: list.instruction_count,
+        positions,
+        instructions: list.instructions.iter().map(|open| convert_instruction(genesis, open)).collect(),
+        next_number: list.next_number,
+        freshness: context.read_freshness(list.final_height).await?,
+    }))
+}
+
+fn convert_totals(genesis: &Genesis, asset: &Asset, totals: &InstructionTotals) -> NetPosition {
+    let InstructionTotals { held, available, outgoing, incoming, deadline_ms } = *totals;
+    let (asset, pay_in) =
+        (genesis.get_currency(asset).into_owned().code, outgoing.saturating_sub(incoming + u128::from(available)));
+    NetPosition { asset, held, available, outgoing, incoming, pay_in, deadline_ms }
+}
+
+fn convert_instruction(genesis: &Genesis, open: &OpenInstruction) -> InstructionView {
+    let view = InstructionView::new(genesis, open.sender, open.payment_id, open.deadline_ms, &open.instruction);
+    let void_requested_by = if let Mark::VoidRequested(party) = open.mark { Some(party) } else { None };
+    InstructionView {
+        number: Some(open.number),
+        void_requested_by,
+        ..view.expect("the ledger admits only defined assets")
+    }
+}
+
+/// Offers a set of instructions that can settle together. Nodes also find sets by themselves.
+#[utoipa::path(post, path = "/v1/settlement-sets", request_body = SettlementSetRequest, responses(
+    (status = OK, body = SettlementSetResponse),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn offer_settlement_set(
+    State(context): SharedContext,
+    body: RequestBody,
+) -> Result<Json<SettlementSetResponse>> {
+    let SettlementSetRequest { numbers } = body.parse_json()?;
+    context.check_current()?;
+    let instruction_count = numbers.len() as u64;
+    let offer_set = move |context: &Context| {
+        context.backend.ledger().offer_settlement_set(numbers).map_err(|error| {
+            let message = match &error {
+                SetError::Overdraft { asset, .. } => {
+                    format!("{error} of {}", context.backend.genesis().get_currency(asset).code)
+                }
+                _ => error.to_string(),
+            };
+            HttpError::new(ErrorCode::InvalidSettlementSet, message)
+        })
+    };
+    let height = context.run_blocking(Pool::Scans, offer_set).await?;
+    Ok(Json(SettlementSetResponse { height, instruction_count }))
+}

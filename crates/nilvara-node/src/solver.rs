@@ -1,0 +1,22 @@
+//! The thread that finds the settlement sets which the node proposes when it leads.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use nilvara_ledger::{LedgerReader, SetFinder};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Searches after each final block. It pauses as long as it has worked, so it takes at most half a core.
+pub fn run_solver(ledger: &LedgerReader) -> ! {
+    let mut finder = SetFinder::new(ledger.clone());
+    loop {
+        let start_time = Instant::now();
+        if let Some(instruction_count) = finder.update_proposal().filter(|&count| count > 0) {
+            tracing::debug!(instruction_count, duration = ?start_time.elapsed(), "found a settlement set");
+        }
+        thread::sleep(start_time.elapsed().max(POLL_INTERVAL));
+    }
+}
