@@ -67,6 +67,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [A pure Python SDK](python-sdk.md)
 - [Receipts and offers](receipts-and-offers.md)
 - [The identity of a row of `pay`](row-identity.md)
+- [ISO 20022 files and returns](iso-20022.md)
 - [Signing policies](signing-policies.md)
 - [A client on payment ids](thin-client.md)
 - [Transaction ids that locate themselves](transaction-ids.md)

@@ -29,12 +29,12 @@ async fn read_slice(client: Client, address: PublicKey, heights: RangeInclusive<
     }
 }
 
-/// Passes every event at `heights` to `visit_event`, oldest first, or fails.
+/// Passes all events at `heights` to `visit_page`, oldest first, or fails.
 pub async fn scan_history(
     client: &Client,
     address: PublicKey,
     heights: RangeInclusive<u64>,
-    mut visit_event: impl FnMut(&Event) -> anyhow::Result<()>,
+    mut visit_page: impl AsyncFnMut(&[Event]) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (mut next_height, last_height) = heights.into_inner();
     let (mut tasks, mut slices, mut slice_length) = (JoinSet::new(), VecDeque::new(), 16_u64);
@@ -49,7 +49,7 @@ pub async fn scan_history(
         let Some((height_count, mut pages)) = slices.pop_front() else { break };
         let (mut row_count, mut page_count) = (0, 0);
         while let Some(events) = pages.recv().await.transpose()? {
-            events.iter().try_for_each(&mut visit_event)?;
+            visit_page(&events).await?;
             row_count += events.iter().map(|event| event.transfers.len().max(1) as u64).sum::<u64>();
             page_count += 1;
         }

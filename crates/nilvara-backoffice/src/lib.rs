@@ -1,19 +1,32 @@
-//! Bulk payments from CSV, and account statements.
+//! Bulk payments from CSV and pain.001, returns, and account statements.
 
+mod csv_file;
 mod funds_check;
 mod history_scan;
+mod iso_names;
+mod pain_file;
 mod payment_file;
 mod payment_results;
 mod payment_run;
 mod reconciliation;
+mod returns;
 mod row_identity;
 mod statement;
+mod statement_camt;
+mod statement_csv;
+mod statement_entry;
 mod truncation;
 
+pub use csv_file::parse_date;
+pub use iso_names::IsoNames;
+pub use nilvara_iso20022::camt053::Version as CamtVersion;
 pub use nilvara_spreadsheet::ReferenceFormat;
 pub use payment_file::*;
 pub use payment_results::*;
 pub use payment_run::*;
 pub use reconciliation::RowErrors;
+pub use returns::{ReturnReason, prepare_return};
 pub use row_identity::compute_row_id;
 pub use statement::*;
+pub use statement_camt::*;
+pub use statement_csv::*;

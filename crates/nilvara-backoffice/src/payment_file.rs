@@ -1,61 +1,45 @@
-//! Reads the CSV file of payments.
+//! The rows of a payment file, whichever format it has.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use jiff::{Timestamp, civil::Date, tz::TimeZone};
+use jiff::{Timestamp, tz::TimeZone};
 use nilvara_api::unquote_reference;
-use nilvara_config::{TableFormat, TableRow, TextEncoding, parse_written_amount};
-use nilvara_spreadsheet::check_stability;
-use nilvara_types::{
-    Amount, Asset, Genesis, MAX_REFERENCE_BYTES, PaymentId, PublicKey, TransactionFormatError, Transfer,
+use nilvara_config::{TextEncoding, parse_written_amount};
+use nilvara_types::{Asset, Genesis, MAX_REFERENCE_BYTES, PaymentId, Transfer};
+
+use crate::{
+    IsoNames, RowResult, RowStatus, compute_row_id, csv_file,
+    pain_file::{self, Initiation},
 };
 
-use crate::{RowResult, RowStatus, compute_row_id, truncation::find_truncation};
-
-const MAX_ROW_COUNT: usize = 2_000_000;
-const COLUMN_ALIASES: [(&str, &str); 4] =
-    [("recipient", "address"), ("recipient", "recipient_address"), ("asset", "currency"), ("reference", "memo")];
-pub(crate) const KEY_COLUMN: &str = "idempotency_key";
-/// Each names the first day on which a row may be paid. They are no aliases, because a file can have several.
-pub(crate) const VALUE_DATE_COLUMNS: [&str; 16] = [
-    "value_date",
-    "val_date",
-    "execution_date",
-    "requested_execution_date",
-    "payment_date",
-    "pay_date",
-    "settlement_date",
-    "scheduled_date",
-    "effective_date",
-    "valuta",
-    "valutadatum",
-    "wertstellung",
-    "ausführungsdatum",
-    "date_de_valeur",
-    "fecha_valor",
-    "data_valuta",
-];
-
+pub(crate) const MAX_ROW_COUNT: usize = 2_000_000;
 #[derive(Clone, Debug)]
 pub struct FileOptions {
+    /// Of a CSV file.
     pub encoding: TextEncoding,
     /// The time zone of value dates. Default UTC.
     pub time_zone: TimeZone,
     /// The sum of each asset's amounts, as `ASSET=AMOUNT`. Empty if the caller states none.
     pub totals: Vec<String>,
+    pub iso_names: IsoNames,
 }
 
 impl Default for FileOptions {
     fn default() -> Self {
-        Self { encoding: TextEncoding::default(), time_zone: TimeZone::UTC, totals: Vec::new() }
+        Self {
+            encoding: TextEncoding::default(),
+            time_zone: TimeZone::UTC,
+            totals: Vec::new(),
+            iso_names: IsoNames::default(),
+        }
     }
 }
 
 #[derive(Clone, Debug)]
 pub struct PaymentRow {
-    /// The line on which the row starts.
+    /// The line on which a CSV row starts, or the ordinal of a pain.001 transaction, from 1.
     pub number: usize,
     pub id: PaymentId,
     pub transfer: Transfer,
@@ -63,6 +47,8 @@ pub struct PaymentRow {
     /// `id`, or that of another transfer that has paid the row. A plain transaction has none.
     pub reported_id: Option<PaymentId>,
     pub(crate) has_key: bool,
+    /// What the file's format calls an idempotency key.
+    pub(crate) key_name: &'static str,
     /// The row's `id` without a key.
     pub(crate) keyless_id: PaymentId,
     /// Set by the look-up by reference.
@@ -73,48 +59,77 @@ pub struct PaymentRow {
     pub(crate) defect: Option<String>,
 }
 
+impl PaymentRow {
+    pub(crate) fn new(number: usize, key_name: &'static str, key_id: Option<PaymentId>, transfer: Transfer) -> Self {
+        let (keyless_id, result) = (compute_row_id(&transfer), RowResult::default());
+        let (id, has_key) = (key_id.unwrap_or(keyless_id), key_id.is_some());
+        let (secondary_id, value_time, defect) = Default::default();
+        Self {
+            number,
+            id,
+            transfer,
+            result,
+            reported_id: Some(id),
+            has_key,
+            key_name,
+            keyless_id,
+            secondary_id,
+            value_time,
+            defect,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileFormat {
+    Csv,
+    Pain001,
+}
+
+impl FileFormat {
+    /// Decides by the extension `csv` or `xml`, and otherwise by the first character. A pipe has CSV.
+    pub fn detect_format(path: &Path) -> Self {
+        let has_extension = |name| path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case(name));
+        let starts_with_markup = || {
+            let mut prefix = Vec::new();
+            File::open(path).and_then(|file| file.take(1 << 10).read_to_end(&mut prefix)).is_ok()
+                && nilvara_iso20022::is_xml(&prefix)
+        };
+        let is_xml = has_extension("xml") || (!has_extension("csv") && path.is_file() && starts_with_markup());
+        if is_xml { Self::Pain001 } else { Self::Csv }
+    }
+}
+
 /// Payments with distinct ids, in the order of their file.
 #[derive(Default)]
 pub struct PaymentFile {
     pub(crate) rows: Vec<PaymentRow>,
     pub(crate) indexes: HashMap<PaymentId, usize>,
-}
-
-struct RowParser<'a> {
-    genesis: &'a Genesis,
-    options: &'a FileOptions,
-    file: PaymentFile,
-    /// The index of the first row with each recipient, asset and reference.
-    reference_indexes: HashMap<PaymentId, usize>,
-    /// Those of [`VALUE_DATE_COLUMNS`] that the header has. Set by the first row.
-    date_columns: Option<Vec<&'static str>>,
-    /// By their text. Validating an address costs more than the rest of a row.
-    recipients: HashMap<String, PublicKey>,
+    /// Present for pain.001.
+    pub(crate) initiation: Option<Initiation>,
 }
 
 impl PaymentFile {
-    /// Reads the columns `recipient`, `asset`, `amount` (in major units), `reference` and, optionally, `idempotency_key` and
-    /// `value_date`.
     pub fn read(path: &Path, options: &FileOptions, genesis: &Genesis) -> Result<Self> {
-        let format = TableFormat {
-            required_columns: &["recipient", "asset", "amount", "reference"],
-            optional_columns: &[&[KEY_COLUMN][..], &VALUE_DATE_COLUMNS].concat(),
-            aliases: &COLUMN_ALIASES,
-            encoding: options.encoding,
+        let file = match FileFormat::detect_format(path) {
+            FileFormat::Csv => csv_file::read_rows(path, options, genesis)?,
+            FileFormat::Pain001 => {
+                pain_file::read_rows(path, options, genesis).with_context(|| path.display().to_string())?
+            }
         };
-        let (file, reference_indexes, date_columns, recipients) = Default::default();
-        let mut parser = RowParser { genesis, options, file, reference_indexes, date_columns, recipients };
-        let add_row =
-            |row: &TableRow| if parser.file.rows.len() == MAX_ROW_COUNT { Ok(()) } else { parser.add_row(row) };
-        let (row_count, path) = (format.read_file(path, add_row)?.len(), path.display());
-        ensure!(
-            (1..=MAX_ROW_COUNT).contains(&row_count),
-            "{path}: the file has {row_count} payments, expected 1 to {MAX_ROW_COUNT}"
-        );
         if !options.totals.is_empty() {
-            parser.file.check_totals(&options.totals, genesis).with_context(|| path.to_string())?;
+            file.check_totals(&options.totals, genesis).with_context(|| path.display().to_string())?;
         }
-        Ok(parser.file)
+        Ok(file)
+    }
+
+    pub(crate) fn add_row(&mut self, row: PaymentRow) -> Result<(), String> {
+        if let Some(&index) = self.indexes.get(&row.id) {
+            return Err(format!("row {} has the same {}", self.rows[index].number, row.key_name));
+        }
+        self.indexes.insert(row.id, self.rows.len());
+        self.rows.push(row);
+        Ok(())
     }
 
     pub fn rows(&self) -> &[PaymentRow] {
@@ -165,86 +180,7 @@ pub fn sum_amounts<'a>(rows: impl Iterator<Item = &'a PaymentRow>) -> BTreeMap<A
     totals
 }
 
-impl RowParser<'_> {
-    fn add_row(&mut self, row: &TableRow) -> Result<(), String> {
-        if is_joined_row_a_payment(row, self.genesis) {
-            row.report_split_amount();
-        }
-        let (transfer, key) = (self.parse_transfer(row)?, row.get_text(KEY_COLUMN));
-        let (keyless_id, has_key, index) = (compute_row_id(&transfer), !key.is_empty(), self.file.rows.len());
-        let id =
-            if has_key { PaymentId::from_idempotency_key(key).map_err(|error| error.to_string())? } else { keyless_id };
-        let earlier = self.reference_indexes.get(&keyless_id).map(|&index| &self.file.rows[index]);
-        if let Some(PaymentRow { number, .. }) = earlier.filter(|earlier| !(has_key && earlier.has_key)) {
-            return Err(format!(
-                "row {number} has the same recipient, asset and reference {:?}; if they are two payments, give each an \
-                 {KEY_COLUMN}",
-                transfer.reference
-            ));
-        }
-        if let Some(&index) = self.file.indexes.get(&id) {
-            return Err(format!("row {} has the same {KEY_COLUMN}", self.file.rows[index].number));
-        }
-        let list_date_columns = || VALUE_DATE_COLUMNS.into_iter().filter(|column| row.has_column(column)).collect();
-        let date_columns = self.date_columns.get_or_insert_with(list_date_columns);
-        let value_time = parse_value_time(row, date_columns, &self.options.time_zone);
-        let defect = find_padded_header(row)
-            .or_else(|| find_unstable_identity(key, &transfer.reference))
-            .or_else(|| find_truncation(row, &transfer, self.genesis, !self.options.totals.is_empty()))
-            .or_else(|| value_time.clone().err());
-        let (number, value_time, result) = (row.number, value_time.unwrap_or_default(), RowResult::default());
-        self.reference_indexes.entry(keyless_id).or_insert(index);
-        self.file.indexes.insert(id, index);
-        self.file.rows.push(PaymentRow {
-            number,
-            id,
-            transfer,
-            result,
-            reported_id: Some(id),
-            has_key,
-            keyless_id,
-            secondary_id: None,
-            value_time,
-            defect,
-        });
-        Ok(())
-    }
-
-    fn parse_transfer(&mut self, row: &TableRow) -> Result<Transfer, String> {
-        match (self.parse_recipient(row), parse_funds(row, self.genesis), parse_reference(row)) {
-            (Ok(recipient), Ok((asset, amount)), Ok(reference)) => Ok(Transfer { recipient, asset, amount, reference }),
-            (recipient, funds, reference) => {
-                Err(Vec::from_iter([recipient.err(), funds.err(), reference.err()].into_iter().flatten()).join("; "))
-            }
-        }
-    }
-
-    fn parse_recipient(&mut self, row: &TableRow) -> Result<PublicKey, String> {
-        if let Some(&recipient) = self.recipients.get(row.get_text("recipient")) {
-            return Ok(recipient);
-        }
-        let recipient = row.parse_address("recipient")?;
-        self.recipients.insert(row.get_text("recipient").into(), recipient);
-        Ok(recipient)
-    }
-}
-
-/// Returns whether `row` has a recipient, an asset, an amount and a reference if the comma after its amount is no separator.
-/// The reference may be missing if the other reading discards the digits after the comma.
-fn is_joined_row_a_payment(row: &TableRow, genesis: &Genesis) -> bool {
-    (row.is_joined_cell_ignored() || !row.get_joined_text("reference").is_empty())
-        && row.has_joined_amount("recipient", genesis)
-}
-
-fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), String> {
-    match parse_written_amount(genesis, row.get_text("asset"), row.get_text("amount")) {
-        Ok((_, 0)) => Err(TransactionFormatError::ZeroAmount.to_string()),
-        funds => funds.map_err(|error| error.to_string()),
-    }
-}
-
-fn parse_reference(row: &TableRow) -> Result<String, String> {
-    let reference = row.get_text("reference");
+pub(crate) fn parse_reference(reference: &str) -> Result<String, String> {
     let cause = if reference.len() > MAX_REFERENCE_BYTES {
         format!("has {} bytes, the limit is {MAX_REFERENCE_BYTES}", reference.len())
     } else if reference.contains(char::is_control) {
@@ -255,38 +191,4 @@ fn parse_reference(row: &TableRow) -> Result<String, String> {
         return Ok(reference.into());
     };
     Err(format!("reference {:?} {cause}", format!("{reference:.MAX_REFERENCE_BYTES$}")))
-}
-
-fn parse_value_time(row: &TableRow, columns: &[&str], time_zone: &TimeZone) -> Result<Option<Timestamp>, String> {
-    let cells = columns.iter().map(|column| (column, row.get_text(column)));
-    cells.filter(|(_, text)| !text.is_empty()).try_fold(None, |latest_time, (column, text)| {
-        let start = parse_date(text).and_then(|date| Ok(date.to_zoned(time_zone.clone())?));
-        let start = start
-            .map_err(|error| format!("{column} is {text:?}: {error}; rename the column if it is no value date"))?;
-        Ok(latest_time.max(Some(start.timestamp())))
-    })
-}
-
-/// Refuses a time of day, which `Date::from_str` would drop.
-pub fn parse_date(text: &str) -> Result<Date> {
-    text.parse().ok().filter(|date: &Date| date.to_string() == text).context("expected a date such as 2027-01-31")
-}
-
-fn find_unstable_identity(key: &str, reference: &str) -> Option<String> {
-    if key.is_empty() {
-        let cause = check_stability(reference).err()?;
-        Some(format!(
-            "reference {reference:?} cannot identify the payment, because it {cause}; add the column {KEY_COLUMN}, with a \
-             value such as order-17"
-        ))
-    } else {
-        let cause = check_stability(key).err()?;
-        Some(format!("{KEY_COLUMN} {key:?} {cause}; use a key that starts with a word, such as order-17"))
-    }
-}
-
-fn find_padded_header(row: &TableRow) -> Option<String> {
-    let cause = "the header ends in another separator, so a spreadsheet that splits at that one has changed the last cells; \
-                 use the original file, or rename that column if this is the original";
-    row.has_padded_header().then(|| cause.into())
 }

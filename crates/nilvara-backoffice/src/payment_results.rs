@@ -1,6 +1,6 @@
 //! The result of each row, and the CSV file that lists them.
 
-use std::io::Write;
+use std::{fmt, io::Write};
 
 use anyhow::Result;
 use nilvara_api::{Position, Reason, Risk};
@@ -25,6 +25,12 @@ pub enum RowStatus {
     Rejected,
     /// The id is cancelled, and never settles.
     Cancelled,
+}
+
+impl fmt::Display for RowStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -55,6 +55,7 @@ pub struct PaymentRun {
 impl PaymentRun {
     /// Marks the rows that are paid or cancelled, and checks that all others can be paid. Sends nothing.
     pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, options: RunOptions) -> Result<Self> {
+        file.check_debtor(&key.address())?;
         // A later balance could lack the amounts of rows that the look-up still shows as unpaid.
         let (start_time, account) =
             (options.start_time.unwrap_or_else(Instant::now), client.get_account(&key.address()).await?);
@@ -98,7 +99,7 @@ impl PaymentRun {
         loop {
             let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options).await?;
             if self.file.count_rows(RowStatus::Unpaid) == 0 {
-                return Ok(());
+                return self.file.check_reused_ids(&self.client, &self.options).await;
             }
             if min_height == 0 && open_rows.needs_references() && !self.options.skips_propagation {
                 min_height = self.wait_for_propagation().await?;
@@ -119,9 +120,9 @@ impl PaymentRun {
                     errors.0.entry(row.number).or_insert(cause);
                 }
             }
-            ensure!(errors.0.is_empty(), errors);
+            ensure!(errors.0.is_empty(), self.file.label_errors(errors));
             self.checked_height = reconciliation.checked_height;
-            return Ok(());
+            return self.file.check_reused_ids(&self.client, &self.options).await;
         }
     }
 
@@ -157,6 +158,7 @@ impl PaymentRun {
             return Some(format!("its value date starts at {time}, after the ledger's time; pay the row then"));
         }
         if row.has_key
+            && self.file.initiation.is_none()
             && !self.options.allows_repeated_references
             && is_formatted_letter_amount(&row.transfer.reference)
         {

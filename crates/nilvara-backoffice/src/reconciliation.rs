@@ -243,9 +243,9 @@ impl PaymentRow {
         let Some(first) = settled.clone().next() else { return Ok(()) };
         if self.has_key {
             return Err(format!(
-                "reference {:?} was paid to this recipient without this idempotency_key, in transaction {}; if that is \
+                "reference {:?} was paid to this recipient without this {}, in transaction {}; if that is \
                  this row, restore or clear its key, and otherwise pass --allow-repeated-references",
-                self.transfer.reference, first.transaction_id
+                self.transfer.reference, self.key_name, first.transaction_id
             ));
         }
         let transfer = settled.find(|transfer| transfer.amount == self.transfer.amount);
@@ -285,7 +285,7 @@ impl PaymentRow {
     pub(crate) fn describe_reuse(&self, transaction_id: Option<TransactionId>) -> String {
         let source = transaction_id.map(|id| format!(", in transaction {id}")).unwrap_or_default();
         if self.has_key {
-            format!("its idempotency_key belongs to a different payment{source}; restore the row, or use a new key")
+            format!("its {} belongs to a different payment{source}; restore the row, or use a new key", self.key_name)
         } else {
             format!(
                 "reference {:?} was paid to this recipient with another amount{source}; restore the row, or use a new \

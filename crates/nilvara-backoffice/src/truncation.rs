@@ -3,7 +3,7 @@
 use nilvara_config::TableRow;
 use nilvara_types::{Asset, Genesis, Transfer};
 
-use crate::payment_file::{KEY_COLUMN, VALUE_DATE_COLUMNS};
+use crate::csv_file::{KEY_COLUMN, VALUE_DATE_COLUMNS};
 
 /// The most digits before and after a thousands separator.
 const GROUP_LENGTH: usize = 3;

@@ -61,7 +61,18 @@ impl Client {
         cursor: Cursor,
         to_height: u64,
     ) -> Result<EventPage, RequestError> {
-        let query = HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(MAX_BATCH_LENGTH) };
+        self.read_history_events(address, cursor, to_height, MAX_BATCH_LENGTH).await
+    }
+
+    /// Like [`Self::read_history_page`], with at most `max_event_count` events.
+    pub async fn read_history_events(
+        &self,
+        address: &PublicKey,
+        cursor: Cursor,
+        to_height: u64,
+        max_event_count: usize,
+    ) -> Result<EventPage, RequestError> {
+        let query = HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(max_event_count) };
         let read_page = |node: NodeClient| {
             let query = query.clone();
             async move {

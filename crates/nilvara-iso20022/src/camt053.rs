@@ -153,7 +153,8 @@ impl Entry<'_> {
         }
         if let Some(account) = self.counterparty {
             // A return keeps the roles of its original.
-            let path = if self.is_credit == self.original.is_none() { "RltdPties/DbtrAcct" } else { "RltdPties/CdtrAcct" };
+            let path =
+                if self.is_credit == self.original.is_none() { "RltdPties/DbtrAcct" } else { "RltdPties/CdtrAcct" };
             write_account(writer, path, version, account, "")?;
         }
         writer.write_text("RmtInf/Ustrd", self.remittance)?;
@@ -186,7 +187,9 @@ fn write_account(
     writer.write_element(path, |writer| {
         match id {
             Some(AccountId::Iban(iban)) => writer.write_text("Id/IBAN", iban),
-            Some(AccountId::Other { id, .. }) => writer.write_text("Id/Othr/Id", &format!("{id:.MAX_ACCOUNT_ID_LENGTH$}")),
+            Some(AccountId::Other { id, .. }) => {
+                writer.write_text("Id/Othr/Id", &format!("{id:.MAX_ACCOUNT_ID_LENGTH$}"))
+            }
             None => writer.write_text("Id/Othr/Id", &format!("{address:.MAX_ACCOUNT_ID_LENGTH$}")),
         }?;
         writer.write_text("Ccy", currency)?;

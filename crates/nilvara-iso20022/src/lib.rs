@@ -15,7 +15,10 @@ pub use xml_reader::{MAX_DOCUMENT_BYTES, is_xml};
 pub enum AccountId {
     Iban(String),
     /// Unique only at its `agent`, which is a clearing member id or a BIC.
-    Other { agent: Option<String>, id: String },
+    Other {
+        agent: Option<String>,
+        id: String,
+    },
 }
 
 impl std::fmt::Display for AccountId {

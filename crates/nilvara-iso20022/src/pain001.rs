@@ -3,11 +3,7 @@
 use std::{io::Read, ops::RangeInclusive};
 
 use anyhow::{Context, Result, bail, ensure};
-use jiff::{
-    Timestamp,
-    fmt::temporal::Pieces,
-    tz::TimeZone,
-};
+use jiff::{Timestamp, fmt::temporal::Pieces, tz::TimeZone};
 
 use crate::{
     AccountId, Decimal,

@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{BufReader, Chain, Cursor, ErrorKind, Read, Take},
+    io::{BufReader, Chain, Cursor, Read, Take},
     str::FromStr,
 };
 
@@ -59,7 +59,12 @@ impl Element {
 
     /// Returns the text without surrounding whitespace.
     pub fn get_text(&self) -> Result<&str> {
-        ensure!(self.children.is_empty(), "{} contains the element {}, expected text", self.name, self.children[0].name);
+        ensure!(
+            self.children.is_empty(),
+            "{} contains the element {}, expected text",
+            self.name,
+            self.children[0].name
+        );
         Ok(self.text.trim_ascii())
     }
 
@@ -155,7 +160,7 @@ impl<R: Read> XmlReader<R> {
                 "the file exceeds the limit of {MAX_DOCUMENT_BYTES} bytes"
             );
             let event = result.map_err(|error| match error {
-                quick_xml::Error::Io(error) if error.kind() == ErrorKind::InvalidData => anyhow!(
+                quick_xml::Error::Encoding(_) => anyhow!(
                     "the text after this line is not valid {}; name the file's encoding in its XML declaration",
                     source.get_ref().encoding().name()
                 ),
@@ -197,7 +202,8 @@ impl<R: Read> XmlReader<R> {
                 Event::GeneralRef(name) => match name.resolve_char_ref().context("malformed XML")? {
                     Some(character) => self.text.push(character),
                     None => self.text.push_str(
-                        resolve_xml_entity(&name).with_context(|| format!("the entity &{:.64}; is undefined", &*name))?,
+                        resolve_xml_entity(&name)
+                            .with_context(|| format!("the entity &{:.64}; is undefined", &*name))?,
                     ),
                 },
                 Event::DocType(_) => bail!("the file has a DOCTYPE; DTDs and entity definitions are not allowed"),

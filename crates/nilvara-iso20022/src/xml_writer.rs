@@ -61,7 +61,8 @@ impl<W: Write> XmlWriter<W> {
             return Ok(());
         }
         let is_illegal = |character: char| character.is_control() || matches!(character, '\u{fffe}' | '\u{ffff}');
-        let text: Cow<_> = if text.contains(is_illegal) { text.replace(is_illegal, "\u{fffd}").into() } else { text.into() };
+        let text: Cow<_> =
+            if text.contains(is_illegal) { text.replace(is_illegal, "\u{fffd}").into() } else { text.into() };
         self.write_element(path, |writer| writer.0.write_event(Event::Text(BytesText::new(&text))))
     }
 }

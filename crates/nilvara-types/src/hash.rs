@@ -70,6 +70,8 @@ pub enum Domain {
     BatchTaker = 66,
     SecondaryRowId = 67,
     ResolutionWitness = 80,
+    /// The id of the return of a received payment.
+    ReturnId = 68,
     WindowKey = 90,
 }
 

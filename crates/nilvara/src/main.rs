@@ -24,19 +24,21 @@ mod commands {
     pub mod prices;
     pub mod receipt;
     pub mod recovery;
+    pub mod return_payment;
     pub mod risk;
     pub mod simulate;
     pub mod statement;
     pub mod status;
     pub mod transfer;
 }
-mod csv_output;
 mod draft_output;
 mod files;
+mod iso_arguments;
 mod lane_lock;
 mod logging;
 mod outcome;
 mod output;
+mod report_file;
 mod shutdown;
 
 use std::{io, process::ExitCode};
@@ -84,11 +86,13 @@ enum Command {
     Recovery(commands::recovery::Arguments),
     /// Sends one transfer, and waits until it is final.
     Transfer(commands::transfer::Arguments),
-    /// Pays the rows of a CSV file, each at most once.
+    /// Pays the rows of a CSV or pain.001 file, each at most once.
     Pay(commands::pay::Arguments),
     /// Serves one account's payments over HTTP, and sends webhooks, until SIGTERM or Ctrl-C.
     Gateway(commands::gateway::Arguments),
-    /// Exports an account's history as CSV.
+    /// Returns a received payment to its sender, at most once.
+    Return(commands::return_payment::Arguments),
+    /// Exports an account's history as CSV or camt.053.
     Statement(commands::statement::Arguments),
     /// Finds a payment by its idempotency key, or an account's transfers by reference.
     Find(commands::find::Arguments),
@@ -140,6 +144,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Parameters(arguments) => commands::parameters::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),
         Command::Gateway(arguments) => commands::gateway::run(arguments),
+        Command::Return(arguments) => commands::return_payment::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),
         Command::Find(arguments) => commands::find::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),

@@ -3,6 +3,8 @@
 mod concurrency;
 mod funds;
 mod identity;
+mod iso20022;
+mod returns;
 mod statements;
 mod truncation;
 

@@ -2,17 +2,21 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use nilvara_backoffice::{ReferenceFormat, Statement};
+use nilvara_backoffice::{CsvStatement, ReferenceFormat, Statement};
 use nilvara_types::{OpeningBalance, PublicKey, Role, SignedBatch, Trade};
 
 use super::*;
 
-async fn read_statement(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Statement {
-    Statement::read(client, address, heights, ReferenceFormat::Spreadsheet).await.unwrap()
+pub async fn read_statement(
+    client: &Client,
+    address: PublicKey,
+    heights: RangeInclusive<u64>,
+) -> Statement<CsvStatement> {
+    Statement::read(client, address, heights, CsvStatement::new(ReferenceFormat::Spreadsheet)).await.unwrap()
 }
 
 /// Returns the kind, asset, change and reference of each row, apart from the balance rows.
-fn list_statement_rows(statement: &mut Statement) -> Vec<String> {
+fn list_statement_rows(statement: Statement<CsvStatement>) -> Vec<String> {
     list_cells(statement, &["kind", "asset", "change", "reference"])
 }
 
@@ -26,10 +30,10 @@ async fn finalize_sponsored_batch(node: &TestNode, actions: impl IntoIterator<It
     assert_eq!(node.finalize_transactions(&[Transaction::from_batch(signed).unwrap()]).payload.len(), 1);
 }
 
-fn list_cells(statement: &mut Statement, columns: &[&str]) -> Vec<String> {
+pub fn list_cells(statement: Statement<CsvStatement>, columns: &[&str]) -> Vec<String> {
     let mut bytes = Vec::new();
-    statement.write_csv(&mut bytes).unwrap();
-    assert!(bytes.starts_with(format!("\u{feff}{}", Statement::PREFIX).as_bytes()));
+    statement.write_document(&mut bytes).unwrap();
+    assert!(bytes.starts_with(format!("\u{feff}{}", CsvStatement::PREFIX).as_bytes()));
     let rows = csv::Reader::from_reader(&bytes[..]).into_deserialize::<BTreeMap<String, String>>().map(Result::unwrap);
     let rows = rows.filter(|row| !row["kind"].ends_with("balance"));
     rows.map(|row| Vec::from_iter(columns.iter().map(|&column| row[column].as_str())).join(" ")).collect()
@@ -64,18 +68,18 @@ async fn statement_leads_from_the_genesis_to_the_balance() {
         "fee NIL -0.000010 ",
         "incoming USD 90071992547409.93 '=1",
     ];
-    let mut statement = read_statement(&client, address, 1..=u64::MAX).await;
+    let statement = read_statement(&client, address, 1..=u64::MAX).await;
     let mut balances = [0, USD, EUR].map(|asset| OpeningBalance { account: address, asset, amount: OPENING_BALANCE });
-    statement.reconcile_with_genesis(&balances).unwrap();
-    assert_eq!(list_statement_rows(&mut statement), expected);
-    assert_eq!(list_statement_rows(&mut read_statement(&client, address, 1..=1).await), expected[..2]);
-    assert_eq!(list_statement_rows(&mut read_statement(&client, address, 2..=9).await), expected[2..]);
+    statement.summary.reconcile_with_genesis(&balances).unwrap();
+    assert_eq!(list_statement_rows(read_statement(&client, address, 1..=1).await), expected[..2]);
+    assert_eq!(list_statement_rows(read_statement(&client, address, 2..=9).await), expected[2..]);
     balances[1].amount += 1;
-    assert!(statement.reconcile_with_genesis(&balances).unwrap_err().to_string().ends_with("by -0.01 USD"));
+    assert!(statement.summary.reconcile_with_genesis(&balances).unwrap_err().to_string().ends_with("by -0.01 USD"));
+    assert_eq!(list_statement_rows(statement), expected);
 
-    let mut statement = read_statement(&client, node.genesis().founders[0].key, 1..=u64::MAX).await;
-    statement.reconcile_with_genesis(&balances).unwrap();
-    assert_eq!(list_statement_rows(&mut statement), ["vote_rewards NIL 0.002000 "]);
+    let statement = read_statement(&client, node.genesis().founders[0].key, 1..=u64::MAX).await;
+    statement.summary.reconcile_with_genesis(&balances).unwrap();
+    assert_eq!(list_statement_rows(statement), ["vote_rewards NIL 0.002000 "]);
 }
 
 #[tokio::test]
@@ -101,8 +105,8 @@ async fn statement_lists_the_settled_payments_of_a_batch_and_charges_its_fee_pay
         (1, vec!["fee final  -0.000040 ".into()]),
         (2, vec![format!("incoming final  0.05 {first}"), format!("incoming {rejection} 0.00 {fourth}")]),
     ] {
-        let mut statement = read_statement(&create_client(&[&node]), derive_address(index), 1..=u64::MAX).await;
-        assert_eq!(list_cells(&mut statement, &["kind", "status", "reason", "change", "payment_id"]), expected);
+        let statement = read_statement(&create_client(&[&node]), derive_address(index), 1..=u64::MAX).await;
+        assert_eq!(list_cells(statement, &["kind", "status", "reason", "change", "payment_id"]), expected);
     }
 }
 
@@ -116,6 +120,6 @@ async fn concurrent_slices_keep_the_order_of_sparse_and_dense_heights() {
         let block = node.finalize_transactions(&Vec::from_iter(transfers.by_ref().take(count)));
         expected.extend(block.payload.iter().map(|transaction| format!("{height} {}", transaction.id())));
     }
-    let mut statement = read_statement(&create_client(&[&node]), derive_address(1), 1..=u64::MAX).await;
-    assert!(expected.len() > 9_000 && list_cells(&mut statement, &["height", "transaction_id"]) == expected);
+    let statement = read_statement(&create_client(&[&node]), derive_address(1), 1..=u64::MAX).await;
+    assert!(expected.len() > 9_000 && list_cells(statement, &["height", "transaction_id"]) == expected);
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::tz::TimeZone;
 use nilvara_backoffice::{
-    FileOptions, PaymentFile, PaymentRun, RowErrors, RowStatus, RunOptions, UncertainRows, sum_amounts,
+    FileFormat, FileOptions, PaymentFile, PaymentRun, RowErrors, RowStatus, RunOptions, UncertainRows, sum_amounts,
 };
 use nilvara_config::{TextEncoding, read_key_file};
 use nilvara_types::Genesis;
@@ -18,9 +18,10 @@ use serde_json::json;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
-    csv_output::{CsvFile, ReferenceArguments},
+    iso_arguments::IsoArguments,
     outcome::UnresolvedOutcome,
     output::{Output, format_fields},
+    report_file::{ReferenceArguments, ReportFile},
 };
 
 #[derive(clap::Args)]
@@ -31,13 +32,13 @@ use crate::{
 )]
 pub struct Arguments {
     /// A CSV file with the columns recipient, asset, amount (in major units), reference and, optionally,
-    /// idempotency_key and value_date.
+    /// idempotency_key and value_date. Or ISO 20022 pain.001, whose EndToEndId is the idempotency key.
     #[arg(value_name = "FILE")]
     payments_file: PathBuf,
     /// The sender's key file.
     #[arg(long = "key", value_name = "FILE")]
     key_file: PathBuf,
-    /// The encoding of the file, such as windows-1252.
+    /// The encoding of a CSV file, such as windows-1252.
     #[arg(long, default_value = "utf-8")]
     encoding: TextEncoding,
     /// Refuses the file unless its rows in each asset add up to this, as in USD=1250.50. Repeat it for each asset.
@@ -49,7 +50,8 @@ pub struct Arguments {
     /// Checks the file, the history and the balances, and sends nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Receives the result of each row. Default: FILE with the extension results.csv, or none for a dry run.
+    /// Receives the result of each row. Default: FILE with the extension results.csv, or pain002.xml for pain.001, or
+    /// none for a dry run.
     #[arg(long = "results", value_name = "FILE")]
     results_file: Option<PathBuf>,
     /// Accepts nodes that lack the history below this height, or that of a replaced network. A row that was paid there can
@@ -69,6 +71,8 @@ pub struct Arguments {
     #[arg(long)]
     ignore_cancellations: bool,
     #[command(flatten)]
+    iso: IsoArguments,
+    #[command(flatten)]
     references: ReferenceArguments,
     #[command(flatten)]
     wait: WaitArguments,
@@ -81,10 +85,16 @@ pub struct Arguments {
 #[tokio::main(worker_threads = 4)]
 pub async fn run(mut arguments: Arguments) -> Result<()> {
     let start_time = Some(tokio::time::Instant::now());
+    let is_iso = FileFormat::detect_format(&arguments.payments_file) == FileFormat::Pain001;
+    let (extension, prefix) = if is_iso {
+        ("pain002.xml", PaymentFile::STATUS_REPORT_PREFIX)
+    } else {
+        ("results.csv", PaymentFile::RESULTS_PREFIX)
+    };
     if !arguments.dry_run {
-        arguments.results_file.get_or_insert(arguments.payments_file.with_extension("results.csv"));
+        arguments.results_file.get_or_insert(arguments.payments_file.with_extension(extension));
     }
-    let check_results_file = |path| CsvFile::check_path(path, PaymentFile::RESULTS_PREFIX);
+    let check_results_file = |path| ReportFile::check_path(path, prefix);
     let results_file = arguments.results_file.as_deref().map(check_results_file).transpose()?;
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
@@ -92,6 +102,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         encoding: arguments.encoding,
         time_zone: arguments.time_zone.clone(),
         totals: arguments.totals.clone(),
+        iso_names: arguments.iso.read_names(client.genesis(), is_iso)?,
     };
     let file =
         PaymentFile::read(&arguments.payments_file, &file_options, client.genesis()).context("nothing was sent")?;
@@ -118,7 +129,13 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
 
     let (file, genesis) = (run.file(), client.genesis());
     let write_result = results_file.map_or(Ok(()), |results_file| {
-        results_file.replace_content(|output| file.write_results(output, genesis, arguments.references.to_format()))
+        results_file.replace_content(|output| {
+            if is_iso {
+                file.write_status_report(output, arguments.dry_run)
+            } else {
+                file.write_results(output, genesis, arguments.references.to_format())
+            }
+        })
     });
     // The exit code must reflect the payments even if standard output is closed.
     let _ = print_summary(&arguments, file, genesis);

@@ -5,23 +5,40 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use nilvara_api::HeightView;
-use nilvara_backoffice::{Statement, parse_date};
+use nilvara_backoffice::{CamtStatement, CamtVersion, CsvStatement, EntryWriter, Statement, parse_date};
 use nilvara_client::Client;
 use nilvara_config::read_opening_balances;
 
 use crate::{
     client_arguments::{AccountArguments, NodeArguments},
-    csv_output::{CsvFile, ReferenceArguments},
+    iso_arguments::IsoArguments,
     output::{format_fields, list_freshness_fields},
+    report_file::{ReferenceArguments, ReportFile},
 };
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Csv,
+    /// Version 8.
+    #[value(name = "camt.053", alias = "camt.053.001.08")]
+    Camt08,
+    #[value(name = "camt.053.001.02")]
+    Camt02,
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
-    /// The CSV file to write. Default: standard output.
+    /// The file to write. Default: standard output.
     #[arg(long = "output", value_name = "FILE")]
     output_file: Option<PathBuf>,
+    /// Default: camt.053 if --output ends in .xml, and otherwise csv.
+    #[arg(long)]
+    format: Option<Format>,
+    /// For camt.053, pain.001 files whose EndToEndIds the entries show. The ledger has only their hashes.
+    #[arg(long = "payments", value_name = "FILE", num_args = 1..)]
+    payments_files: Vec<PathBuf>,
     /// The first height to list.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
@@ -34,12 +51,14 @@ pub struct Arguments {
     /// The last day to list.
     #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_date, conflicts_with = "to_height")]
     to_date: Option<Date>,
-    /// The time zone of both dates, such as Europe/Zurich.
+    /// The time zone of both dates and of booking dates, such as Europe/Zurich.
     #[arg(long, value_name = "NAME", value_parser = TimeZone::get, default_value = "UTC")]
     time_zone: TimeZone,
     /// Checks the statement against the opening balances beside this genesis file.
     #[arg(long = "genesis", value_name = "FILE", conflicts_with_all = ["from_height", "from_date"])]
     genesis_file: Option<PathBuf>,
+    #[command(flatten)]
+    iso: IsoArguments,
     #[command(flatten)]
     references: ReferenceArguments,
     #[command(flatten)]
@@ -48,7 +67,16 @@ pub struct Arguments {
 
 #[tokio::main(worker_threads = 3)]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let check_output_file = |path| CsvFile::check_path(path, Statement::PREFIX);
+    let extension = arguments.output_file.as_ref().and_then(|path| path.extension()).unwrap_or_default();
+    let version = match arguments.format {
+        None => extension.eq_ignore_ascii_case("xml").then_some(CamtVersion::V08),
+        Some(Format::Csv) => None,
+        Some(Format::Camt08) => Some(CamtVersion::V08),
+        Some(Format::Camt02) => Some(CamtVersion::V02),
+    };
+    ensure!(version.is_some() || arguments.payments_files.is_empty(), "--payments needs --format camt.053");
+    let prefix = if version.is_some() { CamtStatement::PREFIX } else { CsvStatement::PREFIX };
+    let check_output_file = |path| ReportFile::check_path(path, prefix);
     let output_file = arguments.output_file.as_deref().map(check_output_file).transpose()?;
     let address = arguments.account.read_address()?;
     let client = arguments.nodes.connect_client().await?;
@@ -82,21 +110,43 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         to_height = to_height.min(view.height);
         is_period_over &= view.is_closed;
     }
-    let mut statement =
-        Statement::read(&client, address, from_height..=to_height, arguments.references.to_format()).await?;
-    statement.is_closed &= is_period_over;
-    if let Some(path) = &arguments.genesis_file {
-        statement.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
+    let (heights, names) = (from_height..=to_height, arguments.iso.read_names(client.genesis(), version.is_some())?);
+    let Some(version) = version else {
+        let mut statement =
+            Statement::read(&client, address, heights, CsvStatement::new(arguments.references.to_format())).await?;
+        statement.summary.is_closed &= is_period_over;
+        return write_statement(&arguments, &client, statement, output_file);
+    };
+    let mut writer = CamtStatement::new(version, arguments.time_zone.clone(), names);
+    arguments.payments_files.iter().try_for_each(|path| writer.read_end_to_end_ids(path))?;
+    let mut statement = Statement::read(&client, address, heights, writer).await?;
+    statement.summary.is_closed &= is_period_over;
+    statement.read_period(&client, arguments.from_date, arguments.to_date).await?;
+    for asset in statement.list_omitted_assets() {
+        eprintln!("warning: the statement omits {asset}; to include it, pass --currency CODE={asset}");
     }
-    let state = if statement.is_closed { "closed" } else { "open: later blocks can add rows" };
-    let heights = statement.heights();
+    write_statement(&arguments, &client, statement, output_file)
+}
+
+fn write_statement(
+    arguments: &Arguments,
+    client: &Client,
+    statement: Statement<impl EntryWriter>,
+    output_file: Option<ReportFile>,
+) -> Result<()> {
+    let summary = &statement.summary;
+    if let Some(path) = &arguments.genesis_file {
+        summary.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
+    }
+    let state = if summary.is_closed { "closed" } else { "open: later blocks can add rows" };
+    let heights = &summary.heights;
     let range = if heights.is_empty() { "none".into() } else { format!("{} to {}", heights.start(), heights.end()) };
     let mut fields = vec![("Heights", format!("{range} ({state})"))];
-    fields.extend(list_freshness_fields(&statement.freshness));
+    fields.extend(list_freshness_fields(&summary.freshness));
     eprintln!("{}", format_fields(&fields));
     match output_file {
-        Some(file) => file.replace_content(|output| statement.write_csv(output)),
-        None => statement.write_csv(std::io::stdout().lock()),
+        Some(file) => file.replace_content(|output| statement.write_document(output)),
+        None => statement.write_document(std::io::stdout().lock()),
     }
 }
 

@@ -1,4 +1,4 @@
-//! The CSV files that commands write.
+//! The results files and statements that commands write.
 
 use std::{fs::File, io::Read, path::Path};
 
@@ -22,9 +22,9 @@ impl ReferenceArguments {
 }
 
 /// A writable path that is free, or holds an earlier output of the same kind.
-pub struct CsvFile<'a>(&'a Path);
+pub struct ReportFile<'a>(&'a Path);
 
-impl<'a> CsvFile<'a> {
+impl<'a> ReportFile<'a> {
     /// Refuses an existing file that does not start with `expected_prefix`, which could be a key or the input.
     pub fn check_path(path: &'a Path, expected_prefix: &str) -> Result<Self> {
         let check_file = || {

@@ -1,0 +1,162 @@
+//! Payments from pain.001, their status reports, and statements in camt.053.
+
+use jiff::tz::TimeZone;
+use nilvara_backoffice::{CamtStatement, CamtVersion, IsoNames, Statement};
+use nilvara_types::{Asset, IssuedCurrency};
+
+use super::*;
+
+const DEBTOR_IBAN: &str = "DE89370400440532013000";
+const CREDITOR_IBAN: &str = "CH9300762011623852957";
+
+fn read_names(node: &TestNode, extra_rows: &str, currencies: &[String]) -> Result<IsoNames> {
+    let (file, [debtor, creditor]) = (tempfile::NamedTempFile::new()?, [0, RECIPIENT].map(derive_address));
+    let rows = format!("{DEBTOR_IBAN},{debtor}\nch93 0076 2011 6238 5295 7,{creditor}\nBANKUS33/007,{creditor}\n");
+    std::fs::write(&file, format!("IBAN,address\n{rows}{extra_rows}"))?;
+    IsoNames::read(Some(file.path()), currencies, node.genesis())
+}
+
+/// Each transfer is one dollar, with an `EndToEndId` and a remittance text.
+fn format_document(date: &str, transfers: &[(&str, &str)]) -> String {
+    let format_transfer = |(id, remittance): &(&str, &str)| {
+        format!(
+            "<CdtTrfTxInf><PmtId><EndToEndId>{id}</EndToEndId></PmtId><Amt><InstdAmt Ccy='USD'>1.00</InstdAmt></Amt>\
+             <CdtrAcct><Id><IBAN>{CREDITOR_IBAN}</IBAN></Id></CdtrAcct><RmtInf><Ustrd>{remittance}</Ustrd></RmtInf></CdtTrfTxInf>"
+        )
+    };
+    format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pain.001.001.03'><CstmrCdtTrfInitn><GrpHdr><MsgId>M</MsgId>\
+         <NbOfTxs>{}</NbOfTxs></GrpHdr><PmtInf><PmtInfId>P</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt>{date}</ReqdExctnDt>\
+         <DbtrAcct><Id><IBAN>{DEBTOR_IBAN}</IBAN></Id></DbtrAcct>{}</PmtInf></CstmrCdtTrfInitn></Document>",
+        transfers.len(),
+        String::from_iter(transfers.iter().map(format_transfer))
+    )
+}
+
+async fn prepare_document(node: &TestNode, document: &str) -> Result<PaymentRun> {
+    prepare_file(node, document, &FileOptions { iso_names: read_names(node, "", &[])?, ..FileOptions::default() }).await
+}
+
+async fn pay_document(node: &TestNode, document: &str) -> [usize; 3] {
+    settle_run(node, &mut prepare_document(node, document).await.unwrap()).await
+}
+
+/// Returns the content of each element with the start tag `tag`.
+pub fn list_texts<'a>(document: &'a str, tag: &str) -> Vec<&'a str> {
+    let end_tag = format!("</{}>", tag.split(' ').next().unwrap());
+    document.split(&format!("<{tag}>")).skip(1).map(|rest| rest.split_once(&end_tag).unwrap().0).collect()
+}
+
+fn format_report(run: &PaymentRun, is_dry_run: bool) -> String {
+    let mut bytes = Vec::new();
+    run.file().write_status_report(&mut bytes, is_dry_run).unwrap();
+    String::from_utf8(bytes).unwrap()
+}
+
+pub async fn format_statement(node: &TestNode, account_index: u64, names: IsoNames) -> String {
+    let (client, writer) = (create_client(&[node]), CamtStatement::new(CamtVersion::V02, TimeZone::UTC, names));
+    let mut statement = Statement::read(&client, derive_address(account_index), 1..=u64::MAX, writer).await.unwrap();
+    statement.read_period(&client, None, None).await.unwrap();
+    let mut bytes = Vec::new();
+    statement.write_document(&mut bytes).unwrap();
+    String::from_utf8(bytes).unwrap()
+}
+
+#[tokio::test]
+async fn end_to_end_id_is_the_idempotency_key() {
+    let node = start_node();
+    assert_eq!(pay_rows(&node, "@,USD,1.00,INV-1,order-1\n").await, [1, 0, 0]);
+    let document = format_document("1970-01-01", &[("order-1", "INV-1"), ("0002", "März"), ("0003", "")]);
+    assert_eq!(pay_document(&node, &document).await, [2, 1, 0]);
+    assert_eq!(pay_document(&node, &document.replace(">M<", ">N<")).await, [0, 3, 0]);
+    assert_refused(
+        prepare_document(&node, &document.replace(">1.00", ">2.00")).await,
+        "EndToEndId belongs to a different",
+    );
+    assert_refused(
+        prepare_document(&node, &document.replace("0002", "0004")).await,
+        "row 2: EndToEndId \"0004\": reference \"März\" was paid to this recipient without this EndToEndId",
+    );
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 300);
+}
+
+#[tokio::test]
+async fn recurring_payment_with_a_reused_id_is_not_reported_as_paid() {
+    let (node, rent) = (start_node(), ("RENT", "Rent"));
+    assert_eq!(pay_document(&node, &format_document("1970-01-01", &[rent])).await, [1, 0, 0]);
+    node.advance_ledger_time(Duration::from_secs(40 * 86_400));
+    node.finalize_mempool();
+    for transfers in [&[rent][..], &[rent, ("A-1", "")]] {
+        let document = format_document("1970-02-01", transfers);
+        assert_refused(prepare_document(&node, &document).await, "row 1: EndToEndId \"RENT\": it was paid before");
+    }
+    assert_eq!(pay_document(&node, &format_document("1970-01-01", &[rent])).await, [0, 1, 0]);
+}
+
+#[tokio::test]
+async fn ambiguous_transfers_refuse_the_file() {
+    let (node, document) = (start_node(), format_document("1970-01-01", &[("A-1", "a"), ("A-2", "b")]));
+    let creditor = &format!("<Id><IBAN>{CREDITOR_IBAN}</IBAN></Id>");
+    let other_proxy = &format!("{creditor}<Prxy><Id>{}</Id></Prxy>", derive_address(1));
+    for (old, new, expected) in [
+        ("A-1", "NOTPROVIDED", "a placeholder cannot identify"),
+        ("A-1", "not provided", "a placeholder cannot identify"),
+        ("A-1", "Ä-1", "printable ASCII"),
+        ("A-2", " A-1 ", "row 2: EndToEndId \"A-1\": row 1 has the same EndToEndId"),
+        (CREDITOR_IBAN, "FR00", "CdtrAcct: \"FR00\" is neither a valid address nor listed in --accounts"),
+        (creditor, "<Id><Othr><Id>007</Id></Othr></Id>", "\"007\" is neither"),
+        (creditor, other_proxy, "its id and its proxy name different addresses"),
+        (creditor, &format!("{creditor}<Ccy>EUR</Ccy>"), "nothing converts it"),
+        (DEBTOR_IBAN, CREDITOR_IBAN, "but the paying account is"),
+        ("USD", "XAU", "--currency XAU=XAU:ISSUER_ADDRESS"),
+        (">1.00", ">1.005", "InstdAmt is 1.005, expected a multiple of 0.01 USD"),
+        (">1.00", ">0", "InstdAmt is 0, expected"),
+        (">a<", &format!(">{}<", "ä".repeat(71)), "has 142 bytes"),
+    ] {
+        assert_refused(prepare_document(&node, &document.replacen(old, new, 1)).await, expected);
+    }
+    let error = read_names(&node, &format!("{CREDITOR_IBAN},{}\n", derive_address(1)), &[]).unwrap_err();
+    assert!(error.to_string().contains("another address"), "{error}");
+    let agent =
+        "<CdtrAgt><FinInstnId><BIC>BANKUS33</BIC></FinInstnId></CdtrAgt><CdtrAcct><Id><Othr><Id>007</Id></Othr></Id>";
+    let document = document.replacen(&format!("<CdtrAcct>{creditor}"), agent, 1);
+    assert_eq!(pay_document(&node, &document.replacen(creditor, "<Prxy><Id>@</Id></Prxy>", 1)).await, [2, 0, 0]);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 200);
+}
+
+#[tokio::test]
+async fn status_report_calls_only_final_payments_settled() {
+    let (node, cancelled_id) = (start_node(), PaymentId::from_idempotency_key("A-2").unwrap());
+    node.finalize_transactions(&[sign_action(&node, cancelled_id, Action::Cancel).await]);
+    let document = format_document("1970-01-01", &[("A&amp;1", "a"), ("A-2", "b")]);
+    let mut run = prepare_document(&node, &document).await.unwrap();
+    assert_eq!(list_texts(&format_report(&run, true), "TxSts"), ["ACTC", "RJCT"]);
+    let report = format_report(&run, false);
+    assert_eq!([list_texts(&report, "TxSts"), list_texts(&report, "GrpSts")].concat(), ["PDNG", "RJCT", "PDNG"]);
+    settle_run(&node, &mut run).await;
+    let report = format_report(&run, false);
+    assert_eq!([list_texts(&report, "TxSts"), list_texts(&report, "GrpSts")].concat(), ["ACSC", "RJCT", "PART"]);
+    assert_eq!(list_texts(&report, "OrgnlEndToEndId"), ["A&amp;1", "A-2"]);
+    assert_eq!(list_texts(&report, "Cd"), ["DS02"]);
+}
+
+#[tokio::test]
+async fn issued_currency_appears_only_under_its_listed_code_and_adds_up_in_five_decimals() {
+    let (node, asset) = (start_node(), Asset::from(IssuedCurrency::new("USD", derive_address(0)).unwrap()));
+    let currencies = [format!("USD={}", node.genesis().get_currency(&asset).code)];
+    let options = FileOptions { iso_names: read_names(&node, "", &currencies).unwrap(), ..FileOptions::default() };
+    for (id, amount) in [("A-1", "1.000006"), ("A-2", "2.5"), ("A-3", "0.000006")] {
+        let document =
+            format_document("1970-01-01", &[(id, &format!("Order {id}"))]).replace(">1.00", &format!(">{amount}"));
+        assert_eq!(settle_run(&node, &mut prepare_file(&node, &document, &options).await.unwrap()).await, [1, 0, 0]);
+    }
+    assert_eq!(pay_rows(&node, "@,USD,7.00,INV-1,order-1\n").await, [1, 0, 0]);
+    let statement = format_statement(&node, RECIPIENT, IsoNames::default()).await;
+    assert_eq!(list_texts(&statement, "Amt Ccy=\"USD\""), ["0.00", "7.00", "7.00"]);
+    assert!(list_texts(&statement, "EndToEndId").is_empty());
+    let statement = format_statement(&node, RECIPIENT, options.iso_names).await;
+    assert_eq!(list_texts(&statement, "Amt Ccy=\"USD\""), ["0.00000", "3.50001", "1.00000", "2.50000", "0.00001"]);
+    assert_eq!(list_texts(&statement, "AddtlNtryInf"), ["exact_amount=1.000006", "exact_amount=0.000006"]);
+    assert_eq!(list_texts(&statement, "EndToEndId"), ["A-1", "A-2", "A-3"]);
+    assert_eq!(list_texts(&statement, "IBAN"), [[CREDITOR_IBAN; 3], [DEBTOR_IBAN; 3]].concat());
+}

@@ -1,0 +1,79 @@
+//! Returns of received payments.
+
+use nilvara_backoffice::{IsoNames, prepare_return};
+use nilvara_client::Wallet;
+use nilvara_types::{Domain, Hash};
+
+use super::{
+    iso20022::{format_statement, list_texts},
+    statements::{list_cells, read_statement},
+    *,
+};
+
+/// Account 0 pays account 1.
+async fn finalize_payment(node: &TestNode, id: PaymentId) {
+    let transfer = Transfer { reference: "INV-1".into(), ..create_transfer(1, 500) };
+    node.finalize_transactions(&[sign_action(node, id, Action::Transfer(transfer)).await]);
+}
+
+async fn prepare_payment(node: &TestNode, account_index: u64, id: PaymentId, reason: &str) -> Result<Payment> {
+    let (client, recipient) = (create_client(&[node]), derive_address(account_index));
+    prepare_return(&client, &recipient, &derive_address(0), id, &reason.parse().unwrap()).await
+}
+
+async fn send_payment(node: &TestNode, payment: Payment) -> bool {
+    let wallet = Wallet::new(create_client(&[node]), derive_account_key(1));
+    node.finalize_until(wallet.send_payment(payment, WaitOptions::default().into())).await.is_ok()
+}
+
+async fn list_kinds(node: &TestNode, account_index: u64) -> Vec<String> {
+    let statement = read_statement(&create_client(&[node]), derive_address(account_index), 1..=u64::MAX).await;
+    let rows = list_cells(statement, &["kind", "change", "returned_payment_id"]);
+    rows.into_iter().filter(|row| !row.starts_with("fee")).map(|row| row.trim().into()).collect()
+}
+
+#[tokio::test]
+async fn payment_is_returned_once_and_linked_in_both_statements() {
+    let (node, id) = (start_node(), PaymentId::from_idempotency_key("INV-1").unwrap());
+    assert!(prepare_payment(&node, 1, id, "AC04").await.is_err());
+    finalize_payment(&node, id).await;
+    assert!(prepare_payment(&node, 2, id, "AC04").await.is_err());
+    let concurrent_payment = prepare_payment(&node, 1, id, "AM05").await.unwrap();
+    for reason in ["AC04", "AC04", "MS02"] {
+        assert!(send_payment(&node, prepare_payment(&node, 1, id, reason).await.unwrap()).await);
+    }
+    assert!(!send_payment(&node, concurrent_payment).await);
+    assert_eq!(list_kinds(&node, 0).await, ["outgoing -5.00".into(), format!("return_incoming 5.00 {id}")]);
+    assert_eq!(list_kinds(&node, 1).await, ["incoming 5.00".into(), format!("return_outgoing -5.00 {id}")]);
+    // The opening balances of test accounts exceed the digits of camt.053.
+    let transfer = Transfer { reference: "order-2".into(), ..create_transfer(RECIPIENT, 500) };
+    let id = PaymentId::from_idempotency_key("order-2").unwrap();
+    node.finalize_transactions(&[sign_action(&node, id, Action::Transfer(transfer)).await]);
+    let wallet =
+        Wallet::new(create_client(&[&node]), derive_account_key(RECIPIENT)).with_fee_payer(derive_account_key(1));
+    let payment = prepare_payment(&node, RECIPIENT, id, "AC04").await.unwrap();
+    node.finalize_until(wallet.send_payment(payment, WaitOptions::default().into())).await.unwrap();
+    let statement = format_statement(&node, RECIPIENT, IsoNames::default()).await;
+    assert_eq!(list_texts(&statement, "RtrInf"), [format!("<Rsn><Cd>AC04</Cd></Rsn><AddtlInf>{id}</AddtlInf>")]);
+    assert_eq!(list_texts(&statement, "SubFmlyCd"), ["BOOK", "RRTN"]);
+    assert_eq!(list_texts(&statement, "EndToEndId"), ["order-2"; 2]);
+}
+
+#[tokio::test]
+async fn forged_return_is_an_ordinary_transfer() {
+    let (node, ids) = (start_node(), [1, 2, 3].map(|byte| PaymentId([byte; 16])));
+    let create_return = |original_id: PaymentId, amount| {
+        let transfer = Transfer { reference: format!("RETURN {original_id} AC04"), ..create_transfer(0, amount) };
+        let id = Hash::compute(Domain::ReturnId, &(derive_address(0), original_id)).into();
+        Payment::new(id, None, Action::Transfer(transfer))
+    };
+    finalize_payment(&node, ids[0]).await;
+    assert_eq!(create_return(ids[0], 500), prepare_payment(&node, 1, ids[0], "AC04").await.unwrap());
+    let other_id_return = Payment { id: ids[2], ..create_return(ids[0], 500) };
+    for payment in [other_id_return, create_return(ids[0], 1), create_return(ids[1], 500)] {
+        assert!(send_payment(&node, payment).await);
+    }
+    finalize_payment(&node, ids[1]).await;
+    let expected = ["outgoing -5.00", "incoming 5.00", "incoming 0.01", "incoming 5.00", "outgoing -5.00"];
+    assert_eq!(list_kinds(&node, 0).await, expected);
+}

@@ -1,0 +1,49 @@
+//! `nilvara return`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use nilvara_backoffice::{ReturnReason, prepare_return};
+use nilvara_client::Wallet;
+use nilvara_config::read_key_file;
+use nilvara_types::{PaymentId, PublicKey};
+
+use crate::{
+    client_arguments::{NodeArguments, WaitArguments},
+    outcome::report_outcome,
+    output::Output,
+};
+
+#[derive(clap::Args)]
+#[command(after_help = "Repeating the command never returns the payment twice.\n\
+    Exit codes: 0 it is returned, 1 this call has not returned it, 3 outcome unknown.")]
+pub struct Arguments {
+    /// The key file of the account that has received the payment.
+    #[arg(long = "key", value_name = "FILE")]
+    key_file: PathBuf,
+    /// The payment's sender, which a statement lists as counterparty.
+    #[arg(long, value_name = "ADDRESS")]
+    sender: PublicKey,
+    /// The payment's id, which a statement lists as payment_id or ClrSysRef.
+    #[arg(long, value_name = "ID")]
+    payment_id: PaymentId,
+    /// An ISO 20022 return reason, such as AC04 (closed account) or AM05 (duplicate). The default means unspecified.
+    #[arg(long, value_name = "CODE", default_value = "MS02")]
+    reason: ReturnReason,
+    #[command(flatten)]
+    wait: WaitArguments,
+    #[command(flatten)]
+    nodes: NodeArguments,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { sender, payment_id, reason, .. } = &arguments;
+    let key = read_key_file(&arguments.key_file)?;
+    let client = arguments.nodes.connect_client().await?;
+    let payment = prepare_return(&client, &key.address(), sender, *payment_id, reason).await?;
+    let result = Wallet::new(client, key).send_payment(payment, arguments.wait.to_options().into()).await;
+    report_outcome(arguments.output, result.map_err(Into::into))
+}
