@@ -43,7 +43,10 @@ def write_payments(path: Path, version: str, is_batch: bool) -> None:
 
 @pytest.mark.parametrize(
     ("initiation_name", "report_name", "statement_name"),
-    [("pain.001.001.03", "pain.002.001.03", "camt.053.001.02"), ("pain.001.001.09", "pain.002.001.10", "camt.053.001.08")],
+    [
+        ("pain.001.001.03", "pain.002.001.03", "camt.053.001.02"),
+        ("pain.001.001.09", "pain.002.001.10", "camt.053.001.08"),
+    ],
 )
 def test_payments_and_a_return_reconcile(
     devnet: Devnet, tmp_path: Path, initiation_name: str, report_name: str, statement_name: str
