@@ -46,8 +46,11 @@ def test_outcome_survives_pruning_and_a_kill_and_comes_from_any_peer_that_has_it
         repeated = Wallet(Client([node.url]), key).send_transfer(transfer, idempotency_key="a")
         assert (repeated.transaction_id, repeated.position[:2]) == (outcome.transaction_id, outcome.position[:2])
 
-        for peer in nodes:
-            shutil.rmtree(peer.directory / "data/payment-index")
+        # A peer serves from its open files until it finds the directory missing, and creates another.
+        index_directories = [peer.directory / "data/payment-index" for peer in nodes]
+        for index, directory in enumerate(index_directories):
+            directory.rename(tmp_path / f"removed-index-{index}")
+        wait_until(lambda: all(directory.exists() for directory in index_directories))
         wait_until(lambda: read_states() == ["history_unavailable"] * 2)
         wait_until(lambda: read_states(create_address()) == ["not_found"] * 2)
 
