@@ -37,6 +37,8 @@ pub struct CheckOptions {
     /// The nodes that restarted with an old or empty disk. With `None` these are unknown, so a node that restarts
     /// below its final height and reports `syncing` causes a warning instead of a violation.
     pub replaced_disks: Option<Vec<usize>>,
+    /// After a power loss a node withholds its outcomes while it reports `syncing`. Its final height must still not fall.
+    pub has_power_losses: bool,
 }
 
 /// Runs every check. Fails if `input` is malformed or truncated; broken promises are in the report.

@@ -91,7 +91,7 @@ impl Fixture {
     }
 
     fn run_checks(&self, replaced_disks: Option<Vec<usize>>) -> Report {
-        check_history(self.to_text().as_bytes(), &CheckOptions { replaced_disks }).unwrap()
+        check_history(self.to_text().as_bytes(), &CheckOptions { replaced_disks, has_power_losses: false }).unwrap()
     }
 
     #[track_caller]
@@ -261,6 +261,24 @@ fn lost_final_block_fails_unless_the_disk_was_replaced() {
         assert_eq!((unknown.verdict, unknown.warning_count), (Verdict::Passed, 1));
     }
     assert_eq!(mutate_record("restarted", empty_status).run_checks(Some(vec![1])).verdict, Verdict::Failed);
+}
+
+#[test]
+fn power_loss_excuses_a_withheld_outcome_but_no_lost_block() {
+    let options = CheckOptions { replaced_disks: Some(Vec::new()), has_power_losses: true };
+    let check_fixture = |fixture: Fixture| check_history(fixture.to_text().as_bytes(), &options).unwrap().verdict;
+    let withhold_outcome = |reason| {
+        let answer = json!({"id": "payment", "status": "unknown", "reason": reason});
+        let mut fixture = Fixture::new();
+        let index = fixture.0.iter().position(|entry| entry.0 == "restarted").unwrap();
+        fixture.0.insert(index, ("answer", create_record("status", 70, 1, answer)));
+        fixture
+    };
+    withhold_outcome("syncing").assert_failures(&["survives_restart"]);
+    assert_eq!(check_fixture(withhold_outcome("syncing")), Verdict::Passed);
+    assert_eq!(check_fixture(withhold_outcome("not_seen")), Verdict::Failed);
+    let empty_status = json!({"final_height": 0, "final_hash": "h0", "withheld_reason": "syncing"});
+    assert_eq!(check_fixture(mutate_record("restarted", empty_status)), Verdict::Failed);
 }
 
 #[test]

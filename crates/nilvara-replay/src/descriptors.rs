@@ -7,7 +7,12 @@ use crate::{get_errno, scheduler::NEVER, turn::Turn};
 const LOCK_RETRY_NANOSECONDS: u64 = 1_000_000;
 
 /// Repeats `poll_events` until it returns another value than 0, or for `timeout_ms` unless that is negative.
-fn wait_for_events(turn: &Turn, watched: &[pollfd], timeout_ms: c_int, mut poll_events: impl FnMut() -> c_int) -> c_int {
+fn wait_for_events(
+    turn: &Turn,
+    watched: &[pollfd],
+    timeout_ms: c_int,
+    mut poll_events: impl FnMut() -> c_int,
+) -> c_int {
     let deadline = u64::try_from(timeout_ms).map_or(NEVER, |timeout_ms| turn.compute_deadline(timeout_ms * 1_000_000));
     loop {
         let result = poll_events();

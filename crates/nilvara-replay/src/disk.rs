@@ -32,7 +32,11 @@ struct UnsyncedFile {
 pub enum EntryChange {
     Creation(PathBuf),
     /// `backup` is a link to the file that `destination` had named.
-    Rename { source: PathBuf, destination: PathBuf, backup: Option<PathBuf> },
+    Rename {
+        source: PathBuf,
+        destination: PathBuf,
+        backup: Option<PathBuf>,
+    },
 }
 
 pub struct Disk {

@@ -2,7 +2,11 @@
 //! numbers, sockets, signals and the durability of files. See `docs/replay.md`.
 
 #![cfg(target_os = "linux")]
-#![allow(unsafe_code, clippy::missing_safety_doc, reason = "each function has the contract of the C function that it replaces")]
+#![allow(
+    unsafe_code,
+    clippy::missing_safety_doc,
+    reason = "each function has the contract of the C function that it replaces"
+)]
 
 /// Defines a C function. Its body runs in simulated threads, where the C library's functions, this one included, are the real ones.
 macro_rules! intercept {

@@ -23,17 +23,18 @@ struct Options {
     /// Copies the simulated disk to this directory at the end.
     #[arg(long, value_name = "DIR")]
     output_directory: Option<PathBuf>,
-    #[arg(required = true, trailing_var_arg = true)]
-    command: Vec<OsString>,
+    /// The path of the executable, such as target/release/nilvara.
+    program: PathBuf,
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
     let options = Options::parse();
     std::cfg_select! {
         target_os = "linux" => {
-            namespaces::enter_namespaces()?;
             supervisor::run_simulation(&options)
         }
-        _ => anyhow::bail!("{:?} can be simulated only on Linux", options.command),
+        _ => anyhow::bail!("{} can be simulated only on Linux", options.program.display()),
     }
 }

@@ -88,8 +88,9 @@ impl SharedMemory {
     /// Returns `None` outside a simulation.
     pub fn map_descriptor() -> Option<&'static Self> {
         let protection = libc::PROT_READ | libc::PROT_WRITE;
-        let address =
-            unsafe { libc::mmap(ptr::null_mut(), size_of::<Self>(), protection, libc::MAP_SHARED, MEMORY_DESCRIPTOR, 0) };
+        let address = unsafe {
+            libc::mmap(ptr::null_mut(), size_of::<Self>(), protection, libc::MAP_SHARED, MEMORY_DESCRIPTOR, 0)
+        };
         (address != libc::MAP_FAILED).then(|| unsafe { &*address.cast() })
     }
 
@@ -160,7 +161,10 @@ impl Scheduler {
         self.thread_count = threads.len();
         self.list_threads().copy_from_slice(&threads);
         self.current_index = threads.iter().position(|thread| thread.thread_id == current_id).unwrap_or(0);
-        self.list_threads().iter_mut().filter(|thread| thread.wait_key == EXIT_KEY).for_each(|thread| thread.wake_time = 0);
+        self.list_threads()
+            .iter_mut()
+            .filter(|thread| thread.wait_key == EXIT_KEY)
+            .for_each(|thread| thread.wake_time = 0);
     }
 
     fn poll_descriptors(&mut self) {
@@ -168,7 +172,10 @@ impl Scheduler {
         let event_count = unsafe { libc::epoll_wait(EPOLL_DESCRIPTOR, events.as_mut_ptr(), events.len() as c_int, 0) };
         for event in &events[..event_count.max(0) as usize] {
             let thread_id = event.u64 as pid_t;
-            self.list_threads().iter_mut().filter(|thread| thread.thread_id == thread_id).for_each(|thread| thread.wake_time = 0);
+            self.list_threads()
+                .iter_mut()
+                .filter(|thread| thread.thread_id == thread_id)
+                .for_each(|thread| thread.wake_time = 0);
         }
     }
 

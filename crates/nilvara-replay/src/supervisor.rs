@@ -3,7 +3,12 @@
 use std::{
     env,
     fs::{self, File},
-    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    io,
+    os::{
+        fd::{AsRawFd, FromRawFd, OwnedFd},
+        unix::fs::OpenOptionsExt,
+    },
+    path::Path,
     process::{Command, ExitCode, Stdio},
     sync::atomic::Ordering,
     time::Instant,
@@ -14,11 +19,13 @@ use libc::pid_t;
 
 use crate::{
     Options,
-    namespaces::check_result,
+    namespaces::{check_result, enter_namespaces},
     scheduler::{DISK_DIRECTORY, EPOLL_DESCRIPTOR, MEMORY_DESCRIPTOR, SharedMemory, wait_on_futex},
 };
 
 const LIBRARY_NAME: &str = "libnilvara_preload.so";
+const LIBRARY_PATH: &str = "/dev/shm/preload.so";
+const PROGRAM_PATH: &str = "/dev/shm/program";
 const POLL_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
 fn create_shared_memory() -> Result<&'static SharedMemory> {
@@ -64,17 +71,23 @@ fn supervise_exits(memory: &SharedMemory, root_id: pid_t) {
 pub fn run_simulation(options: &Options) -> Result<ExitCode> {
     let (library, start_time) = (env::current_exe()?.with_file_name(LIBRARY_NAME), Instant::now());
     ensure!(library.exists(), "{} is missing; run `cargo build -p nilvara-replay`", library.display());
+    let open_file = |path: &Path| File::open(path).with_context(|| format!("cannot read {}", path.display()));
+    let sources = [(open_file(&options.program)?, PROGRAM_PATH), (open_file(&library)?, LIBRARY_PATH)];
+    enter_namespaces()?;
+    for (mut source, path) in sources {
+        io::copy(&mut source, &mut File::options().write(true).create(true).truncate(true).mode(0o755).open(path)?)?;
+    }
     let memory = create_shared_memory()?;
-    // The environment's size would change the addresses on the stack.
-    let mut child = Command::new(&options.command[0])
-        .args(&options.command[1..])
+    // Other paths or variables would change the addresses on the stack.
+    let mut child = Command::new(PROGRAM_PATH)
+        .args(&options.arguments)
         .env_clear()
         .envs([("PATH", "/usr/bin:/bin"), ("HOME", DISK_DIRECTORY), ("TMPDIR", DISK_DIRECTORY)])
         .envs(env::var_os("RUST_LOG").map(|filter| ("RUST_LOG", filter)))
-        .env("LD_PRELOAD", library)
+        .env("LD_PRELOAD", LIBRARY_PATH)
         .stdin(Stdio::null())
         .spawn()
-        .with_context(|| format!("cannot run {}", options.command[0].display()))?;
+        .with_context(|| format!("cannot run {}", options.program.display()))?;
     let (scheduler, root_id) = (memory.get_scheduler(), child.id() as pid_t);
     scheduler.random.seed(options.seed);
     memory.pass_turn(0, scheduler.add_thread(root_id, root_id, 0));

@@ -25,7 +25,8 @@ struct ThreadStart {
 
 extern "C" fn run_thread(start: *mut c_void) -> *mut c_void {
     let start = unsafe { &*start.cast::<ThreadStart>() };
-    let (memory, function, argument, thread_id) = (start.memory, start.function, start.argument, unsafe { libc::gettid() });
+    let (memory, function, argument, thread_id) =
+        (start.memory, start.function, start.argument, unsafe { libc::gettid() });
     start.thread_id.store(thread_id as u32, Ordering::SeqCst);
     wake_futex(&start.thread_id);
     Turn(memory).wait_for_turn(thread_id);
@@ -43,11 +44,15 @@ unsafe fn run_futex(turn: &Turn, address: usize, operation: c_int, value: u32, t
         let process_id = turn.get_scheduler().get_current_thread().process_id;
         let threads = turn.get_scheduler().list_threads().iter_mut();
         let waiters = threads.filter(|thread| thread.wait_key == address && thread.process_id == process_id);
-        let woken_count = waiters.take(value as usize).map(|thread| (thread.wait_key, thread.wake_time) = (0, 0)).count();
+        let woken_count =
+            waiters.take(value as usize).map(|thread| (thread.wait_key, thread.wake_time) = (0, 0)).count();
         turn.preempt_randomly();
         return woken_count as c_int;
     }
-    assert!(matches!(command, libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET), "futex operation {operation} is not simulated");
+    assert!(
+        matches!(command, libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET),
+        "futex operation {operation} is not simulated"
+    );
     if unsafe { *(address as *const u32) } != value {
         return set_errno(libc::EAGAIN);
     }

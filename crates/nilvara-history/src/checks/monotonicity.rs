@@ -52,7 +52,8 @@ pub fn check_monotonicity(history: &History, chain: &Chain, options: &CheckOptio
     let mut examined_outages = HashSet::default();
     let inferred_reads: Vec<_> =
         history.answers.iter().filter_map(|answer| infer_height_read(history, chain, answer)).collect();
-    for read in history.height_reads.iter().chain(&inferred_reads) {
+    let stated_reads = history.height_reads.iter().map(|read| (read, false));
+    for (read, is_withheld) in stated_reads.chain(inferred_reads.iter().map(|read| (read, read.may_be_syncing))) {
         let (line, node, height) = (read.line, read.request.node, read.max_final_height);
         let reported_height = final_heights.get_height(node, read.request.request_time_us);
         if reported_height == 0 {
@@ -69,6 +70,7 @@ pub fn check_monotonicity(history: &History, chain: &Chain, options: &CheckOptio
         );
         match &options.replaced_disks {
             _ if last_outage.is_none() => reversal.add_violation(message),
+            _ if is_withheld && options.has_power_losses => restart.add_evidence("outcomes_withheld_after_outage", 1),
             _ if !read.may_be_syncing => restart.add_violation(format!("{message}, and does not report `syncing`")),
             Some(nodes) if nodes.contains(&node) => restart.add_evidence("reads_from_replaced_disks", 1),
             Some(_) => restart.add_violation(format!("{message}, although its disk is intact")),

@@ -23,8 +23,11 @@ impl ClockShim {
         let [source, library, offsets] = ["c", "so", "offsets"].map(|suffix| directory.join(format!("clock.{suffix}")));
         fs::write(&source, include_str!("clock_shim.c"))?;
         run_command(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl")).await?;
-        let environment =
-            [format!("LD_PRELOAD={}", library.display()), format!("NILVARA_CLOCK_FILE={}", offsets.display())];
+        let other_libraries = std::env::var("LD_PRELOAD").unwrap_or_default();
+        let environment = [
+            format!("LD_PRELOAD={} {other_libraries}", library.display()),
+            format!("NILVARA_CLOCK_FILE={}", offsets.display()),
+        ];
         let offsets = File::create_new(offsets)?;
         offsets.set_len(16)?;
         Ok(Self { offsets, environment })

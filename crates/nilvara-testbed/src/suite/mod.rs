@@ -4,6 +4,7 @@ mod clock;
 mod disks;
 mod harness;
 mod parameters;
+mod random;
 mod recovery;
 mod scenarios;
 mod upgrade;
@@ -74,6 +75,9 @@ pub struct SuiteOptions {
     /// Passes `--account-workers N` to the load. Default: 16 in the scenario account-operations, and 0 in the others.
     #[arg(long = "account-workers", value_name = "N")]
     account_worker_count: Option<usize>,
+    /// States that a kill can be a power loss, as under `nilvara-replay`.
+    #[arg(long = "power-losses")]
+    has_power_losses: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -186,7 +190,8 @@ async fn run_scenario(
     let exit_result = harness.check_exits();
     harness.devnet.stop();
 
-    let check_options = CheckOptions { replaced_disks: Some(harness.replaced_disks) };
+    let check_options =
+        CheckOptions { replaced_disks: Some(harness.replaced_disks), has_power_losses: options.has_power_losses };
     let history = File::open(directory.join(HISTORY_FILE)).context("cannot open the history");
     let history = history.and_then(|file| check_history(BufReader::new(file), &check_options));
     let mut report = ScenarioReport {

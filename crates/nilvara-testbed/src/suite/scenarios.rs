@@ -15,7 +15,7 @@ use super::{
     clock::ClockShim,
     disks,
     harness::{Harness, RECOVERY_TIMEOUT},
-    parameters, recovery, upgrade,
+    parameters, random, recovery, upgrade,
 };
 use crate::Fault;
 
@@ -58,6 +58,7 @@ pub enum Scenario {
     BlockVersion,
     Upgrade,
     VoteRate,
+    Random,
 }
 
 impl fmt::Display for Scenario {
@@ -84,6 +85,7 @@ impl Scenario {
                 | VoteRate
                 | BlockVersion
                 | Upgrade
+                | Random
         )
     }
 
@@ -106,7 +108,7 @@ impl Scenario {
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
             | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations
             | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange | VoteRate | BlockVersion
-            | Upgrade => Some("returns_after_outage"),
+            | Upgrade | Random => Some("returns_after_outage"),
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -164,6 +166,7 @@ impl Scenario {
             Self::VoteRate => parameters::change_vote_rate(harness).await,
             Self::BlockVersion => upgrade::activate_block_version(harness, node_count).await,
             Self::Upgrade => upgrade::replace_release(harness, node_count).await,
+            Self::Random => random::inject_random_faults(harness, rate).await,
             Self::AccountOperations => {
                 for scenario in [Self::PartitionFlapping, Self::KillAll, Self::OldDisk] {
                     Box::pin(scenario.inject_faults(harness, rate)).await?;

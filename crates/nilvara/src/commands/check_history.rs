@@ -19,12 +19,16 @@ pub struct Arguments {
     /// The nodes that restarted with an old or empty disk, such as 3,7. All other disks count as intact.
     #[arg(long, value_name = "INDEXES", value_delimiter = ',', conflicts_with = "intact_disks")]
     replaced_disks: Option<Vec<usize>>,
+    /// States that nodes lost power or rebooted, after which they withhold their outcomes until they have caught up.
+    #[arg(long = "power-losses")]
+    has_power_losses: bool,
     #[command(flatten)]
     output: Output,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let options = CheckOptions { replaced_disks: arguments.replaced_disks.or(arguments.intact_disks.then(Vec::new)) };
+    let replaced_disks = arguments.replaced_disks.or(arguments.intact_disks.then(Vec::new));
+    let options = CheckOptions { replaced_disks, has_power_losses: arguments.has_power_losses };
     let describe_error = || format!("cannot read the history {}", arguments.file.display());
     let file = File::open(&arguments.file).with_context(describe_error)?;
     let report = check_history(BufReader::new(file), &options).with_context(describe_error)?;
