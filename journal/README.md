@@ -149,6 +149,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Regression tests, run without their fixes](reverted-fixes.md)
 - [A review of the rules of block version 4, before they were built](rule-review.md)
 - [The simulator: real engines on computed delays](simulator.md)
+- [One node under both drivers: deterministic replay](deterministic-replay.md)
 - [The testbed: devnet, faults and load](testbed.md)
 
 ## Replaced designs
