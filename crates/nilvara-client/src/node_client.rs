@@ -258,6 +258,19 @@ impl NodeClient {
         self.fetch_json(self.build_get(&format!("accounts/{address}/history")).query(&query)).await
     }
 
+    pub async fn get_instructions(
+        &self,
+        address: &PublicKey,
+        query: &nilvara_api::InstructionQuery,
+    ) -> Result<nilvara_api::InstructionPage> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}/instructions")).query(query)).await
+    }
+
+    /// The node proposes a valid set when it next leads. The error of an invalid one names its cause.
+    pub async fn offer_settlement_set(&self, numbers: Vec<u64>) -> Result<nilvara_api::SettlementSetResponse> {
+        self.fetch_json(self.build_post("settlement-sets").json(&nilvara_api::SettlementSetRequest { numbers })).await
+    }
+
     pub async fn get_balances(&self, address: &PublicKey, height: u64) -> Result<Balances> {
         self.fetch_json(self.build_get(&format!("accounts/{address}/balances")).query(&BalancesQuery { height })).await
     }

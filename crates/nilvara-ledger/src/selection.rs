@@ -41,7 +41,7 @@ pub enum Selection<'a> {
         /// payload to itself once it is the oldest.
         max_bytes: u64,
     },
-    /// An unfunded one of these transactions is rejected at once.
+    /// An unfunded one of these transactions is rejected at once. Without any, the payload has no resolution either.
     Given(&'a [Transaction]),
 }
 

@@ -41,7 +41,7 @@ pub enum RejectionReason {
     Duplicate,
     /// The signing policy of a party has changed since the instruction was queued.
     KeysChanged,
-    /// The instruction of a decision is not open, is already decided or past its deadline, or does not permit that decision.
+    /// The instruction of a decision was not open at `checked_height`, has ended, or does not permit that decision.
     InstructionUnavailable,
 }
 

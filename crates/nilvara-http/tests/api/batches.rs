@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// `batch` is of account 0.
-fn sign_with_payer(node: &TestNode, batch: Batch, payer_index: u64, role: Role) -> Transaction {
+pub fn sign_with_payer(node: &TestNode, batch: Batch, payer_index: u64, role: Role) -> Transaction {
     let (batch, network_id) =
         (Batch { fee_payer: Some(derive_address(payer_index)), ..batch }, node.genesis().compute_network_id());
     let mut signed = SignedBatch::from(Batch { fee: batch.count_fee_units(2) * node.genesis().operation_fee, ..batch });

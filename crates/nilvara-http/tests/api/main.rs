@@ -1,6 +1,7 @@
 //! The server, over real sockets.
 
 mod batches;
+mod instructions;
 mod lag;
 mod limits;
 mod mistakes;

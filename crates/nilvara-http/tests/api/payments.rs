@@ -27,7 +27,7 @@ pub fn pay(index: u64, amount: Amount) -> Payment {
     create_payment(index, Action::Transfer(create_transfer(1, amount)))
 }
 
-fn build_lookup(indexes: &[u64]) -> PaymentLookupRequest {
+pub fn build_lookup(indexes: &[u64]) -> PaymentLookupRequest {
     PaymentLookupRequest { ids: indexes.iter().copied().map(derive_id).collect(), ..Default::default() }
 }
 
@@ -42,7 +42,7 @@ fn describe_states(list: &PaymentList) -> Vec<String> {
 }
 
 /// Retries while the index is busy, which a loaded machine prolongs.
-async fn look_up(client: &NodeClient, sender_index: u64, request: &PaymentLookupRequest) -> PaymentList {
+pub async fn look_up(client: &NodeClient, sender_index: u64, request: &PaymentLookupRequest) -> PaymentList {
     for _ in 0..600 {
         let list = client.look_up_payments(&derive_address(sender_index), request, WaitQuery::default()).await.unwrap();
         if list.results.iter().all(|result| result.reason != Some(Reason::Syncing)) {
@@ -53,7 +53,7 @@ async fn look_up(client: &NodeClient, sender_index: u64, request: &PaymentLookup
     panic!("the index is still syncing");
 }
 
-async fn read_states(client: &NodeClient, sender_index: u64, indexes: &[u64]) -> Vec<String> {
+pub async fn read_states(client: &NodeClient, sender_index: u64, indexes: &[u64]) -> Vec<String> {
     describe_states(&look_up(client, sender_index, &build_lookup(indexes)).await)
 }
 

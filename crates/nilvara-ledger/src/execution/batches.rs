@@ -126,7 +126,7 @@ impl Executor<'_> {
             Action::Close => return Err((RejectionReason::Expired, address)),
             Action::Retain(retention) => self.writer.retain_id(retention, self.height, self.clock.read_exact_time()),
             Action::Queue(instruction) => self.queue_instruction(open, payment, instruction)?,
-            Action::Decide(decision) => self.decide_instruction(address, decision)?,
+            Action::Decide(decision) => self.decide_instruction(open.batch, decision)?,
             Action::Resolve(_) | Action::Outline(_) => unreachable!("a resolution is never authorized"),
         }
         Ok(())

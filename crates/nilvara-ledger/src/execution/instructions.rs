@@ -1,6 +1,6 @@
 //! The signed actions on instructions.
 
-use nilvara_types::{Decision, Instruction, Payment, PublicKey, RejectionReason};
+use nilvara_types::{Batch, Decision, Instruction, Payment, RejectionReason};
 
 use super::{Executor, batches::OpenBatch};
 use crate::{
@@ -37,13 +37,9 @@ impl Executor<'_> {
         Ok(())
     }
 
-    pub(super) fn decide_instruction<'t>(
-        &mut self,
-        party: &'t PublicKey,
-        decision: &Decision,
-    ) -> Result<(), Failure<'t>> {
-        let number = self.writer.decide_instruction(party, decision, |deadline_ms| self.clock.is_past(deadline_ms));
-        self.touched_numbers.push(number.ok_or((RejectionReason::InstructionUnavailable, party))?);
+    pub(super) fn decide_instruction<'t>(&mut self, batch: &'t Batch, decision: &Decision) -> Result<(), Failure<'t>> {
+        let number = self.writer.decide_instruction(batch, decision, |deadline_ms| self.clock.is_past(deadline_ms));
+        self.touched_numbers.push(number.ok_or((RejectionReason::InstructionUnavailable, &batch.sender))?);
         Ok(())
     }
 }

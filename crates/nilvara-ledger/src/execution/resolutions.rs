@@ -77,8 +77,9 @@ impl Executor<'_> {
         // A set shrinks with the payload, so that one which is too slow for the network is not proposed again and again.
         let max_count = match selection {
             Selection::Mempool { max_bytes, .. } if max_bytes < max_payload_bytes => {
-                MAX_SET_LENGTH / (max_payload_bytes / max_bytes.max(1)) as usize
+                (MAX_SET_LENGTH as u128 * u128::from(max_bytes) / u128::from(max_payload_bytes)) as usize
             }
+            Selection::Given([]) => 0,
             _ => MAX_SET_LENGTH,
         };
         let free_bytes = max_payload_bytes - count_payload_bytes(transactions);

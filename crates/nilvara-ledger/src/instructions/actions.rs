@@ -1,7 +1,7 @@
 //! Creates, marks and removes the records of instructions.
 
 use nilvara_types::{
-    Amount, Asset, Decision, InstructionLeg, InstructionNumber, Payment, PublicKey, RejectionReason, Terms,
+    Amount, Asset, Batch, Decision, InstructionLeg, InstructionNumber, Payment, PublicKey, RejectionReason, Terms,
 };
 
 use super::{InstructionReader, Mark, OpenInstruction};
@@ -71,15 +71,17 @@ impl DeltaWriter<'_> {
         Some(self.mark_instruction(open, Mark::Void))
     }
 
-    /// Returns the instruction's number, or `None` if `party` cannot make `decision`.
+    /// Returns the instruction's number, or `None` if the sender of `batch` cannot make `decision`.
     pub fn decide_instruction(
         &mut self,
-        party: &PublicKey,
+        batch: &Batch,
         decision: &Decision,
         is_past: impl FnOnce(u64) -> bool,
     ) -> Option<InstructionNumber> {
         let open = self.find_instruction_by_id(&decision.sender, &decision.payment_id);
-        let open = open.filter(|open| !open.is_decided() && !is_past(open.deadline_ms))?;
+        // The signer cannot have meant an instruction that has reused the id since.
+        let open = open.filter(|open| open.height <= batch.checked_height);
+        let (open, party) = (open.filter(|open| !open.is_decided() && !is_past(open.deadline_ms))?, &batch.sender);
         let (is_sender, is_counterparty) = (*party == open.sender, party == open.instruction.get_counterparty());
         let mark = match (&open.instruction.terms, decision.posted_amount) {
             (Terms::Transfer(_), 0) if is_sender => Mark::Void,

@@ -62,7 +62,8 @@ impl Network {
     }
 
     fn append_payload(&mut self, transactions: &[Transaction]) -> ExecutedPayload {
-        let (block, executed) = self.leader.propose_block(Selection::Given(transactions));
+        let selection = if transactions.is_empty() { WHOLE_MEMPOOL } else { Selection::Given(transactions) };
+        let (block, executed) = self.leader.propose_block(selection);
         let outlined: Payload = borsh::from_slice(&encode(&build_outlined_payload(&executed.transactions))).unwrap();
         let expanded = self.follower.ledger.check_payload(&block, outlined, START).unwrap();
         assert!(encode(&expanded.transactions) == encode(&executed.transactions), "the follower has other bytes");
@@ -279,6 +280,17 @@ fn a_hold_locks_funds_until_it_is_posted_voided_or_expired() {
 }
 
 #[test]
+fn a_late_decision_does_not_affect_an_instruction_that_reuses_the_id() {
+    let mut network = Network::new(2, &[(0, USD, 100)]);
+    network.send_payments([(0, set_times(queue_hold(1, 1, 5), 0, 1_000))]);
+    let late_void = network.create_batch(1, create_decision(2, (0, 1), 0));
+    network.append_block(&[]);
+    assert_eq!(network.append_block(&[]), expect_resolved(&[(1, Expired)]));
+    network.send_payments([(0, queue_hold(1, 1, 100))]);
+    assert_eq!(network.append_block(&[late_void]), expect_reasons(&[RejectionReason::InstructionUnavailable]));
+}
+
+#[test]
 fn a_change_of_keys_voids_transfers_and_trades_but_no_hold() {
     let mut network = Network::new(2, &[(1, USD, 10)]);
     let payments = [
@@ -392,7 +404,7 @@ fn a_backlog_costs_a_reserve_and_expires_in_bounded_steps_behind_other_senders()
 }
 
 #[test]
-fn a_set_fits_the_payload_and_the_leader_s_limit() {
+fn a_set_fits_the_payload_and_stays_out_of_an_empty_one() {
     let mut network = Network::new(40, &[]);
     network.setup.genesis.parameters.max_payload_bytes = 2_000;
     (network.leader, network.follower) = (network.setup.create_chain(), network.setup.create_chain());
@@ -401,6 +413,11 @@ fn a_set_fits_the_payload_and_the_leader_s_limit() {
     }
     network.append_block(&[]);
     network.finder = SetFinder::new(network.leader.ledger.reader());
+    network.finder.update_proposal();
+    let limit_bytes = |max_bytes| Selection::Mempool { arrived_by: START, max_bytes };
+    for selection in [Selection::Given(&[]), limit_bytes(0)] {
+        assert!(network.leader.propose_block(selection).1.transactions.is_empty());
+    }
     assert_eq!([(); 3].map(|()| network.append_block(&[]).resolved.len()), [14, 14, 12]);
 }
 

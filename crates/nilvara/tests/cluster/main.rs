@@ -4,6 +4,7 @@ mod attacker;
 mod compaction;
 mod devnet;
 mod membership;
+mod netting;
 mod overload;
 #[path = "../support/process.rs"]
 mod process;
