@@ -7,9 +7,11 @@ use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use jiff::Timestamp;
 use nilvara_api::{Account, NodeStatus, PaymentState, Reason};
-use nilvara_client::{Client, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet};
+use nilvara_client::{
+    AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet,
+};
 use nilvara_spreadsheet::is_formatted_letter_amount;
-use nilvara_types::{Action, Payment, SecretKey};
+use nilvara_types::{Action, Payment};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
@@ -44,7 +46,7 @@ pub struct UncertainRows(String);
 
 pub struct PaymentRun {
     client: Client,
-    key: SecretKey,
+    key: AccountKey,
     file: PaymentFile,
     options: RunOptions,
     start_time: Instant,
@@ -54,7 +56,13 @@ pub struct PaymentRun {
 
 impl PaymentRun {
     /// Marks the rows that are paid or cancelled, and checks that all others can be paid. Sends nothing.
-    pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, options: RunOptions) -> Result<Self> {
+    pub async fn prepare(
+        client: Client,
+        key: impl Into<AccountKey>,
+        file: PaymentFile,
+        options: RunOptions,
+    ) -> Result<Self> {
+        let key = key.into();
         file.check_debtor(&key.address())?;
         // A later balance could lack the amounts of rows that the look-up still shows as unpaid.
         let (start_time, account) =
@@ -189,7 +197,7 @@ impl PaymentRun {
             ..self.get_wait_options().into()
         };
         let mut results = wallet.send_payments(payments.collect(), options);
-        let (mut outcome_count, mut first_error) = (self.file.rows.len() - indexes.len(), None);
+        let (mut outcome_count, mut first_error, mut signer_error) = (self.file.rows.len() - indexes.len(), None, None);
         while let Some((payment_index, result)) = results.next().await {
             let row = &mut self.file.rows[indexes[payment_index]];
             match result {
@@ -199,6 +207,7 @@ impl PaymentRun {
                     (row.result, outcome_count) = (convert_outcome(&outcome), outcome_count + 1);
                     report_progress(outcome_count);
                 }
+                Err(PaymentError { cause: PaymentFailure::Signer(error), .. }) => signer_error = Some(error),
                 // The next look-up explains other content.
                 Err(error) if matches!(error.cause, PaymentFailure::OutdatedCheck(_) | PaymentFailure::KeyReuse(_)) => {
                     if self.start_time.elapsed() >= self.options.wait.timeout {
@@ -217,6 +226,10 @@ impl PaymentRun {
         }
         if let Some(error) = first_error {
             bail!("{} rows have no outcome, for example: {error}", self.file.rows.len() - outcome_count);
+        }
+        if let Some(error) = signer_error {
+            let unsent_count = self.file.count_rows(RowStatus::Unpaid);
+            bail!(anyhow::Error::new(error).context(format!("this run has not sent {unsent_count} rows; repeat it")));
         }
         if outcome_count < self.file.rows.len() {
             sleep(POLL_INTERVAL).await;
@@ -281,7 +294,7 @@ fn describe_lag(min_height: u64) -> String {
     )
 }
 
-fn check_signing_policy(account: &Account, key: &SecretKey) -> Result<()> {
+fn check_signing_policy(account: &Account, key: &AccountKey) -> Result<()> {
     let (address, policy) = (account.address, &account.signing_policy);
     ensure!(
         policy.threshold <= 1,

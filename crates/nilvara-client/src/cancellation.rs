@@ -2,13 +2,12 @@
 
 use nilvara_api::{MAX_BATCH_LENGTH, PaymentState, Reason, Status};
 use nilvara_types::{
-    Action, LaneKey, Payment, PaymentId, PublicKey, RETIRED_LANES, SecretKey, Transaction, TransactionBody,
-    TransactionId,
+    Action, LaneKey, Payment, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody, TransactionId,
 };
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Client, Draft, Error, Offer, PaymentOptions, PaymentOutcome, WaitOptions, Wallet,
+    AccountKey, Client, Draft, Error, Offer, PaymentOptions, PaymentOutcome, WaitOptions, Wallet,
     stored_transaction::{derive_continuation, find_retired_body, list_stored_transactions},
 };
 
@@ -124,7 +123,7 @@ impl Wallet {
 
     /// Sends a no-op for the sequence number of `id`, and for each lower one that no node holds.
     async fn cancel_slot(&self, id: &TransactionId, options: WaitOptions) -> Result<Cancellation, Error> {
-        let (client, key) = (&self.client, &self.signer.key);
+        let client = &self.client;
         let body = client.build_cancellation(self.address(), id)?;
         let is_retired_lane = RETIRED_LANES.contains(&body.lane);
         let status = client.get_transaction(id).await?;
@@ -139,10 +138,9 @@ impl Wallet {
             }
             // The lane's state has come with the fee in force.
             let body = client.build_cancellation(self.address(), id)?;
-            let mut transactions = vec![body.clone().sign(client.network_id(), key)?];
+            let mut transactions = vec![self.sign_body(body.clone()).await?];
             for sequence in gaps.into_iter().flatten() {
-                transactions
-                    .push(TransactionBody { sequence, nonce: None, ..body.clone() }.sign(client.network_id(), key)?);
+                transactions.push(self.sign_body(TransactionBody { sequence, nonce: None, ..body.clone() }).await?);
             }
             client.settle_transactions(&transactions, options, |_| {}).await?;
         }
@@ -166,26 +164,25 @@ impl Client {
     /// See [`Wallet::cancel_transaction`].
     pub async fn cancel_transaction(
         &self,
-        key: &SecretKey,
+        key: impl Into<AccountKey>,
         id: &TransactionId,
         options: WaitOptions,
     ) -> Result<Cancellation, Error> {
-        Wallet::new(self.clone(), key.clone()).cancel_transaction(id, options).await
+        Wallet::new(self.clone(), key).cancel_transaction(id, options).await
     }
 
     /// Cancels the id of `offer`, and so every offer with its idempotency key.
     pub async fn withdraw_offer(
         &self,
-        maker_key: &SecretKey,
+        maker_key: impl Into<AccountKey>,
         offer: &Offer,
         options: WaitOptions,
     ) -> Result<Cancellation, Error> {
-        let batch = offer.verify(self.genesis())?;
+        let (maker_key, batch) = (maker_key.into(), offer.verify(self.genesis())?);
         if batch.sender != maker_key.address() {
             return Err(CancellationError::ForeignTransaction(maker_key.address()).into());
         }
-        let (wallet, from_height) =
-            (Wallet::new(self.clone(), maker_key.clone()), batch.checked_height.saturating_add(1));
+        let (wallet, from_height) = (Wallet::new(self.clone(), maker_key), batch.checked_height.saturating_add(1));
         wallet.cancel_from_height(offer.payment_id, Some(from_height), options).await
     }
 

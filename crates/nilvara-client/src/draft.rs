@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use nilvara_api::{Account, Encoded, Leg, list_legs};
 use nilvara_types::{
-    Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES, Role,
-    SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
+    Amount, Approval, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES,
+    Role, SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
 };
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, Error, Offer, PaymentOutcome, VersionedFile, WaitOptions};
+use crate::{AccountKey, Client, Error, Offer, PaymentOutcome, VersionedFile, WaitOptions};
 
 /// Plain drafts take lanes from here on, which wallets never use.
 pub(crate) const FIRST_DRAFT_LANE: u16 = RETIRED_LANES.end;
@@ -138,13 +138,32 @@ impl Draft {
 
     /// Signing again has no effect.
     pub fn add_signature(&mut self, key: &SecretKey) -> Result<(), Error> {
-        self.verify_signers()?;
-        if !self.policy.keys.contains(&key.public_key()) {
-            return Err(DraftError::ForeignKey { key: key.public_key(), account: self.get_account() }.into());
-        }
-        let message = self.compute_signing_hash()?;
+        let message = self.prepare_signature(key.public_key())?;
         self.get_signatures_mut().add_signature(key, &message);
         Ok(())
+    }
+
+    /// Like [`Self::add_signature`], also for a key in an external signer.
+    pub async fn collect_signature(&mut self, key: &AccountKey) -> Result<(), Error> {
+        let approval = key.create_approval(self.prepare_signature(key.public_key())?).await?;
+        self.insert_approvals([approval]);
+        Ok(())
+    }
+
+    /// Checks the draft and that `key` may sign it, and returns the message to sign.
+    fn prepare_signature(&self, key: PublicKey) -> Result<Hash, Error> {
+        self.verify_signers()?;
+        if !self.policy.keys.contains(&key) {
+            return Err(DraftError::ForeignKey { key, account: self.get_account() }.into());
+        }
+        self.compute_signing_hash()
+    }
+
+    fn insert_approvals(&mut self, approvals: impl IntoIterator<Item = Approval>) {
+        let ApprovalList(signatures) = self.get_signatures_mut();
+        signatures.extend(approvals);
+        signatures.sort_by_key(|approval| approval.key);
+        signatures.dedup_by_key(|approval| approval.key);
     }
 
     /// Adds the signatures of a copy that was signed separately.
@@ -154,10 +173,7 @@ impl Draft {
         if other != *self {
             return Err(DraftError::Mismatch.into());
         }
-        let ApprovalList(signatures) = self.get_signatures_mut();
-        signatures.extend(added.0);
-        signatures.sort_by_key(|approval| approval.key);
-        signatures.dedup_by_key(|approval| approval.key);
+        self.insert_approvals(added.0);
         Ok(())
     }
 
@@ -182,8 +198,8 @@ impl Draft {
         Ok(Offer::from_batch(&self.genesis, batch, signatures).ok_or(DraftError::Corrupt)?)
     }
 
-    pub(crate) fn sign_alone(mut self, key: &SecretKey) -> Result<Transaction, Error> {
-        self.add_signature(key)?;
+    pub(crate) async fn sign_alone(mut self, key: &AccountKey) -> Result<Transaction, Error> {
+        self.collect_signature(key).await?;
         self.to_transaction()
     }
 
@@ -285,24 +301,25 @@ impl Client {
     /// Replaces the keys of the account that `key` controls alone, and returns the outcome.
     pub async fn set_policy(
         &self,
-        key: &SecretKey,
+        key: impl Into<AccountKey>,
         policy: SigningPolicy,
         options: WaitOptions,
     ) -> Result<PaymentOutcome, Error> {
-        self.replace_policy(key, &self.get_account(&key.address()).await?, policy, options).await
+        let key = key.into();
+        self.replace_policy(&key, &self.get_account(&key.address()).await?, policy, options).await
     }
 
     /// Like [`Self::set_policy`], but the outcome is `conflict` if the policy has changed since `account` was read.
     pub async fn replace_policy(
         &self,
-        key: &SecretKey,
+        key: impl Into<AccountKey>,
         account: &Account,
         policy: SigningPolicy,
         options: WaitOptions,
     ) -> Result<PaymentOutcome, Error> {
-        let (slot, operations) = (select_policy_slot(account), vec![Operation::SetPolicy(policy)]);
+        let (key, slot, operations) = (key.into(), select_policy_slot(account), vec![Operation::SetPolicy(policy)]);
         let draft = self.prepare_in_slot(key.address(), slot, operations, IMMEDIATE_VALIDITY).await?;
-        self.settle_transaction(&draft.sign_alone(key)?, options).await
+        self.settle_transaction(&draft.sign_alone(&key).await?, options).await
     }
 
     /// Sets the fee of `body` to the minimum under the account's current policy.

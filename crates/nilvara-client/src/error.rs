@@ -9,7 +9,7 @@ use nilvara_types::{
 
 use crate::{
     CancellationError, DraftError, MAX_GAP_LENGTH, OfferError, PaymentError, PaymentFailure, ReceiptError,
-    SettlementError, SettlementFailure,
+    SettlementError, SettlementFailure, SignerError,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +20,8 @@ pub enum Error {
     Settlement(#[from] SettlementError),
     #[error(transparent)]
     Payment(#[from] PaymentError),
+    #[error("cannot sign, so this call has sent nothing: {0}")]
+    Signer(SignerError),
     #[error(transparent)]
     Parse(#[from] ParseError),
     #[error(transparent)]
@@ -77,11 +79,23 @@ pub enum Error {
     GapTooLong { lane: u16, length: u64 },
 }
 
+impl From<SignerError> for Error {
+    fn from(error: SignerError) -> Self {
+        Self::Signer(error)
+    }
+}
+
 impl Error {
+    /// Returns whether the call has sent nothing because its key could not sign.
+    pub fn is_signer_failure(&self) -> bool {
+        matches!(self, Self::Signer(_) | Self::Payment(PaymentError { cause: PaymentFailure::Signer(_), .. }))
+    }
+
     /// For an error after a transfer was signed: returns whether it may have settled, or may still settle. A refusal says nothing
     /// about earlier calls, so it is definite only without `is_repetition`.
     pub fn is_unresolved(&self, is_repetition: bool) -> bool {
         match self {
+            _ if self.is_signer_failure() => is_repetition,
             Self::Settlement(SettlementError { cause: SettlementFailure::Refused(error), .. })
             | Self::Payment(PaymentError {
                 cause: PaymentFailure::Unresolved(SettlementFailure::Refused(error)),

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use nilvara_api::Encoded;
 use nilvara_types::{
-    Action, Amount, ApprovalList, Asset, Batch, Genesis, NetworkId, Payment, PaymentId, PublicKey, Role, SecretKey,
-    SignedBatch, Trade, Transaction,
+    Action, Amount, ApprovalList, Asset, Batch, Genesis, NetworkId, Payment, PaymentId, PublicKey, Role, SignedBatch,
+    Trade, Transaction,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{Client, Draft, DraftKind, Error, VersionedFile, WaitOptions, Wallet};
+use crate::{AccountKey, Client, Draft, DraftKind, Error, VersionedFile, WaitOptions, Wallet};
 
 /// What a maker proposes. Amounts are in minor units.
 #[derive(Clone, Debug)]
@@ -166,7 +166,7 @@ impl Wallet {
     ) -> Result<Offer, Error> {
         let mut draft =
             self.client.prepare_payment(self.address(), id, request.to_action(), Some(request.validity)).await?;
-        draft.add_signature(&self.signer.key)?;
+        draft.collect_signature(&self.signer.key).await?;
         let offer = draft.to_offer()?;
         self.retain_draft(&draft, request.validity, options).await?;
         Ok(offer)
@@ -175,8 +175,8 @@ impl Wallet {
 
 impl Client {
     /// See [`Wallet::sign_offer`].
-    pub async fn sign_offer(&self, maker_key: &SecretKey, request: OfferRequest) -> Result<Offer, Error> {
-        Wallet::new(self.clone(), maker_key.clone()).sign_offer(None, request, WaitOptions::default()).await
+    pub async fn sign_offer(&self, maker_key: impl Into<AccountKey>, request: OfferRequest) -> Result<Offer, Error> {
+        Wallet::new(self.clone(), maker_key).sign_offer(None, request, WaitOptions::default()).await
     }
 
     /// Like [`Self::sign_offer`], for keys on other machines. See [`Self::prepare_payment`].
@@ -200,14 +200,14 @@ impl Client {
 
     /// Signs the transaction that accepts `offer`, for [`Self::settle_transaction`]. Sends nothing. Accepting an offer again gives
     /// the same transaction.
-    pub async fn sign_acceptance(&self, taker_key: &SecretKey, offer: &Offer) -> Result<Transaction, Error> {
-        let batch = offer.verify(self.genesis())?;
+    pub async fn sign_acceptance(&self, taker_key: impl Into<AccountKey>, offer: &Offer) -> Result<Transaction, Error> {
+        let (taker_key, batch) = (taker_key.into(), offer.verify(self.genesis())?);
         if offer.taker.address != taker_key.address() {
             return Err(OfferError::WrongTaker(offer.taker.address).into());
         }
         self.check_batch(&batch).await?;
         let mut signed = SignedBatch { sender_approvals: offer.maker_approvals.0.clone(), ..batch.into() };
-        signed.add_signature(self.network_id(), Role::Taker, taker_key);
+        taker_key.sign_batch(self.network_id(), Role::Taker, &mut signed).await?;
         Ok(Transaction::from_batch(signed)?)
     }
 }

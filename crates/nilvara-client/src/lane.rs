@@ -10,7 +10,7 @@ use std::{
 
 use nilvara_api::{MAX_BATCH_LENGTH, TransactionStatus};
 use nilvara_types::{
-    LaneKey, MAX_OPERATIONS, Operation, PublicKey, RETIRED_LANES, SecretKey, Transaction, TransactionBody,
+    ApprovalList, LaneKey, MAX_OPERATIONS, Operation, PublicKey, RETIRED_LANES, Transaction, TransactionBody,
     TransactionFormatError, Transfer,
 };
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{Client, Error, RequestError, SettlementError, SettlementProgress, WaitOptions, Wallet};
+use crate::{AccountKey, Client, Error, RequestError, SettlementError, SettlementProgress, WaitOptions, Wallet};
 
 /// The largest number of missing sequence numbers that a wallet fills. Each costs one fee.
 pub const MAX_GAP_LENGTH: u64 = 1 << 16;
@@ -33,6 +33,8 @@ pub(crate) struct Lane {
     /// Set once `next_sequence` is above every transaction that the nodes knew.
     initialization: OnceCell<()>,
     next_sequence: Mutex<u64>,
+    /// Held from reading `next_sequence` until the signatures have advanced it.
+    signing: tokio::sync::Mutex<()>,
     /// The time, the validity and the height.
     cached_expiry: tokio::sync::Mutex<Option<(Instant, Duration, u64)>>,
     /// The sequence numbers of each running settlement, which resends those itself.
@@ -44,7 +46,7 @@ pub(crate) struct Lane {
 impl Wallet {
     /// Like [`Self::new`], and continues `lane` after every transaction that the reachable nodes know, final or pending. Only one
     /// wallet at a time may sign plain transactions for a lane.
-    pub async fn open(client: Client, key: SecretKey, lane: u16) -> Result<Self, Error> {
+    pub async fn open(client: Client, key: impl Into<AccountKey>, lane: u16) -> Result<Self, Error> {
         if lane >= RETIRED_LANES.start {
             return Err(Error::ReservedLane(lane));
         }
@@ -81,15 +83,21 @@ impl Wallet {
         recipients.iter().try_for_each(PublicKey::check_validity)?;
         let expiry_height = self.get_expiry_height().await?;
         self.initialize_lane().await?;
-        let mut next_sequence = self.lane.next_sequence.lock();
-        let sign_batch = |(sequence, batch): (u64, &[Transfer])| {
-            let operations = batch.iter().cloned().map(Operation::Transfer).collect();
-            self.sign_operations(sequence, expiry_height, operations, Some(rand::random()))
-        };
-        let batches = (*next_sequence..).zip(transfers.chunks(transfers_per_transaction));
-        let transactions = batches.map(sign_batch).collect::<Result<Vec<_>, _>>()?;
-        *next_sequence += transactions.len() as u64;
-        Ok(transactions)
+        let _guard = self.lane.signing.lock().await;
+        loop {
+            let (first_sequence, mut transactions) = (*self.lane.next_sequence.lock(), Vec::new());
+            for (sequence, batch) in (first_sequence..).zip(transfers.chunks(transfers_per_transaction)) {
+                let operations = batch.iter().cloned().map(Operation::Transfer).collect();
+                transactions
+                    .push(self.sign_operations(sequence, expiry_height, operations, Some(rand::random())).await?);
+            }
+            // A restored transaction may have claimed these sequence numbers meanwhile.
+            let mut next_sequence = self.lane.next_sequence.lock();
+            if *next_sequence == first_sequence {
+                *next_sequence += transactions.len() as u64;
+                return Ok(transactions);
+            }
+        }
     }
 
     /// Like [`Client::settle_transactions`], and also unblocks them: a lower sequence number that no node holds and no
@@ -132,19 +140,23 @@ impl Wallet {
 
     async fn fill_gaps(&self) -> Result<(), Error> {
         let gaps = self.client.get_lane_state(&self.address(), self.lane.number).await?.gaps;
-        let fillers = self.sign_fillers(gaps)?;
+        let fillers = self.sign_fillers(gaps).await?;
         self.client.submit_transactions(&fillers, self.client.failover_timeout).await?;
         Ok(())
     }
 
     /// A filler has no expiry and no nonce, so every attempt to fill one sequence number has the same id.
-    fn sign_fillers(&self, gaps: Vec<Range<u64>>) -> Result<Vec<Transaction>, TransactionFormatError> {
+    async fn sign_fillers(&self, gaps: Vec<Range<u64>>) -> Result<Vec<Transaction>, Error> {
         let next_sequence = *self.lane.next_sequence.lock();
         let active: HashSet<u64> =
             self.lane.active_sequences.lock().iter().filter_map(Weak::upgrade).flat_map(|list| list.to_vec()).collect();
         let missing = gaps.into_iter().flatten().take_while(|&sequence| sequence < next_sequence);
         let abandoned = missing.filter(|sequence| !active.contains(sequence)).take(MAX_BATCH_LENGTH);
-        abandoned.map(|sequence| self.sign_operations(sequence, u64::MAX, vec![Operation::Noop], None)).collect()
+        let mut fillers = Vec::new();
+        for sequence in Vec::from_iter(abandoned) {
+            fillers.push(self.sign_operations(sequence, u64::MAX, vec![Operation::Noop], None).await?);
+        }
+        Ok(fillers)
     }
 
     async fn get_expiry_height(&self) -> Result<u64, RequestError> {
@@ -164,13 +176,13 @@ impl Wallet {
         }
     }
 
-    fn sign_operations(
+    async fn sign_operations(
         &self,
         sequence: u64,
         expiry_height: u64,
         operations: Vec<Operation>,
         nonce: Option<u64>,
-    ) -> Result<Transaction, TransactionFormatError> {
+    ) -> Result<Transaction, Error> {
         let mut body = TransactionBody {
             sender: self.address(),
             lane: self.lane.number,
@@ -181,7 +193,11 @@ impl Wallet {
             nonce,
         };
         body.fee = self.client.get_plain_fee().saturating_mul(body.count_fee_units(1));
-        body.sign(self.client.network_id(), &self.signer.key)
+        self.sign_body(body).await
+    }
+
+    pub(crate) async fn sign_body(&self, body: TransactionBody) -> Result<Transaction, Error> {
+        self.signer.key.sign_plain_body(self.client.network_id(), body, ApprovalList::default()).await
     }
 }
 

@@ -13,6 +13,7 @@
 //! # }
 //! ```
 
+mod account_key;
 mod cancellation;
 mod client;
 mod currency;
@@ -44,6 +45,7 @@ mod tls;
 mod versioned_file;
 mod wallet;
 
+pub use account_key::*;
 pub use cancellation::*;
 pub use client::*;
 pub use currency::*;

@@ -105,6 +105,11 @@ impl Entry {
         self.reports.as_ref().is_some_and(|reports| !reports.is_closed())
     }
 
+    fn may_be_pending(&self) -> bool {
+        self.last_status.as_ref().is_some_and(|status| status.status == PaymentState::Pending)
+            || !self.attempt_indexes.is_empty()
+    }
+
     /// Returns the deadline at which the call sends a close.
     fn get_close_time_ms(&self) -> Option<u64> {
         self.payment.deadline_ms.filter(|_| self.payment.action != Action::Cancel)
@@ -231,8 +236,11 @@ impl Group {
             }
         }
         let first_new_index = self.attempts.len();
-        self.sign_entries(unsigned, list.operation_fee);
-        resent_indexes.extend(first_new_index..self.attempts.len());
+        self.sign_entries(unsigned, list.operation_fee).await;
+        // A slow signer can outlast the callers, after which nothing is sent for them.
+        let open_entries = self.entries.iter().filter(|entry| entry.is_open());
+        let last_indexes = open_entries.filter_map(|entry| entry.attempt_indexes.last());
+        resent_indexes.extend(last_indexes.filter(|&&index| index >= first_new_index));
         let submission = self.submit_attempts(&node, resent_indexes).await;
         if self.signer.is_none()
             && submission.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::OutdatedBatch))
@@ -347,10 +355,11 @@ impl Group {
     }
 
     /// `unsigned` has an entry's index, the height to sign, and whether to sign a close.
-    fn sign_entries(&mut self, unsigned: Vec<(usize, u64, bool)>, operation_fee: Amount) {
+    async fn sign_entries(&mut self, unsigned: Vec<(usize, u64, bool)>, operation_fee: Amount) {
         let Some(signer) = &self.signer else { return };
         // Equal payments share an attempt. One that only has another's id sees that as pending in the next round.
         let (mut payments, mut positions) = (Vec::<(u64, Payment, Vec<usize>)>::new(), HashMap::new());
+        let mut close_flags = HashMap::new();
         for (index, checked_height, is_close) in unsigned {
             let own_payment = &self.entries[index].payment;
             let close = Payment::new(own_payment.id, None, Action::Close);
@@ -365,7 +374,7 @@ impl Group {
                 }
                 hash_map::Entry::Occupied(_) => continue,
             }
-            self.entries[index].is_closing = is_close;
+            close_flags.insert(index, is_close);
         }
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
         for (checked_height, payment, indexes) in payments {
@@ -376,11 +385,21 @@ impl Group {
         }
         for ((checked_height, _), partition) in partitions {
             for chunk in partition.chunks(MAX_OPERATIONS) {
-                for &index in chunk.iter().flat_map(|(_, indexes)| indexes) {
-                    self.entries[index].attempt_indexes.push(self.attempts.len());
-                }
                 let payments = chunk.iter().map(|(payment, _)| payment.clone()).collect();
-                let transaction = signer.sign_batch(&self.client, checked_height, operation_fee, payments);
+                let result = signer.sign_batch(&self.client, checked_height, operation_fee, payments).await;
+                for index in chunk.iter().flat_map(|(_, indexes)| indexes) {
+                    let entry = &mut self.entries[*index];
+                    match &result {
+                        Ok(_) => {
+                            entry.attempt_indexes.push(self.attempts.len());
+                            entry.is_closing = close_flags[index];
+                        }
+                        // An attempt that a node may hold still decides the outcome. The next round signs again.
+                        Err(_) if entry.may_be_pending() => {}
+                        Err(error) => entry.fail(PaymentFailure::Signer(error.clone())),
+                    }
+                }
+                let Ok(transaction) = result else { continue };
                 self.attempts.push(Attempt {
                     operation_fee: Some(operation_fee),
                     transaction,

@@ -5,7 +5,7 @@ use std::fmt;
 use nilvara_api::{PaymentState, PaymentStatus, Position, Reason, Risk, TransactionStatus};
 use nilvara_types::{PaymentId, TransactionId};
 
-use crate::{SettlementFailure, WaitOptions};
+use crate::{SettlementFailure, SignerError, WaitOptions};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PaymentOptions {
@@ -143,6 +143,9 @@ pub enum PaymentFailure {
     /// No attempt of this call can settle. Repeat the checks, and then the call.
     #[error("max_checked_height {0} has left the ledger's window, or the id has an outcome above it")]
     OutdatedCheck(u64),
+    /// This call has sent nothing, which says nothing about other calls with the id. Repeat the call.
+    #[error("cannot sign, so this call has sent nothing: {0}")]
+    Signer(SignerError),
 }
 
 impl PaymentError {
@@ -155,6 +158,9 @@ impl PaymentError {
 impl fmt::Display for PaymentError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { payment_id, cause, last_status } = self;
+        if let PaymentFailure::Signer(_) = cause {
+            return write!(formatter, "payment {payment_id}: {cause}");
+        }
         if !self.is_unresolved() {
             return write!(formatter, "payment {payment_id} was not made: {cause}");
         }

@@ -2,14 +2,14 @@
 
 use nilvara_api::{Encoded, Reason};
 use nilvara_types::{
-    ApprovalList, Approvals, Exchange, ExchangeTerms, Genesis, NetworkId, Operation, PublicKey, SecretKey, Signature,
+    ApprovalList, Approvals, Exchange, ExchangeTerms, Genesis, NetworkId, Operation, PublicKey, Signature,
     SignatureClaim, Transaction, TransactionBody,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::{
-    Cancellation, CancellationError, Client, Error, OfferError, OfferLeg, VersionedFile, WaitOptions,
+    AccountKey, Cancellation, CancellationError, Client, Error, OfferError, OfferLeg, VersionedFile, WaitOptions,
     draft::{FIRST_DRAFT_LANE, IMMEDIATE_VALIDITY},
     exchange::check_network,
 };
@@ -66,15 +66,12 @@ impl PlainOffer {
     }
 
     /// Signing again gives the same transaction.
-    pub fn sign_acceptance(&self, genesis: &Genesis, taker_key: &SecretKey) -> Result<Transaction, Error> {
+    pub async fn sign_acceptance(&self, genesis: &Genesis, taker_key: &AccountKey) -> Result<Transaction, Error> {
         let body = self.verify(genesis)?;
         if body.sender != taker_key.address() {
             return Err(OfferError::WrongTaker(body.sender).into());
         }
-        Ok(match self.maker_approvals {
-            Some(_) => body.complete_approvals(&self.network_id, self.to_approvals(), taker_key)?,
-            None => body.sign(&self.network_id, taker_key)?,
-        })
+        taker_key.sign_plain_body(&self.network_id, body, self.to_approvals().maker).await
     }
 
     fn to_approvals(&self) -> Approvals {
@@ -102,7 +99,7 @@ impl Client {
     /// Like [`Self::withdraw_offer`].
     pub async fn withdraw_plain_offer(
         &self,
-        maker_key: &SecretKey,
+        maker_key: impl Into<AccountKey>,
         offer: &PlainOffer,
         options: WaitOptions,
     ) -> Result<Cancellation, Error> {
@@ -110,7 +107,7 @@ impl Client {
         if !self.get_transaction(&acceptance_id).await?.status.is_outcome() {
             let operation = Operation::WithdrawOffer(offer.build_terms(self.genesis())?.into());
             let draft = self.prepare_draft(offer.maker.address, vec![operation], IMMEDIATE_VALIDITY).await?;
-            let outcome = self.settle_transaction(&draft.sign_alone(maker_key)?, options).await?;
+            let outcome = self.settle_transaction(&draft.sign_alone(&maker_key.into()).await?, options).await?;
             match outcome.reason {
                 None => return Ok(Cancellation { is_cancelled: true, outcome }),
                 Some(Reason::OfferConsumed) => {}

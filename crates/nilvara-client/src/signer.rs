@@ -1,36 +1,36 @@
 //! The keys that sign a wallet's batches.
 
-use nilvara_types::{Amount, Batch, Payment, PublicKey, Role, SecretKey, SignedBatch, Transaction};
+use nilvara_types::{Amount, Batch, Payment, PublicKey, Role, SignedBatch, Transaction};
 
-use crate::Client;
+use crate::{AccountKey, Client, SignerError};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Signer {
-    pub key: SecretKey,
-    pub fee_payer_key: Option<SecretKey>,
+    pub key: AccountKey,
+    pub fee_payer_key: Option<AccountKey>,
 }
 
 impl Signer {
     /// `payments` must be well-formed together.
-    pub fn sign_batch(
+    pub async fn sign_batch(
         &self,
         client: &Client,
         checked_height: u64,
         operation_fee: Amount,
         payments: Vec<Payment>,
-    ) -> Transaction {
+    ) -> Result<Transaction, SignerError> {
         let sender = self.key.address();
         let fee_payer_key = self.fee_payer_key.as_ref().filter(|key| key.address() != sender);
-        let fee_payer = fee_payer_key.map(SecretKey::address);
+        let fee_payer = fee_payer_key.map(AccountKey::address);
         let signature_count = 1 + usize::from(fee_payer.is_some());
         let mut batch = create_batch(sender, fee_payer, checked_height, payments);
         batch.fee = batch.compute_default_fee(operation_fee, signature_count);
         let mut signed = SignedBatch::from(batch);
-        signed.add_signature(client.network_id(), Role::Sender, &self.key);
+        self.key.sign_batch(client.network_id(), Role::Sender, &mut signed).await?;
         if let Some(key) = fee_payer_key {
-            signed.add_signature(client.network_id(), Role::FeePayer, key);
+            key.sign_batch(client.network_id(), Role::FeePayer, &mut signed).await?;
         }
-        Transaction::from_batch(signed).expect("the payments are checked")
+        Ok(Transaction::from_batch(signed).expect("the payments are checked"))
     }
 }
 

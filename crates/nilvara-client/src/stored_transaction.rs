@@ -107,7 +107,7 @@ impl Wallet {
             return self.client.settle_transaction(transaction, options.wait).await;
         };
         // The key that signed it may be replaced by now. A new signature keeps the id.
-        let transactions = [plain.body.clone().sign(self.client.network_id(), &self.signer.key)?];
+        let transactions = [self.sign_body(plain.body.clone()).await?];
         let mut statuses = if options.skips_outcome {
             self.client.submit_transactions(&transactions, options.wait.timeout).await?
         } else {

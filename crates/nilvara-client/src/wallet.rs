@@ -6,11 +6,11 @@ use std::{
     time::Duration,
 };
 
-use nilvara_types::{Action, Payment, PaymentId, PublicKey, SecretKey, Transfer};
+use nilvara_types::{Action, Payment, PaymentId, PublicKey, Transfer};
 use tokio::time::Instant;
 
 use crate::{
-    Client, Error, PaymentOutcome, WaitOptions, get_clock_ms, get_default_state_directory, lane::Lane,
+    AccountKey, Client, Error, PaymentOutcome, WaitOptions, get_clock_ms, get_default_state_directory, lane::Lane,
     payment_queue::PaymentQueue, signer::Signer,
 };
 
@@ -29,10 +29,10 @@ pub struct Wallet {
 
 impl Wallet {
     /// Sends no request. Plain transactions use lane 0.
-    pub fn new(client: Client, key: SecretKey) -> Self {
+    pub fn new(client: Client, key: impl Into<AccountKey>) -> Self {
         Self {
             client,
-            signer: Signer { key, fee_payer_key: None }.into(),
+            signer: Signer { key: key.into(), fee_payer_key: None }.into(),
             queue: Arc::default(),
             lane: Lane::default(),
             validity: None,
@@ -58,8 +58,8 @@ impl Wallet {
     }
 
     /// Makes the account of `key` pay the fees and reserves of payments with ids.
-    pub fn with_fee_payer(mut self, key: SecretKey) -> Self {
-        Arc::make_mut(&mut self.signer).fee_payer_key = Some(key);
+    pub fn with_fee_payer(mut self, key: impl Into<AccountKey>) -> Self {
+        Arc::make_mut(&mut self.signer).fee_payer_key = Some(key.into());
         Self { queue: Arc::default(), ..self }
     }
 

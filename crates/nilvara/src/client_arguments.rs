@@ -5,9 +5,10 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use nilvara_api::MIN_RISK;
 use nilvara_client::{Client, WaitOptions, get_default_state_directory};
-use nilvara_config::read_key_file;
 use nilvara_testbed::Manifest;
 use nilvara_types::{PaymentId, PublicKey};
+
+use crate::key_source::KeySource;
 
 /// Connecting gets this long even if `--timeout` is shorter.
 pub const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -15,17 +16,17 @@ pub const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 pub struct AccountArguments {
     /// The account's address.
-    #[arg(required_unless_present = "key_file", conflicts_with = "key_file")]
+    #[arg(required_unless_present = "key_source", conflicts_with = "key_source")]
     address: Option<PublicKey>,
-    /// Takes the address from a key file.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: Option<PathBuf>,
+    /// Takes the address from a key file or PKCS#11 URI.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: Option<KeySource>,
 }
 
 impl AccountArguments {
     pub fn read_address(&self) -> Result<PublicKey> {
-        let key = self.key_file.as_deref().map(read_key_file).transpose()?;
-        Ok(key.map(|key| key.address()).or(self.address).expect("clap requires one of the two"))
+        let key_address = self.key_source.as_ref().map(KeySource::read_address).transpose()?;
+        Ok(key_address.or(self.address).expect("clap requires one of the two"))
     }
 }
 

@@ -12,6 +12,8 @@ use nilvara_client::{Client, TRANSACTIONS_DIRECTORY, get_default_state_directory
 use nilvara_types::{LaneKey, PublicKey, TransactionId};
 use tokio::time::{sleep, timeout};
 
+use crate::key_source::KeySource;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -26,7 +28,7 @@ pub struct LaneLock {
 impl LaneLock {
     /// Waits for the lock, and then until the nodes have the transaction of the previous command, which may have used
     /// other nodes. One that is missing after twice the delay bound counts as lost.
-    pub async fn acquire(client: &Client, key_file: &Path, sender: PublicKey, lane: u16) -> Result<Self> {
+    pub async fn acquire(client: &Client, key: &KeySource, sender: PublicKey, lane: u16) -> Result<Self> {
         let directory = get_default_state_directory().join(TRANSACTIONS_DIRECTORY);
         let [lock_path, sequence_path] =
             ["lock", "sequence"].map(|extension| directory.join(format!("{sender}-{lane}.{extension}")));
@@ -34,13 +36,13 @@ impl LaneLock {
         // Lane 0 prefers the key file, which earlier releases lock. Either may be unusable: the state directory may be
         // read-only, and NFS locks only files that are open for writing.
         let mut files = [
-            File::open(key_file).map_err(Into::into),
+            key.get_path().context("the key has no file to lock").and_then(|path| Ok(File::open(path)?)),
             lock_file.with_context(|| format!("cannot use the state directory {}", directory.display())),
         ];
         if lane != 0 {
             files.reverse();
         }
-        let file = lock_either_file(files, key_file).await?;
+        let file = lock_either_file(files, key).await?;
         let max_age = Duration::from_millis(client.genesis().parameters.delay_bound_ms) * 2;
         if let Some((sequence, age)) = read_last_sequence(&sequence_path).filter(|(_, age)| *age < max_age) {
             let _ = timeout(max_age - age, wait_for_sequence(client, &sender, lane, sequence)).await;
@@ -76,18 +78,18 @@ async fn wait_for_sequence(client: &Client, sender: &PublicKey, lane: u16, seque
     }
 }
 
-async fn lock_either_file([preferred, fallback]: [Result<File>; 2], key_file: &Path) -> Result<File> {
+async fn lock_either_file([preferred, fallback]: [Result<File>; 2], key: &KeySource) -> Result<File> {
     if let Ok(file) = preferred
-        && wait_for_lock(&file, key_file).await.is_ok()
+        && wait_for_lock(&file, key).await.is_ok()
     {
         return Ok(file);
     }
     let file = fallback?;
-    wait_for_lock(&file, key_file).await.with_context(|| format!("cannot lock the lane of {}", key_file.display()))?;
+    wait_for_lock(&file, key).await.with_context(|| format!("cannot lock the lane of {key}"))?;
     Ok(file)
 }
 
-async fn wait_for_lock(file: &File, key_file: &Path) -> std::io::Result<()> {
+async fn wait_for_lock(file: &File, key: &KeySource) -> std::io::Result<()> {
     let mut is_waiting = false;
     loop {
         match file.try_lock() {
@@ -96,7 +98,7 @@ async fn wait_for_lock(file: &File, key_file: &Path) -> std::io::Result<()> {
             Err(TryLockError::Error(error)) => return Err(error),
         }
         if !std::mem::replace(&mut is_waiting, true) {
-            eprintln!("Waiting for another command that is sending a transfer with {}", key_file.display());
+            eprintln!("Waiting for another command that is sending a transfer with {key}");
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -113,7 +115,10 @@ mod tests {
     async fn key_file_that_cannot_be_locked_is_replaced_with_the_fallback() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let unlockable = File::from(rustix::fs::open(file.path(), OFlags::PATH, Mode::empty()).unwrap());
-        let _lock = lock_either_file([Ok(unlockable), Ok(file.reopen().unwrap())], file.path()).await.unwrap();
+        let _lock =
+            lock_either_file([Ok(unlockable), Ok(file.reopen().unwrap())], &KeySource::File(file.path().into()))
+                .await
+                .unwrap();
         assert!(matches!(file.as_file().try_lock(), Err(TryLockError::WouldBlock)));
     }
 }

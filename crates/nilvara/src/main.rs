@@ -34,6 +34,7 @@ mod commands {
 mod draft_output;
 mod files;
 mod iso_arguments;
+mod key_source;
 mod lane_lock;
 mod logging;
 mod outcome;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use nilvara_api::{PaymentState, PaymentStatus, Reason, TransactionStatus};
-use nilvara_client::{Error, PaymentError, PaymentOutcome, SettlementFailure};
+use nilvara_client::{Error, PaymentError, PaymentOutcome, SettlementFailure, SignerError};
 
 use crate::output::{Output, format_fields, list_outcome_fields, list_payment_fields, list_status_fields};
 
@@ -36,6 +36,15 @@ pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
     } else {
         UnresolvedOutcome(error).into()
     }
+}
+
+/// Like [`mark_unresolved`], except that a run whose key could not sign reports that it has sent nothing.
+pub fn classify_repetition_error(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<SignerError>() || error.downcast_ref().is_some_and(Error::is_signer_failure) {
+        let advice = "This run has sent nothing, and has not affected any earlier one. Repeat the same command once the key can sign.";
+        return AmbiguousPayment(format!("{error:#}\n{advice}")).into();
+    }
+    mark_unresolved(error)
 }
 
 /// Returns whether the write has succeeded. A closed standard output must not end the command.

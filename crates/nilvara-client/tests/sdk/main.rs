@@ -2,6 +2,7 @@
 
 mod cancellation;
 mod exchange;
+mod external_signer;
 mod fee_changes;
 mod follower;
 mod history;

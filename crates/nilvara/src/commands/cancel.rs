@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use nilvara_client::{Cancellation, TransactionFile, Wallet};
-use nilvara_config::read_key_file;
 use nilvara_types::TransactionId;
 use serde_json::json;
 use tokio::time::{Instant, timeout};
@@ -12,6 +11,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     client_arguments::{HistoryArguments, MIN_CONNECTION_TIMEOUT, NodeArguments, PaymentArguments, WaitArguments},
     files::read_versioned_file,
+    key_source::KeySource,
     outcome::mark_unresolved,
     output::{Output, format_fields, list_outcome_fields},
 };
@@ -30,12 +30,12 @@ pub struct Arguments {
     /// Selects the transaction in this file of `transfer`.
     #[arg(long, value_name = "FILE")]
     transaction_file: Option<PathBuf>,
-    /// The sender's key file.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: PathBuf,
-    /// The key file of another account, which pays the fee of cancelling a payment id.
-    #[arg(long = "fee-payer", value_name = "FILE")]
-    fee_payer_file: Option<PathBuf>,
+    /// The sender's key file or PKCS#11 URI.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: KeySource,
+    /// The key file or PKCS#11 URI of another account, which pays the fee of cancelling a payment id.
+    #[arg(long = "fee-payer", value_name = "KEY")]
+    fee_payer: Option<KeySource>,
     #[command(flatten)]
     history: HistoryArguments,
     #[command(flatten)]
@@ -52,13 +52,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn cancel_target(arguments: &Arguments) -> Result<Cancellation> {
-    let key = read_key_file(&arguments.key_file)?;
+    let key = arguments.key_source.load_key()?;
     let (start_time, options) = (Instant::now(), arguments.wait.to_options());
     let connection = timeout(options.timeout.max(MIN_CONNECTION_TIMEOUT), arguments.nodes.connect_client()).await;
     let client = connection.context("no node has responded within --timeout; check --node or --devnet")??;
     let mut wallet = Wallet::new(arguments.history.configure_client(client), key);
-    if let Some(path) = &arguments.fee_payer_file {
-        wallet = wallet.with_fee_payer(read_key_file(path)?);
+    if let Some(source) = &arguments.fee_payer {
+        wallet = wallet.with_fee_payer(source.load_key()?);
     }
     let options = options.subtract_elapsed(start_time);
     Ok(match (arguments.payment.get_id(), &arguments.transaction_file) {

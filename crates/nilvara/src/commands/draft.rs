@@ -5,7 +5,7 @@ use std::{io::Write, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use nilvara_api::PaymentState;
 use nilvara_client::{Cancellation, Client, Draft, DraftBody, VersionedFile, WaitOptions, Wallet};
-use nilvara_config::{parse_written_amount, read_key_file};
+use nilvara_config::parse_written_amount;
 use nilvara_types::{Action, Operation, PaymentId, PublicKey, SigningPolicy, TransactionId, Transfer};
 
 use crate::{
@@ -13,6 +13,7 @@ use crate::{
     commands::{cancel::report_cancellation, exchange::TermsArguments},
     draft_output::print_draft,
     files::{create_versioned_file, read_versioned_file, replace_file},
+    key_source::KeySource,
     outcome::{mark_unresolved, report_outcome},
     output::Output,
 };
@@ -48,9 +49,9 @@ enum Command {
     Sign {
         /// The draft file.
         file: PathBuf,
-        /// A key of the account's signing policy.
-        #[arg(long = "key", value_name = "FILE")]
-        key_file: PathBuf,
+        /// The file or PKCS#11 URI of a key in the account's signing policy.
+        #[arg(long = "key", value_name = "KEY")]
+        key_source: KeySource,
     },
     /// Sends a signed draft, and waits for its outcome. Repeating the command never settles it twice.
     #[command(
@@ -176,9 +177,9 @@ struct KeyArguments {
     /// Names the payment. Drafts and calls with one key settle at most once in total.
     #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
     idempotency_key: Option<PaymentId>,
-    /// The key file of any funded account, which pays for keeping an offer or a draft with a key valid beyond 256 heights.
-    #[arg(long = "retention-payer", value_name = "FILE")]
-    retention_payer_file: Option<PathBuf>,
+    /// The key file or PKCS#11 URI of any funded account, which pays for keeping an offer or a draft with a key valid beyond 256 heights.
+    #[arg(long = "retention-payer", value_name = "KEY")]
+    retention_payer: Option<KeySource>,
 }
 
 impl KeyArguments {
@@ -189,7 +190,7 @@ impl KeyArguments {
         action: Action,
         validity: Duration,
     ) -> Result<Draft> {
-        let payer_key = self.retention_payer_file.as_deref().map(read_key_file).transpose()?;
+        let payer_key = self.retention_payer.as_ref().map(KeySource::load_key).transpose()?;
         let draft = client.prepare_payment(account, self.idempotency_key, action, Some(validity)).await?;
         match payer_key {
             Some(key) => {
@@ -278,9 +279,9 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             }
             print_draft(output, &draft)
         }
-        Command::Sign { file, key_file } => {
+        Command::Sign { file, key_source } => {
             let mut draft: Draft = read_versioned_file(&file)?;
-            draft.add_signature(&read_key_file(&key_file)?)?;
+            draft.collect_signature(&key_source.load_key()?).await?;
             replace_file(&file, |mut replacement| Ok(replacement.write_all(draft.to_json().as_bytes())?))
                 .with_context(|| format!("cannot replace {}", file.display()))?;
             print_draft(output, &draft)

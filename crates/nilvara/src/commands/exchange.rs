@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::ArgAction;
 use nilvara_api::{PaymentState, Reason};
 use nilvara_client::{Client, Error, Offer, OfferError, OfferLeg, OfferRequest, PlainOffer, WaitOptions, Wallet};
-use nilvara_config::{parse_written_amount, read_key_file};
+use nilvara_config::parse_written_amount;
 use nilvara_types::{Genesis, PaymentId, PublicKey};
 use serde_json::{Value, json};
 
@@ -17,7 +17,8 @@ use crate::{
     client_arguments::{HistoryArguments, NodeArguments, WaitArguments, parse_validity},
     commands::cancel::{EXIT_CODES_HELP, report_cancellation},
     files::{create_versioned_file, read_versioned_file},
-    outcome::{mark_unresolved, report_outcome},
+    key_source::KeySource,
+    outcome::{classify_repetition_error, report_outcome},
     output::{
         Fields, Output, format_amount, format_fields, format_time, list_freshness_fields, list_payment_fields,
         list_status_fields,
@@ -44,13 +45,15 @@ enum Command {
         nodes: NodeArguments,
     },
     /// Settles both legs of an offer, as its taker. Repeating the command never settles it twice.
-    #[command(after_help = "Exit codes: 0 final, 1 not settled, 3 outcome unknown (repeat the command).")]
+    #[command(
+        after_help = "Exit codes: 0 final, 1 not settled, 3 outcome unknown (repeat the command), 4 the token has failed, so this run sent nothing."
+    )]
     Accept {
         /// The offer file.
         file: PathBuf,
-        /// The taker's key file.
-        #[arg(long = "key", value_name = "FILE")]
-        key_file: PathBuf,
+        /// The taker's key file or PKCS#11 URI.
+        #[arg(long = "key", value_name = "KEY")]
+        key_source: KeySource,
         #[command(flatten)]
         history: HistoryArguments,
         #[command(flatten)]
@@ -63,9 +66,9 @@ enum Command {
     Withdraw {
         /// The offer file.
         file: PathBuf,
-        /// The maker's key file.
-        #[arg(long = "key", value_name = "FILE")]
-        key_file: PathBuf,
+        /// The maker's key file or PKCS#11 URI.
+        #[arg(long = "key", value_name = "KEY")]
+        key_source: KeySource,
         #[command(flatten)]
         wait: WaitArguments,
         #[command(flatten)]
@@ -75,9 +78,9 @@ enum Command {
 
 #[derive(clap::Args)]
 struct OfferArguments {
-    /// The maker's key file.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: PathBuf,
+    /// The maker's key file or PKCS#11 URI.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: KeySource,
     #[command(flatten)]
     terms: TermsArguments,
     /// Names the deal. Offers with one key settle at most once in total.
@@ -146,9 +149,9 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
                 OfferFile::Plain(offer) => print_plain_offer(output, &client, &offer).await,
             }
         }
-        Command::Withdraw { file, key_file, wait, nodes } => {
+        Command::Withdraw { file, key_source, wait, nodes } => {
             let withdraw_offer = async {
-                let (offer, key) = (OfferFile::read(&file)?, read_key_file(&key_file)?);
+                let (offer, key) = (OfferFile::read(&file)?, key_source.load_key()?);
                 let client = nodes.connect_client().await?;
                 Ok(match offer {
                     OfferFile::Batch(offer) => client.withdraw_offer(&key, &offer, wait.to_options()).await?,
@@ -157,19 +160,21 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             };
             report_cancellation(output, withdraw_offer.await)
         }
-        Command::Accept { file, key_file, history, wait, nodes } => {
-            let (offer, key) = (OfferFile::read(&file)?, read_key_file(&key_file)?);
+        Command::Accept { file, key_source, history, wait, nodes } => {
+            let (offer, key) = (OfferFile::read(&file)?, key_source.load_key()?);
             let accept_offer = async {
                 let client = history.configure_client(nodes.connect_client().await?);
                 let transaction = match offer {
                     OfferFile::Batch(offer) => client.sign_acceptance(&key, &offer).await?,
-                    OfferFile::Plain(offer) => offer.sign_acceptance(client.genesis(), &key)?,
+                    OfferFile::Plain(offer) => offer.sign_acceptance(client.genesis(), &key).await?,
                 };
                 eprintln!("Sending transaction {}", transaction.id());
                 report_outcome(output, client.settle_transaction(&transaction, wait.to_options()).await)
             };
             // Any run may be a repetition, because the offer alone determines the transaction.
-            accept_offer.await.map_err(|error| if is_offer_unusable(&error) { error } else { mark_unresolved(error) })
+            accept_offer
+                .await
+                .map_err(|error| if is_offer_unusable(&error) { error } else { classify_repetition_error(error) })
         }
     }
 }
@@ -184,8 +189,8 @@ fn is_offer_unusable(error: &anyhow::Error) -> bool {
 }
 
 async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
-    let OfferArguments { key_file, terms, idempotency_key, history, output_file, nodes } = arguments;
-    let (key, client) = (read_key_file(&key_file)?, history.configure_client(nodes.connect_client().await?));
+    let OfferArguments { key_source, terms, idempotency_key, history, output_file, nodes } = arguments;
+    let (key, client) = (key_source.load_key()?, history.configure_client(nodes.connect_client().await?));
     let request = terms.to_request(client.genesis())?;
     let is_repeated = |offer: &Offer| {
         Some(offer.payment_id) == idempotency_key

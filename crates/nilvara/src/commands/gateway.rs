@@ -1,19 +1,18 @@
 //! `nilvara gateway`.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
 use nilvara_client::{Client, Wallet};
-use nilvara_config::read_key_file;
 use nilvara_gateway::{Gateway, GatewayOptions};
 
-use crate::{client_arguments::NodeArguments, logging::LogArguments, shutdown::listen_for_shutdown};
+use crate::{
+    client_arguments::NodeArguments, key_source::KeySource, logging::LogArguments, shutdown::listen_for_shutdown,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The key file of the account that pays.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: PathBuf,
+    /// The key file or PKCS#11 URI of the account that pays.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: KeySource,
     #[command(flatten)]
     nodes: NodeArguments,
     /// Only 1, for a network that has replaced another. An idempotency key from that network can pay again.
@@ -28,7 +27,7 @@ pub struct Arguments {
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let _log = arguments.log.start_logging();
-    let key = read_key_file(&arguments.key_file)?;
+    let key = arguments.key_source.load_key()?;
     let client =
         arguments.from_height.into_iter().fold(arguments.nodes.connect_client().await?, Client::with_from_height);
     let (account, shutdown) = (key.address(), listen_for_shutdown()?);

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nilvara_api::{PaymentState, Reason};
-use nilvara_client::{Error, Wallet};
-use nilvara_config::{read_key_file, write_key_file};
+use nilvara_client::{AccountKey, Error, Wallet};
+use nilvara_config::write_key_file;
 use nilvara_storage::initialize_signing_state;
 use nilvara_types::{Action, Payment, PaymentId, SecretKey, SigningPolicy};
 use serde_json::json;
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
+    key_source::KeySource,
     output::Output,
 };
 
@@ -34,10 +35,10 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         data_directory: Option<PathBuf>,
     },
-    /// Prints the address of a key file.
+    /// Prints the address of a key.
     Show {
-        /// The key file.
-        file: PathBuf,
+        /// The key file or PKCS#11 URI.
+        key: KeySource,
     },
     /// Replaces an account's key with a new one. The address stays the same.
     #[command(after_help = "Keep both files until the command succeeds. It is safe to repeat.")]
@@ -46,12 +47,12 @@ enum Command {
 
 #[derive(clap::Args)]
 struct RotateArguments {
-    /// The current key file.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: PathBuf,
-    /// The key file to create.
-    #[arg(long = "output", value_name = "FILE")]
-    output_file: PathBuf,
+    /// The current key file or PKCS#11 URI.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: KeySource,
+    /// The key file to create, or the PKCS#11 URI of a key in a token, with account=ADDRESS.
+    #[arg(long = "output", value_name = "KEY")]
+    new_key_source: KeySource,
     /// Names the rotation. Runs with one key rotate at most once in total, but a concurrent change of the policy is overwritten.
     #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
     idempotency_key: Option<PaymentId>,
@@ -63,8 +64,8 @@ struct RotateArguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let key = match arguments.command {
-        Command::Generate { file, data_directory } => generate_key(&file, data_directory.as_deref())?,
-        Command::Show { file } => read_key_file(&file)?,
+        Command::Generate { file, data_directory } => generate_key(&file, data_directory.as_deref())?.into(),
+        Command::Show { key } => key.load_key()?,
         Command::Rotate(arguments) => rotate_key(arguments)?,
     };
     let (address, public_key) = (key.address(), key.public_key());
@@ -90,20 +91,24 @@ fn generate_key(file: &Path, data_directory: Option<&Path>) -> Result<SecretKey>
 /// The new key is durable before any transaction names it.
 #[tokio::main(flavor = "current_thread")]
 async fn rotate_key(
-    RotateArguments { key_file, output_file, idempotency_key, wait, nodes }: RotateArguments,
-) -> Result<SecretKey> {
-    let (old_key, client) = (read_key_file(&key_file)?, nodes.connect_client().await?);
+    RotateArguments { key_source, new_key_source, idempotency_key, wait, nodes }: RotateArguments,
+) -> Result<AccountKey> {
+    let (old_key, client) = (key_source.load_key()?, nodes.connect_client().await?);
     let address = old_key.address();
     let mut account = client.get_account(&address).await?;
     let can_sign = account.signing_policy.is_satisfied_by(&[old_key.public_key()]);
-    let refusal = format!("{} cannot sign for {address} alone; use `nilvara draft set-policy`", key_file.display());
-    if !output_file.try_exists()? {
+    let refusal = format!("{key_source} cannot sign for {address} alone; use `nilvara draft set-policy`");
+    if let Some(output_file) = new_key_source.get_path()
+        && !output_file.try_exists()?
+    {
         ensure!(can_sign, refusal);
-        write_key_file(&output_file, &SecretKey::generate().with_address(address))?;
+        write_key_file(output_file, &SecretKey::generate().with_address(address))?;
     }
-    let new_key = read_key_file(&output_file)?;
+    let new_key = new_key_source.load_key()?;
+    let has_address = new_key_source.get_path().is_some() || new_key.address() == address;
+    ensure!(has_address, "the URI in --output must have the query attribute account={address}");
     let is_new_key = new_key.address() == address && ![address, old_key.public_key()].contains(&new_key.public_key());
-    ensure!(is_new_key, "{} exists, and is not a new key of {address}", output_file.display());
+    ensure!(is_new_key, "{new_key_source} exists, and is not a new key of {address}");
     let (options, start_time) = (wait.to_options(), Instant::now());
     loop {
         let policy = &account.signing_policy;
@@ -123,8 +128,10 @@ async fn rotate_key(
             }
             None => client.replace_policy(&old_key, &account, policy, options).await,
         };
-        if let Err(Error::Payment(error)) = &result {
-            ensure!(error.is_unresolved(), "{error}");
+        match &result {
+            Err(error) if error.is_signer_failure() => bail!("{error}; keep both keys and repeat the command"),
+            Err(Error::Payment(error)) => ensure!(error.is_unresolved(), "{error}"),
+            _ => {}
         }
         let status = result.context("the rotation may still settle; keep both key files and repeat the command")?;
         if status.reason != Some(Reason::Conflict) {

@@ -12,13 +12,14 @@ use jiff::tz::TimeZone;
 use nilvara_backoffice::{
     FileFormat, FileOptions, PaymentFile, PaymentRun, RowErrors, RowStatus, RunOptions, UncertainRows, sum_amounts,
 };
-use nilvara_config::{TextEncoding, read_key_file};
+use nilvara_config::TextEncoding;
 use nilvara_types::Genesis;
 use serde_json::json;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
     iso_arguments::IsoArguments,
+    key_source::KeySource,
     outcome::UnresolvedOutcome,
     output::{Output, format_fields},
     report_file::{ReferenceArguments, ReportFile},
@@ -35,9 +36,9 @@ pub struct Arguments {
     /// idempotency_key and value_date. Or ISO 20022 pain.001, whose EndToEndId is the idempotency key.
     #[arg(value_name = "FILE")]
     payments_file: PathBuf,
-    /// The sender's key file.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: PathBuf,
+    /// The sender's key file or PKCS#11 URI.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: KeySource,
     /// The encoding of a CSV file, such as windows-1252.
     #[arg(long, default_value = "utf-8")]
     encoding: TextEncoding,
@@ -96,7 +97,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     }
     let check_results_file = |path| ReportFile::check_path(path, prefix);
     let results_file = arguments.results_file.as_deref().map(check_results_file).transpose()?;
-    let key = read_key_file(&arguments.key_file)?;
+    let key = arguments.key_source.load_key()?;
     let client = arguments.nodes.connect_client().await?;
     let file_options = FileOptions {
         encoding: arguments.encoding,
@@ -140,7 +141,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     // The exit code must reflect the payments even if standard output is closed.
     let _ = print_summary(&arguments, file, genesis);
     if let Err(error) = settlement.and(write_result) {
-        if error.is::<RowErrors>() {
+        if error.is::<RowErrors>() || error.is::<nilvara_client::SignerError>() {
             return Err(error.context("the run has stopped"));
         }
         eprintln!("To resume, repeat this command. It pays no row twice.");

@@ -7,18 +7,22 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use nilvara_client::{
-    Client, Error, PaymentOptions, PaymentOutcome, StoredTransfer, TransactionFile, Wallet, add_duration, get_clock_ms,
-    get_default_state_directory, get_sole_transfer, has_abandoned_transfer, is_same_payment,
+    AccountKey, Client, Error, PaymentOptions, PaymentOutcome, StoredTransfer, TransactionFile, Wallet, add_duration,
+    get_clock_ms, get_default_state_directory, get_sole_transfer, has_abandoned_transfer, is_same_payment,
 };
-use nilvara_config::{parse_written_amount, read_key_file};
+use nilvara_config::parse_written_amount;
 use nilvara_types::{Action, ParseError, Payment, PaymentId, PublicKey, Transaction, Transfer};
 use tokio::time::{Instant, timeout};
 
 use crate::{
     client_arguments::{HistoryArguments, MIN_CONNECTION_TIMEOUT, NodeArguments, WaitArguments, parse_validity},
     files::{create_versioned_file, read_versioned_file},
+    key_source::KeySource,
     lane_lock::LaneLock,
-    outcome::{AmbiguousPayment, Rejection, UnresolvedOutcome, check_payment, print_error_status, print_outcome},
+    outcome::{
+        AmbiguousPayment, Rejection, UnresolvedOutcome, check_payment, classify_repetition_error, print_error_status,
+        print_outcome,
+    },
     output::Output,
     shutdown::listen_for_shutdown,
 };
@@ -29,11 +33,11 @@ use crate::{
     one may have. After exit code 3 or a crash, repeat the command with --retry on this machine. Only --idempotency-key \
     also holds across machines."
 )]
-#[command(group(clap::ArgGroup::new("plain").multiple(true).conflicts_with_all(["idempotency_key", "deadline", "fee_payer_file"])))]
+#[command(group(clap::ArgGroup::new("plain").multiple(true).conflicts_with_all(["idempotency_key", "deadline", "fee_payer"])))]
 pub struct Arguments {
-    /// The sender's key file.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: PathBuf,
+    /// The sender's key file or PKCS#11 URI.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: KeySource,
     /// The recipient's address.
     #[arg(long = "to", value_name = "ADDRESS")]
     recipient: PublicKey,
@@ -52,9 +56,9 @@ pub struct Arguments {
     /// Resumes a run without a key that has ended without an outcome. Never makes a new payment.
     #[arg(long)]
     retry: bool,
-    /// The key file of another account, which pays the fee.
-    #[arg(long = "fee-payer", value_name = "FILE")]
-    fee_payer_file: Option<PathBuf>,
+    /// The key file or PKCS#11 URI of another account, which pays the fee.
+    #[arg(long = "fee-payer", value_name = "KEY")]
+    fee_payer: Option<KeySource>,
     /// The time after which the payment cannot settle, such as 2027-03-01T16:00:00Z.
     #[arg(long, value_name = "TIME", conflicts_with = "expires_in")]
     deadline: Option<jiff::Timestamp>,
@@ -85,11 +89,13 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let start_time = Instant::now();
+    let key = arguments.key_source.load_key().map_err(|error| arguments.classify_early_error(error, None))?;
+    let sender = key.address();
     let preparation =
-        timeout(arguments.wait.to_options().timeout.max(MIN_CONNECTION_TIMEOUT), Run::prepare(&arguments));
+        timeout(arguments.wait.to_options().timeout.max(MIN_CONNECTION_TIMEOUT), Run::prepare(&arguments, key));
     let result = match preparation.await.unwrap_or_else(|_| Err(Error::Timeout.into())) {
         Ok(run) => run.settle_transfer(&arguments, start_time).await,
-        Err(error) => Err(arguments.classify_early_error(error)),
+        Err(error) => Err(arguments.classify_early_error(error, Some(sender))),
     };
     if result.as_ref().is_err_and(anyhow::Error::is::<UnresolvedOutcome>) {
         let is_stored = arguments.idempotency_key.is_none() && arguments.transaction_file.is_none();
@@ -100,7 +106,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     /// Selects the exit code for a run that has sent nothing. An earlier run may have.
-    fn classify_early_error(&self, error: anyhow::Error) -> anyhow::Error {
+    fn classify_early_error(&self, error: anyhow::Error, sender: Option<PublicKey>) -> anyhow::Error {
         let may_be_repetition = match (error.downcast_ref(), &self.transaction_file) {
             (
                 Some(Error::AbandonedPayment { .. } | Error::AbandonedOnOtherNetwork { .. } | Error::NothingToRetry),
@@ -112,14 +118,12 @@ impl Arguments {
             (Some(Error::Format(_) | Error::InvalidAddress(_) | Error::ReservedLane(_)), _) => false,
             _ if error.is::<ParseError>() => false,
             _ => {
-                let has_abandoned_run = || {
-                    let key = read_key_file(&self.key_file);
-                    key.is_ok_and(|key| has_abandoned_transfer(&get_default_state_directory(), &key.address()))
-                };
+                let has_abandoned_run =
+                    || sender.is_some_and(|sender| has_abandoned_transfer(&get_default_state_directory(), &sender));
                 self.idempotency_key.is_some() || self.retry || has_abandoned_run()
             }
         };
-        if may_be_repetition { UnresolvedOutcome(error).into() } else { error }
+        if may_be_repetition { classify_repetition_error(error) } else { error }
     }
 
     fn compute_deadline_ms(&self) -> Option<u64> {
@@ -143,15 +147,14 @@ struct Run {
 
 impl Run {
     /// Sends nothing.
-    async fn prepare(arguments: &Arguments) -> Result<Self> {
-        let key = read_key_file(&arguments.key_file)?;
+    async fn prepare(arguments: &Arguments, key: AccountKey) -> Result<Self> {
         let client = arguments.history.configure_client(arguments.nodes.connect_client().await?);
         let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
         let transfer =
             Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
         let (mut wallet, lane_lock) = match arguments.lane.or(arguments.transaction_file.as_ref().map(|_| 0)) {
             Some(lane) => {
-                let lock = LaneLock::acquire(&client, &arguments.key_file, key.address(), lane).await?;
+                let lock = LaneLock::acquire(&client, &arguments.key_source, key.address(), lane).await?;
                 (Wallet::open(client.clone(), key, lane).await?, Some(lock))
             }
             None => (Wallet::new(client.clone(), key), None),
@@ -159,8 +162,8 @@ impl Run {
         if let Some(validity) = arguments.expires_in {
             wallet = wallet.with_validity(validity);
         }
-        if let Some(path) = &arguments.fee_payer_file {
-            wallet = wallet.with_fee_payer(read_key_file(path)?);
+        if let Some(source) = &arguments.fee_payer {
+            wallet = wallet.with_fee_payer(source.load_key()?);
         }
         let identity = match (arguments.idempotency_key, &arguments.transaction_file) {
             (Some(id), _) => Identity::Key(id, transfer),
@@ -213,7 +216,7 @@ impl Run {
                     Identity::Stored(stored) => stored.is_unresolved(&error),
                 };
                 if is_unresolved {
-                    bail!(UnresolvedOutcome(error.into()));
+                    return Err(classify_repetition_error(error.into()));
                 }
                 Err(Rejection(error.to_string()).into())
             }

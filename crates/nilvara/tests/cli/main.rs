@@ -11,6 +11,7 @@ mod offline;
 mod open_files;
 mod pay;
 mod pay_releases;
+mod pkcs11;
 #[path = "../support/process.rs"]
 mod process;
 mod releases;

@@ -1,0 +1,80 @@
+//! A long-lived key, while its session, its token or its PIN changes.
+
+#[path = "support/soft_token.rs"]
+mod soft_token;
+
+use std::{env, fs, process::Command};
+
+use cryptoki::{
+    context::Pkcs11,
+    session::{Session, UserType},
+};
+use nilvara_client::AccountKey;
+use nilvara_pkcs11::KeyUri;
+use nilvara_types::{Hash, SecretKey};
+use soft_token::*;
+
+const MESSAGE: Hash = Hash([7; 32]);
+const CHILD_VARIABLE: &str = "NILVARA_TEST_HAS_TOKEN";
+
+fn derive_key() -> SecretKey {
+    SecretKey::derive_insecure("token", 0)
+}
+
+/// SoftHSM reads its configuration once per process, so the test runs again in a child process, and only that gets a key.
+fn open_key_in_child_process() -> Option<AccountKey> {
+    if env::var_os(CHILD_VARIABLE).is_some() {
+        return Some(format_uri(0).parse::<KeyUri>().unwrap().open_key().unwrap());
+    }
+    let directory = tempfile::tempdir().unwrap();
+    create_token(directory.path(), &[derive_key()]);
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", std::thread::current().name().unwrap()]).current_dir(&directory);
+    let output = command.env(CHILD_VARIABLE, "1").env("SOFTHSM2_CONF", CONFIG_FILE_NAME).output().unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && stdout.contains("1 passed"), "{}: {stdout}", output.status);
+    None
+}
+
+fn open_other_session() -> Session {
+    let module = Pkcs11::new(MODULE_PATH).unwrap();
+    module.open_rw_session(module.get_slots_with_initialized_token().unwrap()[0]).unwrap()
+}
+
+async fn assert_signature(key: &AccountKey) {
+    assert_eq!(key.create_approval(MESSAGE).await.unwrap().signature, derive_key().sign(&MESSAGE));
+}
+
+async fn assert_failure(key: &AccountKey, expected: &str) {
+    let message = key.create_approval(MESSAGE).await.unwrap_err().to_string();
+    assert!(message.contains(expected) && !message.contains(PIN), "{message}");
+}
+
+#[tokio::test]
+async fn key_logs_in_again_after_a_logout() {
+    let Some(key) = open_key_in_child_process() else { return };
+    assert_signature(&key).await;
+    open_other_session().logout().unwrap();
+    assert_signature(&key).await;
+}
+
+#[tokio::test]
+async fn removed_token_is_reported() {
+    let Some(key) = open_key_in_child_process() else { return };
+    fs::remove_dir_all("tokens").unwrap();
+    assert_failure(&key, "the session is lost: no token matches").await;
+}
+
+#[tokio::test]
+async fn rejected_pin_is_never_tried_again() {
+    let Some(key) = open_key_in_child_process() else { return };
+    let (session, [old_pin, new_pin]) = (open_other_session(), [PIN, "another-pin"].map(Into::into));
+    session.set_pin(&old_pin, &new_pin).unwrap();
+    session.logout().unwrap();
+    assert_failure(&key, "has rejected the PIN (PinIncorrect)").await;
+    // A second attempt would now succeed.
+    session.login(UserType::User, Some(&new_pin)).unwrap();
+    session.set_pin(&new_pin, &old_pin).unwrap();
+    session.logout().unwrap();
+    assert_failure(&key, "not tried again").await;
+}
