@@ -20,7 +20,7 @@ EXPECTED_RESULTS = {
     "same_balance": ["final", "insufficient_funds"],
     "exchange": ["final"],
     "unfunded_maker": ["insufficient_funds"],
-    "unfunded_taker": ["insufficient_funds"],
+    "unfunded_taker": ["taker_insufficient_funds"],
     "expired_offer": ["expired"],
 }
 

@@ -60,6 +60,8 @@ macro_rules! define_reason {
             Duplicate,
             KeysChanged,
             InstructionUnavailable,
+            /// The taker of an exchange lacks the funds. If the maker does, the reason is `insufficient_funds`.
+            TakerInsufficientFunds,
         }
 
         impl From<PendingReason> for Reason {
@@ -96,6 +98,7 @@ impl From<RejectionReason> for Reason {
             RejectionReason::Duplicate => Self::Duplicate,
             RejectionReason::KeysChanged => Self::KeysChanged,
             RejectionReason::InstructionUnavailable => Self::InstructionUnavailable,
+            RejectionReason::TakerInsufficientFunds => Self::TakerInsufficientFunds,
         }
     }
 }

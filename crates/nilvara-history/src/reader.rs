@@ -57,7 +57,7 @@ fn parse_payment_results(answer: &StatusAnswer) -> Result<Box<[ExecutionResult]>
 fn parse_result(id: &str, status: &str, reason: Option<&str>) -> Result<ExecutionResult> {
     Ok(match (status, reason) {
         ("final", None) => ExecutionResult::Settled,
-        ("rejected", Some("insufficient_funds")) => ExecutionResult::InsufficientFunds,
+        ("rejected", Some("insufficient_funds" | "taker_insufficient_funds")) => ExecutionResult::InsufficientFunds,
         ("rejected", Some("expired")) => ExecutionResult::Expired,
         ("rejected", Some("conflict")) => ExecutionResult::Conflict,
         ("rejected", Some("insufficient_reserve")) => ExecutionResult::InsufficientReserve,

@@ -132,7 +132,12 @@ pub enum Overdraft {
 impl Overdraft {
     fn defers(self, reason: RejectionReason) -> bool {
         self == Self::Defer
-            && matches!(reason, RejectionReason::InsufficientFunds | RejectionReason::InsufficientReserve)
+            && matches!(
+                reason,
+                RejectionReason::InsufficientFunds
+                    | RejectionReason::TakerInsufficientFunds
+                    | RejectionReason::InsufficientReserve
+            )
     }
 }
 

@@ -43,6 +43,8 @@ pub enum RejectionReason {
     KeysChanged,
     /// The instruction of a decision was not open at `checked_height`, has ended, or does not permit that decision.
     InstructionUnavailable,
+    /// The taker of a batch's exchange lacks the funds, and the maker has them.
+    TakerInsufficientFunds,
 }
 
 /// A rejected plain transaction, or a rejected or skipped payment of a batch.

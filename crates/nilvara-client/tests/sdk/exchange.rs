@@ -82,6 +82,10 @@ async fn neither_leg_settles_without_funds_after_expiry_or_after_a_withdrawal() 
     let node = start_node();
     let client = create_client(&[&node]);
     let unfunded = sign_offer(&node, None, create_request(OPENING_BALANCE + 1, SHORT_VALIDITY)).await.unwrap();
+    assert_eq!(accept_offer(&node, &unfunded).await, "rejected (taker_insufficient_funds)");
+    let mut request = create_request(OPENING_BALANCE + 1, SHORT_VALIDITY);
+    request.maker_pays.1 = OPENING_BALANCE + 1;
+    let unfunded = sign_offer(&node, None, request).await.unwrap();
     assert_eq!(accept_offer(&node, &unfunded).await, "rejected (insufficient_funds)");
 
     let withdrawn = sign_offer(&node, None, create_request(92, SHORT_VALIDITY)).await.unwrap();

@@ -117,10 +117,18 @@ impl Executor<'_> {
         let address = &open.batch.sender;
         match &payment.action {
             Action::Transfer(transfer) => self.writer.execute_transfer(address, open.sender, transfer)?,
-            Action::Exchange(trade) => self.writer.swap_funds([
-                (address, open.sender, &trade.maker_asset, trade.maker_amount),
-                (&trade.taker, open.payer, &trade.taker_asset, trade.taker_amount),
-            ])?,
+            Action::Exchange(trade) => self
+                .writer
+                .swap_funds([
+                    (address, open.sender, &trade.maker_asset, trade.maker_amount),
+                    (&trade.taker, open.payer, &trade.taker_asset, trade.taker_amount),
+                ])
+                .map_err(|failure| match failure {
+                    (RejectionReason::InsufficientFunds, debtor) if debtor != address => {
+                        (RejectionReason::TakerInsufficientFunds, debtor)
+                    }
+                    failure => failure,
+                })?,
             Action::SetPolicy(policy) => self.writer.set_policy(open.sender, policy),
             Action::Cancel => self.touched_numbers.extend(self.writer.cancel_instruction(address, payment)),
             Action::Close => return Err((RejectionReason::Expired, address)),

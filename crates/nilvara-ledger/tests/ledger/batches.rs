@@ -138,7 +138,7 @@ fn an_exchange_costs_one_base_fee_and_neither_leg_funds_the_other() {
         let batch = draft_batch(0, 0, &[create_payment(id, Action::Exchange(trade.into()))]);
         approve_batch(Batch { fee_payer: Some(derive_key(1)), fee: extra_fee, ..batch }, &[0], &[1])
     };
-    assert_eq!(settle_batch(&mut chain, &create_offer(1, USD, 0)), [Some(Rejected(InsufficientFunds))]);
+    assert_eq!(settle_batch(&mut chain, &create_offer(1, USD, 0)), [Some(Rejected(TakerInsufficientFunds))]);
     assert_eq!(settle_batch(&mut chain, &create_offer(2, EUR, 500_000)), [Some(Settled)]);
     assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 1_000_000), (USD, 70), (EUR, 20)]);
     assert_eq!(chain.get_account(1).balances, [(NATIVE_ASSET, 1_000_000 - 2 * FEE), (USD, 30), (EUR, 80)]);

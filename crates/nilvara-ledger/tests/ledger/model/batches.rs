@@ -89,7 +89,12 @@ impl ModelState {
                 }
                 Action::Exchange(trade) => {
                     next.move_funds(batch.sender, trade.taker, &trade.maker_asset, trade.maker_amount)?;
-                    next.move_funds(trade.taker, batch.sender, &trade.taker_asset, trade.taker_amount)?;
+                    next.move_funds(trade.taker, batch.sender, &trade.taker_asset, trade.taker_amount).map_err(
+                        |reason| match reason {
+                            RejectionReason::InsufficientFunds => RejectionReason::TakerInsufficientFunds,
+                            reason => reason,
+                        },
+                    )?;
                 }
                 Action::SetPolicy(policy) => next.set_policy(batch.sender, policy),
                 Action::Cancel => {}
