@@ -11,7 +11,7 @@ use crate::{
     BlockContext, PayloadError,
     account::Field,
     execution::BATCH_RULES_VERSION,
-    prefetch::{BATCH_OPERATION_COUNT, prefetch_senders},
+    prefetch::{BATCH_OPERATION_COUNT, prefetch_senders, split_batches},
     records::StateReader,
     snapshot::StateSummary,
     state::{Delta, State},
@@ -209,8 +209,10 @@ impl BlockTree {
             if !batch.last().is_some_and(is_consumed) {
                 return false;
             }
-            prefetch_senders(&tables.records, batch);
-            batch.iter().all(is_consumed)
+            split_batches(batch)
+                .inspect(|batch| prefetch_senders(&tables.records, &state.tip, batch))
+                .flatten()
+                .all(is_consumed)
         };
         // The newest transactions are the likeliest to end the search.
         let is_superseded = |block: &&TentativeBlock| {

@@ -1,26 +1,31 @@
 //! Collects the changes of one block. It decodes each account once, and encodes it at the end of the block.
 
-use std::sync::Arc;
+use std::{hash::BuildHasher, sync::Arc};
 
 use borsh::BorshSerialize;
-use foldhash::{HashMap, HashSet};
-use nilvara_state::{Change, Key, Record, RecordCache};
-use nilvara_types::{PublicKey, encode};
+use foldhash::{HashMap, HashSet, quality::RandomState};
+use nilvara_state::{Change, ChangeList, Key, Record, RecordCache, prefetch_value};
+use nilvara_types::{Hash, PublicKey, encode};
 
 use crate::{
     account::Account,
     globals::Globals,
+    hashed_slab::IndexTable,
     legacy::{LegacyRows, LegacySavepoint},
+    prefetch::BATCH_OPERATION_COUNT,
     pricing::Growth,
     records::{StateReader, create_account_key, create_globals_key, decode_account},
     state::{Delta, Tip},
 };
 
+/// Limits [`Tip::account_buffer`] to 35 MB.
+const MAX_BUFFERED_ACCOUNT_COUNT: usize = 1 << 17;
+
 /// An account that one [`DeltaWriter`] has loaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccountIndex(u32);
 
-struct LoadedAccount {
+pub struct LoadedAccount {
     address: PublicKey,
     account: Account,
     parent_record: Option<Record>,
@@ -58,7 +63,8 @@ pub struct DeltaWriter<'a> {
     /// The state of `tip.legacy` in the parent. Present before block version 4.
     legacy_start: Option<LegacySavepoint>,
     accounts: Vec<LoadedAccount>,
-    account_indexes: HashMap<PublicKey, AccountIndex>,
+    account_indexes: IndexTable,
+    hasher: RandomState,
     /// Of all records but accounts.
     changes: HashMap<Key, Change>,
     undo_log: Vec<Undo>,
@@ -72,8 +78,8 @@ impl StateReader for DeltaWriter<'_> {
 
     #[inline]
     fn inspect_account<T>(&self, address: &PublicKey, inspect: impl FnOnce(&Account) -> T) -> T {
-        match self.account_indexes.get(address) {
-            Some(&index) => inspect(self.get_account(index)),
+        match self.find_loaded_account(self.hash_address(address), address) {
+            Some(index) => inspect(self.get_account(index)),
             None => inspect(&decode_account(&self.read_parent_record(&create_account_key(address)))),
         }
     }
@@ -86,14 +92,15 @@ impl<'a> DeltaWriter<'a> {
         Self {
             final_records,
             globals: tip.globals,
+            accounts: std::mem::take(&mut tip.account_buffer),
             tip,
             growth: Growth::default(),
             depositor: None,
             policy_changes: Vec::new(),
             first_native_credits: HashSet::default(),
             legacy_start,
-            accounts: Vec::new(),
-            account_indexes: HashMap::default(),
+            account_indexes: IndexTable::default(),
+            hasher: RandomState::default(),
             changes: HashMap::default(),
             undo_log: Vec::new(),
         }
@@ -113,30 +120,34 @@ impl<'a> DeltaWriter<'a> {
     /// Loads the accounts of `addresses`, and caches the records of `other_keys`. Reads from the disk concurrently.
     pub fn prefetch_records<'b>(&mut self, addresses: impl Iterator<Item = &'b PublicKey>, other_keys: Vec<Key>) {
         let Some(final_records) = self.final_records.clone() else { return };
-        let (mut final_addresses, mut keys) = (Vec::new(), Vec::new());
-        for address in addresses {
-            if !self.account_indexes.contains_key(address) {
-                let key = create_account_key(address);
-                if let Some(record) = self.tip.overlay.find_record(&key) {
-                    self.insert_account(address, Some(record.clone()));
-                } else {
-                    final_addresses.push(address);
-                    keys.push(key);
-                }
-            }
-        }
+        let mut addresses = Vec::from_iter(addresses.map(|address| (self.hash_address(address), address)));
+        addresses.iter().for_each(|&(hash, _)| self.account_indexes.prefetch_slots(hash));
+        // After a collision of the hashes, `load_account` loads the account.
+        addresses.retain(|&(hash, _)| {
+            let index = self.account_indexes.list_values(hash).next();
+            index.inspect(|&&index| prefetch_value(&self.accounts[index as usize])).is_none()
+        });
+        let mut keys = Vec::from_iter(addresses.iter().map(|(_, address)| create_account_key(address)));
+        let tip_records = Vec::from_iter(self.tip.overlay.find_records(&keys).into_iter().map(Option::<&_>::cloned));
+        let mut is_final = tip_records.iter().map(Option::is_none);
+        keys.retain(|_| is_final.next() == Some(true));
         keys.extend(other_keys);
-        for (address, record) in final_addresses.into_iter().zip(final_records.read_records(&keys)) {
-            self.insert_account(address, Some(record));
+        let mut final_records = final_records.read_records(&keys).into_iter();
+        for ((hash, address), tip_record) in addresses.into_iter().zip(tip_records) {
+            let record = tip_record.or_else(|| final_records.next());
+            if self.find_loaded_account(hash, address).is_none() {
+                self.insert_account(hash, address, record);
+            }
         }
     }
 
     /// The account need not be open.
     #[inline]
     pub fn load_account(&mut self, address: &PublicKey) -> AccountIndex {
-        self.account_indexes.get(address).copied().unwrap_or_else(|| {
+        let hash = self.hash_address(address);
+        self.find_loaded_account(hash, address).unwrap_or_else(|| {
             let record = self.final_records.is_some().then(|| self.read_parent_record(&create_account_key(address)));
-            self.insert_account(address, record)
+            self.insert_account(hash, address, record)
         })
     }
 
@@ -209,11 +220,13 @@ impl<'a> DeltaWriter<'a> {
         changes.extend((old != new).then_some(Change { old, new }));
         let added_records = segment.iter().flat_map(|segment| segment.list_records());
         changes.extend(added_records.map(|(key, new)| Change { old: Record::new(&key, &[]), new }));
+        changes.shrink_to_fit();
+        let changes = ChangeList::new(changes);
         self.tip.overlay.apply_changes(&changes);
         self.tip.globals = self.globals;
         let legacy = self.tip.legacy.as_mut().zip(self.legacy_start).map(|(rows, start)| rows.take_delta(start));
         let Self { globals, policy_changes, first_native_credits, .. } = self;
-        Delta { changes, parent_globals, globals, segment, legacy, policy_changes, first_native_credits }
+        Delta { changes: vec![changes], parent_globals, globals, segment, legacy, policy_changes, first_native_credits }
     }
 
     /// Returns the records that this writer has added to an empty state, apart from that of the globals, which go to the tip.
@@ -230,20 +243,24 @@ impl<'a> DeltaWriter<'a> {
     }
 
     fn take_changes(&mut self) -> Vec<Change> {
-        let (mut changes, mut bytes) = (Vec::with_capacity(self.accounts.len() + self.changes.len()), Vec::new());
-        for LoadedAccount { address, account, parent_record, is_changed } in std::mem::take(&mut self.accounts) {
-            if is_changed {
-                let key = create_account_key(&address);
-                account.encode(&mut bytes);
-                changes.push(Change {
-                    old: parent_record.unwrap_or_else(|| Record::new(&key, &[])),
-                    new: Record::new(&key, &bytes),
-                });
+        let (mut changes, mut bytes) =
+            (Vec::with_capacity(self.accounts.len() * 33 / 32 + self.changes.len()), Vec::new());
+        for accounts in self.accounts.chunks_mut(BATCH_OPERATION_COUNT) {
+            prefetch_value(accounts);
+            accounts.iter().flat_map(|loaded| &loaded.parent_record).for_each(Record::prefetch_bytes);
+            for loaded in accounts.iter_mut().filter(|loaded| loaded.is_changed) {
+                let key = create_account_key(&loaded.address);
+                loaded.account.encode(&mut bytes);
+                let old = loaded.parent_record.take().unwrap_or_else(|| Record::new(&key, &[]));
+                if old.value() != bytes {
+                    changes.push(Change { old, new: Record::new(&key, &bytes) });
+                }
             }
         }
-        changes.extend(std::mem::take(&mut self.changes).into_values());
-        changes.retain(|change| change.old != change.new);
-        changes.shrink_to_fit();
+        self.accounts.clear();
+        self.accounts.shrink_to(MAX_BUFFERED_ACCOUNT_COUNT);
+        self.tip.account_buffer = std::mem::take(&mut self.accounts);
+        changes.extend(std::mem::take(&mut self.changes).into_values().filter(|change| change.old != change.new));
         changes
     }
 
@@ -252,12 +269,23 @@ impl<'a> DeltaWriter<'a> {
         self.tip.overlay.find_record(key).cloned().unwrap_or_else(|| final_records.read_record(key))
     }
 
-    fn insert_account(&mut self, address: &PublicKey, parent_record: Option<Record>) -> AccountIndex {
-        *self.account_indexes.entry(*address).or_insert_with(|| {
-            let account = parent_record.as_ref().map(decode_account).unwrap_or_default();
-            self.accounts.push(LoadedAccount { address: *address, account, parent_record, is_changed: false });
-            AccountIndex(self.accounts.len() as u32 - 1)
-        })
+    #[inline]
+    fn hash_address(&self, address: &PublicKey) -> u32 {
+        self.hasher.hash_one(Hash(address.0)) as u32
+    }
+
+    #[inline]
+    fn find_loaded_account(&self, hash: u32, address: &PublicKey) -> Option<AccountIndex> {
+        let mut indexes = self.account_indexes.list_values(hash).map(|&index| AccountIndex(index));
+        indexes.find(|&index| self.get_address(index) == address)
+    }
+
+    fn insert_account(&mut self, hash: u32, address: &PublicKey, parent_record: Option<Record>) -> AccountIndex {
+        let (index, account) =
+            (self.accounts.len() as u32, parent_record.as_ref().map(decode_account).unwrap_or_default());
+        self.accounts.push(LoadedAccount { address: *address, account, parent_record, is_changed: false });
+        self.account_indexes.insert_value(hash, index);
+        AccountIndex(index)
     }
 
     fn write_bytes(&mut self, key: Key, bytes: &[u8]) {

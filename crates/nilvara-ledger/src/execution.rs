@@ -253,6 +253,7 @@ impl<'a> Executor<'a> {
     }
 
     pub fn prefetch_batch<T: Borrow<Transaction>>(&mut self, batch: &[T]) {
+        self.writer.tip.window.prefetch_keys(batch.iter().map(T::borrow));
         let mut other_keys = Vec::new();
         batch.iter().for_each(|transaction| append_other_keys(transaction.borrow(), &mut other_keys));
         self.writer.prefetch_records(batch.iter().map(T::borrow).flat_map(list_addresses), other_keys);

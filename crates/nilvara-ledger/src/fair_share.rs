@@ -7,6 +7,7 @@
 use std::{hash::BuildHasher, time::Duration};
 
 use foldhash::quality::RandomState;
+use nilvara_state::prefetch_value;
 use nilvara_types::{Amount, Hash, Priority, PublicKey, Transaction};
 
 /// The time constant of an account's recent bytes.
@@ -55,6 +56,12 @@ impl TrafficMeter {
     fn list_counter_indexes(&self, payer: &PublicKey) -> [usize; 2] {
         let hash = self.hasher.hash_one(Hash(payer.0));
         [hash, hash >> 32].map(|bits| bits as usize % COUNTER_COUNT)
+    }
+
+    pub fn prefetch_counters(&self, payer: &PublicKey) {
+        for index in self.list_counter_indexes(payer) {
+            self.counters.get(index).into_iter().chain(self.usual_bytes.get(index)).for_each(prefetch_value);
+        }
     }
 
     /// Returns the payer's recent bytes with those of `transaction`, its bucket in each measure, and the priority.

@@ -1,87 +1,93 @@
 //! Values with stable indexes, which are found by a 32-bit hash. Several values may have the same key.
 //!
-//! The hash table holds 8 bytes per value, so it mostly stays in the cache, and grows without reading the values.
+//! The hash table has 8 bytes per slot, and grows without reading the values.
 
 use std::ops::{Index, IndexMut};
 
-use hashbrown::HashTable;
-use slab::Slab;
+use nilvara_state::{ProbingTable, prefetch_value};
 
-/// A hash table of indexes, each stored with its hash.
-#[derive(Default)]
-pub struct IndexTable(HashTable<(u32, u32)>);
+/// An insertion prefetches the vacancy that this many insertions later will fill.
+const PREFETCH_DISTANCE: usize = 4;
 
-/// Repeats `hash`, because [`HashTable`] uses both the lowest and the highest bits of a hash.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
-impl IndexTable {
-    /// Yields the indexes with `hash`, in no order.
-    pub fn list_indexes(&self, hash: u32) -> impl Iterator<Item = u32> {
-        self.0.iter_hash(widen_hash(hash)).filter(move |entry| entry.0 == hash).map(|entry| entry.1)
-    }
-
-    pub fn insert_index(&mut self, hash: u32, index: u32) {
-        self.0.insert_unique(widen_hash(hash), (hash, index), |entry| widen_hash(entry.0));
-    }
-
-    pub fn remove_index(&mut self, hash: u32, index: u32) {
-        let was_present = self.remove_index_if_present(hash, index);
-        assert!(was_present, "an index is removed with the hash that it was inserted with");
-    }
-
-    pub fn remove_index_if_present(&mut self, hash: u32, index: u32) -> bool {
-        self.0.find_entry(widen_hash(hash), |entry| *entry == (hash, index)).map(|entry| entry.remove()).is_ok()
-    }
-}
+/// A hash table of indexes.
+pub type IndexTable = ProbingTable<u32>;
 
 pub struct HashedSlab<T> {
-    values: Slab<T>,
+    values: Vec<Option<T>>,
+    /// A list through the vacancies themselves would cost a cache miss per insertion.
+    vacant_indexes: Vec<u32>,
     table: IndexTable,
 }
 
 impl<T> Default for HashedSlab<T> {
     fn default() -> Self {
-        Self { values: Slab::new(), table: IndexTable::default() }
+        Self { values: Vec::new(), vacant_indexes: Vec::new(), table: IndexTable::default() }
     }
 }
 
 impl<T> HashedSlab<T> {
     pub fn len(&self) -> usize {
-        self.values.len()
+        self.table.count_values()
+    }
+
+    pub fn get_value(&self, index: u32) -> Option<&T> {
+        self.values[index as usize].as_ref()
     }
 
     pub fn list_values(&self) -> impl Iterator<Item = &T> {
-        self.values.iter().map(|entry| entry.1)
+        self.values.iter().flatten()
     }
 
+    /// Yields the indexes with `hash`, in no order.
+    #[inline]
     pub fn list_indexes(&self, hash: u32) -> impl Iterator<Item = u32> {
-        self.table.list_indexes(hash)
+        self.table.list_values(hash).copied()
+    }
+
+    /// The step before [`Self::prefetch_value`].
+    #[inline]
+    pub fn prefetch_slots(&self, hash: u32) {
+        self.table.prefetch_slots(hash);
+    }
+
+    /// Prefetches the first value with `hash`, and returns its index.
+    #[inline]
+    pub fn prefetch_value(&self, hash: u32) -> Option<u32> {
+        self.list_indexes(hash).next().inspect(|&index| prefetch_value(&self.values[index as usize]))
     }
 
     pub fn insert_value(&mut self, hash: u32, value: T) -> u32 {
-        let index = u32::try_from(self.values.insert(value)).expect("a slab has fewer than 2^32 values");
-        self.table.insert_index(hash, index);
+        if let Some(&index) = self.vacant_indexes.iter().nth_back(PREFETCH_DISTANCE) {
+            prefetch_value(&self.values[index as usize]);
+        }
+        let index = self.vacant_indexes.pop().unwrap_or_else(|| {
+            self.values.push(None);
+            u32::try_from(self.values.len() - 1).expect("a slab has fewer than 2^32 values")
+        });
+        self.values[index as usize] = Some(value);
+        self.table.insert_value(hash, index);
         index
     }
 
     pub fn remove_value(&mut self, hash: u32, index: u32) -> T {
-        self.table.remove_index(hash, index);
-        self.values.remove(index as usize)
+        self.table.remove_value(hash, |&other| other == index).expect("a value keeps the hash of its insertion");
+        self.vacant_indexes.push(index);
+        self.values[index as usize].take().expect("the table has only the indexes of values")
     }
 }
 
 impl<T> Index<u32> for HashedSlab<T> {
     type Output = T;
 
+    #[inline]
     fn index(&self, index: u32) -> &T {
-        &self.values[index as usize]
+        self.get_value(index).expect("an index is not used after its removal")
     }
 }
 
 impl<T> IndexMut<u32> for HashedSlab<T> {
+    #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut self.values[index as usize]
+        self.values[index as usize].as_mut().expect("an index is not used after its removal")
     }
 }

@@ -22,7 +22,7 @@ use crate::{
     block_tree::{BlockTree, TentativeBlock},
     execution::{ExecutionResults, Executor, count_payload_bytes},
     instructions::InstructionFeed,
-    mempool::{Mempool, get_slot},
+    mempool::{Access, EntryIndex, Mempool, get_slot},
     prefetch::{prefetch_senders, split_batches},
     records::StateReader,
     selection::{Candidates, SelectionLimits, select_transactions},
@@ -33,6 +33,9 @@ use crate::{
 
 /// How often a congested mempool is checked for transactions that count as executable and no longer are.
 const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Tentative blocks are hashed only this close to a snapshot height, because a discarded one is then hashed twice in vain.
+const SUMMARY_LEAD_HEIGHTS: u64 = 3;
 
 /// An executed payload whose block has no hash yet. It may be dropped; admission treats it as the tip until the next
 /// payload is built or checked.
@@ -158,7 +161,9 @@ impl Ledger {
                 .cloned()
                 .collect()
         };
-        self.update_mempool(&consumed, |mempool, transaction| mempool.remove_transaction(transaction.id()));
+        self.update_mempool(&consumed, Access::Payments, |mempool, transaction| {
+            mempool.remove_transaction(transaction.id())
+        });
         let senders = BTreeSet::from_iter(self.mempool.read().list_transactions().map(|entry| *entry.sender()));
         senders.iter().for_each(|sender| self.evict_unauthorized(sender));
         Ok(())
@@ -188,8 +193,8 @@ impl Ledger {
         self.mempool.write().state_cell_count = tables.globals.counts.estimate_cell_count();
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
-            prefetch_senders(&tables.records, batch);
-            self.update_mempool(batch, |mempool, transaction| {
+            prefetch_senders(&tables.records, &self.state.tip, batch);
+            self.update_mempool(batch, Access::Admission, |mempool, transaction| {
                 results.push(self.admit_transaction(&tables, mempool, transaction, origin, now));
             });
         }
@@ -369,6 +374,7 @@ impl Ledger {
         let tentative = TentativeBlock { hash: block.hash(), timestamp_ms: context.timestamp_ms, ..built.block };
         let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
         self.tree.insert_block(tentative, first_arrival);
+        self.prepare_summary(context.height);
         Ok(payload)
     }
 
@@ -400,6 +406,7 @@ impl Ledger {
         }
         report_validity(&self.tree.get_block(&hash)?.payload);
         if is_new {
+            self.prepare_summary(block.height());
             let first_arrival = self.record_inclusions(self.tree.get_block(&hash)?, now);
             self.tree.set_first_arrival(&hash, first_arrival);
         }
@@ -417,10 +424,10 @@ impl Ledger {
         let (block, conflicting_blocks) = self.tree.finalize_block(&mut self.state, block)?;
         self.final_summary = block.summary;
         self.instruction_feed.record_block(block.height, &block.delta);
-        self.remove_slots(block.payload.get_signed_transactions());
+        let rival_indexes = self.remove_slots(&block.payload.transactions);
         self.release_blocks(conflicting_blocks);
         self.update_fees();
-        self.remove_invalid_batches(&block.payload.transactions);
+        self.remove_invalid_batches(rival_indexes);
         self.remove_policy_changes(&block.hash);
         BTreeSet::from_iter(&block.delta.policy_changes).into_iter().for_each(|sender| self.evict_unauthorized(sender));
         Ok(block.payload)
@@ -536,6 +543,13 @@ impl Ledger {
         Ok(summary)
     }
 
+    /// Starts to hash the active branch, which has `height`, if a state root will soon be due.
+    fn prepare_summary(&mut self, height: u64) {
+        if (1..=SUMMARY_LEAD_HEIGHTS).any(|lead| self.genesis.parameters.is_snapshot_height(height + lead)) {
+            self.state.records.prepare_manifest(&self.state.tip.overlay);
+        }
+    }
+
     fn build_summary_if_due(&mut self, height: u64) -> Option<StateSummary> {
         self.genesis.parameters.is_snapshot_height(height).then(|| StateSummary::from_tip(&mut self.state))
     }
@@ -543,7 +557,7 @@ impl Ledger {
     /// Returns the arrival time of the block's oldest transaction.
     fn record_inclusions(&self, block: &TentativeBlock, now: Duration) -> Duration {
         let (reference, mut first_arrival) = (Arc::new((block.height, block.hash)), Duration::MAX);
-        self.update_mempool(block.payload.get_signed_transactions(), |mempool, transaction| {
+        self.update_mempool(block.payload.get_signed_transactions(), Access::Entry, |mempool, transaction| {
             first_arrival = first_arrival.min(mempool.add_inclusion(transaction, &reference, now));
         });
         self.mempool.write().policy_changes.extend(block.delta.policy_changes.iter().map(|key| (*key, block.hash)));
@@ -552,7 +566,7 @@ impl Ledger {
 
     fn release_blocks(&self, blocks: impl IntoIterator<Item = TentativeBlock>) {
         for block in blocks {
-            self.update_mempool(block.payload.get_signed_transactions(), |mempool, transaction| {
+            self.update_mempool(block.payload.get_signed_transactions(), Access::Entry, |mempool, transaction| {
                 mempool.remove_inclusion(transaction.id(), &block.hash);
             });
             self.remove_policy_changes(&block.hash);
@@ -575,19 +589,33 @@ impl Ledger {
 
     /// Returns the number of `transactions`.
     fn evict_transactions(&mut self, transactions: Vec<Transaction>) -> usize {
-        self.update_mempool(&transactions, |mempool, transaction| mempool.remove_transaction(transaction.id()));
+        self.update_mempool(&transactions, Access::Payments, |mempool, transaction| {
+            mempool.remove_transaction(transaction.id())
+        });
         self.evicted.extend_from_slice(&transactions);
         transactions.len()
     }
 
-    fn remove_slots(&self, transactions: &[Transaction]) {
-        self.update_mempool(transactions, |mempool, transaction| mempool.remove_final_slot(transaction.id()));
+    /// Returns the entries that may share a payment id with `transactions`.
+    fn remove_slots(&self, transactions: &[Transaction]) -> Vec<EntryIndex> {
+        let mut rival_indexes = Vec::new();
+        self.update_mempool(transactions, Access::Payments, |mempool, transaction| {
+            mempool.remove_final_slot(transaction.id());
+            rival_indexes
+                .extend(transaction.as_batch().into_iter().flat_map(|batch| mempool.list_rival_indexes(batch)));
+        });
+        rival_indexes
     }
 
     /// Calls `update` for each transaction, and releases the lock between batches.
-    fn update_mempool(&self, transactions: &[Transaction], mut update: impl FnMut(&mut Mempool, &Transaction)) {
+    fn update_mempool(
+        &self,
+        transactions: &[Transaction],
+        access: Access,
+        mut update: impl FnMut(&mut Mempool, &Transaction),
+    ) {
         for batch in split_batches(transactions) {
-            self.mempool.read().prefetch_batch(batch);
+            self.mempool.read().prefetch_batch(batch, access);
             let mut mempool = self.mempool.write();
             batch.iter().for_each(|transaction| update(&mut mempool, transaction));
         }

@@ -58,6 +58,7 @@ pub use mempool::{MempoolUsage, PendingTransaction};
 pub use nilvara_state::MAX_CHUNK_BYTES;
 pub use opening_state::{inspect_opening_balances, read_opening_account};
 pub use payment_state::WindowError;
+pub use prefetch::split_batches;
 pub use pricing::{RowPrice, StatePrices};
 pub use reader::{CurrencyState, LedgerReader, OutcomeState};
 pub use selection::Selection;

@@ -9,7 +9,7 @@ mod batches;
 mod eviction;
 mod limits;
 
-use std::{collections::BTreeSet, hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, hash::BuildHasher, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::quality::RandomState;
 use nilvara_types::{
@@ -31,7 +31,7 @@ use crate::{
     selection::Candidates,
 };
 
-type EntryIndex = u32;
+pub type EntryIndex = u32;
 type SenderIndex = u32;
 
 /// One sequence number of one lane.
@@ -58,6 +58,17 @@ pub struct MempoolUsage {
     pub waiting_count: usize,
     /// The figure that [`MempoolLimits::max_bytes`] limits.
     pub waiting_bytes: usize,
+}
+
+/// What an operation on a transaction reads. Each includes the previous.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    /// Its entry and its sender.
+    Entry,
+    /// The index of its payment ids.
+    Payments,
+    /// The recent traffic of its sender.
+    Admission,
 }
 
 struct Entry {
@@ -131,27 +142,25 @@ impl Mempool {
         previous
     }
 
-    /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].
-    pub fn prefetch_batch(&self, batch: &[Transaction]) {
-        let hashes: Vec<_> = batch.iter().map(|transaction| self.hash_slot(get_slot(transaction.id()))).collect();
-        let entries: Vec<_> = hashes.into_iter().map(|hash| self.entries.list_indexes(hash).next()).collect();
-        let find_sender = |(entry, transaction): (Option<EntryIndex>, &Transaction)| match entry {
-            Some(index) => {
-                black_box((self.entries[index].arrival, self.entries[index].blocks.len()));
-                Some(self.entries[index].sender)
+    pub fn prefetch_batch(&self, batch: &[Transaction], access: Access) {
+        let hashes = Vec::from_iter(batch.iter().map(|transaction| {
+            let payer = transaction.get_paying_account();
+            let (slot_hash, sender_hash) = (self.hash_slot(get_slot(transaction.id())), self.hash_sender(payer));
+            self.entries.prefetch_slots(slot_hash);
+            self.indexes.senders.prefetch_slots(sender_hash);
+            if let Some(batch) = transaction.as_batch().filter(|_| access >= Access::Payments) {
+                self.batches.prefetch_payments(batch);
             }
-            None => self.indexes.senders.list_indexes(self.hash_sender(transaction.get_paying_account())).next(),
-        };
-        let senders: Vec<_> = entries.into_iter().zip(batch).filter_map(find_sender).collect();
-        for sender in senders.into_iter().map(|index| &self.indexes.senders[index]) {
-            black_box((
-                sender.key.0[0],
-                sender.get_waiting_bytes(),
-                sender.pending_plain_fees,
-                sender.new_lane_count,
-                sender.sequences.is_empty(),
-            ));
-            sender.sequences.prefetch_runs();
+            if access >= Access::Admission {
+                self.traffic.prefetch_counters(payer);
+            }
+            (slot_hash, sender_hash)
+        }));
+        for (slot_hash, sender_hash) in hashes {
+            if let Some(index) = self.entries.prefetch_value(slot_hash).filter(|_| access >= Access::Payments) {
+                self.batches.prefetch_row(index);
+            }
+            self.indexes.senders.prefetch_value(sender_hash);
         }
     }
 
@@ -259,7 +268,7 @@ impl Mempool {
             }
             let entry = self.entries.remove_value(hash, index);
             if let Some(batch) = entry.transaction.as_batch() {
-                self.batches.remove_batch(index, batch);
+                self.batches.remove_batch(index, batch, &mut self.indexes.senders[entry.sender].batches);
             } else if final_id != Some(entry.transaction.id()) {
                 self.dropped_ids.insert(*entry.transaction.id());
             }
@@ -476,7 +485,7 @@ impl Mempool {
         let slot = get_slot(transaction.id());
         let index = self.entries.insert_value(self.hash_slot(slot), entry);
         if let Some(batch) = transaction.as_batch() {
-            self.batches.insert_batch(index, batch);
+            self.batches.insert_batch(index, batch, &mut self.indexes.senders[sender].batches);
         }
         let has_successors = self.indexes.add_entry(index, &self.entries[index]);
         if was_executable && has_successors {

@@ -6,7 +6,7 @@
 use std::{hash::BuildHasher, sync::Arc};
 
 use borsh::BorshDeserialize;
-use nilvara_state::{Backend, BulkLoader, Change, Node, Position, Record, RecordSet};
+use nilvara_state::{Backend, BulkLoader, Change, ChangeList, Node, Position, Record, RecordSet};
 use nilvara_types::{
     Amount, Genesis, ISSUED_ASSET_TAG, IssuedCurrency, OpeningBalance, OpeningBalances, PublicKey, SigningPolicy,
     encode,
@@ -196,7 +196,7 @@ fn load_in_passes(
     }
     let (mut records, key) = (loader.finish()?, create_globals_key());
     let change = Change { old: Record::new(&key, &[]), new: Record::new(&key, &encode(&builder.tip.globals)) };
-    records.apply_changes(&[change], |write_records| write_records());
+    records.apply_changes(&[ChangeList::new(vec![change])], |write_records| write_records());
     Ok(records)
 }
 

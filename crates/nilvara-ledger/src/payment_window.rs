@@ -7,7 +7,7 @@ use std::{collections::VecDeque, hash::BuildHasher, sync::Arc};
 
 use foldhash::quality::RandomState;
 use nilvara_state::{Key, Record};
-use nilvara_types::{Domain, Hash, PAYMENT_WINDOW_HEIGHTS, PaymentId, PublicKey};
+use nilvara_types::{Domain, Hash, PAYMENT_WINDOW_HEIGHTS, PaymentId, PublicKey, Transaction};
 
 use crate::{hashed_slab::IndexTable, records::create_window_part_key, tables::Tables};
 
@@ -26,19 +26,24 @@ pub fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
 /// The keys that got an outcome in one block, in execution order.
 pub struct Segment {
     pub height: u64,
-    pub keys: Box<[WindowKey]>,
-    /// Includes those of `keys` that the window had already.
+    /// The state shares them.
+    records: Vec<Record>,
+    /// Includes the keys that the window had already.
     repeated_keys: Vec<WindowKey>,
 }
 
 impl Segment {
     /// Yields the records that hold the keys in the state.
     pub fn list_records(&self) -> impl Iterator<Item = (Key, Record)> {
-        self.keys.chunks(KEYS_PER_RECORD).zip(0..).map(|(keys, part_index)| {
-            let key = create_window_part_key(self.height, part_index);
-            let record = Record::new(&key, keys.as_flattened());
-            (key, record)
-        })
+        (0..).map(|part_index| create_window_part_key(self.height, part_index)).zip(self.records.iter().cloned())
+    }
+
+    fn list_parts(&self) -> impl Iterator<Item = &[WindowKey]> {
+        self.records.iter().map(|record| record.value().as_chunks().0)
+    }
+
+    fn get_key(&self, index: usize) -> &WindowKey {
+        &self.records[index / KEYS_PER_RECORD].value().as_chunks().0[index % KEYS_PER_RECORD]
     }
 }
 
@@ -75,13 +80,22 @@ impl PaymentWindow {
         let mut window = Self::default();
         for height in tables.final_height.saturating_sub(PAYMENT_WINDOW_HEIGHTS - 1)..=tables.final_height {
             for record in tables.records.scan_group(&create_window_part_key(height, 0)) {
-                record.value().as_chunks().0.iter().for_each(|&key| window.insert_key(key, height));
+                let keys = record.value().as_chunks().0;
+                keys.iter().for_each(|key| window.prefetch_key(key));
+                keys.iter().for_each(|&key| window.insert_key(key, height));
             }
             if let Some(segment) = window.close_segment() {
                 window.finalize_segment(&segment);
             }
         }
         window
+    }
+
+    /// Prefetches what a look-up or an insertion of the payment ids of `transactions` reads.
+    pub fn prefetch_keys<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) {
+        for batch in transactions.filter_map(Transaction::as_batch) {
+            batch.payments.iter().for_each(|payment| self.prefetch_key(&create_window_key(&batch.sender, &payment.id)));
+        }
     }
 
     /// Returns the greatest height up to `max_height` at which `key` has an outcome. `max_height` is at least the final height.
@@ -93,18 +107,23 @@ impl PaymentWindow {
     pub fn insert_key(&mut self, key: WindowKey, height: u64) {
         let (shard_index, hash) = self.hash_key(&key);
         let shard = &mut self.shards[shard_index];
-        self.open_repeated_keys.extend(shard.list_indexes(hash).next().map(|_| key));
-        shard.insert_index(hash, (self.first_open_serial + self.open_keys.len() as u64) as u32);
+        self.open_repeated_keys.extend(shard.list_values(hash).next().map(|_| key));
+        shard.insert_value(hash, (self.first_open_serial + self.open_keys.len() as u64) as u32);
         self.open_keys.push(key);
         self.open_height = height;
     }
 
     /// Ends the block that is executing. Returns its segment, unless that would be empty.
     pub fn close_segment(&mut self) -> Option<Arc<Segment>> {
-        let keys = Some(std::mem::take(&mut self.open_keys)).filter(|keys| !keys.is_empty())?;
+        if self.open_keys.is_empty() {
+            return None;
+        }
+        let create_record = |(keys, part_index): (&[WindowKey], u32)| {
+            Record::new(&create_window_part_key(self.open_height, part_index), keys.as_flattened())
+        };
         let segment = Arc::new(Segment {
             height: self.open_height,
-            keys: keys.into(),
+            records: std::mem::take(&mut self.open_keys).chunks(KEYS_PER_RECORD).zip(0..).map(create_record).collect(),
             repeated_keys: std::mem::take(&mut self.open_repeated_keys),
         });
         self.append_segment(segment.clone());
@@ -112,9 +131,7 @@ impl PaymentWindow {
     }
 
     pub fn push_segment(&mut self, segment: Arc<Segment>) {
-        for (serial, (shard_index, hash)) in (self.first_open_serial..).zip(self.hash_segment(&segment)) {
-            self.shards[shard_index].insert_index(hash, serial as u32);
-        }
+        self.update_shards(self.first_open_serial, &segment, IndexTable::insert_value);
         self.append_segment(segment);
     }
 
@@ -131,7 +148,7 @@ impl PaymentWindow {
             let (shard_index, hash) = self.hash_key(key);
             let earlier = self.list_occurrences(key).find(|&(_, height)| height < segment.height);
             if let Some((short_serial, _)) = earlier {
-                self.shards[shard_index].remove_index(hash, short_serial);
+                self.shards[shard_index].remove_value(hash, |&other| other == short_serial);
             }
         }
     }
@@ -151,14 +168,14 @@ impl PaymentWindow {
 
     fn append_segment(&mut self, segment: Arc<Segment>) {
         let first_serial = self.first_open_serial;
-        self.first_open_serial += segment.keys.len() as u64;
+        self.first_open_serial += segment.list_parts().map(|keys| keys.len() as u64).sum::<u64>();
         self.segments.push_back((first_serial, segment));
     }
 
     /// Yields the short serial number and the height of each indexed occurrence of `key`.
     fn list_occurrences(&self, key: &WindowKey) -> impl Iterator<Item = (u32, u64)> {
         let (shard_index, hash) = self.hash_key(key);
-        self.shards[shard_index].list_indexes(hash).filter_map(move |short_serial| {
+        self.shards[shard_index].list_values(hash).filter_map(move |&short_serial| {
             let (stored_key, height) = self.resolve_serial(short_serial);
             (stored_key == key).then_some((short_serial, height))
         })
@@ -172,24 +189,39 @@ impl PaymentWindow {
             return (&self.open_keys[offset as usize], self.open_height);
         }
         let (first_serial, segment) = &self.segments[self.segments.partition_point(|entry| entry.0 <= serial) - 1];
-        (&segment.keys[(serial - first_serial) as usize], segment.height)
+        (segment.get_key((serial - first_serial) as usize), segment.height)
     }
 
     fn unindex_segment(&mut self, first_serial: u64, segment: &Segment) {
-        for (serial, (shard_index, hash)) in (first_serial..).zip(self.hash_segment(segment)) {
-            self.shards[shard_index].remove_index_if_present(hash, serial as u32);
+        self.update_shards(first_serial, segment, |shard, hash, short_serial| {
+            shard.remove_value(hash, |&other| other == short_serial);
+        });
+    }
+
+    /// Calls `update` with the shard, the short hash and the short serial number of each key of `segment`.
+    fn update_shards(&mut self, first_serial: u64, segment: &Segment, update: impl Fn(&mut IndexTable, u32, u32)) {
+        let mut serials = first_serial..;
+        for keys in segment.list_parts() {
+            keys.iter().for_each(|key| self.prefetch_key(key));
+            for (key, serial) in keys.iter().zip(&mut serials) {
+                let (shard_index, hash) = self.hash_key(key);
+                update(&mut self.shards[shard_index], hash, serial as u32);
+            }
         }
     }
 
-    /// Hashing all keys first lets the processor overlap the cache misses of the following accesses.
-    fn hash_segment(&self, segment: &Segment) -> Vec<(usize, u32)> {
-        segment.keys.iter().map(|key| self.hash_key(key)).collect()
+    #[inline]
+    fn prefetch_key(&self, key: &WindowKey) {
+        let (shard_index, hash) = self.hash_key(key);
+        self.shards[shard_index].prefetch_slots(hash);
     }
 
-    /// Returns a shard index and a short hash.
+    /// Returns a shard index and a short hash. The last shard gets 3/2 of the keys of the first, so they grow at different times.
+    #[inline]
     fn hash_key(&self, key: &WindowKey) -> (usize, u32) {
         let hash = self.hasher.hash_one(u128::from_le_bytes(*key));
-        ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
+        let fraction = hash >> 48;
+        (((fraction * ((6 << 16) - fraction) / 5 * SHARD_COUNT as u64) >> 32) as usize, hash as u32)
     }
 }
 

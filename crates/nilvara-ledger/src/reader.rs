@@ -20,8 +20,8 @@ use crate::{
     execution::list_credits,
     instructions::InstructionFeed,
     legacy::Capacity,
-    mempool::{Mempool, Slot, get_slot},
-    prefetch::{BATCH_OPERATION_COUNT, prefetch_execution, split_batches},
+    mempool::{Access, Mempool, Slot, get_slot},
+    prefetch::{BATCH_OPERATION_COUNT, list_execution_keys, split_batches},
     pricing::{FREE_REWARD_ACCOUNT_COUNT, PriceSchedule, RowKind, StatePrices},
     records::{
         CurrencyRecord, StateReader, create_account_key, create_currency_key, create_holder_key, create_lane_key,
@@ -92,7 +92,7 @@ impl LedgerReader {
     /// Caches the records that `transactions` use, so that their admission and execution do not wait for the disk.
     pub fn prefetch_records<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
         let records = self.tables.read().records.clone();
-        prefetch_execution(&records, transactions);
+        records.prefetch_records(|| list_execution_keys(transactions));
     }
 
     /// Returns the memory of the cached records.
@@ -228,9 +228,10 @@ impl LedgerReader {
         mut free_bytes: [usize; 2],
     ) -> Vec<Result<Admission, AdmissionError>> {
         let mut gapless_slots = HashSet::default();
+        let records = self.tables.read().records.clone();
         let batches = split_batches(transactions).inspect(|batch| {
-            self.prefetch_records(*batch);
-            self.mempool.read().prefetch_batch(batch);
+            records.read_records(&list_execution_keys(*batch));
+            self.mempool.read().prefetch_batch(batch, Access::Admission);
         });
         batches
             .flatten()
@@ -286,7 +287,7 @@ impl LedgerReader {
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
             let mempool = self.mempool.read();
-            mempool.prefetch_batch(batch);
+            mempool.prefetch_batch(batch, Access::Payments);
             results.extend(batch.iter().map(|transaction| {
                 let next_sequence = transaction.id().sequence;
                 let state = SenderState { next_sequence, native_balance: Amount::MAX, ..SenderState::default() };

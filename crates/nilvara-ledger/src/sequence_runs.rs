@@ -23,14 +23,6 @@ pub struct SequenceRuns {
 }
 
 impl SequenceRuns {
-    pub fn is_empty(&self) -> bool {
-        self.lowest_runs.is_empty()
-    }
-
-    pub fn prefetch_runs(&self) {
-        std::hint::black_box((self.lowest_runs.first().copied(), self.other_runs.len()));
-    }
-
     pub fn list_runs(&self) -> impl Iterator<Item = (u16, RangeInclusive<u64>)> {
         let runs = self.lowest_runs.iter().copied().chain(self.other_runs.iter().map(|(&end, &first)| (end, first)));
         runs.map(|((lane, last), first)| (lane, first..=last))

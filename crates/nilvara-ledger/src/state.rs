@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use nilvara_state::{Change, Overlay, RecordSet};
+use nilvara_state::{ChangeList, Overlay, RecordSet};
 use nilvara_types::{Amount, BlockHeader, Demand, Genesis, OpeningBalances, PAYMENT_WINDOW_HEIGHTS, PublicKey};
 use parking_lot::RwLock;
 
 use crate::{
     SnapshotError,
     account::Field,
-    delta_writer::DeltaWriter,
+    delta_writer::{DeltaWriter, LoadedAccount},
     execution::BATCH_RULES_VERSION,
     globals::Globals,
     legacy::{LegacyDelta, LegacyRows},
@@ -27,7 +27,8 @@ use crate::{
 
 /// The effect of one block on the state of its parent.
 pub struct Delta {
-    pub changes: Vec<Change>,
+    /// A second list has the rewards, if they were added afterwards.
+    pub changes: Vec<Arc<ChangeList>>,
     pub parent_globals: Globals,
     pub globals: Globals,
     pub segment: Option<Arc<Segment>>,
@@ -47,6 +48,8 @@ pub struct Tip {
     pub window: PaymentWindow,
     /// Present from the first block before version 4 until one of that version is final.
     pub legacy: Option<LegacyRows>,
+    /// Empty. Each block reuses its memory, whose page faults would cost as much as the decoding.
+    pub account_buffer: Vec<LoadedAccount>,
 }
 
 impl Tip {
@@ -87,7 +90,7 @@ impl State {
             .ok_or(SnapshotError::Malformed("the record of the global values is missing"))?;
         let (final_height, final_time_ms) = (header.height, header.timestamp_ms);
         let tables = Tables { records: records.cache().clone(), globals, final_height, final_time_ms };
-        let tip = Tip { overlay: Overlay::default(), globals, window: PaymentWindow::read_final(&tables), legacy };
+        let tip = Tip { globals, window: PaymentWindow::read_final(&tables), legacy, ..Tip::default() };
         Ok(Self { tables: Arc::new(RwLock::new(tables)), tip, records, opening_balances })
     }
 
@@ -134,7 +137,7 @@ impl State {
 
     /// Moves the tip to the child that `delta` belongs to.
     pub fn apply_delta(&mut self, delta: &Delta) {
-        self.tip.overlay.apply_changes(&delta.changes);
+        delta.changes.iter().for_each(|list| self.tip.overlay.apply_changes(list));
         self.tip.globals = delta.globals;
         if let Some(segment) = &delta.segment {
             self.tip.window.push_segment(segment.clone());
@@ -146,7 +149,7 @@ impl State {
 
     /// Moves the tip, which `delta` belongs to, to its parent.
     pub fn revert_delta(&mut self, delta: &Delta) {
-        self.tip.overlay.revert_changes(&delta.changes);
+        delta.changes.iter().rev().for_each(|list| self.tip.overlay.revert_changes(list));
         self.tip.globals = delta.parent_globals;
         if delta.segment.is_some() {
             self.tip.window.pop_segment();
@@ -164,7 +167,7 @@ impl State {
             write_records();
             (tables.globals, tables.final_height, tables.final_time_ms) = (delta.globals, height, time_ms);
         });
-        self.tip.overlay.finalize_changes(&delta.changes);
+        delta.changes.iter().for_each(|list| self.tip.overlay.finalize_changes(list));
         if let Some(segment) = &delta.segment {
             self.tip.window.finalize_segment(segment);
         }

@@ -1,7 +1,7 @@
 //! The final records, for any thread: a bounded cache in front of a [`Store`].
 //!
 //! Batches have ascending serial numbers. A changed record stays in the cache until its batch is written, so the store is
-//! current for every key that the cache lacks.
+//! current for every key that the cache lacks. A small state is loaded whole, and then no read reaches the store.
 
 use std::{
     collections::VecDeque,
@@ -9,18 +9,18 @@ use std::{
     ops::RangeInclusive,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
     },
 };
 
 use foldhash::quality::RandomState;
-use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Key, Position, Record, Result, Store, WriteBatch,
+    ChangeList, Key, Node, Position, ProbingTable, Record, Result, Store, WriteBatch,
     commitment::Leaf,
-    record::{PositionedRecord, merge_records},
+    prefetch_value,
+    record::{PREFETCH_COUNT, PositionedRecord, merge_records},
 };
 
 /// A thread waits while another evicts from a shard or grows it, so shards are small.
@@ -29,7 +29,6 @@ const SHARD_COUNT: usize = 256;
 const EVICTION_DIVISOR: usize = 8;
 
 struct Entry {
-    hash: u64,
     record: Record,
     /// The batch with the last change, or 0.
     batch_serial: u32,
@@ -38,9 +37,8 @@ struct Entry {
 }
 
 #[derive(Default)]
-#[repr(align(128))]
 struct Shard {
-    entries: HashTable<Entry>,
+    entries: ProbingTable<Entry>,
     memory_bytes: usize,
     /// Above the shard's limit if unwritten records have left too little to evict.
     next_eviction_bytes: usize,
@@ -50,7 +48,7 @@ struct Shard {
 impl Shard {
     #[inline]
     fn find_entry(&mut self, hash: u64, key: &[u8]) -> Option<&mut Entry> {
-        let entry = self.entries.find_mut(hash, |entry| entry.hash == hash && entry.record.key_bytes() == key)?;
+        let entry = self.entries.find_value_mut(hash as u32, |entry| entry.record.key_bytes() == key)?;
         entry.last_use = self.insertion_count;
         Some(entry)
     }
@@ -60,17 +58,25 @@ impl Shard {
         let find_age = |entry: &Entry| {
             (entry.batch_serial <= written_serial).then(|| self.insertion_count.wrapping_sub(entry.last_use))
         };
-        let mut ages = Vec::from_iter(self.entries.iter().filter_map(find_age));
+        let mut ages = Vec::from_iter(self.entries.list_all_values().filter_map(find_age));
         if !ages.is_empty() {
-            let index = ages.len().saturating_sub(self.entries.len().div_ceil(EVICTION_DIVISOR));
+            let index = ages.len().saturating_sub(self.entries.count_values().div_ceil(EVICTION_DIVISOR));
             let min_age = *ages.select_nth_unstable(index).1;
-            for entry in self.entries.extract_if(|entry| find_age(entry) >= Some(min_age)) {
+            let is_evicted = |entry: &Entry| find_age(entry) >= Some(min_age);
+            for entry in self.entries.list_all_values().filter(|entry| is_evicted(entry)) {
+                entry.record.prefetch_bytes();
                 self.memory_bytes -= entry.record.estimate_memory();
             }
+            self.entries.retain_values(|entry| !is_evicted(entry));
         }
         self.next_eviction_bytes = self.memory_bytes + self.memory_bytes / (2 * EVICTION_DIVISOR);
     }
 }
+
+/// Has one cache line, which includes the lock.
+#[derive(Default)]
+#[repr(align(64))]
+struct AlignedShard(Mutex<Shard>);
 
 #[derive(Default)]
 struct UnwrittenBatches {
@@ -82,9 +88,11 @@ struct UnwrittenBatches {
 /// Reads that overlap a change may see part of it. A read that fails [ends the process](Store::abort_process).
 pub struct RecordCache {
     pub(crate) store: Arc<dyn Store>,
-    shards: Box<[Mutex<Shard>]>,
+    shards: Box<[AlignedShard]>,
     hasher: RandomState,
     pub(crate) max_bytes: usize,
+    /// Whether the cache has every present record. It is cleared under the lock of the first shard that evicts.
+    is_complete: AtomicBool,
     /// The store has the batches up to this one, and `unwritten` those after it.
     written_serial: AtomicU32,
     unwritten: RwLock<UnwrittenBatches>,
@@ -92,33 +100,54 @@ pub struct RecordCache {
 
 impl RecordCache {
     pub(crate) fn new(store: Arc<dyn Store>, max_bytes: usize) -> Self {
-        let shards = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
+        let shards = (0..SHARD_COUNT).map(|_| AlignedShard::default()).collect();
         Self {
             store,
             shards,
             hasher: RandomState::default(),
             max_bytes,
+            is_complete: false.into(),
             written_serial: 0.into(),
             unwritten: RwLock::default(),
         }
     }
 
+    /// Caches the records of `nodes`, which cover all positions. Damage is left to the read that needs the record.
+    pub(crate) fn load_all_records(&self, nodes: impl Iterator<Item = Node>) {
+        self.is_complete.store(true, SeqCst);
+        for node in nodes {
+            let Ok(records) = self.store.scan_records(node.get_positions()) else {
+                return self.is_complete.store(false, SeqCst);
+            };
+            for records in records.chunks(PREFETCH_COUNT) {
+                let hashes = self.prefetch_entries(records.iter().map(|(_, record)| record.key_bytes()));
+                for (hash, (_, record)) in hashes.into_iter().zip(records) {
+                    self.insert_entry(&mut self.get_shard(hash).lock(), hash, record.clone(), 0);
+                }
+            }
+        }
+    }
+
     #[inline]
     pub fn read_record(&self, key: &Key) -> Record {
-        self.find_cached(key).unwrap_or_else(|| self.read_records(std::slice::from_ref(key)).remove(0))
+        let cached = self.find_cached(self.hasher.hash_one(key.as_bytes()), key);
+        cached.unwrap_or_else(|| self.read_records(std::slice::from_ref(key)).remove(0))
     }
 
     /// Returns one record per key, and loads those that the cache lacks concurrently.
     pub fn read_records(&self, keys: &[Key]) -> Vec<Record> {
-        let written_serial = self.written_serial.load(SeqCst);
-        let cached = Vec::from_iter(keys.iter().map(|key| self.find_cached(key)));
+        let (written_serial, mut cached) = (self.written_serial.load(SeqCst), Vec::with_capacity(keys.len()));
+        for keys in keys.chunks(2 * PREFETCH_COUNT) {
+            let hashes = self.prefetch_entries(keys.iter().map(Key::as_bytes));
+            cached.extend(hashes.into_iter().zip(keys).map(|(hash, key)| self.find_cached(hash, key)));
+        }
         let missing_keys =
             Vec::from_iter(keys.iter().zip(&cached).filter(|entry| entry.1.is_none()).map(|entry| entry.0));
         let loaded =
             if missing_keys.is_empty() { Vec::new() } else { self.require(self.store.read_records(&missing_keys)) };
         for record in &loaded {
-            let (hash, shard) = self.locate_key(record.key_bytes());
-            let mut shard = shard.lock();
+            let hash = self.hasher.hash_one(record.key_bytes());
+            let mut shard = self.get_shard(hash).lock();
             // After a further batch, the record may have been changed, written and evicted since it was read.
             if shard.find_entry(hash, record.key_bytes()).is_none()
                 && self.written_serial.load(SeqCst) == written_serial
@@ -130,55 +159,61 @@ impl RecordCache {
         cached.into_iter().filter_map(|record| record.or_else(|| loaded.next())).collect()
     }
 
-    /// Caches the records with the keys that `list_keys` returns, unless the store is as fast as the cache.
+    /// Caches the records with the keys that `list_keys` returns, unless no read of them could be slow.
     pub fn prefetch_records(&self, list_keys: impl FnOnce() -> Vec<Key>) {
-        if self.store.has_slow_reads() {
+        if !self.is_complete.load(SeqCst) && self.store.has_slow_reads() {
             self.read_records(&list_keys());
         }
     }
 
     /// Returns the present records in the group of `key` by ascending member, without caching them.
     pub fn scan_group(&self, key: &Key) -> Vec<Record> {
-        key.select_members(self.scan_records(key.compute_group_positions()))
+        key.select_members(self.require(self.scan_records(key.compute_group_positions())))
     }
 
     /// Returns the present records at `positions` in ascending order.
-    pub(crate) fn scan_records(&self, positions: RangeInclusive<Position>) -> Vec<PositionedRecord> {
+    pub(crate) fn scan_records(&self, positions: RangeInclusive<Position>) -> Result<Vec<PositionedRecord>> {
         let unwritten = self.unwritten.read();
         let batches = unwritten.queued.iter().map(Arc::as_ref).chain([&unwritten.open]);
         let changes = Vec::from_iter(batches.flat_map(|batch| batch.list_changes(positions.clone())).cloned());
         drop(unwritten);
-        let mut records = self.require(self.store.scan_records(positions));
+        let mut records = self.store.scan_records(positions)?;
         if !changes.is_empty() {
             records.extend(changes);
             merge_records(&mut records);
             records.retain(|(_, record)| record.is_present());
         }
-        records
+        Ok(records)
     }
 
     pub fn count_memory_bytes(&self) -> usize {
-        self.shards.iter().map(|shard| shard.lock().memory_bytes).sum()
+        self.shards.iter().map(|shard| shard.0.lock().memory_bytes).sum()
     }
 
     pub(crate) fn require<T>(&self, result: Result<T>) -> T {
         result.unwrap_or_else(|error| self.store.abort_process(error))
     }
 
-    pub(crate) fn write_records(&self, records: impl Iterator<Item = PositionedRecord>) {
+    pub(crate) fn write_records(&self, list: &ChangeList) {
         let mut unwritten = self.unwritten.write();
         let batch_serial = self.written_serial.load(SeqCst) + unwritten.queued.len() as u32 + 1;
-        for (position, record) in records {
-            let (hash, shard) = self.locate_key(record.key_bytes());
-            let mut shard = shard.lock();
-            if let Some(entry) = shard.find_entry(hash, record.key_bytes()) {
-                entry.batch_serial = batch_serial;
-                let old_record = std::mem::replace(&mut entry.record, record.clone());
-                shard.memory_bytes = shard.memory_bytes + record.estimate_memory() - old_record.estimate_memory();
-            } else {
-                self.insert_entry(&mut shard, hash, record.clone(), batch_serial);
+        for (changes, positions) in list.changes.chunks(PREFETCH_COUNT).zip(list.get_positions().chunks(PREFETCH_COUNT))
+        {
+            changes.iter().for_each(|change| change.new.prefetch_bytes());
+            let hashes = self.prefetch_entries(changes.iter().map(|change| change.new.key_bytes()));
+            for (hash, record) in hashes.into_iter().zip(changes.iter().map(|change| &change.new)) {
+                let mut shard = self.get_shard(hash).lock();
+                if let Some(entry) = shard.find_entry(hash, record.key_bytes()) {
+                    entry.batch_serial = batch_serial;
+                    let old_record = std::mem::replace(&mut entry.record, record.clone());
+                    shard.memory_bytes = shard.memory_bytes + record.estimate_memory() - old_record.estimate_memory();
+                } else {
+                    self.insert_entry(&mut shard, hash, record.clone(), batch_serial);
+                }
             }
-            unwritten.open.push_record(position, record);
+            for (&position, change) in positions.iter().zip(changes) {
+                unwritten.open.push_record(position, change.new.clone());
+            }
         }
     }
 
@@ -205,25 +240,40 @@ impl RecordCache {
         memory_bytes
     }
 
+    /// The low half of `hash` is left for the shard's table.
     #[inline]
-    fn locate_key(&self, key: &[u8]) -> (u64, &Mutex<Shard>) {
-        let hash = self.hasher.hash_one(key);
-        (hash, &self.shards[(hash >> 32) as usize % SHARD_COUNT])
+    fn get_shard(&self, hash: u64) -> &Mutex<Shard> {
+        &self.shards[(hash >> 32) as usize % SHARD_COUNT].0
     }
 
+    /// Returns the hashes of `keys`.
+    fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u64> {
+        let hashes = Vec::from_iter(keys.map(|key| self.hasher.hash_one(key)));
+        hashes.iter().for_each(|&hash| prefetch_value(self.get_shard(hash)));
+        hashes.iter().for_each(|&hash| self.get_shard(hash).lock().entries.prefetch_slots(hash as u32));
+        for &hash in &hashes {
+            if let Some(entry) = self.get_shard(hash).lock().entries.list_values(hash as u32).next() {
+                entry.record.prefetch_bytes();
+            }
+        }
+        hashes
+    }
+
+    /// Returns `None` if only the store knows the record.
     #[inline]
-    fn find_cached(&self, key: &Key) -> Option<Record> {
-        let (hash, shard) = self.locate_key(key.as_bytes());
-        shard.lock().find_entry(hash, key.as_bytes()).map(|entry| entry.record.clone())
+    fn find_cached(&self, hash: u64, key: &Key) -> Option<Record> {
+        let cached = self.get_shard(hash).lock().find_entry(hash, key.as_bytes()).map(|entry| entry.record.clone());
+        cached.or_else(|| self.is_complete.load(SeqCst).then(|| Record::new(key, &[])))
     }
 
     fn insert_entry(&self, shard: &mut Shard, hash: u64, record: Record, batch_serial: u32) {
         if shard.memory_bytes > shard.next_eviction_bytes.max(self.max_bytes / SHARD_COUNT) {
+            self.is_complete.store(false, SeqCst);
             shard.evict_entries(self.written_serial.load(SeqCst));
         }
         shard.memory_bytes += record.estimate_memory();
         shard.insertion_count = shard.insertion_count.wrapping_add(1);
-        let entry = Entry { hash, record, batch_serial, last_use: shard.insertion_count };
-        shard.entries.insert_unique(hash, entry, |entry| entry.hash);
+        let entry = Entry { record, batch_serial, last_use: shard.insertion_count };
+        shard.entries.insert_value(hash as u32, entry);
     }
 }

@@ -3,18 +3,24 @@
 //! A node keeps its own leaves, which are the manifest's chunks or finer. Their hashes add up to those of the chunks, so when
 //! it splits a leaf is its own choice.
 
-use std::sync::Arc;
+use std::{sync::Arc, thread};
 
 use crate::{
-    Change, MAX_CHUNK_BYTES, Manifest, Node, Position,
+    Change, ChangeList, MAX_CHUNK_BYTES, Manifest, Node, Position, Record,
     manifest::ChunkSummary,
     multiset_hash::{Digest, MultisetHash, SUM_BYTES},
-    record::PositionedRecord,
+    record::{PREFETCH_COUNT, PositionedRecord},
     trie::MAX_DEPTH,
 };
 
 /// A split reads the whole leaf. Splitting early keeps that out of the validation of a snapshot block.
-const SPLIT_BYTES: u64 = MAX_CHUNK_BYTES as u64 / 8 * 7;
+pub const SPLIT_BYTES: u64 = MAX_CHUNK_BYTES as u64 / 8 * 7;
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Apply,
+    Revert,
+}
 
 #[derive(Clone)]
 pub struct Leaf {
@@ -42,31 +48,51 @@ impl Leaf {
         [&[self.node.depth][..], &self.byte_count.to_le_bytes(), sum].concat()
     }
 
-    fn apply_change(&mut self, change: &Change) {
+    fn replace_record(&mut self, old: &Record, new: &Record) {
         let sum = Arc::make_mut(self.sum.get_or_insert_default());
-        sum.remove_record(&change.old);
-        sum.add_record(&change.new);
-        self.byte_count = self.byte_count + change.new.count_chunk_bytes() - change.old.count_chunk_bytes();
+        sum.remove_record(old);
+        sum.add_record(new);
+        self.byte_count = self.byte_count + new.count_chunk_bytes() - old.count_chunk_bytes();
         self.sum.take_if(|_| self.byte_count == 0);
         self.is_unwritten = true;
     }
 }
 
-/// Appends leaves for `records` that cover `node`, each with space for its part of `additions`. Both lists ascend.
-pub fn build_leaves(node: Node, records: &[PositionedRecord], additions: &[(Position, u64)], leaves: &mut Vec<Leaf>) {
-    let lengths = records.iter().map(|(_, record)| record.count_chunk_bytes());
-    if node.depth == MAX_DEPTH || lengths.chain(additions.iter().map(|addition| addition.1)).sum::<u64>() <= SPLIT_BYTES
-    {
+/// Appends leaves that cover `node` for `records`, which ascend.
+pub fn build_leaves(node: Node, records: &[PositionedRecord], leaves: &mut Vec<Leaf>) {
+    let byte_count: u64 = records.iter().map(|(_, record)| record.count_chunk_bytes()).sum();
+    if node.depth == MAX_DEPTH || byte_count <= SPLIT_BYTES {
         return leaves.push(Leaf::from_records(node, records));
     }
-    let (records, additions) = (node.split_items(records, |item| item.0), node.split_items(additions, |item| item.0));
-    for (index, child) in node.list_children().into_iter().enumerate() {
-        build_leaves(child, records[index], additions[index], leaves);
+    for (child, records) in node.list_children().into_iter().zip(node.split_items(records, |item| item.0)) {
+        build_leaves(child, records, leaves);
+    }
+}
+
+/// Returns the index of the leaf with `position`. `leaves` are consecutive and include it.
+fn find_leaf(leaves: &[Leaf], position: Position) -> usize {
+    leaves.partition_point(|leaf| leaf.node.start <= position) - 1
+}
+
+/// Applies or reverts those changes of `list` that lie in `leaves`, which are consecutive.
+fn update_leaves(leaves: &mut [Leaf], list: &ChangeList, direction: Direction) {
+    let positions = leaves[0].node.start..=leaves[leaves.len() - 1].node.get_last();
+    let changes = list.get_positions().iter().zip(&list.changes).filter(|change| positions.contains(change.0));
+    let mut changes = Vec::from_iter(changes.map(|(&position, change)| (find_leaf(leaves, position), change)));
+    // The sums of a large state exceed the processor's cache.
+    changes.sort_unstable_by_key(|change| change.0);
+    for changes in changes.chunks(PREFETCH_COUNT) {
+        changes.iter().for_each(|(_, change)| change.prefetch_records());
+        for &(index, Change { old, new }) in changes {
+            match direction {
+                Direction::Apply => leaves[index].replace_record(old, new),
+                Direction::Revert => leaves[index].replace_record(new, old),
+            }
+        }
     }
 }
 
 /// Leaves that cover all positions, in ascending order.
-#[derive(Clone, Default)]
 pub struct Commitment(pub Vec<Leaf>);
 
 impl Commitment {
@@ -84,13 +110,21 @@ impl Commitment {
         nodes.into_iter().zip(values).map(decode_leaf).collect::<Option<_>>().map(Self)
     }
 
-    fn find_leaf(&self, position: Position) -> usize {
-        self.0.partition_point(|leaf| leaf.node.start <= position) - 1
+    /// Returns the total length of the chunks.
+    pub fn count_bytes(&self) -> u64 {
+        self.0.iter().map(|leaf| leaf.byte_count).sum()
     }
 
-    pub fn apply_change(&mut self, position: Position, change: &Change) {
-        let index = self.find_leaf(position);
-        self.0[index].apply_change(change);
+    /// Divides the leaves among `thread_count` threads, including the caller's.
+    pub fn apply_changes(&mut self, list: &ChangeList, direction: Direction, thread_count: usize) {
+        let part_length = self.0.len().div_ceil(thread_count);
+        let (own_leaves, other_leaves) = self.0.split_at_mut(part_length);
+        thread::scope(|scope| {
+            for leaves in other_leaves.chunks_mut(part_length) {
+                scope.spawn(|| update_leaves(leaves, list, direction));
+            }
+            update_leaves(own_leaves, list, direction);
+        });
     }
 
     pub fn take_unwritten_leaves(&mut self) -> Vec<Leaf> {
@@ -98,32 +132,21 @@ impl Commitment {
         self.0.iter_mut().filter_map(take_leaf).collect()
     }
 
-    /// Returns the longest leaf if it is nearly as long as a chunk may be.
-    pub fn find_long_leaf(&self) -> Option<Node> {
-        let long_leaves = self.0.iter().filter(|leaf| leaf.byte_count > SPLIT_BYTES && leaf.node.depth < MAX_DEPTH);
+    /// Returns the longest leaf if it exceeds `max_bytes` and can be split.
+    pub fn find_longest_leaf(&self, max_bytes: u64) -> Option<Node> {
+        let long_leaves = self.0.iter().filter(|leaf| leaf.byte_count > max_bytes && leaf.node.depth < MAX_DEPTH);
         long_leaves.max_by_key(|leaf| leaf.byte_count).map(|leaf| leaf.node)
     }
 
-    /// Returns the leaves that could exceed a chunk with their part of `additions`, which ascend, and those parts.
-    pub fn list_overflowing_leaves<'a>(
-        &self,
-        mut additions: &'a [(Position, u64)],
-    ) -> Vec<(Node, &'a [(Position, u64)])> {
-        let find_overflow = |leaf: &Leaf| {
-            let part =
-                additions.split_off(..additions.partition_point(|addition| addition.0 <= leaf.node.get_last()))?;
-            let byte_count = leaf.byte_count + part.iter().map(|addition| addition.1).sum::<u64>();
-            (byte_count > MAX_CHUNK_BYTES as u64).then_some((leaf.node, part))
-        };
-        self.0.iter().filter_map(find_overflow).collect()
-    }
-
-    /// Replaces the leaf `node`, which has `records`, by finer ones. Returns `false` if the records do not match its hash.
-    pub fn split_leaf(&mut self, node: Node, records: &[PositionedRecord], additions: &[(Position, u64)]) -> bool {
-        let (index, mut leaves) = (self.find_leaf(node.start), Vec::new());
-        build_leaves(node, records, additions, &mut leaves);
+    /// Replaces the leaf `node`, which has `records`, by finer ones. Returns `false`, and changes nothing, if the records do not
+    /// match its hash.
+    pub fn split_leaf(&mut self, node: Node, records: &[PositionedRecord]) -> bool {
+        let (index, mut leaves) = (find_leaf(&self.0, node.start), Vec::new());
+        build_leaves(node, records, &mut leaves);
         let is_matching = compute_digest(&leaves) == self.0[index].compute_digest();
-        self.0.splice(index..=index, leaves);
+        if is_matching {
+            self.0.splice(index..=index, leaves);
+        }
         is_matching
     }
 

@@ -30,7 +30,7 @@ impl BulkLoader {
         let mut records = Vec::from_iter(records.map(|record| (record.compute_position(), record)));
         assert!(records.iter().all(|record| node.get_positions().contains(&record.0)), "a record is outside {node:?}");
         merge_records(&mut records);
-        build_leaves(node, &records, &[], &mut self.leaves);
+        build_leaves(node, &records, &mut self.leaves);
         self.append_records(records);
     }
 

@@ -3,16 +3,24 @@
 //! An encoded key is the length of its group, plus 128 if its member is not 0, then the group, and then any such member as a
 //! big-endian `u32`.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+};
 
 use smallvec::SmallVec;
 
-use crate::{Node, Position};
+use crate::{Node, Position, memory_prefetch::prefetch_bytes};
 
 pub const MAX_VALUE_BYTES: usize = 32 << 10;
 const MEMBER_FLAG: u8 = 0x80;
 /// The length prefix of a record in a chunk.
 pub(crate) const FRAME_BYTES: usize = 2;
+
+/// This many records are prefetched together. They stay in the L1 or L2 cache until they are used.
+pub(crate) const PREFETCH_COUNT: usize = 128;
+/// The reference counts before the bytes of a record.
+const HEADER_BYTES: usize = 16;
 
 /// The members of one group have adjacent positions, so one scan lists them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -109,6 +117,17 @@ impl Record {
         &self.0[get_key_length(&self.0)..]
     }
 
+    #[inline]
+    pub(crate) fn has_same_key(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.key_bytes() == other.key_bytes()
+    }
+
+    /// Prefetches the reference counts, and as many bytes as an ordinary account has.
+    #[inline]
+    pub fn prefetch_bytes(&self) {
+        prefetch_bytes(self.0.as_ptr().wrapping_sub(HEADER_BYTES), HEADER_BYTES + self.0.len().min(112));
+    }
+
     pub fn kind(&self) -> u8 {
         self.0[1]
     }
@@ -145,6 +164,38 @@ impl Record {
 pub struct Change {
     pub old: Record,
     pub new: Record,
+}
+
+impl Change {
+    #[inline]
+    pub(crate) fn prefetch_records(&self) {
+        self.old.prefetch_bytes();
+        self.new.prefetch_bytes();
+    }
+}
+
+/// Changes with distinct keys.
+pub struct ChangeList {
+    pub changes: Vec<Change>,
+    positions: OnceLock<Vec<Position>>,
+}
+
+impl ChangeList {
+    pub fn new(changes: Vec<Change>) -> Arc<Self> {
+        Arc::new(Self { changes, positions: OnceLock::new() })
+    }
+
+    /// Returns the position of each change. The first call computes them.
+    pub(crate) fn get_positions(&self) -> &[Position] {
+        self.positions.get_or_init(|| {
+            let mut positions = Vec::with_capacity(self.changes.len());
+            for changes in self.changes.chunks(PREFETCH_COUNT) {
+                changes.iter().for_each(|change| change.new.prefetch_bytes());
+                positions.extend(changes.iter().map(|change| change.new.compute_position()));
+            }
+            positions
+        })
+    }
 }
 
 /// A record with its position. Chunks and stores order records like these pairs.

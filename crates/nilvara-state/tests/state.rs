@@ -44,21 +44,21 @@ fn compute_manifest(model: &Model) -> Manifest {
 }
 
 /// An empty value removes its key.
-fn change_model(model: &mut Model, values: impl IntoIterator<Item = (ModelKey, Vec<u8>)>) -> Vec<Change> {
+fn change_model(model: &mut Model, values: impl IntoIterator<Item = (ModelKey, Vec<u8>)>) -> Arc<ChangeList> {
     let change_value = |(key, value): (ModelKey, Vec<u8>)| {
         let new = Record::new(&create_key(key), &value);
         let old = if value.is_empty() { model.remove(&key) } else { model.insert(key, value) };
         Change { old: Record::new(&create_key(key), &old.unwrap_or_default()), new }
     };
-    values.into_iter().map(change_value).collect()
+    ChangeList::new(BTreeMap::from_iter(values).into_iter().map(change_value).collect())
 }
 
-fn apply_changes(records: &mut RecordSet, changes: &[Change]) {
-    records.apply_changes(changes, |write_records| write_records());
+fn apply_changes(records: &mut RecordSet, changes: &Arc<ChangeList>) {
+    records.apply_changes(std::slice::from_ref(changes), |write_records| write_records());
 }
 
 /// Half of the keys are in group 0, as if they were ground into one range.
-fn generate_changes(model: &mut Model, rng: &mut ChaCha8Rng, removal_probability: f64) -> Vec<Change> {
+fn generate_changes(model: &mut Model, rng: &mut ChaCha8Rng, removal_probability: f64) -> Arc<ChangeList> {
     let generate_value = |_| {
         let key = if rng.random() { (0, rng.random_range(0..400)) } else { (rng.random_range(1..400), 0) };
         let length = if rng.random_bool(removal_probability) { 0 } else { rng.random_range(1..MAX_VALUE_BYTES) };
@@ -90,7 +90,10 @@ fn the_manifest_depends_only_on_the_records_through_growth_forks_restarts_and_im
     for (round, removal_probability) in [0.0, 0.1, 0.1, 0.5, 1.0, 1.0, 0.0].into_iter().enumerate() {
         let mut overlay = Overlay::default();
         let blocks = [(); 3].map(|()| generate_changes(&mut model, &mut rng, removal_probability));
-        blocks.iter().for_each(|changes| overlay.apply_changes(changes));
+        for changes in &blocks {
+            overlay.apply_changes(changes);
+            records.prepare_manifest(&overlay);
+        }
         let rival = generate_changes(&mut model.clone(), &mut rng, 0.0);
         overlay.apply_changes(&rival);
         records.build_manifest(&overlay);

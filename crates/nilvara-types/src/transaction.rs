@@ -149,6 +149,11 @@ impl Transaction {
         &self.0.content
     }
 
+    /// Returns the allocation that the clones share, without reading it, so that a caller can prefetch it.
+    pub fn borrow_allocation(&self) -> &impl Sized {
+        &*self.0
+    }
+
     pub fn as_plain(&self) -> Option<&PlainTransaction> {
         if let Content::Plain(plain) = self.content() { Some(plain) } else { None }
     }

@@ -41,7 +41,7 @@ impl InstructionFeed {
         let mut changes = self.changes.lock();
         let Some(Changes { records, height: last_height }) = &mut *changes else { return };
         if delta.parent_globals.instructions.open_count > 0 || delta.globals.instructions.open_count > 0 {
-            let new_records = delta.changes.iter().map(|change| &change.new);
+            let new_records = delta.changes.iter().flat_map(|list| &list.changes).map(|change| &change.new);
             records.extend(new_records.filter(|record| record.kind() == INSTRUCTION).cloned());
         }
         *last_height = height;

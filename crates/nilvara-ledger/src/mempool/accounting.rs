@@ -9,6 +9,7 @@ use crate::{
     AdmissionError,
     admission::{Fees, SenderState, estimate_memory, sum_native_payments},
     arrival_order::ArrivalOrder,
+    batch_index::PayerList,
     hashed_slab::HashedSlab,
     pricing::compute_byte_reserve,
     sequence_runs::SequenceRuns,
@@ -35,6 +36,7 @@ pub struct Sender {
     pub new_lane_count: usize,
     /// The (lane, sequence) of each pending slot.
     pub sequences: SequenceRuns,
+    pub batches: PayerList,
 }
 
 impl Sender {

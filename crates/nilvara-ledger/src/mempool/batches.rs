@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_types::{Batch, PaymentId, PublicKey, Transaction};
 
-use super::{Entry, Mempool, PendingTransaction};
+use super::{Entry, EntryIndex, Mempool, PendingTransaction};
 use crate::{AdmissionError, admission::MAX_PAYMENT_ATTEMPTS};
 
 impl Mempool {
@@ -24,24 +24,19 @@ impl Mempool {
     }
 
     /// Yields a superset of the entries that share an id with `batch`, with repetitions.
-    fn list_rival_indexes(&self, batch: &Batch) -> impl Iterator<Item = u32> {
+    pub fn list_rival_indexes(&self, batch: &Batch) -> impl Iterator<Item = EntryIndex> {
         let sender = self.batches.hash_account(&batch.sender);
         let ids = batch.payments.iter().flat_map(|payment| std::iter::once(&payment.id).chain(&payment.secondary_id));
         ids.flat_map(move |id| self.batches.list_by_payment(sender, id))
     }
 
-    /// Returns the waiting batches that may share an id with `transactions`, or whose checked height is below
-    /// `min_checked_height`.
-    pub fn list_affected_batches(&self, transactions: &[Transaction], min_checked_height: u64) -> Vec<Transaction> {
-        if self.batches.is_empty() {
-            return Vec::new();
-        }
-        let rivals =
-            transactions.iter().filter_map(Transaction::as_batch).flat_map(|batch| self.list_rival_indexes(batch));
-        let mut indexes = Vec::from_iter(rivals.chain(self.batches.list_checked_below(min_checked_height)));
+    /// Returns the waiting batches whose checked height is below `min_checked_height`, or that have one of `indexes`. No
+    /// transaction may have been added since [`Self::list_rival_indexes`] yielded those.
+    pub fn list_affected_batches(&self, mut indexes: Vec<EntryIndex>, min_checked_height: u64) -> Vec<Transaction> {
+        indexes.extend(self.batches.list_checked_below(min_checked_height));
         indexes.sort_unstable();
         indexes.dedup();
-        let entries = indexes.into_iter().map(|index| &self.entries[index]);
+        let entries = indexes.into_iter().filter_map(|index| self.entries.get_value(index));
         entries.filter(|entry| entry.blocks.is_empty()).map(|entry| entry.transaction.clone()).collect()
     }
 
@@ -58,9 +53,8 @@ impl Mempool {
 
     /// Yields the batches whose sender or fee payer is `account`.
     pub(super) fn list_batch_entries(&self, account: &PublicKey) -> impl Iterator<Item = &Entry> {
-        self.batches.list_by_account(account).map(|index| &self.entries[index]).filter(move |entry| {
-            entry.transaction.sender() == account || entry.transaction.get_paying_account() == account
-        })
+        let list = self.find_sender(account).unwrap_or(&self.new_sender).batches;
+        self.batches.list_by_account(account, list).map(|index| &self.entries[index])
     }
 
     /// Returns the plain transactions and the batches of `sender`, oldest first.
