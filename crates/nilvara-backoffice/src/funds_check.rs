@@ -13,11 +13,15 @@ const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// The prices and allowances of `docs/ledger.md`.
 const BYTES_PER_FEE: usize = 96;
 const PREPAID_CELL_COUNT: usize = 8;
-/// A payment's two ids, its flags and the tag of its action.
+/// A payment's id, its flags, the tag of its action, and either a secondary id or two times.
 const PAYMENT_OVERHEAD_BYTES: usize = 2 * size_of::<PaymentId>() + 2;
+/// The reserve of an open instruction in operation fees, with fewer than a million of them.
+const INSTRUCTION_RESERVE_UNITS: usize = 400;
 
+/// A row that is queued needs its amount only on its value date.
 pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&PaymentRow]) -> Result<()> {
-    let (genesis, mut totals) = (client.genesis(), sum_amounts(rows.iter().copied()));
+    let (genesis, mut totals) =
+        (client.genesis(), sum_amounts(rows.iter().copied().filter(|row| row.queue_deadline_ms.is_none())));
     let get_balance =
         |asset: &Asset| account.balances.get(&genesis.get_currency(asset).code).copied().unwrap_or_default();
     let fee = i128::from(account.operation_fee.unwrap_or(genesis.operation_fee)) * rows.len() as i128;
@@ -51,8 +55,10 @@ pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&Pay
 async fn estimate_reserve(client: &Client, sender: &Account, rows: &[&PaymentRow], available: i128) -> Result<i128> {
     let prices = client.call_with_retries(|node| async move { node.get_prices().await }).await?;
     let compute_price = |pool: PoolUsage, count: usize| i128::from(pool.reserve.unwrap_or_default()) * count as i128;
-    let count_byte_fees =
-        |row: &&PaymentRow| (encode(&row.transfer).len() + PAYMENT_OVERHEAD_BYTES).div_ceil(BYTES_PER_FEE) - 1;
+    let count_reserve_units = |row: &&PaymentRow| {
+        let instruction_units = row.queue_deadline_ms.map_or(0, |_| INSTRUCTION_RESERVE_UNITS);
+        (encode(&row.transfer).len() + PAYMENT_OVERHEAD_BYTES).div_ceil(BYTES_PER_FEE) - 1 + instruction_units
+    };
     let (mut recipients, mut new_currencies) = (HashMap::<PublicKey, HashSet<&Asset>>::default(), HashSet::default());
     for PaymentRow { transfer, .. } in rows {
         recipients.entry(transfer.recipient).or_default().insert(&transfer.asset);
@@ -64,7 +70,7 @@ async fn estimate_reserve(client: &Client, sender: &Account, rows: &[&PaymentRow
         }
     }
     let mut reserve = i128::from(prices.currency_reserve) * new_currencies.len() as i128
-        + i128::from(prices.operation_fee) * rows.iter().map(count_byte_fees).sum::<usize>() as i128;
+        + i128::from(prices.operation_fee) * rows.iter().map(count_reserve_units).sum::<usize>() as i128;
     let bound = reserve
         + compute_price(prices.accounts, recipients.len())
         + compute_price(prices.balances, recipients.values().map(HashSet::len).sum());

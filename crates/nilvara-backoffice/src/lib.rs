@@ -8,6 +8,7 @@ mod pain_file;
 mod payment_file;
 mod payment_results;
 mod payment_run;
+mod queued_transfers;
 mod reconciliation;
 mod returns;
 mod row_identity;

@@ -189,6 +189,7 @@ impl PaymentFile {
         let convert_status = |row: &PaymentRow| match row.result.status {
             RowStatus::Unpaid if is_dry_run => Status::Validated,
             RowStatus::Unpaid | RowStatus::Pending => Status::Pending,
+            RowStatus::Queued => Status::Scheduled,
             RowStatus::Paid | RowStatus::AlreadyPaid => Status::Settled,
             RowStatus::Rejected | RowStatus::Cancelled => Status::Rejected,
         };

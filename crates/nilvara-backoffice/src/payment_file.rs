@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use jiff::{Timestamp, tz::TimeZone};
 use nilvara_api::unquote_reference;
 use nilvara_config::{TextEncoding, parse_written_amount};
-use nilvara_types::{Asset, Genesis, MAX_REFERENCE_BYTES, PaymentId, Transfer};
+use nilvara_types::{Action, Asset, Genesis, Instruction, MAX_REFERENCE_BYTES, Payment, PaymentId, Terms, Transfer};
 
 use crate::{
     IsoNames, RowResult, RowStatus, compute_row_id, csv_file,
@@ -55,6 +55,8 @@ pub struct PaymentRow {
     pub(crate) secondary_id: Option<PaymentId>,
     /// The start of the row's latest value date.
     pub(crate) value_time: Option<Timestamp>,
+    /// Set by the checks if the row is to be queued until `value_time`. The end of its wait for funds.
+    pub(crate) queue_deadline_ms: Option<u64>,
     /// Why the row must not be sent. It is no error once the row has settled, as it may have under an earlier release.
     pub(crate) defect: Option<String>,
 }
@@ -63,7 +65,7 @@ impl PaymentRow {
     pub(crate) fn new(number: usize, key_name: &'static str, key_id: Option<PaymentId>, transfer: Transfer) -> Self {
         let (keyless_id, result) = (compute_row_id(&transfer), RowResult::default());
         let (id, has_key) = (key_id.unwrap_or(keyless_id), key_id.is_some());
-        let (secondary_id, value_time, defect) = Default::default();
+        let (secondary_id, value_time, queue_deadline_ms, defect) = Default::default();
         Self {
             number,
             id,
@@ -75,7 +77,33 @@ impl PaymentRow {
             keyless_id,
             secondary_id,
             value_time,
+            queue_deadline_ms,
             defect,
+        }
+    }
+
+    /// Returns 0 for a row without a value date.
+    pub(crate) fn get_value_time_ms(&self) -> u64 {
+        self.value_time.map_or(0, |time| time.as_millisecond().try_into().unwrap_or_default())
+    }
+
+    pub(crate) fn to_action(&self, is_queued: bool) -> Action {
+        let (not_before_ms, transfer) = (self.get_value_time_ms(), self.transfer.clone());
+        if is_queued {
+            Action::Queue(Instruction { not_before_ms, terms: Terms::Transfer(transfer) }.into())
+        } else {
+            Action::Transfer(transfer)
+        }
+    }
+
+    pub(crate) fn to_payment(&self) -> Payment {
+        let (deadline_ms, is_queued) = (self.queue_deadline_ms, self.queue_deadline_ms.is_some());
+        // The ledger allows no secondary id in an instruction.
+        Payment {
+            id: self.id,
+            secondary_id: self.secondary_id.filter(|_| !is_queued),
+            deadline_ms,
+            action: self.to_action(is_queued),
         }
     }
 }

@@ -17,6 +17,8 @@ pub enum RowStatus {
     Unpaid,
     /// May settle, or may have settled.
     Pending,
+    /// Waits on the ledger for its value date, and then for funds.
+    Queued,
     /// Settled by a transaction of this run.
     Paid,
     /// Settled by another transaction.

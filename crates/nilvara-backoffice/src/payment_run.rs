@@ -5,13 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
-use jiff::Timestamp;
 use nilvara_api::{Account, NodeStatus, PaymentState, Reason};
 use nilvara_client::{
-    AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet,
+    AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet, add_duration,
 };
 use nilvara_spreadsheet::is_formatted_letter_amount;
-use nilvara_types::{Action, Payment};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
@@ -37,6 +35,8 @@ pub struct RunOptions {
     pub skips_propagation: bool,
     /// Pays the rows that an earlier release may have cancelled. A cancelled id is never paid.
     pub ignores_cancellations: bool,
+    /// Queues the rows with a future value date, which then wait this long for funds. Without it, they refuse the file.
+    pub queue_duration: Option<Duration>,
 }
 
 /// The nodes cannot tell yet whether a row is paid.
@@ -123,6 +123,11 @@ impl PaymentRun {
                 self.wait_for_next_poll(cause).await?;
                 continue;
             }
+            for row in &mut self.file.rows {
+                let duration =
+                    self.options.queue_duration.filter(|_| row.get_value_time_ms() > reconciliation.ledger_time_ms);
+                row.queue_deadline_ms = duration.map(|duration| add_duration(row.get_value_time_ms(), duration));
+            }
             for row in self.file.list_rows(RowStatus::Unpaid) {
                 if let Some(cause) = self.find_obstacle(row, &reconciliation) {
                     errors.0.entry(row.number).or_insert(cause);
@@ -161,9 +166,12 @@ impl PaymentRun {
 
     fn find_obstacle(&self, row: &PaymentRow, reconciliation: &Reconciliation) -> Option<String> {
         let Reconciliation { ledger_time_ms, cancelled_lanes, .. } = reconciliation;
-        let is_future = |time: &Timestamp| i128::from(time.as_millisecond()) > i128::from(*ledger_time_ms);
-        if let Some(time) = row.value_time.filter(is_future) {
-            return Some(format!("its value date starts at {time}, after the ledger's time; pay the row then"));
+        if let Some(time) =
+            row.value_time.filter(|_| row.get_value_time_ms() > *ledger_time_ms && row.queue_deadline_ms.is_none())
+        {
+            return Some(format!(
+                "its value date starts at {time}, after the ledger's time; pay the row then, or pass --schedule"
+            ));
         }
         if row.has_key
             && self.file.initiation.is_none()
@@ -185,12 +193,7 @@ impl PaymentRun {
     /// Leaves a row unpaid if its look-up has become too old to sign, or a concurrent run may have paid it.
     async fn send_rows(&mut self, wallet: &Wallet, report_progress: &mut impl FnMut(usize)) -> Result<()> {
         let indexes = self.file.list_indexes(RowStatus::Unpaid);
-        let payments = indexes.iter().map(|&index| &self.file.rows[index]).map(|row| Payment {
-            id: row.id,
-            secondary_id: row.secondary_id,
-            deadline_ms: None,
-            action: Action::Transfer(row.transfer.clone()),
-        });
+        let payments = indexes.iter().map(|&index| self.file.rows[index].to_payment());
         let options = PaymentOptions {
             from_height: self.options.from_height,
             max_checked_height: Some(self.checked_height),
@@ -314,11 +317,10 @@ fn convert_outcome(outcome: &PaymentOutcome) -> RowResult {
     let status = match outcome.status {
         PaymentState::Final if outcome.is_repeated => RowStatus::AlreadyPaid,
         PaymentState::Final => RowStatus::Paid,
+        PaymentState::Queued => RowStatus::Queued,
         PaymentState::Cancelled => RowStatus::Cancelled,
         PaymentState::Rejected | PaymentState::Expired => RowStatus::Rejected,
-        PaymentState::Unknown | PaymentState::NotFound | PaymentState::Pending | PaymentState::Queued => {
-            RowStatus::Pending
-        }
+        PaymentState::Unknown | PaymentState::NotFound | PaymentState::Pending => RowStatus::Pending,
     };
     RowResult {
         reason: outcome.reason,

@@ -8,7 +8,7 @@ use nilvara_api::{PaymentList, PaymentState, PaymentStatus, ReferenceMatch, Refe
 use nilvara_client::Client;
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_spreadsheet::may_rewrite;
-use nilvara_types::{Action, Amount, Asset, PublicKey, TransactionId, Transfer};
+use nilvara_types::{Amount, Asset, PublicKey, TransactionId, Transfer};
 
 use crate::{
     PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions, compute_row_id, row_identity::list_secondary_ids,
@@ -83,7 +83,8 @@ impl PaymentFile {
             if status.status == PaymentState::Cancelled && !row.has_key {
                 return true;
             }
-            !row.record_status(status) && (!is_identified_by_key || status.status == PaymentState::Final)
+            !row.record_status(status)
+                && (!is_identified_by_key || matches!(status.status, PaymentState::Final | PaymentState::Queued))
         });
         let paid_rows = self.list_rows(RowStatus::AlreadyPaid).map(|row| (row, row.result.transaction_id));
         let respelled_rows = rows.iter().filter(|(_, status)| status.status == PaymentState::Final);
@@ -105,6 +106,8 @@ impl PaymentFile {
         let indexes = open_rows.iter().map(|(index, _)| *index).chain(open_rows.is_empty().then_some(0));
         let mut queries = Vec::from_iter(indexes.map(|index| self.rows[index].to_query(client)));
         queries[0].amount.take_if(|_| open_rows.is_empty());
+        // An instruction that is no longer listed has settled at a height that the next look-up covers.
+        let queued = self.read_queued_transfers(client, sender).await?;
         let references =
             client.look_up_references(sender, &queries, options.from_height).await.context(LOOKUP_CONTEXT)?;
         let (checked_height, withheld_reason) = (
@@ -119,10 +122,13 @@ impl PaymentFile {
         );
         let mut reconciliation = Reconciliation {
             checked_height,
-            reference_height: references.checked_height,
+            reference_height: references.checked_height.min(queued.heights.0),
             ledger_time_ms: payments.ledger_time_ms,
             errors: RowErrors::default(),
-            uncertainty: withheld_reason.map(|reason| format!("finality is withheld ({reason})")),
+            uncertainty: withheld_reason.map(|reason| format!("finality is withheld ({reason})")).or_else(|| {
+                (references.checked_height < queued.heights.1)
+                    .then(|| format!("the nodes have not indexed height {}", queued.heights.1))
+            }),
             cancelled_lanes: references.cancelled_lanes.into_iter().collect(),
         };
         let unstable_transfers = self.group_unstable_transfers(client, references.unstable_transfers)?;
@@ -144,6 +150,14 @@ impl PaymentFile {
             }
             let result = if status.status == PaymentState::Final {
                 self.rows[index].record_respelled_payment(&status, &matches)
+            } else if status.status == PaymentState::Queued {
+                Err("its id is queued with other content or another date; restore the row, or cancel that payment and use a new key".into())
+            } else if let Some(id) = queued.payment_ids.get(&row.keyless_id) {
+                Err(format!(
+                    "reference {:?} is queued for this recipient as payment {id}; if that is this row, restore its {}, and otherwise \
+                     give it one and pass --allow-repeated-references",
+                    row.transfer.reference, row.key_name
+                ))
             } else {
                 matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
                 lossy_matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
@@ -207,9 +221,10 @@ impl PaymentRow {
 
     /// Returns whether `status` decides the row.
     pub(crate) fn record_status(&mut self, status: &PaymentStatus) -> bool {
-        let compute_content_hash = || Action::Transfer(self.transfer.clone()).compute_content_hash();
+        let has_action = |is_queued| status.content_hash == Some(self.to_action(is_queued).compute_content_hash());
         let row_status = match status.status {
-            PaymentState::Final if status.content_hash == Some(compute_content_hash()) => RowStatus::AlreadyPaid,
+            PaymentState::Final if has_action(false) || has_action(true) => RowStatus::AlreadyPaid,
+            PaymentState::Queued if has_action(true) => RowStatus::Queued,
             PaymentState::Cancelled => RowStatus::Cancelled,
             _ => return false,
         };

@@ -237,6 +237,7 @@ fn get_bank_transaction_codes(kind: EntryKind) -> [&'static str; 3] {
         EntryKind::ReturnOutgoing => ["PMNT", "RCDT", "RRTN"],
         EntryKind::ReturnIncoming => ["PMNT", "ICDT", "RRTN"],
         EntryKind::ExchangeOutgoing | EntryKind::ExchangeIncoming => ["FORX", "SPOT", "OTHR"],
+        EntryKind::Instruction { .. } => ["PMNT", "NTAV", "NTAV"],
         EntryKind::Fee => ["ACMT", "MDOP", "CHRG"],
         EntryKind::VoteRewards => ["ACMT", "MCOP", "OTHR"],
     }

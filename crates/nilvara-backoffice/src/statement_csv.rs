@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use nilvara_api::{Event, Reason, Status};
+use nilvara_api::{Event, PaymentState, Reason};
 use nilvara_types::{Asset, Genesis, PaymentId, PublicKey};
 use serde::Serialize;
 use tempfile::SpooledTempFile;
@@ -20,7 +20,7 @@ struct StatementRow<'a> {
     height: u64,
     time: &'a str,
     kind: &'a str,
-    status: Option<Status>,
+    status: Option<PaymentState>,
     reason: Option<Reason>,
     asset: &'a str,
     amount: &'a str,
@@ -56,7 +56,7 @@ impl EntryWriter for CsvStatement {
                 height: event.position.height,
                 time,
                 kind: entry.kind.to_name(),
-                status: Some(event.status),
+                status: Some(entry.status),
                 reason: entry.reason,
                 amount: &genesis.get_currency(&entry.asset).format_amount(entry.amount),
                 counterparty: entry.counterparty,

@@ -1,7 +1,7 @@
 //! The entries that one event adds to an account's statement.
 
 use anyhow::Result;
-use nilvara_api::{Event, Reason, Status, TransferKind};
+use nilvara_api::{ActionKind, Event, PaymentState, Reason, Status, TransferKind};
 use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey};
 
 use crate::{
@@ -17,6 +17,11 @@ pub enum EntryKind {
     ReturnIncoming,
     ExchangeOutgoing,
     ExchangeIncoming,
+    /// A leg of an instruction that moves no funds in this event.
+    Instruction {
+        action: ActionKind,
+        is_outgoing: bool,
+    },
     Issue,
     Redemption,
     Fee,
@@ -32,6 +37,12 @@ impl EntryKind {
             Self::ReturnIncoming => "return_incoming",
             Self::ExchangeOutgoing => "exchange_outgoing",
             Self::ExchangeIncoming => "exchange_incoming",
+            Self::Instruction { action: ActionKind::Hold, is_outgoing: true } => "hold_outgoing",
+            Self::Instruction { action: ActionKind::Hold, .. } => "hold_incoming",
+            Self::Instruction { action: ActionKind::Trade, is_outgoing: true } => "trade_outgoing",
+            Self::Instruction { action: ActionKind::Trade, .. } => "trade_incoming",
+            Self::Instruction { is_outgoing: true, .. } => "queued_outgoing",
+            Self::Instruction { .. } => "queued_incoming",
             Self::Issue => "issue",
             Self::Redemption => "redemption",
             Self::Fee => "fee",
@@ -43,6 +54,7 @@ impl EntryKind {
 /// One fee, or one side of a transfer.
 pub struct Entry<'a> {
     pub kind: EntryKind,
+    pub status: PaymentState,
     pub reason: Option<Reason>,
     pub asset: Asset,
     pub amount: Amount,
@@ -57,11 +69,23 @@ pub struct Entry<'a> {
 }
 
 impl Entry<'_> {
-    /// Returns an entry in the native asset with a `balance` of 0.
+    /// Returns a final entry in the native asset with a `balance` of 0.
     pub(crate) fn new(kind: EntryKind, change: i128) -> Self {
         let (reason, balance, counterparty, reference, payment_id, returned) = Default::default();
         let (asset, amount) = (Asset::NATIVE, change.unsigned_abs().try_into().unwrap_or(Amount::MAX));
-        Self { kind, reason, asset, amount, change, balance, counterparty, reference, payment_id, returned }
+        Self {
+            kind,
+            status: PaymentState::Final,
+            reason,
+            asset,
+            amount,
+            change,
+            balance,
+            counterparty,
+            reference,
+            payment_id,
+            returned,
+        }
     }
 }
 
@@ -95,6 +119,7 @@ pub(crate) fn list_entries<'a>(
         ];
         for (_, kind, change, counterparty) in sides.into_iter().filter(|side| side.0 == address) {
             entries.push(Entry {
+                status: event.status.into(),
                 reason: payment.map_or(event.reason, |payment| payment.reason),
                 payment_id: transfer.payment_id,
                 asset: asset.clone(),
@@ -106,9 +131,32 @@ pub(crate) fn list_entries<'a>(
             });
         }
     }
-    if event.fee_payer.unwrap_or(event.sender) == address {
+    let has_transfer = |payment_id| event.transfers.iter().any(|transfer| transfer.payment_id == Some(payment_id));
+    for instruction in event.instructions.iter().filter(|instruction| !has_transfer(instruction.payment_id)) {
+        for leg in &instruction.legs {
+            let sides = [(leg.sender, true, leg.recipient), (leg.recipient, false, leg.sender)];
+            for (_, is_outgoing, counterparty) in sides.into_iter().filter(|side| side.0 == address) {
+                entries.push(Entry {
+                    status: instruction.status,
+                    reason: instruction.reason,
+                    payment_id: Some(instruction.payment_id),
+                    asset: genesis.parse_asset(&leg.asset)?,
+                    amount: leg.amount,
+                    counterparty: Some(counterparty),
+                    reference: &leg.reference,
+                    ..Entry::new(EntryKind::Instruction { action: instruction.action, is_outgoing }, 0)
+                });
+            }
+        }
+    }
+    if event.fee_payer.unwrap_or(event.sender) == address && !event.is_resolution {
         let (reason, counterparty) = (event.reason, event.fee_payer.and(Some(event.sender)));
-        entries.push(Entry { reason, counterparty, ..Entry::new(EntryKind::Fee, -i128::from(event.fee)) });
+        entries.push(Entry {
+            status: event.status.into(),
+            reason,
+            counterparty,
+            ..Entry::new(EntryKind::Fee, -i128::from(event.fee))
+        });
     }
     for entry in &mut entries {
         let balance = balances.entry(entry.asset.clone()).or_default();

@@ -300,8 +300,8 @@ impl Group {
                 return Step::Finish(PaymentOutcome::new(status.clone(), id, !is_own).into());
             }
             (PaymentState::Pending, _) => {}
-            (PaymentState::Queued, _) if !is_own => return Step::Wait,
-            (_, Some(id)) if is_own || is_permanent => {
+            (PaymentState::Queued, _) if status.content_hash != Some(entry.content_hash) => return Step::Wait,
+            (state, Some(id)) if is_own || is_permanent || state == PaymentState::Queued => {
                 return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
                     Err(cause) => Step::Fail(cause.into()),
                     Ok(()) if status.meets_max_risk == Some(false) => Step::Wait,

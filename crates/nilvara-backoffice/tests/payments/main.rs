@@ -5,6 +5,7 @@ mod funds;
 mod identity;
 mod iso20022;
 mod returns;
+mod scheduling;
 mod statements;
 mod truncation;
 

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::tz::TimeZone;
 use nilvara_backoffice::{
@@ -17,7 +17,7 @@ use nilvara_types::Genesis;
 use serde_json::json;
 
 use crate::{
-    client_arguments::{NodeArguments, WaitArguments},
+    client_arguments::{NodeArguments, WaitArguments, parse_validity},
     iso_arguments::IsoArguments,
     key_source::KeySource,
     outcome::UnresolvedOutcome,
@@ -29,7 +29,7 @@ use crate::{
 #[command(
     after_help = "A row's idempotency_key identifies its payment, or else its recipient, asset and reference. Repeating \
     the command pays only the rows that the ledger lacks.\n\
-    Exit codes: 0 all rows are paid, 1 invalid input, or rejected or cancelled rows, 3 outcome unknown."
+    Exit codes: 0 all rows are paid, or with --schedule queued, 1 invalid input, or rejected or cancelled rows, 3 outcome unknown."
 )]
 pub struct Arguments {
     /// A CSV file with the columns recipient, asset, amount (in major units), reference and, optionally,
@@ -48,6 +48,10 @@ pub struct Arguments {
     /// The time zone of value dates, such as Europe/Zurich.
     #[arg(long, value_name = "NAME", value_parser = TimeZone::get, default_value = "UTC")]
     time_zone: TimeZone,
+    /// Queues each row with a future value date on the ledger, which settles it then. It waits for funds for DURATION after
+    /// that date starts. Off because exit code 0 then no longer means that every row is paid. See journal/scheduled-rows.md.
+    #[arg(long, value_name = "DURATION", value_parser = parse_validity, num_args = 0..=1, require_equals = true, default_missing_value = "24h")]
+    schedule: Option<Duration>,
     /// Checks the file, the history and the balances, and sends nothing.
     #[arg(long)]
     dry_run: bool,
@@ -120,6 +124,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         allows_repeated_references: arguments.allow_repeated_references,
         skips_propagation: arguments.dry_run || arguments.ignore_other_transfers,
         ignores_cancellations: arguments.ignore_cancellations,
+        queue_duration: arguments.schedule,
     };
     let mut run = (PaymentRun::prepare(client.clone(), key, file, options).await.context("nothing was sent"))
         .map_err(|error| if error.is::<UncertainRows>() { UnresolvedOutcome(error).into() } else { error })?;
@@ -163,6 +168,11 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         "{rejected_count} rows were rejected ({}); remove the cause and repeat this command",
         Vec::from_iter(reasons).join(", ")
     );
+    let queued_count = file.count_rows(RowStatus::Queued);
+    ensure!(
+        queued_count == 0 || arguments.schedule.is_some(),
+        UnresolvedOutcome(anyhow!("{queued_count} rows are queued; repeat this command after their value dates"))
+    );
     Ok(())
 }
 
@@ -173,6 +183,7 @@ fn print_summary(arguments: &Arguments, file: &PaymentFile, genesis: &Genesis) -
     for (status, name, label) in [
         (RowStatus::Paid, "paid", "Paid now"),
         (RowStatus::AlreadyPaid, "already_paid", "Already paid"),
+        (RowStatus::Queued, "queued", "Queued"),
         (RowStatus::Pending, "pending", "Pending"),
         (RowStatus::Rejected, "rejected", "Rejected"),
         (RowStatus::Cancelled, "cancelled", "Cancelled"),

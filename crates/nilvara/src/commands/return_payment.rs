@@ -1,15 +1,13 @@
 //! `nilvara return`.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
 use nilvara_backoffice::{ReturnReason, prepare_return};
 use nilvara_client::Wallet;
-use nilvara_config::read_key_file;
 use nilvara_types::{PaymentId, PublicKey};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
+    key_source::KeySource,
     outcome::report_outcome,
     output::Output,
 };
@@ -18,9 +16,9 @@ use crate::{
 #[command(after_help = "Repeating the command never returns the payment twice.\n\
     Exit codes: 0 it is returned, 1 this call has not returned it, 3 outcome unknown.")]
 pub struct Arguments {
-    /// The key file of the account that has received the payment.
-    #[arg(long = "key", value_name = "FILE")]
-    key_file: PathBuf,
+    /// The key file or PKCS#11 URI of the account that has received the payment.
+    #[arg(long = "key", value_name = "KEY")]
+    key_source: KeySource,
     /// The payment's sender, which a statement lists as counterparty.
     #[arg(long, value_name = "ADDRESS")]
     sender: PublicKey,
@@ -41,7 +39,7 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { sender, payment_id, reason, .. } = &arguments;
-    let key = read_key_file(&arguments.key_file)?;
+    let key = arguments.key_source.load_key()?;
     let client = arguments.nodes.connect_client().await?;
     let payment = prepare_return(&client, &key.address(), sender, *payment_id, reason).await?;
     let result = Wallet::new(client, key).send_payment(payment, arguments.wait.to_options().into()).await;

@@ -1,0 +1,147 @@
+//! Rows with a future value date, and instructions in statements.
+
+use nilvara_backoffice::{IsoNames, prepare_return};
+use nilvara_ledger::SetFinder;
+use nilvara_types::{Decision, Instruction, Role, SignedBatch, Terms, Trade};
+
+use super::{
+    iso20022::{format_statement, list_texts},
+    statements::{list_cells, read_statement},
+    *,
+};
+
+pub const DAY: Duration = Duration::from_secs(86_400);
+pub const DATED_HEADER: &str = "recipient,asset,amount,reference,idempotency_key,value_date\n";
+
+async fn prepare_dated_rows(node: &TestNode, rows: &str) -> Result<PaymentRun> {
+    let file = read_file(node, &format!("{DATED_HEADER}{rows}"), &FileOptions::default())?;
+    let options = RunOptions { queue_duration: Some(DAY), ..create_options() };
+    PaymentRun::prepare(create_client(&[node]), derive_account_key(0), file, options).await
+}
+
+pub fn list_statuses(run: &PaymentRun) -> Vec<RowStatus> {
+    run.file().rows().iter().map(|row| row.result.status).collect()
+}
+
+async fn schedule_rows(node: &TestNode, rows: &str) -> Vec<RowStatus> {
+    let mut run = prepare_dated_rows(node, rows).await.unwrap();
+    settle_run(node, &mut run).await;
+    list_statuses(&run)
+}
+
+/// Advances the ledger time, and resolves the instructions that are then due.
+pub fn advance_time(node: &TestNode, duration: Duration) {
+    node.advance_ledger_time(duration);
+    node.finalize_mempool();
+    SetFinder::new(node.ledger().clone()).update_proposal();
+    node.finalize_mempool();
+}
+
+/// A client closes a payment whose deadline has passed by its own clock.
+pub fn start_node_in_2100() -> TestNode {
+    let node = start_node();
+    advance_time(&node, Duration::from_secs(4_102_444_800));
+    node
+}
+
+#[tokio::test]
+async fn future_row_is_queued_once_and_settles_on_its_date() {
+    use RowStatus::{AlreadyPaid, Paid, Queued};
+    let (node, rows) = (start_node_in_2100(), "@,USD,1.00,INV-1,order-1,\n@,USD,2.00,INV-2,order-2,2100-01-02\n");
+    let mut concurrent_run = prepare_dated_rows(&node, rows).await.unwrap();
+    assert_eq!(schedule_rows(&node, rows).await, [Paid, Queued]);
+    settle_run(&node, &mut concurrent_run).await;
+    assert_eq!(list_statuses(&concurrent_run), [AlreadyPaid, Queued]);
+    assert_eq!(schedule_rows(&node, rows).await, [AlreadyPaid, Queued]);
+    for (row, expected) in [
+        ("@,USD,2.00,INV-2,order-2,2100-01-03\n", "queued with other content or another date"),
+        ("@,USD,2.00,INV-2,order-2,\n", "queued with other content or another date"),
+        ("@,USD,2.00,INV-2,order-3,2100-01-02\n", "is queued for this recipient"),
+        ("@,USD,2.00,inv-2,,\n", "is queued for this recipient"),
+    ] {
+        assert_refused(prepare_dated_rows(&node, row).await, expected);
+    }
+    advance_time(&node, DAY / 2);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 100);
+    advance_time(&node, DAY);
+    assert_eq!(schedule_rows(&node, rows).await, [AlreadyPaid; 2]);
+    assert_eq!(pay_rows(&node, "@,USD,2.00,INV-2,order-2\n").await, [0, 1, 0]);
+    assert_refused(prepare_run(&node, "@,USD,2.00,INV-2,order-3\n").await, "was paid to this recipient");
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 300);
+}
+
+#[tokio::test]
+async fn unfunded_row_is_queued_and_expires() {
+    let (node, row) = (start_node_in_2100(), format!("@,USD,{}.00,INV-1,order-1,2100-01-02\n", OPENING_BALANCE / 50));
+    assert_eq!(schedule_rows(&node, &row).await, [RowStatus::Queued]);
+    advance_time(&node, DAY * 3 / 2);
+    assert_eq!(schedule_rows(&node, &row).await, [RowStatus::Queued]);
+    advance_time(&node, DAY);
+    assert_refused(prepare_dated_rows(&node, &row).await, "insufficient funds");
+}
+
+#[tokio::test]
+async fn statements_list_instructions_and_book_only_their_settlements() {
+    let (node, ids) = (start_node(), [1, 2, 3, 4, 5, 6].map(|byte| PaymentId([byte; 16])));
+    let (client, day_ms) = (create_client(&[&node]), DAY.as_millis() as u64);
+    let create_payment = |index: usize, not_before_ms, terms| {
+        Payment::new(ids[index], Some(2 * day_ms), Action::Queue(Instruction { not_before_ms, terms }.into()))
+    };
+    let finalize_batch = async |sender_index, payer: Option<(u64, Role)>, payments| {
+        let batch = node.build_batch(sender_index, client.get_status().await.unwrap().final_height, payments);
+        let batch = Batch { fee_payer: payer.map(|(index, _)| derive_address(index)), fee: batch.fee * 2, ..batch };
+        let mut signed = SignedBatch::from(batch);
+        for (index, role) in [(sender_index, Role::Sender)].into_iter().chain(payer) {
+            signed.add_signature(client.network_id(), role, &derive_account_key(index));
+        }
+        assert!(!node.finalize_transactions(&[Transaction::from_batch(signed).unwrap()]).payload.is_empty());
+    };
+    let payments = vec![
+        create_payment(0, day_ms, Terms::Transfer(create_transfer(RECIPIENT, 100))),
+        create_payment(1, 0, Terms::Hold(create_transfer(RECIPIENT, 500))),
+        create_payment(2, 0, Terms::Hold(create_transfer(RECIPIENT, 700))),
+        Payment::new(
+            ids[3],
+            None,
+            Action::Transfer(Transfer { asset: 0.into(), ..create_transfer(RECIPIENT, 1_000_000) }),
+        ),
+    ];
+    finalize_batch(0, None, payments).await;
+    let (taker, reference) = (derive_address(RECIPIENT), String::new());
+    let trade = Trade {
+        maker_asset: EUR.into(),
+        maker_amount: 90,
+        taker,
+        taker_asset: USD.into(),
+        taker_amount: 350,
+        reference,
+    };
+    finalize_batch(0, Some((RECIPIENT, Role::Taker)), vec![create_payment(4, 0, Terms::Trade(trade))]).await;
+    let decision = Decision { sender: derive_address(0), payment_id: ids[1], posted_amount: 300 };
+    finalize_batch(RECIPIENT, None, vec![Payment::new(ids[5], None, Action::Decide(decision))]).await;
+    advance_time(&node, DAY * 3 / 2);
+    advance_time(&node, DAY);
+
+    let statement = read_statement(&client, taker, 1..=u64::MAX).await;
+    let mut rows = list_cells(statement, &["kind", "status", "amount", "change", "asset"]);
+    rows.retain(|row| !row.ends_with("NIL"));
+    let expected = [
+        "queued_incoming queued 1.00 0.00 USD",
+        "hold_incoming queued 5.00 0.00 USD",
+        "hold_incoming queued 7.00 0.00 USD",
+        "trade_incoming queued 0.90 0.00 EUR",
+        "trade_outgoing queued 3.50 0.00 USD",
+        "incoming final 3.00 3.00 USD",
+        "incoming final 1.00 1.00 USD",
+        "exchange_incoming final 0.90 0.90 EUR",
+        "exchange_outgoing final 3.50 -3.50 USD",
+        "hold_incoming expired 7.00 0.00 USD",
+    ];
+    assert_eq!(rows, expected);
+    let kinds = list_cells(read_statement(&client, derive_address(0), 1..=u64::MAX).await, &["kind"]);
+    assert_eq!(kinds.iter().filter(|kind| *kind == "fee").count(), 1);
+    let statement = format_statement(&node, RECIPIENT, IsoNames::default()).await;
+    assert_eq!(list_texts(&statement, "Amt Ccy=\"USD\""), ["0.00", "0.50", "3.00", "1.00", "3.50"]);
+    let payment = prepare_return(&client, &taker, &derive_address(0), ids[1], &"AC04".parse().unwrap()).await.unwrap();
+    assert!(matches!(payment.action, Action::Transfer(Transfer { amount: 300, .. })));
+}

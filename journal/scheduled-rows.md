@@ -1,0 +1,31 @@
+# Rows with a future value date
+
+## Problem
+
+`pay` refused a file with a future date, and most pain.001 files have one. The ledger can now queue a transfer until a time.
+
+| Option | Result |
+|---|---|
+| Queue by default, and exit with 0 | A script that treats 0 as "all paid" would be wrong without having changed |
+| Queue by default, and exit with 3 | Every normal run looks like a failure |
+| **`--schedule`** | Chosen. Without it the file is refused as before, and the message names the option |
+
+## Identity
+
+A queued row has the same id, but its content hash covers the date. So a row matches either hash, and a settled one is still recognized by its reference after its date was edited or removed. A queued one with another date is refused: the ledger
+cannot move it, and `queued` would hide that the new date has no effect.
+
+The look-up by reference finds only settled and pending transfers. With that alone, a file with regenerated keys would queue every row a second time. So `pay` first lists the account's open instructions, and accepts the look-up by reference only at or above
+the height of that list, which leaves no gap for one that settles in between.
+
+An instruction cannot have a secondary id. Two simultaneous runs that give one future row different keys therefore both queue it.
+
+## Statements
+
+| Option for an instruction that has moved nothing | Result |
+|---|---|
+| Omit it | Balances reconcile, but an expired payment leaves no trace |
+| `incoming` with a `change` of 0 | A reader that adds up `amount` by kind counts it twice |
+| **Kinds of its own** | Chosen. The settlement is an ordinary row, so existing readers stay right |
+
+camt.053 has only booked entries, so it omits them.
