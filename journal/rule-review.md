@@ -71,3 +71,52 @@ of that either, for six distributions (8,808 to 219,849 states). The other flaws
 | A leader carries too few approvals of an automatic recovery, so every joiner needs consent | The proposal fixes the threshold |
 | The base meets the vote bound, and the node then has no weight and waits for nothing | It waits until the base's child is final |
 | A certificate that is completed late captures joiners for ever | Consent moves a node that has finalized nothing under it |
+
+## Queues, holds and netting (on paper)
+
+This and the next two reviews were model-run too. They read the written rules before the code existed, and used no state search.
+No lone leg, negative balance or second settlement was found in the rule for sets. The second draft adopted the first six fixes.
+
+| Flaw | Fix |
+|---|---|
+| A hold's sender posts 1 minor unit after the cash is paid out, which is a void | The sender posts only the whole amount |
+| A Cancel of an open transfer ignores `checked_height`, so one signed batch is valid repeatedly | It needs a transfer that is not yet void, and obeys the window |
+| Changing the keys from A to B and back revives a thief's trade | Any SetPolicy since the queueing voids it |
+| 8,193 senders of tiny payments exceed a limit on batches that the solver cannot see | Only instructions are limited |
+| Repairing a stale set by dropping the latest debits cascades: [under 60% of the value remains](settlement-solver.md) | The solver repairs it |
+| A decision signs only a number, so a lying node redirects it | It signs the sender and the id |
+| With only the id, a delayed void hits a later hold with that id | It signs the number too |
+| An issuer with an unlimited balance queues two transfers of 2^63, and every proposed set overflows the supply | Its available balance is the remaining supply |
+| A reserve above the balance makes a payee's available NIL negative | It saturates at 0 |
+| 262,144 free resolutions can be due at once: about 86 MB in a block, outside the limits on ids and cells (computed) | 16,384 per block, and a limit on the expanded bytes |
+| A relay changes a field of an outline that no hash covers, or an outline claims another transaction's digest | Decoding fixes those fields, and no cache uses the claimed id |
+| A receipt's reader takes "not rejected" as paid, also for a queued or cancelled instruction | Verifiers refuse each such payment |
+| A million expired instructions delay a hold's release by 122 blocks | Holds go first, and senders take turns |
+| A block with only resolutions could escape rule T3, and settle after the deadline | Resolutions count as transactions |
+
+## Gateway (on paper)
+
+Signing only at a height where the id has no outcome gives each key one outcome among gateways. No counterexample was found.
+
+| Flaw | Fix |
+|---|---|
+| A node that is catching up has a complete index and advancing finality, so a settled key gets 404 | The node must be current too |
+| Two accounts' events have equal ids, so a shared receiver drops one | The id and the cursor name the account |
+| A page that ends inside a block gives one `webhook-id` two contents | The id names the first and the last event |
+| Events ignore `max_risk` | It applies to them |
+| A stranger's reference with a NUL fails in the receiver's database, and blocks all later events | Control characters are replaced |
+| 100 events per message need a round trip under 10 ms at 10,000 payments/s | 1,000 |
+| A route by payment id bypasses a token's key prefix | Such a token cannot use it |
+| A token that may only pay closes another pending payment with a past deadline | No Close while other content is pending |
+
+## Banking files (on paper)
+
+| Flaw | Fix |
+|---|---|
+| A preparer drafts a paid file with a fresh `checked_height`, and the signers skip the optional check | Signing checks by default |
+| A row settles between the file's checks and the later `checked_height` | The look-up is repeated at that height |
+| A refused submission leaves signed batches valid | Their rows are pending, never rejected |
+| Ledger time lags, so a row seems paid before its execution date, and its refusal invites a new id | Dates use ledger time, with a tolerance of 26 h |
+| RJCT makes the sender's system issue a new id, and a rerun of the old file pays too | Cancel the id first, or state that a rerun can pay |
+| A stranger's reference has a character that XML cannot hold | It is replaced |
+| A second return with another reason reports other content | It reports the first return |
