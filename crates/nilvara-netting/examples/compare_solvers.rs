@@ -106,7 +106,13 @@ fn main() -> serde_json::Result<()> {
         let name = format!("solver, {set_count} x {max_count}");
         print_result(&name, &|balances| settle_sets(&trades, balances, max_count, set_count, 1));
     }
-    print_result("same, 10 pay-in stages", &|balances| {
+    print_result("parts of one solution", &|balances| {
+        let solution = settle_sets(&trades, balances.clone(), usize::MAX, 1, 1);
+        let solved_trades: Vec<Trade> = solution.iter().map(|&index| trades[index]).collect();
+        let settled = settle_sets(&solved_trades, balances, max_count, 2 * min_set_count, 1);
+        settled.into_iter().map(|index| solution[index]).collect()
+    });
+    print_result("10 pay-in stages", &|balances| {
         settle_sets(&trades, balances, max_count, 10 + 2 * min_set_count, 10)
     });
     Ok(())

@@ -176,3 +176,17 @@ fn feasible_cycle_above_max_count_blocks_no_other_cycle() {
     let payments: Vec<_> = large_cycle.chain(small_cycle).collect();
     assert_eq!(find_set(&payments, &Balances::new(), Some(10)), [25, 26, 27]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn account_without_funds_settles_trades_at_identical_prices() {
+    let mut trades = generate_trades(&mut ChaCha8Rng::seed_from_u64(0), 20_000);
+    for trade in &mut trades {
+        trade.second_leg = trade.second_leg.map(|leg| Leg { amount: trade.first_leg.amount, ..leg });
+    }
+    let mut balances = compute_net_debits(&trades);
+    balances.retain(|&(account, _), _| account != 0);
+    let set = find_set(&trades, &balances, None);
+    let share = sum_values(set.iter().map(|&index| &trades[index])) / sum_values(&trades);
+    assert!(share > 0.95, "known issue: the set has a share of only {share} of the value");
+}
