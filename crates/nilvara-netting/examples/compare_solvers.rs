@@ -112,8 +112,6 @@ fn main() -> serde_json::Result<()> {
         let settled = settle_sets(&solved_trades, balances, max_count, 2 * min_set_count, 1);
         settled.into_iter().map(|index| solution[index]).collect()
     });
-    print_result("10 pay-in stages", &|balances| {
-        settle_sets(&trades, balances, max_count, 10 + 2 * min_set_count, 10)
-    });
+    print_result("10 pay-in stages", &|balances| settle_sets(&trades, balances, max_count, 10 + 2 * min_set_count, 10));
     Ok(())
 }

@@ -12,6 +12,12 @@ use crate::price::compute_price_factors;
 const MAX_ROUND_COUNT: usize = 4;
 /// How many debits on each side of a deficit's amount are compared for one removal.
 const NEIGHBOR_COUNT: usize = 32;
+/// After this many removals in all, a position without search budget compares only 1 debit on each side. That discards
+/// spam up to three times faster, but can lose all trades of an account without funds.
+const FULL_SEARCH_REMOVAL_COUNT: usize = 50_000;
+/// A position's search budget ends when it has lost a third of its debits, and 16 more.
+const REMOVAL_COST: i64 = 3;
+const INITIAL_SEARCH_BUDGET: i64 = 16 * REMOVAL_COST;
 /// The cost of passing a deficit to another position, relative to the cost of removing the same amount.
 const DEFICIT_WEIGHT: f64 = 3.0;
 
@@ -29,6 +35,8 @@ struct Position {
     net_balance: i128,
     /// The sum of the remaining candidates' debits.
     candidate_debits: i128,
+    /// Rises by 1 for each candidate debit, and falls by [`REMOVAL_COST`] for each removed one.
+    search_budget: i64,
 }
 
 pub(crate) struct Solver<'a> {
@@ -37,18 +45,24 @@ pub(crate) struct Solver<'a> {
     /// The remaining candidates' debits, as (position, amount, instruction index).
     debits: BTreeSet<(u32, u64, u32)>,
     is_selected: Vec<bool>,
+    removal_count: usize,
     /// Computed at the first removal, which a feasible input never needs.
     price_factors: OnceCell<Vec<[f32; 2]>>,
 }
 
 impl<'a> Solver<'a> {
     pub fn new(legs: &'a [[PositionLeg; 2]], balances: &[u64]) -> Self {
-        let positions = balances.iter().map(|&balance| Position { net_balance: balance.into(), candidate_debits: 0 });
+        let positions = balances.iter().map(|&balance| Position {
+            net_balance: balance.into(),
+            candidate_debits: 0,
+            search_budget: INITIAL_SEARCH_BUDGET,
+        });
         Self {
             legs,
             positions: positions.collect(),
             debits: BTreeSet::new(),
             is_selected: vec![false; legs.len()],
+            removal_count: 0,
             price_factors: OnceCell::new(),
         }
     }
@@ -107,6 +121,7 @@ impl<'a> Solver<'a> {
                 payers.push(payer);
             }
             position.candidate_debits += i128::from(amount);
+            position.search_budget += 1;
         }
         self.debits = debits.into_iter().collect();
 
@@ -131,9 +146,11 @@ impl<'a> Solver<'a> {
                 };
                 self.apply_legs(index, -1);
                 self.is_selected[index as usize] = false;
+                self.removal_count += 1;
                 for leg in self.iter_legs(index) {
                     self.debits.remove(&(leg.payer, leg.amount, index));
                     self.positions[leg.payer as usize].candidate_debits -= i128::from(leg.amount);
+                    self.positions[leg.payer as usize].search_budget -= REMOVAL_COST;
                     if self.positions[leg.payee as usize].net_balance < 0 {
                         queue.push_back(leg.payee);
                     }
@@ -152,8 +169,11 @@ impl<'a> Solver<'a> {
     /// Finds the debit of the negative position `payer` that costs least per unit of its deficit.
     fn find_cheapest_removal(&self, payer: u32) -> Option<u32> {
         let deficit = u64::try_from(-self.positions[payer as usize].net_balance).unwrap_or(u64::MAX);
-        let smaller = self.debits.range((payer, 0, 0)..(payer, deficit, 0)).rev().take(NEIGHBOR_COUNT);
-        let larger = self.debits.range((payer, deficit, 0)..=(payer, u64::MAX, u32::MAX)).take(NEIGHBOR_COUNT);
+        let has_budget =
+            self.removal_count < FULL_SEARCH_REMOVAL_COUNT || self.positions[payer as usize].search_budget > 0;
+        let neighbor_count = if has_budget { NEIGHBOR_COUNT } else { 1 };
+        let smaller = self.debits.range((payer, 0, 0)..(payer, deficit, 0)).rev().take(neighbor_count);
+        let larger = self.debits.range((payer, deficit, 0)..=(payer, u64::MAX, u32::MAX)).take(neighbor_count);
         let costs = smaller.chain(larger).map(|&(_, amount, index)| {
             (self.estimate_removal_cost(index, payer) * amount as f64 / amount.min(deficit) as f64, index)
         });
