@@ -74,7 +74,7 @@ of that either, for six distributions (8,808 to 219,849 states). The other flaws
 
 ## Queues, holds and netting (on paper)
 
-This and the next two reviews were model-run too. They read the written rules before the code existed, and used no state search.
+This and the next two reviews were model-run too. They read the written rules before the code existed, and used no state search. Each fix is a proposal to the rule's author.
 No lone leg, negative balance or second settlement was found in the rule for sets. The second draft adopted the first six fixes.
 
 | Flaw | Fix |
@@ -88,7 +88,7 @@ No lone leg, negative balance or second settlement was found in the rule for set
 | With only the id, a delayed void hits a later hold with that id | It signs the number too |
 | An issuer with an unlimited balance queues two transfers of 2^63, and every proposed set overflows the supply | Its available balance is the remaining supply |
 | A reserve above the balance makes a payee's available NIL negative | It saturates at 0 |
-| 262,144 free resolutions can be due at once: about 86 MB in a block, outside the limits on ids and cells (computed) | 16,384 per block, and a limit on the expanded bytes |
+| 262,144 free resolutions can be due at once: about 86 MB in a block, outside the limits on ids and cells (computed) | A leader's own limit of 65,536. The 16,384 that was first proposed [loses value](settlement-solver.md#failures-and-wrong-guesses) |
 | A relay changes a field of an outline that no hash covers, or an outline claims another transaction's digest | Decoding fixes those fields, and no cache uses the claimed id |
 | A receipt's reader takes "not rejected" as paid, also for a queued or cancelled instruction | Verifiers refuse each such payment |
 | A million expired instructions delay a hold's release by 122 blocks | Holds go first, and senders take turns |
@@ -120,3 +120,11 @@ Signing only at a height where the id has no outcome gives each key one outcome 
 | RJCT makes the sender's system issue a new id, and a rerun of the old file pays too | Cancel the id first, or state that a rerun can pay |
 | A stranger's reference has a character that XML cannot hold | It is replaced |
 | A second return with another reason reports other content | It reports the first return |
+
+## The first code of netting (read, not run)
+
+| Flaw | Fix |
+|---|---|
+| A stranger queues an unfunded transfer to a broker, whose `pay_in` then reads 0, so its trades expire | Only trades, which the broker has signed, offset it |
+| A ring of 200,000 senders is feasible only whole, and exceeds a payload, so every leader solves it again until its deadline | The proposal obeys the byte limit, and shrinks while it resolves little |
+| Reserves are returned in the order of a randomly seeded hash map | A deterministic order |

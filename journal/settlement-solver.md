@@ -1,0 +1,73 @@
+# The settlement solver
+
+## Problem
+
+Brokers fund only their net debits, so most trades can settle only together. If one broker pays in nothing, a node has to find a subset
+that leaves no balance negative. The best one is an integer program. The goal is 95% of the bound of its linear relaxation for 200,000 trades, in well under a
+second, without exchange rates, which the ledger lacks.
+
+## Design
+
+`nilvara-netting` assumes that everything settles, and removes debits of negative *positions*, which are pairs of an account and an asset.
+
+1. It first drops each debit that exceeds its payer's balance and all possible credits together.
+2. For a negative position, it compares the 64 debits nearest to the deficit. A removal costs more if it overshoots or makes another position negative, and less if the payer's price was bad.
+3. It then adds what is funded alone, and repeats all of this on the rest, up to four times.
+4. With a size limit, it sorts the solution by size, and runs the same search on successive chunks.
+
+A stranger's instruction can only add a credit, and only negative positions lose debits. So infeasible instructions never displace a feasible set of other payers.
+
+## Measurements
+
+`scripts/compare_netting.py` runs the algorithms in one process, without nodes, verifies each set, and computes the bound with HiGHS. `scripts/netting_workload.py` draws 200,000 trades
+among 300 brokers in 12 currencies. The largest broker is a party to 30% of the value, and net debits are 10 to 11% of both legs' value. Times are for one core of a shared, saturated AMD EPYC VM.
+
+The constants were tuned on seed 1 and on the tests' smaller workload. Of the seeds below, 201, 207 and 210 were also used to check the search budget, and the others for nothing.
+Figures are percentages of the bound.
+
+| Case | Seeds | Bound, % of gross | Gross settlement | Remove the latest debit | Solver | Its time, s | Sets of 65,536 | Those, with pay-ins in 10 stages |
+|---|---|---|---|---|---|---|---|---|
+| All pay in | 206 | 100 | 90.8 | 100 | 100 | 0.08 | 100 | 100 |
+| The largest pays nothing | 201 to 205 | 99.4 to 99.6 | 61.0 to 62.0 | 56.3 to 58.3 | 98.9 to 99.6 | 0.09 to 0.13 | 99.1 to 99.5 | 98.0 to 99.3 |
+| Also prices within 0.003%, not 0.3% | 208 | 99.4 | 61.3 | 57.2 | 99.0 | 0.12 | 98.9 | 98.9 |
+| Also identical prices | 209 | 99.4 | 60.9 | 56.4 | **69.6** | 0.74 | 69.7 | 65.8 |
+| The ten largest pay nothing | 207 | 97.4 | 22.7 | 14.5 | 96.1 | 0.18 | 95.8 | 89.4 |
+| All pay in half | 210 | 93.2 | 78.9 | 54.2 | 93.8 | 0.20 | 94.1 | 87.3 |
+
+The two baselines take under 0.1 s. While most pay-ins are missing, one call of the solver takes about 0.5 to 1 s.
+
+The test `infeasible_instructions_displace_no_feasible_ones` has four kinds of spam. With a larger count, all 2,000 feasible trades still settled:
+
+| Spam | 250,000, s | A million, s |
+|---|---|---|
+| One account without funds | 0.10 | 0.4 to 0.5 |
+| A chain of accounts | 0.25 | 1.9 |
+| Two accounts whose mutual payments hide an unfunded leg | 0.44 | 3.5 to 3.6 |
+| A ring of 999 such accounts | 0.52 | 4.6 to 5.3 |
+
+The work is bounded by 4 rounds of `n log n` steps, but four times the input took 4 to 10 times as long. Cache misses are the likely cause, which was not profiled.
+
+## What each part gains
+
+Percentages of the gross value on seed 1, with a linear price factor that has since become exponential:
+
+| Variant | 1 defaulter | 3 | 10 | All pay in half |
+|---|---|---|---|---|
+| All parts | 98.9 | 97.6 | 92.9 | 87.3 |
+| Without the price factor | 69.3 | 47.9 | 40.2 | 87.7 |
+| Without the cost of new deficits | 96.1 | 91.5 | 79.0 | 80.5 |
+| 8 debits compared, not 64 | 98.2 | 95.6 | 91.8 | 86.7 |
+| One round | 98.9 | 97.6 | 83.0 | 86.5 |
+| Starting from 100 primal-dual iterations on the relaxation | 98.9 | 98.0 | 93.7 | 88.5 |
+
+## Failures and wrong guesses
+
+- **The first version ignored prices, and reached 99.2% of the bound on seed 1 by luck.** The positions of a broker without funds sum to its trading gain. If that is negative or tiny, each removal
+  moves the deficit to another currency, until all its trades are gone. Removing its worst prices first raises the gain. At identical prices there is none, and
+  every position has to net to exactly 0. That subset-sum problem is a known issue.
+- **The relaxation was expected to fix that, and did not**: without rates it cannot see the gain. With the price factor it adds about one point for 0.15 s, so it was dropped.
+- A linear price factor left one of 30 small workloads at 92% of the gross value. With the exponential one, the worst is 95.9%, and the best lose 0.4 points.
+- The ring of spam first took 12 to 16 s. Narrowing the search at positions that have lost a third of their debits fixed that, but left two of those 30 workloads at 80%.
+  So it starts only after 50,000 removals. Spam can trigger it, and then lowers the result for a broker without funds.
+- **A small size limit was thought to be free**, as the rest of a feasible set stays feasible. Sets of 16,384 lose nothing with one defaulter, but settle only 49% of the bound with ten.
+  Splitting one fixed solution gives 49% too: brokers without funds need large atomic sets.
