@@ -24,3 +24,5 @@ On one core of a busy VM, four nodes at 100 transfers/s run about four times fas
 
 The first run with a power loss failed `survives_restart`: the node answered `unknown` for outcomes that it had reported. That is [its rule](rollbacks.md) when it cannot know whether it had seen a conflict,
 and no test had ever removed its token under load. The checker accepts such an answer only with `--power-losses`, and still requires the node's final height not to fall.
+
+`recovery-refused` failed on seeds 37 and 74. It expected a reason from every node as soon as a proposal existed, after about 8.5 s, but a node has up to 8.75 s. On real processes the start of the commands hid that. It now looks after 10 s.

@@ -10,6 +10,8 @@ use tokio::time::sleep;
 use super::harness::{Harness, RECOVERY_TIMEOUT};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Blocks from before a partition become final for 2 s, and a node gives a reason 6.75 s after its last one.
+const WITHHOLDING_DELAY: Duration = Duration::from_secs(10);
 const CONFIRMATION: &str = "--confirm-lost-signers";
 
 impl Harness {
@@ -139,6 +141,7 @@ pub(super) async fn refuse_partitioned_sides(harness: &mut Harness, node_count: 
     let (nodes, (half, other_half)) = (harness.list_nodes(), harness.split_nodes(node_count / 2));
     let quarter = &half[..node_count / 4];
     harness.partition_network(&half, false)?;
+    let partition_time = Instant::now();
     harness.run_on_nodes(quarter, &["begin"]).await?;
     harness.run_on_nodes(&other_half, &["begin"]).await?;
     let hash = harness.wait_for_proposal(&other_half).await?;
@@ -147,6 +150,7 @@ pub(super) async fn refuse_partitioned_sides(harness: &mut Harness, node_count: 
     let wait_reason = status["wait_reason"].as_str().context("the quarter has a proposal")?;
     ensure!(wait_reason.contains("at most a third"), "the quarter waits because {wait_reason}");
     harness.expect_refusal(quarter[0], &["approve", &hash, CONFIRMATION], "knows no proposal").await?;
+    sleep(WITHHOLDING_DELAY.saturating_sub(partition_time.elapsed())).await;
     let is_withholding = |status: &NodeStatus| status.withheld_reason.is_some();
     harness.monitor_invariant(&nodes, Duration::from_secs(2), "withhold finality", is_withholding).await?;
     harness.run_on_nodes(&nodes, &["abort"]).await?;
