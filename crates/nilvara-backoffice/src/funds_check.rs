@@ -5,7 +5,7 @@ use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{Account, PoolUsage};
 use nilvara_client::Client;
-use nilvara_types::{Asset, PaymentId, PublicKey, encode};
+use nilvara_types::{Asset, MAX_OPERATIONS, PaymentId, PublicKey, encode};
 
 use crate::{PaymentRow, sum_amounts};
 
@@ -24,7 +24,9 @@ pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&Pay
         (client.genesis(), sum_amounts(rows.iter().copied().filter(|row| row.queue_deadline_ms.is_none())));
     let get_balance =
         |asset: &Asset| account.balances.get(&genesis.get_currency(asset).code).copied().unwrap_or_default();
-    let fee = i128::from(account.operation_fee.unwrap_or(genesis.operation_fee)) * rows.len() as i128;
+    let extra_signature_count = usize::from(account.signing_policy.threshold.saturating_sub(1));
+    let fee_unit_count = rows.len() + rows.len().div_ceil(MAX_OPERATIONS) * extra_signature_count;
+    let fee = i128::from(account.operation_fee.unwrap_or(genesis.operation_fee)) * fee_unit_count as i128;
     let committed = totals.get(&Asset::NATIVE).copied().unwrap_or_default() + fee + i128::from(account.reserve);
     // The reserve can pay fees, but no transfer.
     totals.entry(Asset::NATIVE).and_modify(|total| *total = committed).or_insert(fee);

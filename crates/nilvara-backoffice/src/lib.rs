@@ -1,6 +1,8 @@
 //! Bulk payments from CSV and pain.001, returns, and account statements.
 
 mod csv_file;
+mod draft_rows;
+mod file_draft;
 mod funds_check;
 mod history_scan;
 mod iso_names;
@@ -19,6 +21,7 @@ mod statement_entry;
 mod truncation;
 
 pub use csv_file::parse_date;
+pub use file_draft::*;
 pub use iso_names::IsoNames;
 pub use nilvara_iso20022::camt053::Version as CamtVersion;
 pub use nilvara_spreadsheet::ReferenceFormat;

@@ -10,10 +10,11 @@ use nilvara_client::{
     AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet, add_duration,
 };
 use nilvara_spreadsheet::is_formatted_letter_amount;
+use nilvara_types::{Payment, PublicKey, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    PaymentFile, PaymentRow, RowResult, RowStatus, funds_check::check_funds, reconciliation::Reconciliation,
+    FileDraft, PaymentFile, PaymentRow, RowResult, RowStatus, funds_check::check_funds, reconciliation::Reconciliation,
     row_identity::list_retired_lanes,
 };
 
@@ -44,36 +45,104 @@ pub struct RunOptions {
 #[error("the timeout has passed, and {0}")]
 pub struct UncertainRows(String);
 
+/// What authorizes the payments of a run.
+pub enum Payer {
+    Key(AccountKey),
+    /// Nothing yet: the run only checks the rows, or creates a draft.
+    Account(PublicKey),
+    Draft(Box<FileDraft>),
+}
+
+impl<K: Into<AccountKey>> From<K> for Payer {
+    fn from(key: K) -> Self {
+        Self::Key(key.into())
+    }
+}
+
 pub struct PaymentRun {
     client: Client,
-    key: AccountKey,
+    payer: Payer,
+    /// The sender, before the first look-up.
+    account: Account,
     file: PaymentFile,
     options: RunOptions,
     start_time: Instant,
     /// See [`Reconciliation::checked_height`].
     checked_height: u64,
+    ledger_time_ms: u64,
 }
 
 impl PaymentRun {
     /// Marks the rows that are paid or cancelled, and checks that all others can be paid. Sends nothing.
     pub async fn prepare(
         client: Client,
-        key: impl Into<AccountKey>,
+        payer: impl Into<Payer>,
         file: PaymentFile,
         options: RunOptions,
     ) -> Result<Self> {
-        let key = key.into();
-        file.check_debtor(&key.address())?;
+        let payer = payer.into();
+        let sender = match &payer {
+            Payer::Key(key) => key.address(),
+            Payer::Account(address) => *address,
+            Payer::Draft(draft) => draft.get_first_batch()?.sender,
+        };
+        file.check_debtor(&sender)?;
         // A later balance could lack the amounts of rows that the look-up still shows as unpaid.
         let (start_time, account) =
-            (options.start_time.unwrap_or_else(Instant::now), client.get_account(&key.address()).await?);
-        let mut run = Self { client, key, file, options, start_time, checked_height: 0 };
+            (options.start_time.unwrap_or_else(Instant::now), client.get_account(&sender).await?);
+        let mut run = Self { client, payer, account, file, options, start_time, checked_height: 0, ledger_time_ms: 0 };
         run.check_rows().await?;
         if run.file.count_rows(RowStatus::Unpaid) > 0 {
-            check_signing_policy(&account, &run.key)?;
-            check_funds(&run.client, &account, &Vec::from_iter(run.file.list_rows(RowStatus::Unpaid))).await?;
+            match &run.payer {
+                Payer::Key(key) => check_signing_policy(&run.account, key)?,
+                Payer::Account(_) => {}
+                Payer::Draft(draft) => {
+                    run.file.check_draft(draft)?;
+                    draft.check_ids(&run.client, options.from_height).await?;
+                }
+            }
+            check_funds(&run.client, &run.account, &Vec::from_iter(run.file.list_rows(RowStatus::Unpaid))).await?;
         }
         Ok(run)
+    }
+
+    /// Returns the unpaid rows as a draft that can settle for `validity`. Without a `retention_payer`, it also ends after 256
+    /// heights. `report_progress` receives the number of retained ids.
+    pub async fn create_draft(
+        &mut self,
+        retention_payer: Option<AccountKey>,
+        validity: Duration,
+        report_progress: impl FnMut(usize),
+    ) -> Result<FileDraft> {
+        // The retentions start later, so they outlast the deadline.
+        let (deadline_ms, is_long_lived) = (add_duration(self.ledger_time_ms, validity), retention_payer.is_some());
+        if let Some(payer) = retention_payer.filter(|_| self.file.count_rows(RowStatus::Unpaid) > 0) {
+            let (sender, wait) = (self.account.address, self.get_wait_options());
+            self.file.retain_ids(&self.client, sender, payer, validity, wait, report_progress).await?;
+            // A retention covers only a checked height from 256 below its own.
+            let min_height = self.client.get_account(&sender).await?.height;
+            self.check_rows_at(min_height).await?;
+        }
+        ensure!(self.file.count_rows(RowStatus::Unpaid) > 0, "no row is unpaid, so there is nothing to approve");
+        Ok(self.file.to_draft(&self.client, &self.account, self.checked_height, deadline_ms, is_long_lived))
+    }
+
+    /// Fails if the payer is a draft that its signatures do not authorize.
+    pub fn check_signatures(&self) -> Result<()> {
+        self.list_unpaid_batches().map(drop)
+    }
+
+    /// Returns each signed batch that has unpaid rows, with their payments.
+    fn list_unpaid_batches(&self) -> Result<Vec<(Transaction, Vec<Payment>)>> {
+        let (Payer::Draft(draft), 1..) = (&self.payer, self.file.count_rows(RowStatus::Unpaid)) else {
+            return Ok(Vec::new());
+        };
+        let is_unpaid =
+            |payment: &&Payment| self.file.rows[self.file.indexes[&payment.id]].result.status == RowStatus::Unpaid;
+        let payments =
+            draft.list_batches().map(|batch| Vec::from_iter(batch.payments.iter().filter(is_unpaid).cloned()));
+        let batches = draft.to_transactions(&self.account.signing_policy)?.into_iter().zip(payments);
+        Ok(batches.filter(|(_, payments)| !payments.is_empty()).collect())
     }
 
     pub fn file(&self) -> &PaymentFile {
@@ -83,11 +152,13 @@ impl PaymentRun {
     /// Pays every unpaid row. `report_progress` receives the number of rows with an outcome. After an error, the pending
     /// rows may still settle.
     pub async fn settle_rows(&mut self, mut report_progress: impl FnMut(usize)) -> Result<()> {
-        let wallet = Wallet::new(self.client.clone(), self.key.clone());
         while self.file.count_rows(RowStatus::Unpaid) > 0 {
-            self.send_rows(&wallet, &mut report_progress).await?;
+            self.send_rows(&mut report_progress).await?;
             if self.file.count_rows(RowStatus::Unpaid) > 0 {
                 self.check_rows().await?;
+                if let Payer::Draft(draft) = &self.payer {
+                    self.file.check_draft(draft)?;
+                }
             }
         }
         self.confirm_rejections().await?;
@@ -103,7 +174,12 @@ impl PaymentRun {
 
     /// Waits until the ledger shows for each unpaid row whether it has settled, and fails if one must not be sent.
     async fn check_rows(&mut self) -> Result<()> {
-        let (sender, mut min_height) = (self.key.address(), 0);
+        self.check_rows_at(0).await
+    }
+
+    /// A positive `min_height` replaces the wait for other transfers.
+    async fn check_rows_at(&mut self, mut min_height: u64) -> Result<()> {
+        let sender = self.account.address;
         loop {
             let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options).await?;
             if self.file.count_rows(RowStatus::Unpaid) == 0 {
@@ -134,7 +210,7 @@ impl PaymentRun {
                 }
             }
             ensure!(errors.0.is_empty(), self.file.label_errors(errors));
-            self.checked_height = reconciliation.checked_height;
+            (self.checked_height, self.ledger_time_ms) = (reconciliation.checked_height, reconciliation.ledger_time_ms);
             return self.file.check_reused_ids(&self.client, &self.options).await;
         }
     }
@@ -191,15 +267,23 @@ impl PaymentRun {
     }
 
     /// Leaves a row unpaid if its look-up has become too old to sign, or a concurrent run may have paid it.
-    async fn send_rows(&mut self, wallet: &Wallet, report_progress: &mut impl FnMut(usize)) -> Result<()> {
-        let indexes = self.file.list_indexes(RowStatus::Unpaid);
-        let payments = indexes.iter().map(|&index| self.file.rows[index].to_payment());
-        let options = PaymentOptions {
-            from_height: self.options.from_height,
-            max_checked_height: Some(self.checked_height),
-            ..self.get_wait_options().into()
+    async fn send_rows(&mut self, report_progress: &mut impl FnMut(usize)) -> Result<()> {
+        let (indexes, mut results) = if let Payer::Key(key) = &self.payer {
+            let indexes = self.file.list_indexes(RowStatus::Unpaid);
+            let payments = indexes.iter().map(|&index| self.file.rows[index].to_payment()).collect();
+            let options = PaymentOptions {
+                from_height: self.options.from_height,
+                max_checked_height: Some(self.checked_height),
+                ..self.get_wait_options().into()
+            };
+            (indexes, Wallet::new(self.client.clone(), key).send_payments(payments, options))
+        } else {
+            let batches = self.list_unpaid_batches()?;
+            ensure!(!batches.is_empty(), "the run has neither a key nor a draft");
+            let indexes =
+                batches.iter().flat_map(|(_, payments)| payments).map(|payment| self.file.indexes[&payment.id]);
+            (indexes.collect(), self.client.send_batches(batches, self.get_wait_options()))
         };
-        let mut results = wallet.send_payments(payments.collect(), options);
         let (mut outcome_count, mut first_error, mut signer_error) = (self.file.rows.len() - indexes.len(), None, None);
         while let Some((payment_index, result)) = results.next().await {
             let row = &mut self.file.rows[indexes[payment_index]];
@@ -246,7 +330,7 @@ impl PaymentRun {
         while !indexes.is_empty() {
             indexes.iter().for_each(|&index| self.file.rows[index].result.status = RowStatus::Pending);
             let ids = Vec::from_iter(indexes.iter().map(|&index| self.file.rows[index].id));
-            let list = self.client.look_up_payments(&self.key.address(), &ids, self.options.from_height).await?;
+            let list = self.client.look_up_payments(&self.account.address, &ids, self.options.from_height).await?;
             for (&index, status) in indexes.iter().zip(&list.results) {
                 let row = &mut self.file.rows[index];
                 if !row.record_status(status) && status.status != PaymentState::Pending {
@@ -301,8 +385,7 @@ fn check_signing_policy(account: &Account, key: &AccountKey) -> Result<()> {
     let (address, policy) = (account.address, &account.signing_policy);
     ensure!(
         policy.threshold <= 1,
-        "account {address} needs {} of {} signatures, and `pay` signs with one key; use `nilvara draft`, or fund an account \
-         with one key and pay from that",
+        "account {address} needs {} of {} signatures, and --key gives one; pass --account and --prepare-draft instead",
         policy.threshold,
         policy.keys.len()
     );

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use nilvara_api::{Account, Encoded, Leg, list_legs};
 use nilvara_types::{
-    Amount, Approval, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES,
-    Role, SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
+    Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES, Role,
+    SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
 };
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -146,7 +146,7 @@ impl Draft {
     /// Like [`Self::add_signature`], also for a key in an external signer.
     pub async fn collect_signature(&mut self, key: &AccountKey) -> Result<(), Error> {
         let approval = key.create_approval(self.prepare_signature(key.public_key())?).await?;
-        self.insert_approvals([approval]);
+        self.get_signatures_mut().insert_approvals([approval]);
         Ok(())
     }
 
@@ -159,13 +159,6 @@ impl Draft {
         self.compute_signing_hash()
     }
 
-    fn insert_approvals(&mut self, approvals: impl IntoIterator<Item = Approval>) {
-        let ApprovalList(signatures) = self.get_signatures_mut();
-        signatures.extend(approvals);
-        signatures.sort_by_key(|approval| approval.key);
-        signatures.dedup_by_key(|approval| approval.key);
-    }
-
     /// Adds the signatures of a copy that was signed separately.
     pub fn merge_signatures(&mut self, mut other: Self) -> Result<(), Error> {
         other.verify_signers()?;
@@ -173,7 +166,7 @@ impl Draft {
         if other != *self {
             return Err(DraftError::Mismatch.into());
         }
-        self.insert_approvals(added.0);
+        self.get_signatures_mut().insert_approvals(added.0);
         Ok(())
     }
 

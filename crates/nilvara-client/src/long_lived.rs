@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use nilvara_api::{PaymentLookupRequest, PaymentState, PaymentStatus, Reason, list_legs};
+use futures::{StreamExt, stream};
+use nilvara_api::{MAX_BATCH_LENGTH, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, list_legs};
 use nilvara_types::{
-    Action, ApprovalList, Batch, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, PublicKey, Retention, Transaction,
+    Action, ApprovalList, Batch, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, PublicKey, Retention,
+    Transaction,
 };
 
 use crate::{
     Client, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError, PaymentFailure, PaymentOptions,
-    PaymentOutcome, PaymentResult, RequestError, WaitOptions, Wallet, add_duration, lookup::check_completeness,
-    payment_group::Group, payment_queue::create_entries, signer::create_batch,
+    PaymentOutcome, PaymentResult, PaymentStream, RequestError, WaitOptions, Wallet, add_duration,
+    lookup::check_completeness, payment_group::Group, payment_queue::create_entries, signer::create_batch,
 };
+
+/// Each has one connection.
+const MAX_CONCURRENT_GROUP_COUNT: usize = 50;
 
 impl Client {
     /// Prepares `action` of `sender` for keys on other machines. Drafts and calls with one `id` settle at most once in total;
@@ -64,12 +68,31 @@ impl Client {
         self.call_with_retries(look_up).await?.iter().filter(is_checked).try_for_each(check_open)
     }
 
+    /// Sends signed batches of one sender, and yields the outcome of each listed payment, by its index in all lists together.
+    pub fn send_batches(&self, batches: Vec<(Transaction, Vec<Payment>)>, options: WaitOptions) -> PaymentStream {
+        let checked_heights =
+            batches.iter().filter_map(|(transaction, _)| Some(transaction.as_batch()?.checked_height));
+        let from_height = checked_heights.min().map(|height| height.saturating_add(1));
+        let group_options = PaymentOptions { from_height, ..options.into() }.into();
+        let lengths = Vec::from_iter(batches.iter().map(|(_, payments)| payments.len()));
+        let (transactions, payments): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
+        let (entries, results) = create_entries(payments.concat(), options.timeout);
+        let mut entries = entries.into_iter();
+        let batches = transactions
+            .into_iter()
+            .zip(lengths)
+            .map(move |(transaction, length)| (transaction, entries.by_ref().take(length).collect()));
+        let (client, groups) = (self.clone(), stream::iter(batches).chunks(MAX_BATCH_LENGTH / MAX_OPERATIONS));
+        let runs = groups
+            .map(move |batches| tokio::spawn(Group::from_transactions(client.clone(), batches, group_options).run()));
+        tokio::spawn(runs.buffer_unordered(MAX_CONCURRENT_GROUP_COUNT).count());
+        results
+    }
+
     /// `transaction` is a batch. Returns the outcome of its first payment.
     pub(crate) async fn settle_batch(&self, transaction: &Transaction, options: WaitOptions) -> PaymentResult {
         let batch = transaction.as_batch().expect("the caller has checked the kind");
-        let (entries, mut results) = create_entries(batch.payments[..1].to_vec(), options.timeout);
-        let options = PaymentOptions { from_height: Some(batch.checked_height.saturating_add(1)), ..options.into() };
-        tokio::spawn(Group::from_transaction(self.clone(), transaction.clone(), options.into(), entries).run());
+        let mut results = self.send_batches(vec![(transaction.clone(), batch.payments[..1].to_vec())], options);
         let result = results.next().await.expect("each payment has a result").1;
         let settled_id = match &result {
             Ok(outcome) if outcome.status == PaymentState::Final => outcome.id,

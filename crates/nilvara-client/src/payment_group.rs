@@ -123,11 +123,24 @@ struct Attempt {
     /// Whether a node has accepted it, or a submission got no answer.
     may_be_delivered: bool,
     refusal_count: usize,
+    /// Whether a node has refused its last submission as outdated.
+    is_outdated: bool,
     /// Set if a node has refused it as outdated after its window. It has settled by this height, or never does.
     last_height: Option<u64>,
 }
 
 impl Attempt {
+    fn new(transaction: Transaction, operation_fee: Option<Amount>) -> Self {
+        Self {
+            transaction,
+            operation_fee,
+            may_be_delivered: false,
+            refusal_count: 0,
+            is_outdated: false,
+            last_height: None,
+        }
+    }
+
     fn get_batch(&self) -> &Batch {
         self.transaction.as_batch().expect("an attempt is a batch")
     }
@@ -169,22 +182,16 @@ impl Group {
         }
     }
 
-    /// `entries` are payments of the batch `transaction`.
-    pub fn from_transaction(
-        client: Client,
-        transaction: Transaction,
-        options: GroupOptions,
-        mut entries: Vec<Entry>,
-    ) -> Self {
-        entries.iter_mut().for_each(|entry| entry.attempt_indexes.push(0));
-        let (sender, failover) = (*transaction.sender(), Failover::new(client.clone()));
-        let attempts = vec![Attempt {
-            transaction,
-            operation_fee: None,
-            may_be_delivered: false,
-            refusal_count: 0,
-            last_height: None,
-        }];
+    /// Takes signed batches of one sender, each with entries for some of its payments.
+    pub fn from_transactions(client: Client, batches: Vec<(Transaction, Vec<Entry>)>, options: GroupOptions) -> Self {
+        let (sender, failover) = (*batches[0].0.sender(), Failover::new(client.clone()));
+        let (mut entries, mut attempts) = (Vec::new(), Vec::new());
+        for (transaction, batch_entries) in batches {
+            entries.extend(
+                batch_entries.into_iter().map(|entry| Entry { attempt_indexes: vec![attempts.len()], ..entry }),
+            );
+            attempts.push(Attempt::new(transaction, None));
+        }
         Self { client, sender, signer: None, options, entries, attempts, failover, incomplete_urls: BTreeSet::new() }
     }
 
@@ -242,13 +249,17 @@ impl Group {
         let last_indexes = open_entries.filter_map(|entry| entry.attempt_indexes.last());
         resent_indexes.extend(last_indexes.filter(|&&index| index >= first_new_index));
         let submission = self.submit_attempts(&node, resent_indexes).await;
-        if self.signer.is_none()
-            && submission.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::OutdatedBatch))
-            && list.checked_height >= self.attempts[0].get_batch().get_last_window_height()
-        {
+        let has_left_window = |attempt: &Attempt| {
+            attempt.is_outdated
+                && attempt.last_height.is_none()
+                && list.checked_height >= attempt.get_batch().get_last_window_height()
+        };
+        if self.signer.is_none() && self.attempts.iter().any(has_left_window) {
             // No retention record covers it, unless the cause is an outcome that the look-up has not shown yet.
-            let tip_height = node.get_status().await?.tip_height;
-            self.attempts[0].last_height.get_or_insert(tip_height.max(list.checked_height) + 1);
+            let last_height = node.get_status().await?.tip_height.max(list.checked_height) + 1;
+            for attempt in self.attempts.iter_mut().filter(|attempt| has_left_window(attempt)) {
+                attempt.last_height = Some(last_height);
+            }
         }
         completeness.and(submission)?;
         list.withheld_reason.map_or(Ok(()), |reason| Err(RequestError::WithheldFinality(reason)))
@@ -336,21 +347,22 @@ impl Group {
 
     /// For an id that is neither settled nor cancelled, and an attempt that cannot be signed again.
     fn select_resending_step(&self, entry: &Entry, status: &PaymentStatus, list: &PaymentList) -> Step {
-        let (batch, id) = (self.attempts[0].get_batch(), *self.attempts[0].transaction.id());
+        let attempt = &self.attempts[entry.attempt_indexes[0]];
+        let (batch, id) = (attempt.get_batch(), *attempt.transaction.id());
         let finish = |state, reason| {
             Step::Finish(PaymentOutcome::without_block(entry.payment.id, id, state, Some(reason)).into())
         };
         if status.position.is_some_and(|position| position.height > batch.checked_height) {
             finish(PaymentState::Rejected, Reason::Duplicate)
         } else if entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms)
-            || self.attempts[0].last_height.is_some_and(|height| list.checked_height >= height)
+            || attempt.last_height.is_some_and(|height| list.checked_height >= height)
             || (!batch.is_long_lived && list.checked_height >= batch.get_last_window_height())
         {
             finish(PaymentState::Expired, Reason::Expired)
         } else if status.transaction_id == Some(id) || list.checked_height < batch.checked_height {
             Step::Wait
         } else {
-            Step::Resend(0)
+            Step::Resend(entry.attempt_indexes[0])
         }
     }
 
@@ -400,13 +412,7 @@ impl Group {
                     }
                 }
                 let Ok(transaction) = result else { continue };
-                self.attempts.push(Attempt {
-                    operation_fee: Some(operation_fee),
-                    transaction,
-                    may_be_delivered: false,
-                    refusal_count: 0,
-                    last_height: None,
-                });
+                self.attempts.push(Attempt::new(transaction, Some(operation_fee)));
             }
         }
     }
@@ -426,6 +432,7 @@ impl Group {
         for (index, status) in indexes.into_iter().zip(statuses) {
             let attempt = &mut self.attempts[index];
             attempt.may_be_delivered |= status.status != Status::Unknown;
+            attempt.is_outdated = status.error.as_ref().is_some_and(|error| error.code == ErrorCode::OutdatedBatch);
             let refusal = status.error.as_ref().filter(|error| needs_sender(error, self.signer.is_some()));
             attempt.refusal_count += usize::from(refusal.is_some());
             // A lagging node may not see the fee's funds, so every node gets a turn.

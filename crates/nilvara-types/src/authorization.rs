@@ -77,6 +77,13 @@ impl ApprovalList {
         }
     }
 
+    /// Keeps the existing approval of a key that has already signed.
+    pub fn insert_approvals(&mut self, approvals: impl IntoIterator<Item = Approval>) {
+        self.0.extend(approvals);
+        self.0.sort_by_key(|approval| approval.key);
+        self.0.dedup_by_key(|approval| approval.key);
+    }
+
     pub fn list_claims(&self, message: Hash) -> impl Iterator<Item = SignatureClaim> {
         self.0.iter().map(move |&Approval { key, signature }| SignatureClaim { key, message, signature })
     }

@@ -72,6 +72,8 @@ pub enum Domain {
     ResolutionWitness = 80,
     /// The id of the return of a received payment.
     ReturnId = 68,
+    /// What the signers of a payment file compare.
+    FileDraft = 69,
     WindowKey = 90,
 }
 

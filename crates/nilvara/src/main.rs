@@ -32,6 +32,7 @@ mod commands {
     pub mod transfer;
 }
 mod draft_output;
+mod file_draft_output;
 mod files;
 mod iso_arguments;
 mod key_source;

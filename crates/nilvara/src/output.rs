@@ -14,7 +14,7 @@ pub type Fields = Vec<(&'static str, String)>;
 pub struct Output {
     /// Prints the result as one JSON object. Amounts are then strings of minor units.
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Output {

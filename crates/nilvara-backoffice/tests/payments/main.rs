@@ -1,6 +1,7 @@
 //! Bulk payments and statements, against servers whose blocks each test controls.
 
 mod concurrency;
+mod drafts;
 mod funds;
 mod identity;
 mod iso20022;

@@ -1,9 +1,14 @@
 //! `nilvara draft`.
 
-use std::{io::Write, path::PathBuf, time::Duration};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nilvara_api::PaymentState;
+use nilvara_backoffice::FileDraft;
 use nilvara_client::{Cancellation, Client, Draft, DraftBody, VersionedFile, WaitOptions, Wallet};
 use nilvara_config::parse_written_amount;
 use nilvara_types::{Action, Operation, PaymentId, PublicKey, SigningPolicy, TransactionId, Transfer};
@@ -12,6 +17,7 @@ use crate::{
     client_arguments::{HistoryArguments, NodeArguments, PaymentArguments, WaitArguments, parse_validity},
     commands::{cancel::report_cancellation, exchange::TermsArguments},
     draft_output::print_draft,
+    file_draft_output::{is_file_draft, print_file_draft},
     files::{create_versioned_file, read_versioned_file, replace_file},
     key_source::KeySource,
     outcome::{mark_unresolved, report_outcome},
@@ -34,6 +40,9 @@ enum Command {
     Show {
         /// The draft file.
         file: PathBuf,
+        /// Also lists each payment of a payment file.
+        #[arg(long)]
+        rows: bool,
     },
     /// Fails if a draft's idempotency key was already settled or cancelled when it was prepared. Run it with a node of your own
     /// before you sign.
@@ -45,13 +54,21 @@ enum Command {
         #[command(flatten)]
         nodes: NodeArguments,
     },
-    /// Adds a signature to a draft file. Needs no network.
+    /// Adds a signature to a draft file. Needs no network, except that the draft of a payment file is checked first.
     Sign {
         /// The draft file.
         file: PathBuf,
         /// The file or PKCS#11 URI of a key in the account's signing policy.
         #[arg(long = "key", value_name = "KEY")]
         key_source: KeySource,
+        /// Skips that check. Off because the draft's author could make settled rows pay again. Use it after `draft check` has
+        /// shown the same digest on another machine. See journal/file-approval.md.
+        #[arg(long)]
+        offline: bool,
+        #[command(flatten)]
+        history: HistoryArguments,
+        #[command(flatten)]
+        nodes: NodeArguments,
     },
     /// Sends a signed draft, and waits for its outcome. Repeating the command never settles it twice.
     #[command(
@@ -196,16 +213,18 @@ impl KeyArguments {
             Some(key) => {
                 Wallet::new(client.clone(), key).retain_draft(&draft, validity, WaitOptions::default()).await?
             }
-            None if client.needs_retention(validity) => eprintln!(
-                "warning: without --retention-payer, this draft can settle only for 256 heights, about {}",
-                humantime::format_duration(Duration::from_secs(
-                    client.genesis().parameters.block_interval_ms * 256 / 1_000
-                ))
-            ),
+            None if client.needs_retention(validity) => warn_of_missing_retention(client),
             None => {}
         }
         Ok(draft)
     }
+}
+
+pub fn warn_of_missing_retention(client: &Client) {
+    eprintln!(
+        "warning: without --retention-payer, this draft can settle only for 256 heights, about {}",
+        humantime::format_duration(Duration::from_secs(client.genesis().parameters.block_interval_ms * 256 / 1_000))
+    );
 }
 
 #[derive(clap::Args)]
@@ -271,7 +290,28 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             create_versioned_file(output_file, &draft)?;
             print_draft(output, &draft)
         }
-        Command::Show { file } => print_draft(output, &read_versioned_file(&file)?),
+        Command::Show { file, rows } if is_file_draft(&file) => {
+            print_file_draft(output, &read_versioned_file(&file)?, rows)
+        }
+        Command::Check { file, history, nodes } if is_file_draft(&file) => {
+            let draft: FileDraft = read_versioned_file(&file)?;
+            draft.check_ids(&nodes.connect_client().await?, history.from_height).await?;
+            print_file_draft(output, &draft, false)
+        }
+        Command::Sign { file, key_source, offline, history, nodes } if is_file_draft(&file) => {
+            let mut draft: FileDraft = read_versioned_file(&file)?;
+            if !offline {
+                let client = nodes.connect_client().await.context("cannot check the draft; see --offline")?;
+                draft.check_ids(&client, history.from_height).await?;
+            }
+            draft.collect_signatures(&key_source.load_key()?).await?;
+            replace_draft(&file, &draft)?;
+            print_file_draft(output, &draft, false)
+        }
+        Command::Submit { files, .. } if is_file_draft(&files[0]) => {
+            bail!("this is the draft of a payment file; send it with `nilvara pay FILE --draft {}`", files[0].display())
+        }
+        Command::Show { file, .. } => print_draft(output, &read_versioned_file(&file)?),
         Command::Check { file, history, nodes } => {
             let draft: Draft = read_versioned_file(&file)?;
             if let DraftBody::Batch(batch) = draft.body() {
@@ -279,11 +319,10 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             }
             print_draft(output, &draft)
         }
-        Command::Sign { file, key_source } => {
+        Command::Sign { file, key_source, .. } => {
             let mut draft: Draft = read_versioned_file(&file)?;
             draft.collect_signature(&key_source.load_key()?).await?;
-            replace_file(&file, |mut replacement| Ok(replacement.write_all(draft.to_json().as_bytes())?))
-                .with_context(|| format!("cannot replace {}", file.display()))?;
+            replace_draft(&file, &draft)?;
             print_draft(output, &draft)
         }
         Command::Submit { files, wait, nodes } => submit_draft(output, &merge_files(&files)?, &wait, &nodes).await,
@@ -293,6 +332,11 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             print_draft(output, &draft)
         }
     }
+}
+
+fn replace_draft(path: &Path, draft: &impl VersionedFile) -> Result<()> {
+    replace_file(path, |mut replacement| Ok(replacement.write_all(draft.to_json().as_bytes())?))
+        .with_context(|| format!("cannot replace {}", path.display()))
 }
 
 fn merge_files(paths: &[PathBuf]) -> Result<Draft> {

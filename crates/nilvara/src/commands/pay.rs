@@ -10,14 +10,18 @@ use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::tz::TimeZone;
 use nilvara_backoffice::{
-    FileFormat, FileOptions, PaymentFile, PaymentRun, RowErrors, RowStatus, RunOptions, UncertainRows, sum_amounts,
+    FileFormat, FileOptions, Payer, PaymentFile, PaymentRun, RowErrors, RowStatus, RunOptions, UncertainRows,
+    sum_amounts,
 };
 use nilvara_config::TextEncoding;
-use nilvara_types::Genesis;
+use nilvara_types::{Genesis, PublicKey};
 use serde_json::json;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
+    commands::draft::warn_of_missing_retention,
+    file_draft_output::{print_file_draft, read_file_draft},
+    files::{create_temporary_file, create_versioned_file},
     iso_arguments::IsoArguments,
     key_source::KeySource,
     outcome::UnresolvedOutcome,
@@ -31,14 +35,31 @@ use crate::{
     the command pays only the rows that the ledger lacks.\n\
     Exit codes: 0 all rows are paid, or with --schedule queued, 1 invalid input, or rejected or cancelled rows, 3 outcome unknown."
 )]
+#[command(group(clap::ArgGroup::new("payer").required(true)))]
 pub struct Arguments {
     /// A CSV file with the columns recipient, asset, amount (in major units), reference and, optionally,
     /// idempotency_key and value_date. Or ISO 20022 pain.001, whose EndToEndId is the idempotency key.
     #[arg(value_name = "FILE")]
     payments_file: PathBuf,
     /// The sender's key file or PKCS#11 URI.
-    #[arg(long = "key", value_name = "KEY")]
-    key_source: KeySource,
+    #[arg(long = "key", value_name = "KEY", group = "payer")]
+    key_source: Option<KeySource>,
+    /// Instead of --key, the address of a sender with several keys or offline keys. Needs --prepare-draft or --dry-run.
+    #[arg(long, value_name = "ADDRESS", group = "payer", requires = "unsent")]
+    account: Option<PublicKey>,
+    /// Pays nothing, and creates this draft of the unpaid rows. Each key approves all of them with one `nilvara draft sign`.
+    #[arg(long = "prepare-draft", value_name = "FILE", group = "unsent", conflicts_with_all = ["draft_files", "results_file"])]
+    new_draft_file: Option<PathBuf>,
+    /// The key file or PKCS#11 URI of any funded account, which pays for keeping the draft valid beyond 256 heights: 100 fees for
+    /// each row and started day.
+    #[arg(long, value_name = "KEY", requires = "new_draft_file")]
+    retention_payer: Option<KeySource>,
+    /// How long the draft can settle.
+    #[arg(long, value_parser = parse_validity, default_value = "24h", requires = "new_draft_file")]
+    expires_in: Duration,
+    /// Instead of --key, a signed draft of this file. Repeat it for copies with different signatures.
+    #[arg(long = "draft", value_name = "FILE", group = "payer")]
+    draft_files: Vec<PathBuf>,
     /// The encoding of a CSV file, such as windows-1252.
     #[arg(long, default_value = "utf-8")]
     encoding: TextEncoding,
@@ -53,7 +74,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_validity, num_args = 0..=1, require_equals = true, default_missing_value = "24h")]
     schedule: Option<Duration>,
     /// Checks the file, the history and the balances, and sends nothing.
-    #[arg(long)]
+    #[arg(long, group = "unsent")]
     dry_run: bool,
     /// Receives the result of each row. Default: FILE with the extension results.csv, or pain002.xml for pain.001, or
     /// none for a dry run.
@@ -96,12 +117,22 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     } else {
         ("results.csv", PaymentFile::RESULTS_PREFIX)
     };
-    if !arguments.dry_run {
+    if let Some(path) = &arguments.new_draft_file {
+        // The retention has a price, so a path that cannot be written is refused first.
+        ensure!(!path.try_exists()?, "{} exists; move it or choose another path", path.display());
+        create_temporary_file(path).with_context(|| format!("cannot create {}", path.display()))?;
+    } else if !arguments.dry_run {
         arguments.results_file.get_or_insert(arguments.payments_file.with_extension(extension));
     }
     let check_results_file = |path| ReportFile::check_path(path, prefix);
     let results_file = arguments.results_file.as_deref().map(check_results_file).transpose()?;
-    let key = arguments.key_source.load_key()?;
+    let payer = match (&arguments.key_source, arguments.account) {
+        (Some(source), _) if arguments.new_draft_file.is_some() => Payer::Account(source.read_address()?),
+        (Some(source), _) => Payer::Key(source.load_key()?),
+        (_, Some(address)) => Payer::Account(address),
+        _ => Payer::Draft(read_file_draft(&arguments.draft_files)?.into()),
+    };
+    let retention_payer = arguments.retention_payer.as_ref().map(KeySource::load_key).transpose()?;
     let client = arguments.nodes.connect_client().await?;
     let file_options = FileOptions {
         encoding: arguments.encoding,
@@ -126,10 +157,26 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         ignores_cancellations: arguments.ignore_cancellations,
         queue_duration: arguments.schedule,
     };
-    let mut run = (PaymentRun::prepare(client.clone(), key, file, options).await.context("nothing was sent"))
+    let mut run = (PaymentRun::prepare(client.clone(), payer, file, options).await.context("nothing was sent"))
         .map_err(|error| if error.is::<UncertainRows>() { UnresolvedOutcome(error).into() } else { error })?;
-    progress_bar.set_message("final");
     let report_progress = |outcome_count| progress_bar.set_position(outcome_count as u64);
+    if let Some(path) = &arguments.new_draft_file {
+        progress_bar.set_message("retained");
+        let draft = run
+            .create_draft(retention_payer, arguments.expires_in, report_progress)
+            .await
+            .context("no row was sent")?;
+        progress_bar.finish_and_clear();
+        if arguments.retention_payer.is_none() && client.needs_retention(arguments.expires_in) {
+            warn_of_missing_retention(&client);
+        }
+        create_versioned_file(path, &draft)?;
+        return print_file_draft(arguments.output, &draft, false);
+    }
+    if !arguments.dry_run {
+        run.check_signatures().context("nothing was sent")?;
+    }
+    progress_bar.set_message("final");
     let settlement = if arguments.dry_run { Ok(()) } else { run.settle_rows(report_progress).await };
     progress_bar.finish_and_clear();
 
@@ -165,8 +212,9 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         .collect();
     ensure!(
         rejected_count == 0,
-        "{rejected_count} rows were rejected ({}); remove the cause and repeat this command",
-        Vec::from_iter(reasons).join(", ")
+        "{rejected_count} rows were rejected ({}); remove the cause and {}",
+        Vec::from_iter(reasons).join(", "),
+        if arguments.draft_files.is_empty() { "repeat this command" } else { "prepare a new draft" }
     );
     let queued_count = file.count_rows(RowStatus::Queued);
     ensure!(

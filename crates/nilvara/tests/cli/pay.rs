@@ -7,7 +7,10 @@ use nilvara_http::test_node::{TestNode, create_transfer, derive_account_key, der
 use nilvara_types::{Operation, SigningPolicy, Transaction, TransactionBody, Transfer};
 use tempfile::TempDir;
 
-use crate::retries::{create_key_directory, run_on_node, run_with_blocks};
+use crate::{
+    retries::{create_key_directory, run_on_node, run_with_blocks},
+    run_command,
+};
 
 const COMMAND: &str = "pay rows.csv --key 0.key";
 
@@ -123,4 +126,34 @@ async fn account_with_several_signers_is_refused_with_a_known_outcome() {
     let output = run_with_blocks(&directory, &node, COMMAND).await;
     assert!(output.exit_code == 1 && output.stderr.contains("needs 2 of 2 signatures"), "{}", output.stderr);
     assert!(output.stderr.contains("nothing was sent") && !output.stderr.contains("may have settled"));
+}
+
+#[tokio::test]
+async fn two_keys_approve_a_file_with_one_command_each() {
+    let (directory, node) = create_fixture();
+    let policy = SigningPolicy::new(2, vec![derive_address(0), derive_address(1)]).unwrap();
+    let template = sign_row(&node).as_plain().unwrap().body.clone();
+    let body = TransactionBody { operations: vec![Operation::SetPolicy(policy)], fee: 1_000, ..template };
+    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
+    let run_step = async |arguments: &str| run_with_blocks(&directory, &node, arguments).await;
+    let command = format!("pay rows.csv --ignore-other-transfers --account {}", derive_address(0));
+    run_step(&command).await.assert_failure("--prepare-draft");
+    let command = format!("{command} --prepare-draft draft.json --retention-payer 1.key");
+    let prepared = run_step(&command).await.parse_json(0);
+    run_step(&command).await.assert_failure("draft.json exists");
+    assert_eq!(prepared["totals"], serde_json::json!({ "USD": "100" }));
+    let shown = run_command(directory.path(), "draft show draft.json --rows").await.stdout;
+    assert!(shown.contains(&format!("{} 1.00 USD \"INV-1\"", derive_address(10))), "{shown}");
+
+    fs::copy(directory.path().join("draft.json"), directory.path().join("copy.json")).unwrap();
+    assert_eq!(run_step("draft sign draft.json --key 0.key").await.parse_json(0)["digest"], prepared["digest"]);
+    run_command(directory.path(), "draft sign copy.json --key 1.key --offline --json").await.parse_json(0);
+    run_step("draft submit draft.json").await.assert_failure("nilvara pay FILE --draft");
+    let command = "pay rows.csv --ignore-other-transfers --draft draft.json";
+    let output = run_step(command).await;
+    assert!(output.exit_code == 1 && output.stderr.contains("nothing was sent: the account's"), "{}", output.stderr);
+    for count_name in ["paid_count", "already_paid_count"] {
+        assert_eq!(run_step(&format!("{command} --draft copy.json")).await.parse_json(0)[count_name], 1);
+    }
+    assert_eq!(get_recipient_balance(&node).await, 100);
 }

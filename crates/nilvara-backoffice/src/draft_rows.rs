@@ -1,0 +1,113 @@
+//! Converts the unpaid rows of a file into a draft, and compares a draft with them.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use foldhash::HashSet;
+use futures::StreamExt;
+use nilvara_api::{Account, PaymentState};
+use nilvara_client::{AccountKey, Client, PaymentOptions, WaitOptions, Wallet};
+use nilvara_types::{Action, Asset, Batch, MAX_OPERATIONS, Payment, PaymentId, PublicKey, Retention};
+
+use crate::{FileDraft, PaymentFile, RowErrors, RowStatus};
+
+impl PaymentFile {
+    /// Makes the ledger remember the id of each unpaid row of `sender` for `validity`, at the cost of `payer`.
+    pub(crate) async fn retain_ids(
+        &self,
+        client: &Client,
+        sender: PublicKey,
+        payer: AccountKey,
+        validity: Duration,
+        wait: WaitOptions,
+        mut report_progress: impl FnMut(usize),
+    ) -> Result<()> {
+        let duration_seconds = validity.as_millis().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
+        let payments = Vec::from_iter(self.list_rows(RowStatus::Unpaid).map(|row| {
+            let retention = Retention { account: sender, id: row.id, duration_seconds };
+            Payment::new(PaymentId(rand::random()), None, Action::Retain(retention))
+        }));
+        payments[0].action.check_format()?;
+        let (account, currency) =
+            (client.get_account(&payer.address()).await?, client.genesis().get_currency(&Asset::NATIVE));
+        let unit_count = payments[0].action.count_fee_units() * payments.len() as u64;
+        let fee = account.operation_fee.unwrap_or(client.genesis().operation_fee).saturating_mul(unit_count);
+        let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
+        ensure!(
+            fee <= balance,
+            "insufficient funds: retaining {} ids costs {} {}, but the retention payer has {}",
+            payments.len(),
+            currency.format_amount(fee),
+            currency.code,
+            currency.format_amount(balance)
+        );
+        let options =
+            PaymentOptions { from_height: Some(account.height + 1), ..WaitOptions { max_risk: None, ..wait }.into() };
+        let wallet = Wallet::new(client.clone(), payer);
+        let mut results = wallet.send_payments(payments, options).enumerate();
+        while let Some((index, (_, result))) = results.next().await {
+            match result {
+                Ok(outcome) if outcome.status == PaymentState::Final => report_progress(index + 1),
+                Ok(outcome) => bail!("the retention of an id is {}", outcome.describe_state()),
+                Err(error) => bail!("the retention of an id has failed: {}", error.cause),
+            }
+        }
+        Ok(())
+    }
+
+    /// No unpaid row had settled at `checked_height`.
+    pub(crate) fn to_draft(
+        &self,
+        client: &Client,
+        sender: &Account,
+        checked_height: u64,
+        deadline_ms: u64,
+        is_long_lived: bool,
+    ) -> FileDraft {
+        let (policy, rows) = (&sender.signing_policy, Vec::from_iter(self.list_rows(RowStatus::Unpaid)));
+        let operation_fee = sender.operation_fee.unwrap_or(client.genesis().operation_fee);
+        let batches = rows.chunks(MAX_OPERATIONS).map(|rows| {
+            // A retention record cannot remember a secondary id.
+            let payments = rows.iter().map(|row| {
+                let Payment { id, deadline_ms: queue_deadline_ms, action, .. } = row.to_payment();
+                Payment::new(id, queue_deadline_ms.or(Some(deadline_ms)), action)
+            });
+            let (sender, nonce, payments) = (sender.address, rand::random(), payments.collect());
+            let batch = Batch {
+                sender,
+                fee_payer: None,
+                checked_height,
+                fee: 0,
+                nonce,
+                is_atomic: false,
+                is_long_lived,
+                payments,
+            };
+            Batch { fee: batch.compute_default_fee(operation_fee, policy.threshold.into()), ..batch }
+        });
+        FileDraft::new(client.genesis().clone(), policy.clone(), batches)
+    }
+
+    /// Fails unless `draft` pays exactly the unpaid rows. The ledger skips its other payments, whose ids have an outcome.
+    pub(crate) fn check_draft(&self, draft: &FileDraft) -> Result<()> {
+        let (mut errors, mut ids) = (RowErrors::default(), HashSet::default());
+        for payment in draft.list_payments() {
+            let Some(row) = self.indexes.get(&payment.id).map(|&index| &self.rows[index]) else {
+                bail!("the draft has payment {}, which is no row of the file", payment.id)
+            };
+            let is_queued = row.queue_deadline_ms.is_some() || matches!(payment.action, Action::Queue(_));
+            if payment.action != row.to_action(is_queued) {
+                errors.0.insert(row.number, "the draft has other content or another date for it".into());
+            } else if row.reported_id != Some(row.id) {
+                let cause =
+                    "another payment has paid it; prepare a new draft, and destroy this one, which can pay it again";
+                errors.0.insert(row.number, cause.into());
+            }
+            ids.insert(payment.id);
+        }
+        let missing_rows = self.list_rows(RowStatus::Unpaid).filter(|row| !ids.contains(&row.id));
+        errors.0.extend(missing_rows.map(|row| (row.number, "the draft lacks it; prepare a new draft".into())));
+        ensure!(errors.0.is_empty(), self.label_errors(errors));
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! Payment files that two of three keys approve.
+
+use nilvara_api::Encoded;
+use nilvara_backoffice::{FileDraft, Payer};
+use nilvara_client::VersionedFile;
+use nilvara_types::{PAYMENT_WINDOW_HEIGHTS, SignedBatch, SigningPolicy};
+
+use super::{
+    scheduling::{DATED_HEADER, DAY, advance_time, list_statuses, start_node_in_2100},
+    *,
+};
+
+/// Account 0 needs two of the keys 0, 1 and 2.
+async fn start_node_with_policy() -> TestNode {
+    let (node, policy) = (start_node_in_2100(), SigningPolicy::new(2, [0, 1, 2].map(derive_address).into()).unwrap());
+    node.finalize_transactions(&[sign_action(&node, PaymentId([0; 16]), Action::SetPolicy(policy)).await]);
+    node
+}
+
+async fn prepare_with_payer(node: &TestNode, rows: &str, payer: Payer) -> Result<PaymentRun> {
+    let file = read_file(node, &format!("{DATED_HEADER}{rows}"), &FileOptions::default())?;
+    let options = RunOptions { queue_duration: Some(DAY), ..create_options() };
+    PaymentRun::prepare(create_client(&[node]), payer, file, options).await
+}
+
+async fn prepare_submission(node: &TestNode, rows: &str, draft: &FileDraft) -> Result<PaymentRun> {
+    prepare_with_payer(node, rows, Payer::Draft(draft.clone().into())).await
+}
+
+async fn create_draft(node: &TestNode, rows: &str, has_retention: bool) -> FileDraft {
+    let mut run = prepare_with_payer(node, rows, Payer::Account(derive_address(0))).await.unwrap();
+    let retention_payer = has_retention.then(|| derive_account_key(3).into());
+    node.finalize_until(run.create_draft(retention_payer, DAY, |_| {})).await.unwrap()
+}
+
+async fn sign_draft(mut draft: FileDraft, key_indexes: &[u64]) -> FileDraft {
+    for &index in key_indexes {
+        draft.collect_signatures(&derive_account_key(index).into()).await.unwrap();
+    }
+    FileDraft::from_json(draft.to_json().as_bytes()).unwrap()
+}
+
+async fn create_signed_draft(node: &TestNode, rows: &str, has_retention: bool) -> FileDraft {
+    sign_draft(create_draft(node, rows, has_retention).await, &[0, 2]).await
+}
+
+async fn submit_draft(node: &TestNode, rows: &str, draft: &FileDraft) -> [usize; 3] {
+    settle_run(node, &mut prepare_submission(node, rows, draft).await.unwrap()).await
+}
+
+fn list_signed_batches(draft: &FileDraft) -> Vec<SignedBatch> {
+    let batches: Vec<Encoded<_>> = serde_json::from_value(serde_json::json!(draft)["batches"].take()).unwrap();
+    batches.into_iter().map(|Encoded(signed)| signed).collect()
+}
+
+fn list_transactions(draft: &FileDraft) -> Vec<Transaction> {
+    list_signed_batches(draft).into_iter().map(|signed| Transaction::from_batch(signed).unwrap()).collect()
+}
+
+fn edit_first_batch(draft: &FileDraft, edit_batch: impl FnOnce(&mut Batch)) -> FileDraft {
+    let (mut signed, mut value) = (list_signed_batches(draft).remove(0), serde_json::json!(draft));
+    edit_batch(&mut signed.batch);
+    value["batches"][0] = serde_json::json!(Encoded(signed));
+    serde_json::from_value(value).unwrap()
+}
+
+fn finalize_window(node: &TestNode) {
+    (0..=PAYMENT_WINDOW_HEIGHTS).for_each(|_| drop(node.finalize_transactions(&[])));
+}
+
+#[tokio::test]
+async fn drafts_of_one_file_outlive_the_window_and_pay_each_row_once() {
+    let (node, rows) = (start_node_with_policy().await, format_rows(0..300));
+    let (draft, other_draft) = (create_draft(&node, &rows, true).await, create_signed_draft(&node, &rows, true).await);
+    let mut first_copy = sign_draft(draft.clone(), &[2, 2]).await;
+    let error = prepare_submission(&node, &rows, &first_copy).await.unwrap().check_signatures().unwrap_err();
+    assert!(error.to_string().contains("needs 2 signatures, but the draft has 1"), "{error}");
+    assert!(first_copy.collect_signatures(&derive_account_key(3).into()).await.is_err());
+    assert!(first_copy.merge_signatures(other_draft.clone()).is_err());
+    first_copy.merge_signatures(sign_draft(draft.clone(), &[0, 1]).await).unwrap();
+    assert_eq!((first_copy.verify_signers().unwrap().len(), first_copy.compute_digest()), (3, draft.compute_digest()));
+    finalize_window(&node);
+    // An interrupted submission has delivered one batch.
+    node.finalize_transactions(&list_transactions(&other_draft)[..1]);
+    assert_eq!(submit_draft(&node, &rows, &first_copy).await, [44, 256, 0]);
+    finalize_window(&node);
+    assert_eq!(submit_draft(&node, &rows, &other_draft).await, [0, 300, 0]);
+    submit_transactions(&node, &list_transactions(&other_draft)).await;
+    assert!(node.finalize_mempool().payload.is_empty());
+    assert_paid_once(&node, 300).await;
+}
+
+#[tokio::test]
+async fn expired_draft_pays_nothing_and_a_new_one_pays() {
+    let (node, rows) = (start_node_with_policy().await, format_rows(0..2));
+    let (short_draft, long_draft) =
+        (create_signed_draft(&node, &rows, false).await, create_signed_draft(&node, &rows, true).await);
+    finalize_window(&node);
+    assert_eq!(submit_draft(&node, &rows, &short_draft).await, [0, 0, 2]);
+    advance_time(&node, DAY);
+    assert_eq!(submit_draft(&node, &rows, &long_draft).await, [0, 0, 2]);
+    assert_eq!(submit_draft(&node, &rows, &create_signed_draft(&node, &rows, false).await).await, [2, 0, 0]);
+    assert_paid_once(&node, 2).await;
+}
+
+#[tokio::test]
+async fn draft_that_could_repeat_a_settled_row_fails_the_check() {
+    let (node, rows) = (start_node_with_policy().await, format_rows(0..2));
+    let (client, draft) = (create_client(&[&node]), create_draft(&node, &rows, false).await);
+    assert_eq!(submit_draft(&node, &rows, &sign_draft(draft.clone(), &[0, 1]).await).await, [2, 0, 0]);
+    draft.check_ids(&client, None).await.unwrap();
+    let final_height = client.get_status().await.unwrap().final_height;
+    for (height, expected) in [(final_height, "was already final"), (final_height + 1, "has reached only")] {
+        let forged_draft = edit_first_batch(&draft, |batch| batch.checked_height = height);
+        let error = forged_draft.check_ids(&client, None).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn draft_cannot_hide_an_action_or_change_after_a_signature() {
+    let (node, rows) = (start_node_with_policy().await, format_rows(0..257));
+    let draft = create_draft(&node, &rows, false).await;
+    let last_id = draft.list_payments().last().unwrap().id;
+    let policy = SigningPolicy::new(1, vec![derive_address(5)]).unwrap();
+    let edited_drafts = [
+        edit_first_batch(&draft, |batch| {
+            batch.payments = vec![Payment::new(PaymentId([1; 16]), Some(1), Action::SetPolicy(policy))]
+        }),
+        edit_first_batch(&draft, |batch| batch.payments[0].id = last_id),
+        edit_first_batch(&draft, |batch| batch.payments[0].deadline_ms = None),
+        edit_first_batch(&draft, |batch| batch.sender = derive_address(1)),
+        edit_first_batch(&draft, |batch| batch.checked_height += 1),
+        edit_first_batch(&sign_draft(draft.clone(), &[0]).await, |batch| batch.payments.truncate(1)),
+    ];
+    for (index, mut edited_draft) in edited_drafts.into_iter().enumerate() {
+        assert_ne!(edited_draft.compute_digest(), draft.compute_digest());
+        assert!(edited_draft.collect_signatures(&derive_account_key(1).into()).await.is_err(), "draft {index}");
+    }
+}
+
+#[tokio::test]
+async fn draft_is_sent_only_with_the_rows_that_it_pays() {
+    let (node, rows) = (start_node_with_policy().await, "@,USD,1.00,INV-1\n@,USD,2.00,INV-2,order-2,2100-01-02\n");
+    let draft = create_signed_draft(&node, rows, true).await;
+    for (edited_rows, expected) in [
+        (rows.replace("1.00", "1.50"), "row 2: the draft has other content"),
+        (rows.replace("01-02", "01-03"), "row 3: the draft has other content or another date"),
+        (rows.replace("INV-1", "INV-1,,2100-01-02"), "row 2: the draft has other content or another date"),
+        (rows.replace("order-2", "order-3"), "which is no row of the file"),
+        (format!("{rows}@,USD,1.00,INV-3\n"), "row 4: the draft lacks it"),
+    ] {
+        assert_refused(prepare_submission(&node, &edited_rows, &draft).await, expected);
+    }
+    let keyed_row = "@,USD,1.00,INV-1,order-1\n";
+    assert_eq!(submit_draft(&node, keyed_row, &create_signed_draft(&node, keyed_row, false).await).await, [1, 0, 0]);
+    assert_refused(prepare_submission(&node, rows, &draft).await, "row 2: another payment has paid it");
+    let mut run = prepare_submission(&node, rows, &create_signed_draft(&node, rows, true).await).await.unwrap();
+    settle_run(&node, &mut run).await;
+    assert_eq!(list_statuses(&run), [RowStatus::AlreadyPaid, RowStatus::Queued]);
+    advance_time(&node, DAY * 3 / 2);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 300);
+}

@@ -1,0 +1,30 @@
+# Approving a payment file with several keys
+
+## Problem
+
+`pay` refused an account with a threshold above 1, and a draft had one payment. People need hours to sign, while a batch is valid for 256 heights after the look-up of its ids.
+
+| Option | Result |
+|---|---|
+| Fund a working account with one draft | What the manual advised. The signers approve a sum and no recipient |
+| Plain transactions in one lane | They last, but have no ids, so a second draft of the file pays again |
+| Sign each batch for a series of future checked heights | Whoever holds the file can send one copy per window |
+| Sign without the checked height, and let a delegate add it | A new ledger rule, and the delegate could repeat the file |
+| Retain one id per batch | Stops a repeated batch, but not a row that another draft has paid over 256 heights earlier |
+| **Retain every row's id, and sign ordinary long-lived batches** | Chosen. No new ledger rule. It costs 100 fees per row and day (formula: 200 NIL for 200,000 rows) |
+
+The retentions come first, and the checked height is that of a second look-up after them. A record covers only 256 heights before itself, so the other order would limit a file to what 256 blocks can retain.
+The deadline counts from before the first retention, so 24 hours cost one day and not two.
+
+## What a signer relies on
+
+One command signs one message per 256 rows. It prints totals that it derives from those bytes, and refuses a draft with any other action, sender or repeated id.
+
+The first design left `draft check` optional, as for single drafts. A model-run review showed that a preparer, who needs no key, could then give a paid file a fresh checked height and have it approved again. Its rows would look
+right to a signer who knows the file. So `sign` checks by default, and `--offline` is off.
+
+A long-lived batch has no secondary ids. The submitting run repeats the search by reference, but two drafts that give one invoice different keys both pay if they are sent at once, or without `pay`.
+
+## Sending
+
+The client resent one signed batch per group, with one connection each, which would be 782 connections for 200,000 rows. A group now takes 16 batches, and 50 groups run at once.
