@@ -129,6 +129,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [The network thread's CPU time](network-cpu.md)
 - [A node's CPU time at 4,000 transfers/s](node-cpu.md)
 - [The ledger's CPU time per payment](ledger-cpu.md)
+- [Reads of records that no cache holds](cold-reads.md)
 - [Overload and the block size](overload.md)
 - [Signature verification](signature-verification.md)
 - [The node's share of the latency](signing-path.md)

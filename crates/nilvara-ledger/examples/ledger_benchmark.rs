@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     hint::black_box,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -36,6 +37,9 @@ struct Arguments {
     /// The state is in the temporary directory, behind a cache of this size.
     #[arg(long, default_value_t = 1 << 30)]
     cache_bytes: usize,
+    /// Evicts the state's files from the page cache before each block.
+    #[arg(long)]
+    cold: bool,
     #[arg(long, default_value_t = 100)]
     blocks: u64,
     #[arg(long, default_value_t = 40_000)]
@@ -119,6 +123,14 @@ fn create_transaction(
 fn read_resident_megabytes() -> u64 {
     let status = std::fs::read_to_string("/proc/self/statm").expect("the benchmark runs on Linux");
     status.split(' ').nth(1).unwrap().parse::<u64>().unwrap() * 4096 / 1_000_000
+}
+
+fn evict_files(path: &Path) {
+    if let Ok(entries) = std::fs::read_dir(path) {
+        entries.flatten().for_each(|entry| evict_files(&entry.path()));
+    } else if let Ok(file) = std::fs::File::open(path) {
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
 }
 
 /// Queries about 20,000 accounts a second until `is_stopped`, and returns the latencies in nanoseconds.
@@ -230,6 +242,9 @@ fn main() {
                 create_transaction(&arguments, &mut sequences, lane_index, ledger.final_height(), &mut rng)
             };
             let transactions: Vec<_> = (0..transaction_count).map(draw_transaction).collect();
+            if arguments.cold {
+                evict_files(directory.path());
+            }
             timings.measure_stage("prefetch (verifier threads)", || reader.prefetch_records(&transactions));
             let results =
                 timings.measure_stage("admit", || ledger.admit_transactions(&transactions, Origin::Peer, now));

@@ -77,9 +77,24 @@ impl Default for PaymentWindow {
 impl PaymentWindow {
     /// Rebuilds the window from the records of the final state.
     pub fn read_final(tables: &Tables) -> Self {
+        let heights = tables.final_height.saturating_sub(PAYMENT_WINDOW_HEIGHTS - 1)..=tables.final_height;
+        let mut segments = Vec::from_iter(heights.map(|height| (height, Vec::new())));
+        // Each round reads one part of every height concurrently.
+        for part_index in 0.. {
+            let open_segments =
+                Vec::from_iter(segments.iter_mut().filter(|segment| segment.1.len() == part_index as usize));
+            let keys =
+                Vec::from_iter(open_segments.iter().map(|segment| create_window_part_key(segment.0, part_index)));
+            if keys.is_empty() {
+                break;
+            }
+            for (segment, record) in open_segments.into_iter().zip(tables.records.read_records(&keys)) {
+                segment.1.extend(Some(record).filter(Record::is_present));
+            }
+        }
         let mut window = Self::default();
-        for height in tables.final_height.saturating_sub(PAYMENT_WINDOW_HEIGHTS - 1)..=tables.final_height {
-            for record in tables.records.scan_group(&create_window_part_key(height, 0)) {
+        for (height, records) in segments {
+            for record in records {
                 let keys = record.value().as_chunks().0;
                 keys.iter().for_each(|key| window.prefetch_key(key));
                 keys.iter().for_each(|&key| window.insert_key(key, height));

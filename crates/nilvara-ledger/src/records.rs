@@ -78,8 +78,9 @@ pub fn create_holder_key(currency: CurrencyIndex, index: u64) -> Key {
     Key::new(HOLDER, &encode(&(currency, index / LIST_GROUP_LENGTH)), (index % LIST_GROUP_LENGTH) as u32)
 }
 
+/// Each part is its own group. The parts of a block would otherwise overflow their chunk, and cause a split.
 pub fn create_window_part_key(height: u64, part_index: u32) -> Key {
-    Key::new(WINDOW, &height.to_le_bytes(), part_index)
+    Key::new(WINDOW, &encode(&(height, part_index)), 0)
 }
 
 pub fn create_retention_key(key: &RetentionKey) -> Key {

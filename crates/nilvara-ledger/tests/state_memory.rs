@@ -57,6 +57,8 @@ fn check_cache_bytes() {
         tempfile::tempdir().unwrap(),
     );
     let mut chain = create_chain_on_disk(&setup, directory.path());
+    // The first final block frees the opening balances.
+    chain.settle_all(&[]);
     let initial_bytes = ALLOCATOR.current_usage();
     for first_sender in (0..ACCOUNT_COUNT).step_by(1_000) {
         let create_noop = |sender| create_transaction(sender, 1, 0, &[Operation::Noop]);

@@ -16,6 +16,10 @@ use crate::{
 /// A split reads the whole leaf. Splitting early keeps that out of the validation of a snapshot block.
 pub const SPLIT_BYTES: u64 = MAX_CHUNK_BYTES as u64 / 8 * 7;
 
+/// Down to this depth, new leaves are far shorter than a chunk. So a state grows to about 400 MB without a further split.
+const FINE_DEPTH: u8 = 8;
+const FINE_SPLIT_BYTES: u64 = 64 << 10;
+
 #[derive(Clone, Copy)]
 pub enum Direction {
     Apply,
@@ -61,7 +65,7 @@ impl Leaf {
 /// Appends leaves that cover `node` for `records`, which ascend.
 pub fn build_leaves(node: Node, records: &[PositionedRecord], leaves: &mut Vec<Leaf>) {
     let byte_count: u64 = records.iter().map(|(_, record)| record.count_chunk_bytes()).sum();
-    if node.depth == MAX_DEPTH || byte_count <= SPLIT_BYTES {
+    if node.depth == MAX_DEPTH || byte_count <= if node.depth < FINE_DEPTH { FINE_SPLIT_BYTES } else { SPLIT_BYTES } {
         return leaves.push(Leaf::from_records(node, records));
     }
     for (child, records) in node.list_children().into_iter().zip(node.split_items(records, |item| item.0)) {

@@ -282,6 +282,28 @@ fn concurrent_reads_of_a_large_tree_keep_the_order_of_their_keys() {
     }
 }
 
+/// Blocks hold many records, a group spans many blocks, and the filters of the upper tables have false positives.
+#[test]
+fn reads_from_the_disk_find_the_newest_value_or_removal_of_every_key() {
+    let (directory, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let keys = Vec::from_iter((0..10_000).flat_map(|index| [(0, index), (index + 1, 0)]));
+    let mut model = Model::from_iter(keys.iter().step_by(3).map(|&key| (key, vec![0; 40])));
+    let backend = open_backend(directory.path(), 0);
+    let mut records = load_model(&backend, &model);
+    for round in 1..8 {
+        let generate_value = |_| (keys[rng.random_range(0..keys.len())], vec![round; 40 * rng.random_range(0..2)]);
+        apply_changes(&mut records, &change_model(&mut model, (0..3_000).map(generate_value)));
+        let (manifest, checkpoint) = (records.build_manifest(&Overlay::default()), records.create_checkpoint("test"));
+        checkpoint.wait_for_result().unwrap();
+        let restored = backend.restore_checkpoint(&backend.list_checkpoints().unwrap()[0].1, &manifest).unwrap();
+        for records in [&restored, &records] {
+            let values = records.cache().read_records(&Vec::from_iter(keys.iter().copied().map(create_key)));
+            let expected = keys.iter().map(|key| model.get(key).map_or(&[][..], Vec::as_slice));
+            assert!(values.iter().map(Record::value).eq(expected), "round {round}");
+        }
+    }
+}
+
 #[test]
 fn opening_deletes_only_the_stores_of_other_processes() {
     let directory = tempfile::tempdir().unwrap();

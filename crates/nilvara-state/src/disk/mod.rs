@@ -3,7 +3,7 @@
 //! A store's directory is discarded at the next start, so only checkpoints need to survive a crash.
 
 mod checkpoint;
-mod readers;
+mod point_reads;
 mod tree;
 mod writer;
 
@@ -12,14 +12,13 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::{
-        Arc, LazyLock, OnceLock,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
     },
 };
 
 pub use checkpoint::DiskCheckpoint;
 use crossbeam_channel::Sender;
-use readers::{MIN_PART_LENGTH, ReaderPool};
 use tree::Tree;
 use writer::Job;
 
@@ -33,11 +32,11 @@ const FORMAT_FILE: &str = "format-1";
 const DAMAGE_FILE: &str = "damaged";
 /// Starts the name of each directory that the next start deletes.
 const TEMPORARY_LABEL: &str = "temporary";
-/// A smaller tree is in the page cache, so further threads would only add their own cost.
-const MIN_SLOW_TREE_BYTES: u64 = 32 << 20;
 const MAX_OPEN_FILE_COUNT: usize = 128;
-/// The share of the memory that holds filters and index blocks.
-const BLOCK_CACHE_DIVISOR: usize = 3;
+/// The share of the memory that is left for the tables' indexes and filters, and for the blocks of scans.
+const TABLE_MEMORY_DIVISOR: usize = 3;
+/// The share of the memory that holds the blocks of scans.
+const BLOCK_CACHE_DIVISOR: usize = 64;
 
 /// Marks the directories of this process. The writer of a dropped store may still run when the backend is opened again.
 static PROCESS_TOKEN: LazyLock<String> = LazyLock::new(|| format!("{:08x}", rand::random::<u32>()));
@@ -59,8 +58,6 @@ struct Shared {
     options: DiskOptions,
     block_cache: Arc<lsm_tree::Cache>,
     descriptor_table: Arc<lsm_tree::DescriptorTable>,
-    /// Started by the first concurrent read.
-    readers: OnceLock<ReaderPool>,
     /// The free space that the next compaction needs.
     compaction_bytes: AtomicU64,
 }
@@ -116,7 +113,6 @@ impl DiskBackend {
             block_cache: lsm_tree::Cache::with_capacity_bytes((options.cache_bytes / BLOCK_CACHE_DIVISOR) as u64)
                 .into(),
             descriptor_table: lsm_tree::DescriptorTable::new(MAX_OPEN_FILE_COUNT).into(),
-            readers: OnceLock::new(),
             compaction_bytes: 0.into(),
             options,
         })))
@@ -168,7 +164,7 @@ impl Backend for DiskBackend {
     }
 
     fn get_cache_bytes(&self) -> usize {
-        self.0.options.cache_bytes - self.0.options.cache_bytes / BLOCK_CACHE_DIVISOR
+        self.0.options.cache_bytes - self.0.options.cache_bytes / TABLE_MEMORY_DIVISOR
     }
 }
 
@@ -192,15 +188,11 @@ impl DiskStore {
 
 impl Store for DiskStore {
     fn has_slow_reads(&self) -> bool {
-        self.tree.get_disk_bytes() >= MIN_SLOW_TREE_BYTES
+        true
     }
 
     fn read_records(&self, keys: &[&Key]) -> Result<Vec<Record>> {
-        if keys.len() > MIN_PART_LENGTH && self.has_slow_reads() {
-            self.shared.readers.get_or_init(ReaderPool::spawn).read_records(&self.tree, keys)
-        } else {
-            self.tree.read_records(keys.iter().copied())
-        }
+        self.tree.read_records(keys)
     }
 
     fn scan_records(&self, positions: RangeInclusive<Position>) -> Result<Vec<PositionedRecord>> {

@@ -16,9 +16,13 @@ use std::{
 use lsm_tree::{
     AbstractTree, AnyTree, Guard, SeqNo, SequenceNumberCounter, compaction::Leveled, config::PinningPolicy,
 };
+use parking_lot::RwLock;
 use smallvec::SmallVec;
 
-use super::Shared;
+use super::{
+    Shared,
+    point_reads::{CONCURRENT_READ_COUNT, TableSet},
+};
 use crate::{Key, Position, Record, Result, StoreError, WriteBatch, record::PositionedRecord};
 
 const RECORD_PREFIX: u8 = 0;
@@ -85,6 +89,8 @@ pub struct Tree {
     pub path: PathBuf,
     /// As of the last batch.
     disk_bytes: Arc<AtomicU64>,
+    tables: Arc<RwLock<Arc<TableSet>>>,
+    files: Arc<lsm_tree::DescriptorTable>,
 }
 
 impl Tree {
@@ -98,24 +104,38 @@ impl Tree {
             .use_cache(shared.block_cache.clone())
             .use_descriptor_table(Some(shared.descriptor_table.clone()))
             .index_block_partitioning_policy(PinningPolicy::all(true))
-            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .filter_block_partitioning_policy(PinningPolicy::all(false))
+            .filter_block_pinning_policy(PinningPolicy::all(false))
             .data_block_compression_policy(lsm_tree::config::CompressionPolicy::disabled())
             .open()?;
         sequence_numbers.set(tree.get_highest_seqno().map_or(1, |number| number + 1));
-        Ok(Self { disk_bytes: Arc::new(tree.disk_space().into()), tree, path: path.to_owned() })
+        let (disk_bytes, files) = (Arc::new(tree.disk_space().into()), shared.descriptor_table.clone());
+        let tree = Self { disk_bytes, tree, path: path.to_owned(), tables: Arc::default(), files };
+        tree.publish_tables();
+        Ok(tree)
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
         self.disk_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn read_records<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) -> Result<Vec<Record>> {
-        keys.into_iter().map(|key| self.read_record(key)).collect()
+    pub fn read_records(&self, keys: &[&Key]) -> Result<Vec<Record>> {
+        let (tables, mut records) = (self.tables.read().clone(), Vec::with_capacity(keys.len()));
+        for keys in keys.chunks(CONCURRENT_READ_COUNT) {
+            let tree_keys =
+                Vec::from_iter(keys.iter().map(|key| encode_record_key(key.compute_position(), key.as_bytes())));
+            let values = tables.read_values(&tree_keys)?;
+            records.extend(
+                keys.iter().zip(values).map(|(key, value)| Record::new(key, value.as_deref().unwrap_or_default())),
+            );
+        }
+        Ok(records)
     }
 
-    fn read_record(&self, key: &Key) -> Result<Record> {
-        let value = self.tree.get(encode_record_key(key.compute_position(), key.as_bytes()), SeqNo::MAX)?;
-        Ok(Record::new(key, value.as_deref().unwrap_or_default()))
+    /// Lets [`Self::read_records`] see the last write or compaction.
+    fn publish_tables(&self) {
+        let old_tables = self.tables.read().clone();
+        *self.tables.write() = old_tables.update_tables(&self.tree, &self.files).into();
     }
 
     pub fn scan_records(&self, positions: RangeInclusive<Position>) -> Result<Vec<PositionedRecord>> {
@@ -159,6 +179,7 @@ impl Tree {
             ingestion.write([&[LEAF_PREFIX][..], &leaf.node.start.to_be_bytes()].concat(), leaf.encode())?;
         }
         ingestion.finish()?;
+        self.publish_tables();
         self.disk_bytes.store(self.tree.disk_space(), Ordering::Relaxed);
         Ok(())
     }
@@ -167,6 +188,7 @@ impl Tree {
     pub fn compact_tables(&self) -> Result<bool> {
         let version = self.tree.current_version().id();
         self.tree.compact(Arc::new(Leveled::default()), SeqNo::MAX)?;
+        self.publish_tables();
         Ok(self.tree.current_version().id() != version)
     }
 
