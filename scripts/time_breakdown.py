@@ -13,7 +13,7 @@ import lzma
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import datetime
 from pathlib import Path
 from statistics import fmean
@@ -22,6 +22,7 @@ from typing import Any
 from sample_threads import CPU_STATES
 
 EVENT_PATTERN = re.compile(r"^(\S+) +TRACE phase: (\w+)(.*)", re.MULTILINE)
+START_PATTERN = re.compile(r"^(\S+) .* node started ", re.MULTILINE)
 # Such an event also applies to every lower height.
 CUMULATIVE_EVENTS = ["committed", "decided", "stored", "final"]
 # What a node does with a block, in order: the event that ends the phase, its name, and an event that it cannot follow.
@@ -49,10 +50,14 @@ def read_files(directory: Path, pattern: str) -> Iterator[tuple[Path, str]]:
         yield path, (lzma.decompress(path.read_bytes()) if path.suffix == ".xz" else path.read_bytes()).decode()
 
 
+def parse_time(timestamp: str) -> float:
+    return datetime.fromisoformat(timestamp).timestamp()
+
+
 def parse_events(text: str) -> Iterator[tuple[float, str, dict[str, int]]]:
     for timestamp, event, fields in EVENT_PATTERN.findall(text[: text.rfind("\n")]):
         values = {name: int(value) for name, _, value in (field.partition("=") for field in fields.split())}
-        yield datetime.fromisoformat(timestamp).timestamp(), event, values
+        yield parse_time(timestamp), event, values
 
 
 def get_quantile(values: Iterable[float], share: float) -> float:
@@ -81,7 +86,10 @@ class Run:
         self.rising_heights: dict[tuple[str, int], list[tuple[int, float]]] = defaultdict(list)
         self.proposals: dict[int, dict[str, Any]] = {}
         self.including_blocks: dict[int, list[int]] = defaultdict(list)
+        self.restart_times: dict[int, float] = {}
         for path, text in read_files(directory, "nodes/*/node.log"):
+            for timestamp in START_PATTERN.findall(text)[1:2]:
+                self.restart_times[int(path.parent.name)] = parse_time(timestamp) - self.start_time
             for time, event, values in parse_events(text):
                 self.add_event(int(path.parent.name), time - self.start_time, event, values)
         self.final_blocks = self.find_final_blocks()
@@ -116,7 +124,13 @@ class Run:
     def list_delays(self, event: str, block: int) -> dict[int, float]:
         """Returns the time since the proposal for each node that has prepared the block, and not synced it."""
         times = {node: self.find_time(event, block, node) for node in self.times["prepared", block]}
-        return {node: time - self.proposals[block]["time"] for node, time in times.items() if time is not None}
+        return self.compute_delays(times, self.proposals[block]["time"])
+
+    def compute_delays(self, times: Mapping[int, float | None], start: float) -> dict[int, float]:
+        """Omits what a node does after a restart, which would count its outage as a delay."""
+        return {
+            node: time - start for node, time in times.items() if time and time < self.restart_times.get(node, math.inf)
+        }
 
     def split_request(self, answer: dict[str, int]) -> list[float] | None:
         """Returns the duration of each of REQUEST_PHASES. A phase that ends before its predecessor takes 0."""
@@ -179,8 +193,12 @@ def summarize_spreads(name: str, spreads: Iterable[Iterable[float]]) -> list[Any
 
 
 def print_nodes(run: Run, blocks: list[int], start: float, end: float) -> None:
-    admissions = (list(times.values()) for (event, _), times in run.times.items() if event == "admitted" and times)
-    spreads = [[time - first for time in times] for times in admissions if start <= (first := min(times)) < end]
+    admissions = (times for (event, _), times in run.times.items() if event == "admitted" and times)
+    spreads = [
+        run.compute_delays(times, first).values()
+        for times in admissions
+        if start <= (first := min(times.values())) < end
+    ]
     rows = [summarize_spreads("Transaction spread, since the first admission", spreads)]
     for event, name, _ in BLOCK_PHASES:
         rows.append(summarize_spreads(name, (run.list_delays(event, block).values() for block in blocks)))
