@@ -158,6 +158,8 @@ def test_partition_shows_why_finality_is_withheld(page: Page, devnet: Devnet) ->
         expect(page.locator("#state")).to_contain_text("insufficient_signers")
         expect(page.locator("#signers .figure")).to_have_text(re.compile(r"^[45]\d"))
         expect(page.locator("#missing-signers code")).to_have_count(2)
+        expect(page.locator("#signers")).to_contain_text("ready to sign once enough signers are reachable")
+        expect(page.locator("#vote-rate .figure")).to_have_text("Unknown")
         for url in devnet.urls[2:]:
             miner = page.request.get(f"{url}/v1/consensus").json()["miner"]
             expect(page.locator("#missing-signers")).to_contain_text(miner)

@@ -139,6 +139,9 @@ pub struct RecentEventsQuery {
     /// Compares `reference` as `nilvara find` does, which ignores letter case, spacing and typographic variants.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub normalize: bool,
+    /// Lists only the account's cancellations. They have no reference, so this excludes `reference`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cancellations: bool,
     /// The largest number of events to return. Default 1000, at most 4096.
     pub limit: Option<usize>,
 }

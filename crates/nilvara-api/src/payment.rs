@@ -112,6 +112,14 @@ pub struct PaymentLookupRequest {
     pub from_height: Option<u64>,
 }
 
+#[derive(Clone, Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct IdempotencyKeyQuery {
+    /// 1 to 255 printable ASCII characters. Letter case matters.
+    pub idempotency_key: String,
+}
+
 /// The parameters of a look-up of one id.
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

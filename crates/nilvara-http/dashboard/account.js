@@ -8,6 +8,7 @@ import {
   createFields,
   createLookupLink,
   createNote,
+  createPaymentLink,
   createQueryLink,
   createSummary,
   createTable,
@@ -28,7 +29,13 @@ const PREDECESSOR_WARNING =
   "This network has replaced another, whose payments are not searched. Search a node of the replaced network before " +
   "you pay again.";
 
-const createShortLink = (query) => createQueryLink(query, `${query.slice(0, 8)}…${query.slice(-6)}`);
+const HEADINGS = ["Status", "Direction", "Amount", "Time", "Counterparty", "Reference", "Transaction"];
+const CANCELLATION_ADVICE =
+  "The ledger records no reference for a payment that was cancelled while it was pending, so it may be one of these. " +
+  "Look its idempotency key up to be sure.";
+
+const shortenText = (text) => `${text.slice(0, 8)}…${text.slice(-6)}`;
+const createShortLink = (query) => createQueryLink(query, shortenText(query));
 
 function formatAge(seconds) {
   const [unit, length] = [
@@ -72,22 +79,27 @@ function listPaymentRows(genesis, address, event) {
     reference,
     createShortLink(event.id),
   ];
-  const describe = (text) => createElement("i", "", text);
+  const describe = (text, ...details) => createElement("span", "wrapping", createElement("i", "", text), ...details);
+  const createIdLink = (id) => createPaymentLink(event.sender, id, shortenText(id));
   const listedIds = new Set(event.transfers.map((transfer) => transfer.payment_id));
   const otherPayments = (event.payments ?? []).filter(({ payment_id }) => !listedIds.has(payment_id));
-  const otherRows = otherPayments.map(({ action, status }) =>
-    createRow("none", "", "", describe(ACTION_NAMES[action]), status),
+  const otherRows = otherPayments.map(({ action, status, payment_id }) =>
+    createRow("none", "", "", describe(ACTION_NAMES[action], ": ", createIdLink(payment_id)), status),
   );
-  const createFeeRow = (text) =>
-    createRow("fee only", formatAmount(genesis, genesis.currencies[0].code, event.fee), "", describe(text));
-  if (event.transfers.length === 0 && event.fee_payer === address) return [createFeeRow("The fee of another account")];
+  const createFeeRow = (description, status) =>
+    createRow("fee only", formatAmount(genesis, genesis.currencies[0].code, event.fee), "", description, status);
+  if (event.transfers.length === 0 && event.fee_payer === address) {
+    return [createFeeRow(describe("The fee of another account"))];
+  }
   if (event.transfers.length === 0 && !event.payments) {
-    return [createFeeRow(event.nonce === "0" ? "A payment was cancelled" : "No payment")];
+    if (event.nonce !== "0") return [createFeeRow(describe("No payment"))];
+    const slot = `: number ${event.sequence} in lane ${event.lane}`;
+    return [createFeeRow(describe("A payment was cancelled", slot), "cancelled")];
   }
   const transferRows = event.transfers.map(({ sender, recipient, asset, amount, reference }) =>
     createRow(
       sender !== address ? "in" : recipient === address ? "to itself" : "out",
-      formatAmount(genesis, asset, amount),
+      createElement("span", asset.includes(":") ? "wrapping" : "", formatAmount(genesis, asset, amount)),
       createShortLink(sender === address ? recipient : sender),
       createUserText(reference),
     ),
@@ -95,23 +107,41 @@ function listPaymentRows(genesis, address, event) {
   return [...transferRows, ...(event.sender === address ? otherRows : [])];
 }
 
-function describePayments(genesis, address, filter, page) {
+/** Returns the cancellations that a search by reference cannot exclude, unless `page` has a settled match. */
+async function fetchCancellations(address, filter, page) {
+  if (!filter.reference || page.events.some((event) => event.status === "final")) return null;
+  const { reference, ...position } = filter;
+  const cancellations = await fetchRecentPage(address, { ...position, cancellations: true });
+  return cancellations.events.length > 0 ? cancellations : null;
+}
+
+function describeCancellations(genesis, address, { events, has_more }) {
+  const rows = events.flatMap((event) => listPaymentRows(genesis, address, event));
+  return [
+    createElement("h2", "", has_more ? "The latest cancelled payments" : "Cancelled payments"),
+    createElement("p", "", CANCELLATION_ADVICE),
+    createElement("div", "", createTable(HEADINGS, rows)),
+  ];
+}
+
+function describePayments(genesis, address, filter, { page, cancellations }) {
   const rows = page.events.flatMap((event) => listPaymentRows(genesis, address, event));
-  const headings = ["Status", "Direction", "Amount", "Time", "Counterparty", "Reference", "Transaction"];
   const title = filter.reference
     ? ["Payments with the reference ", createUserText(filter.reference)]
     : "Recent payments";
-  const noneText = filter.before ? "The older blocks have none." : "The final blocks have none.";
+  const blocks = filter.before ? "older blocks" : "final blocks";
+  const noneText = cancellations ? `None has settled in the ${blocks}, but it may be cancelled.` : `The ${blocks} have none.`;
   const isSuccessor = SUCCESSOR_NAME_PATTERN.test(genesis.name);
   const emptyText = page.has_more || page.refusal || isSuccessor ? "None so far." : noneText;
   const olderLink = createLookupLink({ query: address, ...filter, before: page.next_cursor }, "Older payments");
   return [
     createElement("h2", "", title, filter.before ? " (continued)" : ""),
-    createElement("div", "", rows.length > 0 ? createTable(headings, rows) : createNote(emptyText)),
+    createElement("div", "", rows.length > 0 ? createTable(HEADINGS, rows) : createNote(emptyText)),
     ...(page.has_more ? [createElement("p", "", "Older blocks have not been searched. ", olderLink)] : []),
     ...(page.refusal ? [createElement("p", "", `The search for payments is incomplete: ${page.refusal}.`)] : []),
     ...(isSuccessor ? [createElement("p", "", PREDECESSOR_WARNING)] : []),
-    createNote("Pending payments are not searched. Look one up by its transaction id."),
+    ...(cancellations ? describeCancellations(genesis, address, cancellations) : []),
+    createNote("Pending payments are not searched. Look one up by its idempotency key or its transaction id."),
   ];
 }
 
@@ -122,10 +152,11 @@ function describePayments(genesis, address, filter, page) {
 async function loadPayments(genesis, account, filter, cache) {
   const balances = JSON.stringify(account.balances);
   if (cache.balances !== balances || performance.now() > cache.expiryTime) {
-    cache.page = await fetchRecentPage(account.address, filter);
-    Object.assign(cache, { balances, expiryTime: performance.now() + MAX_CACHE_AGE_MS });
+    const page = await fetchRecentPage(account.address, filter);
+    const cancellations = await fetchCancellations(account.address, filter, page);
+    Object.assign(cache, { page, cancellations, balances, expiryTime: performance.now() + MAX_CACHE_AGE_MS });
   }
-  return describePayments(genesis, account.address, filter, cache.page);
+  return describePayments(genesis, account.address, filter, cache);
 }
 
 export async function describeAccount(genesis, address, filter, cache) {

@@ -9,21 +9,31 @@ export const ACTION_NAMES = {
   cancel: "Cancellation of a payment",
   close: "End of a payment at its deadline",
   retain: "Extension of an offer or a draft",
+  queued_transfer: "Queued transfer",
+  trade: "Trade",
+  hold: "Hold",
+  post: "Posting of a hold",
+  void: "Release of a hold",
 };
-const SEVERITIES = { final: "success", rejected: "error", expired: "error", pending: "warning" };
+const SEVERITIES = { final: "success", rejected: "error", expired: "error", pending: "warning", queued: "warning" };
 const ID_STATES = {
   final: "The payment has settled in ",
   cancelled: "The payment was cancelled in ",
+  queued: "The payment waits on the ledger since ",
   pending: "Another attempt is pending: ",
   rejected: "A later attempt was rejected: ",
   expired: "A later attempt has expired: ",
 };
 
-export const createStatusBadge = (status) => createBadge(SEVERITIES[status] ?? "", status);
+export const getSeverity = (status) => SEVERITIES[status] ?? "";
+export const createStatusBadge = (status) => createBadge(getSeverity(status), status);
 
 /** Returns the label and the text that summarize a batch of a final block, in which a payment has taken effect. */
 export function summarizeBatch({ payments }, content) {
   const settled = payments.filter(({ status }) => status === "final");
+  if (settled.length === 0 && payments.some(({ status }) => status === "queued")) {
+    return ["queued", "It has queued a payment, which can settle later. No funds moved here."];
+  }
   if (settled.length === 0) return ["cancelled", "It has cancelled a payment, which can no longer settle. No funds moved."];
   if (settled.length < content.payments.length) {
     return ["partly final", `${settled.length} of its ${content.payments.length} payments settled here.`];

@@ -103,6 +103,9 @@ export function createLookupLink(parameters, ...children) {
 /** A link to a transaction id or an address. */
 export const createQueryLink = (query, text = query) => createLookupLink({ query }, createCode(text));
 
+/** A link to the payment of `sender` with the id `key`. */
+export const createPaymentLink = (sender, key, text = key) => createLookupLink({ query: sender, key }, createCode(text));
+
 export const listOmissionNotes = (count, noun) =>
   count > 0 ? [createNote(`${noun} not shown: ${formatCount(count)}`)] : [];
 

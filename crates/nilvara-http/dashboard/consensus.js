@@ -89,9 +89,18 @@ function renderRivals(view) {
   );
 }
 
-function renderSigners({ signing, is_signing }) {
+/** `is_signing` is also false on a healthy node that only lacks a quorum. Such a node is not among the missing signers. */
+function describeOwnSigning({ signing, is_signing, miner }) {
+  if (is_signing) return "signs";
+  const isAvailable = signing.own_weight_share > 0 && !signing.missing_signers.some(({ address }) => address === miner);
+  const lacksQuorum = signing.participating_weight_share <= QUORUM_SHARE && !signing.is_key_duplicated;
+  return isAvailable && lacksQuorum ? "ready to sign once enough signers are reachable" : "does not sign";
+}
+
+function renderSigners(view) {
+  const { signing } = view;
   const share = signing.participating_weight_share;
-  const ownState = `${formatShare(signing.own_weight_share)} of the weight, ${is_signing ? "signs" : "does not sign"}`;
+  const ownState = `${formatShare(signing.own_weight_share)} of the weight, ${describeOwnSigning(view)}`;
   setContent(
     "signers",
     createFigure(formatShare(share), "of the weight; finality needs over two thirds"),
@@ -136,6 +145,12 @@ function renderWarnings({ signing }) {
 
 function renderVoteRate(view) {
   const [rate, referenceRate] = [view.measured_vote_rate, Math.max(view.reference_vote_rate, 1)];
+  // A block takes a limited number of votes, so the rate falls to 0 without new blocks, whatever the hash rate is.
+  if (view.withheld_reason === "insufficient_signers") {
+    const caption = "while too few signers are reachable, because miners need new blocks to vote on";
+    setContent("vote-rate", createFigure("Unknown", caption));
+    return;
+  }
   setContent(
     "vote-rate",
     createFigure(formatCount(rate), `votes per second; the usual rate is ${formatCount(referenceRate)}`),

@@ -2,10 +2,11 @@
 
 import { describeAccount } from "./account.js";
 import { ApiError, createSummary, getElement, setContent } from "./common.js";
-import { cleanQuery, findQueryProblem, isAddress } from "./query.js";
+import { describePayment } from "./payment.js";
+import { cleanQuery, findKeyProblem, findQueryProblem, isAddress } from "./query.js";
 import { describeTransaction } from "./transaction.js";
 
-const [queryInput, referenceInput] = ["lookup-query", "lookup-reference"].map(getElement);
+const [queryInput, referenceInput, keyInput] = ["lookup-query", "lookup-reference", "lookup-key"].map(getElement);
 
 /** The submitted look-up, or null. Replaced by a new object whenever an answer in flight becomes obsolete. */
 let lookup = null;
@@ -30,25 +31,28 @@ function describeError(error, query) {
   return createSummary("error", error.code, `No answer: ${error.message}.`);
 }
 
+function describeLookup({ query, filter, cache }) {
+  if (filter.key) return describePayment(genesis, query, filter.key);
+  if (isAddress(query)) return describeAccount(genesis, query, filter, cache);
+  return describeTransaction(genesis, query, filter.reference);
+}
+
 async function refreshResult() {
   const current = lookup;
   if (current === null || current.isLoading || genesis === null) return;
-  const { query, filter, cache } = current;
   current.isLoading = true;
-  const answer = isAddress(query)
-    ? describeAccount(genesis, query, filter, cache)
-    : describeTransaction(genesis, query, filter.reference);
-  const elements = await answer.catch((error) => describeError(error, query));
+  const elements = await describeLookup(current).catch((error) => describeError(error, current.query));
   current.isLoading = false;
   if (current === lookup) setContent("lookup-result", elements);
 }
 
 /** Looks up the text in the form, and returns the look-up, or null if the text is empty or invalid. */
 function startLookup(before) {
-  const [query, reference] = [cleanQuery(queryInput.value), referenceInput.value.trim()];
-  const problem = findQueryProblem(query);
-  replaceLookup(problem ? null : { query, filter: { ...(reference && { reference }), ...(before && { before }) } });
-  if (problem && (queryInput.value || reference))
+  const [query, reference, key] = [cleanQuery(queryInput.value), referenceInput.value.trim(), keyInput.value.trim()];
+  const problem = (key && findKeyProblem(query, reference, key)) || findQueryProblem(query);
+  const filter = Object.fromEntries(Object.entries({ reference, key, before }).filter(([, value]) => value));
+  replaceLookup(problem ? null : { query, filter });
+  if (problem && (queryInput.value || reference || key))
     setContent("lookup-result", createSummary("error", "invalid", problem));
   refreshResult();
   return lookup;
@@ -56,7 +60,7 @@ function startLookup(before) {
 
 function loadFragment() {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  [queryInput.value, referenceInput.value] = [parameters.get("query"), parameters.get("reference")];
+  [queryInput.value, referenceInput.value, keyInput.value] = ["query", "reference", "key"].map((name) => parameters.get(name));
   startLookup(parameters.get("before"));
 }
 
@@ -75,5 +79,10 @@ getElement("lookup-form").addEventListener("submit", (event) => {
   const fragment = `#${new URLSearchParams(started ? { query: started.query, ...started.filter } : {})}`;
   if (fragment !== (location.hash || "#")) history.pushState(null, "", fragment);
 });
-addEventListener("hashchange", loadFragment);
+addEventListener("hashchange", () => {
+  loadFragment();
+  // The new result has replaced the link that had the focus, which may have been far below the form.
+  getElement("lookup-result").focus({ preventScroll: true });
+  getElement("lookup-form").scrollIntoView({ block: "nearest" });
+});
 loadFragment();

@@ -2,6 +2,7 @@
 
 const ID_LENGTH = 112;
 const ADDRESS_LENGTH = 61;
+const IDEMPOTENCY_KEY_PATTERN = /^[ -~]{1,255}$/;
 
 /** Removes what mail programs and spreadsheets add: spaces, line breaks, invisible characters and quotation marks. */
 export const cleanQuery = (text) =>
@@ -16,6 +17,13 @@ function describeLength(subject, query, expectedLength) {
   if (query.length === expectedLength) return null;
   const cause = query.length < expectedLength ? "Part of it is missing" : "It has extra characters";
   return `This looks like ${subject}, but has ${query.length} characters instead of ${expectedLength}. ${cause}: copy it again.`;
+}
+
+/** Returns why `key` cannot be looked up together with the cleaned `query` and `reference`, or null if it can. */
+export function findKeyProblem(query, reference, key) {
+  if (!isAddress(query)) return "A key belongs to one account. Enter the sender's address in the first field.";
+  if (reference) return "Enter either a reference or a key.";
+  return IDEMPOTENCY_KEY_PATTERN.test(key) ? null : "An idempotency key has 1 to 255 printable ASCII characters.";
 }
 
 /** Returns why the cleaned `query` is neither a transaction id nor an address, or null if it has the form of one. */
@@ -35,6 +43,6 @@ export function findQueryProblem(query) {
   }
   return (
     `Enter a transaction id (${ID_LENGTH} digits and letters) or an account's address (it starts with nv1). ` +
-    "To find a payment by its reference, enter the account here and the reference in the second field."
+    "To find a payment by its reference or its key, enter the account here and that in another field."
   );
 }

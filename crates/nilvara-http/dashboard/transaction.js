@@ -26,6 +26,9 @@ const TRANSACTION_REASONS = {
   not_seen: "This node does not hold it. Another node may.",
   history_unavailable: "It may be in a block that this node does not store.",
   insufficient_funds: "The balance was too low. Only the fee was paid.",
+  taker_insufficient_funds: "The taker's balance was too low. Only the fee was paid.",
+  keys_changed: "A party's keys have changed since it was queued. It moved no funds.",
+  instruction_unavailable: "The hold is not open, or does not permit this decision. Only the fee was paid.",
   expired: "It expired before a block contained it. Only the fee was paid.",
   insufficient_reserve: "A payer's native balance would have fallen below its reserve. Only the fee was paid.",
   supply_overflow: "The currency's supply would have exceeded its limit. Only the fee was paid.",
@@ -71,7 +74,7 @@ async function describePendingAction(reason, content) {
   return `Wait: this normally takes seconds. If it lasts, check the sender's balance. ${RESEND_ADVICE}`;
 }
 
-function listOutcomeFields({ position, conflicting_id, risk, vote_risk, signer_risk, largest_key_share, assumptions }) {
+export function listOutcomeFields({ position, conflicting_id, risk, vote_risk, signer_risk, largest_key_share, assumptions }) {
   const share = formatShare(assumptions.attacker_share);
   return [
     ...(conflicting_id ? [["Won by", createQueryLink(conflicting_id)]] : []),
@@ -85,18 +88,20 @@ function listOutcomeFields({ position, conflicting_id, risk, vote_risk, signer_r
   ];
 }
 
-function listContentFields(genesis, { sender, fee_payer, lane, sequence, fee, expiry_height, payments }) {
+function listContentFields(genesis, content) {
+  const { sender, fee_payer, lane, sequence, fee, expiry_height, payments } = content;
+  const [senderName, payerName] = hasExchange(content) ? ["Maker", "Taker, pays fee"] : ["Sender", "Fee payer"];
   const openExpiry = payments ? `at ${formatTime(Math.max(...payments.map((payment) => payment.deadline_ms)))}` : "never";
   return [
-    ["Sender", createQueryLink(sender)],
-    ...(fee_payer ? [["Fee payer", createQueryLink(fee_payer)]] : []),
+    [senderName, createQueryLink(sender)],
+    ...(fee_payer ? [[payerName, createQueryLink(fee_payer)]] : []),
     ...(payments ? [] : [["Sequence", `number ${sequence} in lane ${lane}`]]),
     ["Fee", formatAmount(genesis, genesis.currencies[0].code, fee)],
     ["Expires", expiry_height === null ? openExpiry : `after height ${formatCount(expiry_height)}`],
   ];
 }
 
-function listTransferFields(genesis, transfer) {
+export function listTransferFields(genesis, transfer) {
   return [
     ["Amount", formatAmount(genesis, transfer.asset, transfer.amount)],
     ["From", createQueryLink(transfer.sender)],
@@ -105,8 +110,17 @@ function listTransferFields(genesis, transfer) {
   ];
 }
 
+/** `isExchange` is true for the exchange of a batch. That of a plain transaction has one reason for both parties. */
+export function describeReason(reason, isExchange) {
+  const isMakerUnfunded = isExchange && reason === "insufficient_funds";
+  const text = isMakerUnfunded ? "The maker's balance was too low. Only the fee was paid." : TRANSACTION_REASONS[reason];
+  return `${text} (${reason})`;
+}
+
+const hasExchange = (content) => content?.payments?.[0].action === "exchange";
+
 function describeState(reason, content) {
-  if (reason !== null) return `${TRANSACTION_REASONS[reason]} (${reason})`;
+  if (reason !== null) return describeReason(reason, hasExchange(content));
   return content.transfers.length > 0 ? "The funds moved." : "It contains no payment. Only the fee was paid.";
 }
 

@@ -1,14 +1,14 @@
-//! Reads an account's final history backwards, optionally by payment reference.
+//! Reads an account's final history backwards, optionally only one reference or the cancellations.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use nilvara_api::{Cursor, EventPage, RecentEventsQuery, unquote_reference};
+use nilvara_api::{Cursor, Event, EventPage, PaymentState, RecentEventsQuery, unquote_reference};
 use nilvara_types::PublicKey;
 
 use crate::{
     context::{Context, Pool},
     cursor::validate_cursor,
-    error::Result,
+    error::{HttpError, Result},
     history::{AccountFilter, PageBuilder},
     payload_reader::PayloadReader,
 };
@@ -18,21 +18,44 @@ const MAX_SCANNED_BLOCK_COUNT: usize = 256;
 const MAX_SCANNED_TRANSACTION_COUNT: usize = 1 << 18;
 
 #[derive(Clone)]
-enum ReferenceFilter {
-    Exact(String),
-    Normalized(String),
+enum EventFilter {
+    All,
+    ExactReference(String),
+    NormalizedReference(String),
+    /// Those that this account has sent.
+    Cancellations(PublicKey),
 }
 
-impl ReferenceFilter {
-    fn new(reference: String, is_normalized: bool) -> Self {
-        if is_normalized { Self::Normalized(unquote_reference(&reference)) } else { Self::Exact(reference) }
+impl EventFilter {
+    fn from_query(account: PublicKey, query: RecentEventsQuery) -> Result<Self> {
+        match (query.reference, query.cancellations) {
+            (None, false) => Ok(Self::All),
+            (None, true) => Ok(Self::Cancellations(account)),
+            (Some(reference), false) if query.normalize => Ok(Self::NormalizedReference(unquote_reference(&reference))),
+            (Some(reference), false) => Ok(Self::ExactReference(reference)),
+            (Some(_), true) => Err(HttpError::from_malformed("reference and cancellations exclude each other")),
+        }
     }
 
-    fn matches(&self, reference: &str) -> bool {
+    /// Removes the transfers and payments that do not match, and returns whether `event` is listed.
+    fn filter_event(&self, event: &mut Event) -> bool {
         match self {
-            Self::Exact(expected) => reference == expected,
-            Self::Normalized(expected) => unquote_reference(reference) == *expected,
+            Self::All => return true,
+            Self::ExactReference(expected) => event.transfers.retain(|transfer| transfer.reference == *expected),
+            Self::NormalizedReference(expected) => {
+                event.transfers.retain(|transfer| unquote_reference(&transfer.reference) == *expected)
+            }
+            Self::Cancellations(account) => {
+                // A plain cancellation is a no-op with the nonce 0.
+                let is_plain_cancellation = event.transfers.is_empty() && event.nonce == Some(0);
+                event.transfers.clear();
+                event.payments.retain(|payment| payment.status == PaymentState::Cancelled);
+                return event.sender == *account && (is_plain_cancellation || !event.payments.is_empty());
+            }
         }
+        let has_transfer = |id| event.transfers.iter().any(|transfer| transfer.payment_id == Some(id));
+        event.payments.retain(|payment| has_transfer(payment.payment_id));
+        !event.transfers.is_empty()
     }
 }
 
@@ -46,7 +69,7 @@ pub async fn read_recent_page(
     let newest_height = get_last_height(cursor);
     context.check_final(newest_height)?;
     let mut page = PageBuilder::new(AccountFilter::new([account]), cursor, query.limit)?;
-    let filter = query.reference.map(|reference| ReferenceFilter::new(reference, query.normalize));
+    let filter = EventFilter::from_query(account, query)?;
     let (mut transaction_count, is_recent) = (0, newest_height >= context.backend.store().get_first_local_height());
     let _permits = context.acquire_reader_permits(newest_height).await;
     for _ in 0..MAX_SCANNED_BLOCK_COUNT {
@@ -79,7 +102,7 @@ pub async fn read_recent_page(
             context.check_final(height)?;
             let payload = PayloadReader::open_block(context, height)?;
             let transaction_count = transaction_count + payload.summary.transaction_count as usize;
-            Ok((add_block(context, page, payload, filter.as_ref())?, transaction_count))
+            Ok((add_block(context, page, payload, &filter)?, transaction_count))
         };
         (page, transaction_count) = page.run_step(context, add_block).await?;
     }
@@ -116,7 +139,7 @@ fn add_block(
     context: &Context,
     mut page: PageBuilder,
     mut payload: PayloadReader,
-    filter: Option<&ReferenceFilter>,
+    filter: &EventFilter,
 ) -> Result<PageBuilder> {
     let height = payload.summary.height;
     let risk = context.compute_risk(height, payload.summary.risk);
@@ -124,10 +147,7 @@ fn add_block(
     while page.cursor.index > 0 && !page.is_full() {
         page.cursor.index -= 1;
         let Some(mut event) = page.build_current_event(context, &mut payload, &risk)? else { continue };
-        event.transfers.retain(|transfer| filter.is_none_or(|filter| filter.matches(&transfer.reference)));
-        let has_transfer = |id| event.transfers.iter().any(|transfer| transfer.payment_id == Some(id));
-        event.payments.retain(|payment| filter.is_none() || has_transfer(payment.payment_id));
-        if filter.is_none() || !event.transfers.is_empty() {
+        if filter.filter_event(&mut event) {
             page.add_event(event);
         }
     }

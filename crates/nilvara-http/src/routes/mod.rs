@@ -57,6 +57,7 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(accounts::get_recent_events))
         .routes(routes!(payments::get_payments))
         .routes(routes!(payments::get_payment))
+        .routes(routes!(payments::find_payment_by_key))
         .routes(routes!(payments::get_references))
         .routes(routes!(instructions::get_instructions))
         .routes(routes!(instructions::offer_settlement_set))

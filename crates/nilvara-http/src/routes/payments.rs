@@ -2,13 +2,14 @@
 
 use axum::{Json, extract::State};
 use nilvara_api::{
-    ErrorResponse, PaymentList, PaymentLookupRequest, PaymentQuery, ReferenceList, ReferenceLookupRequest, WaitQuery,
+    ErrorResponse, IdempotencyKeyQuery, PaymentList, PaymentLookupRequest, PaymentQuery, ReferenceList,
+    ReferenceLookupRequest, WaitQuery,
 };
 use nilvara_types::{PaymentId, PublicKey};
 
 use super::SharedContext;
 use crate::{
-    error::Result,
+    error::{HttpError, Result},
     extract::{Path, Query, RequestBody, check_batch_length},
     payments::{find_references, wait_for_payments},
 };
@@ -50,6 +51,23 @@ pub async fn get_payment(
 ) -> Result<Json<PaymentList>> {
     let request = PaymentLookupRequest { ids: vec![id], after_height, from_height };
     Ok(Json(wait_for_payments(&context, address, request, WaitQuery { wait, max_risk }).await?))
+}
+
+/// The status of the payment id that an idempotency key derives, as a list with one result.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{address}/payments",
+    params(("address" = String, Path), IdempotencyKeyQuery),
+    responses((status = OK, body = PaymentList), (status = "default", body = ErrorResponse))
+)]
+pub async fn find_payment_by_key(
+    State(context): SharedContext,
+    Path(address): Path<PublicKey>,
+    Query(query): Query<IdempotencyKeyQuery>,
+) -> Result<Json<PaymentList>> {
+    let id = PaymentId::from_idempotency_key(&query.idempotency_key).map_err(HttpError::from_malformed)?;
+    let request = PaymentLookupRequest { ids: vec![id], ..PaymentLookupRequest::default() };
+    Ok(Json(wait_for_payments(&context, address, request, WaitQuery::default()).await?))
 }
 
 /// The account's settled and pending transfers with given recipients, assets and references, with or without a payment id.

@@ -80,7 +80,7 @@ async fn recent_pages_of_any_length_list_each_matching_event_once() {
     }
     for (limit, reference, step) in [(1, None, 2), (4, None, 2), (99, None, 2), (2, Some(get_reference(1)), 4)] {
         let (mut query, mut sequences) =
-            (RecentEventsQuery { before: None, reference, normalize: false, limit: Some(limit) }, Vec::new());
+            (RecentEventsQuery { reference, limit: Some(limit), ..RecentEventsQuery::default() }, Vec::new());
         loop {
             let page = client.get_recent_events(&derive_address(2), &query).await.unwrap();
             assert!(page.events.len() <= limit);
