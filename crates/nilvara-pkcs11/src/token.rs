@@ -1,13 +1,13 @@
 //! The session with a token: its login, its key, and its recovery after a failure.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     env,
     fs::File,
     io::{self, Read},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -39,13 +39,19 @@ enum Pin {
     Rejected,
 }
 
+struct TokenSession {
+    handle: Session,
+    /// Keeps the module from being initialized again. Dropped after `handle`.
+    _module: Arc<Pkcs11>,
+}
+
 pub struct TokenSigner {
     /// Has the serial number of the first token, so that no other one receives the PIN.
     uri: KeyUri,
     pin: Pin,
     public_key: PublicKey,
     /// With the private key's handle. `None` after a failure.
-    session: Option<(Session, ObjectHandle)>,
+    session: Option<(TokenSession, ObjectHandle)>,
 }
 
 impl TokenSigner {
@@ -64,7 +70,7 @@ impl TokenSigner {
         open_signer().map_err(convert_failure)
     }
 
-    fn open_key_session(&mut self) -> Result<(Session, ObjectHandle)> {
+    fn open_key_session(&mut self) -> Result<(TokenSession, ObjectHandle)> {
         ensure!(
             !matches!(self.pin, Pin::Rejected),
             "the token has rejected the PIN, which is not tried again; correct it and restart this process"
@@ -78,7 +84,7 @@ impl TokenSigner {
         Ok((session, private_key))
     }
 
-    fn log_in(&mut self, session: &Session, token: &TokenInfo) -> Result<()> {
+    fn log_in(&mut self, session: &TokenSession, token: &TokenInfo) -> Result<()> {
         ensure!(!token.user_pin_locked(), "the PIN of token {:?} is locked", token.label());
         // This also stops a supervisor that restarts a process with a wrong PIN.
         ensure!(
@@ -92,7 +98,7 @@ impl TokenSigner {
             "token {:?} needs a PIN; add pin-source=file:PATH to the URI, or set {PIN_VARIABLE}",
             token.label()
         );
-        match session.login(UserType::User, pin) {
+        match session.handle.login(UserType::User, pin) {
             Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
             Err(Error::Pkcs11(code @ (RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange), _)) => {
                 self.pin = Pin::Rejected;
@@ -150,22 +156,29 @@ fn read_pin_file(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-/// A module stays loaded and initialized until the process ends, because its keys share that state.
-fn load_module(path: &Path) -> Result<Pkcs11> {
-    static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
+/// A module stays loaded until the process ends. If this crate has initialized it and no session uses it, it is initialized
+/// again, because some modules find a reconnected token only then.
+fn load_module(path: &Path) -> Result<Arc<Pkcs11>> {
+    /// Each module, and whether this crate has initialized it.
+    static MODULES: Mutex<BTreeMap<PathBuf, (Arc<Pkcs11>, bool)>> = Mutex::new(BTreeMap::new());
+    let describe_failure = || format!("cannot load module {}", path.display());
     let mut modules = MODULES.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(module) = modules.get(path) {
-        return Ok(module.clone());
+    let (module, is_owned) = match modules.entry(path.canonicalize().with_context(describe_failure)?) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => entry.insert((Pkcs11::new(path).with_context(describe_failure)?.into(), false)),
+    };
+    if Arc::strong_count(module) == 1 && std::mem::take(is_owned) {
+        let _ = Pkcs11::clone(module).finalize();
     }
-    let module = Pkcs11::new(path).with_context(|| format!("cannot load module {}", path.display()))?;
     match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-        Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-        Err(error) => return Err(describe_error(error).context(format!("cannot initialize {}", path.display()))),
+        Ok(()) => *is_owned = true,
+        Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+        Err(error) => return Err(describe_error(error).context(describe_failure())),
     }
-    Ok(modules.entry(path.into()).or_insert(module).clone())
+    Ok(module.clone())
 }
 
-fn open_session(uri: &KeyUri) -> Result<(Session, TokenInfo)> {
+fn open_session(uri: &KeyUri) -> Result<(TokenSession, TokenInfo)> {
     let module = load_module(&uri.module_path)?;
     let is_selected = |token: &TokenInfo| {
         let fields = [
@@ -182,26 +195,29 @@ fn open_session(uri: &KeyUri) -> Result<(Session, TokenInfo)> {
     // An unreadable token in another slot must not hide the selected one.
     let tokens = slots.filter_map(|slot| Some((slot, module.get_token_info(slot).ok().filter(is_selected)?)));
     match <[_; 1]>::try_from(Vec::from_iter(tokens)) {
-        Ok([(slot, token)]) => Ok((module.open_ro_session(slot).map_err(describe_error)?, token)),
+        Ok([(slot, token)]) => {
+            let handle = module.open_ro_session(slot).map_err(describe_error)?;
+            Ok((TokenSession { handle, _module: module }, token))
+        }
         Err(tokens) if tokens.is_empty() => bail!("no token matches the URI; check that it is connected"),
         Err(tokens) => bail!("{} tokens match the URI, expected 1; add token= or serial=", tokens.len()),
     }
 }
 
-fn find_key(session: &Session, uri: &KeyUri, class: ObjectClass) -> Result<ObjectHandle> {
+fn find_key(session: &TokenSession, uri: &KeyUri, class: ObjectClass) -> Result<ObjectHandle> {
     let mut template = vec![Attribute::Class(class), Attribute::KeyType(KeyType::EC_EDWARDS)];
     template.extend(uri.object_label.clone().map(Attribute::Label));
     template.extend(uri.object_id.clone().map(Attribute::Id));
     let kind = if class == ObjectClass::PRIVATE_KEY { "private" } else { "public" };
-    match session.find_objects(&template).map_err(describe_error)?[..] {
+    match session.handle.find_objects(&template).map_err(describe_error)?[..] {
         [handle] => Ok(handle),
         ref handles => bail!("{} Ed25519 {kind} keys match the URI, expected 1; check object= and id=", handles.len()),
     }
 }
 
-fn find_public_key(session: &Session, uri: &KeyUri) -> Result<PublicKey> {
+fn find_public_key(session: &TokenSession, uri: &KeyUri) -> Result<PublicKey> {
     let handle = find_key(session, uri, ObjectClass::PUBLIC_KEY)?;
-    match &session.get_attributes(handle, &[AttributeType::EcPoint]).map_err(describe_error)?[..] {
+    match &session.handle.get_attributes(handle, &[AttributeType::EcPoint]).map_err(describe_error)?[..] {
         [Attribute::EcPoint(point)] => decode_point(point),
         _ => bail!("the public key has no CKA_EC_POINT"),
     }
@@ -216,9 +232,9 @@ fn decode_point(point: &[u8]) -> Result<PublicKey> {
     Ok(key)
 }
 
-fn sign_in_session(session: &Session, private_key: ObjectHandle, message: &Hash) -> Result<Signature> {
+fn sign_in_session(session: &TokenSession, private_key: ObjectHandle, message: &Hash) -> Result<Signature> {
     let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-    let bytes = session.sign(&mechanism, private_key, &message.0).map_err(describe_error)?;
+    let bytes = session.handle.sign(&mechanism, private_key, &message.0).map_err(describe_error)?;
     bytes[..].try_into().map(Signature).map_err(|_| anyhow!("the signature has {} bytes, expected 64", bytes.len()))
 }
 

@@ -41,6 +41,13 @@ fn open_other_session() -> Session {
     module.open_rw_session(module.get_slots_with_initialized_token().unwrap()[0]).unwrap()
 }
 
+fn change_pin(old_pin: &str, new_pin: &str) {
+    let session = open_other_session();
+    session.login(UserType::User, Some(&old_pin.into())).unwrap();
+    session.set_pin(&old_pin.into(), &new_pin.into()).unwrap();
+    session.logout().unwrap();
+}
+
 async fn assert_signature(key: &AccountKey) {
     assert_eq!(key.create_approval(MESSAGE).await.unwrap().signature, derive_key().sign(&MESSAGE));
 }
@@ -59,22 +66,22 @@ async fn key_logs_in_again_after_a_logout() {
 }
 
 #[tokio::test]
-async fn removed_token_is_reported() {
+async fn removed_token_is_reported_and_signs_again_after_its_return() {
     let Some(key) = open_key_in_child_process() else { return };
-    fs::remove_dir_all("tokens").unwrap();
+    fs::rename("tokens", "removed").unwrap();
+    fs::create_dir("tokens").unwrap();
     assert_failure(&key, "the session is lost: no token matches").await;
+    fs::rename("removed", "tokens").unwrap();
+    assert_signature(&key).await;
 }
 
 #[tokio::test]
 async fn rejected_pin_is_never_tried_again() {
     let Some(key) = open_key_in_child_process() else { return };
-    let (session, [old_pin, new_pin]) = (open_other_session(), [PIN, "another-pin"].map(Into::into));
-    session.set_pin(&old_pin, &new_pin).unwrap();
-    session.logout().unwrap();
+    open_other_session().logout().unwrap();
+    change_pin(PIN, "another-pin");
     assert_failure(&key, "has rejected the PIN (PinIncorrect)").await;
     // A second attempt would now succeed.
-    session.login(UserType::User, Some(&new_pin)).unwrap();
-    session.set_pin(&new_pin, &old_pin).unwrap();
-    session.logout().unwrap();
+    change_pin("another-pin", PIN);
     assert_failure(&key, "not tried again").await;
 }
