@@ -59,6 +59,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Client retries, gaps and failover](client-retries.md)
 - [Timing the SDKs and the CLI](client-timing.md)
 - [Payments that spend funds still in flight](dependent-payments.md)
+- [External signers](external-signers.md)
 - [Issued currencies](issued-currencies.md)
 - [An independent check of payment ids](payment-check.md)
 - [Payment ids in the ledger](payment-ids.md)

@@ -24,3 +24,18 @@ Found by an independent, model-run test of the dashboard in Chromium, which repo
 
 **What remains.** A withdrawn offer that nobody accepted still reads `unknown`. The ledger marks a withdrawal under the hash of
 the terms, and an id has only the hash of the whole transaction, so a node would need a new index to connect them.
+
+## Five later faults
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A payment that was cancelled while pending read like one never sent | No block has its reference | A search without a settled match lists the account's cancellations, each with its payment id or slot. A look-up by key is exact |
+| One issued currency pushed the references out of the window | No cell wrapped | Issued amounts and references wrap. A shortened issuer would be easier to imitate |
+| A link opened its result above the visible area, without the focus | The result replaced the link | The result takes the focus, and the form scrolls into view |
+| A partitioned node "does not sign", at 0 votes per second | It pauses without a quorum, and a block takes a limited number of votes | The page says that it is ready to sign, and that the rate is unknown |
+| A rejected exchange named no party | One reason for both | `taker_insufficient_funds`. Plain exchanges of earlier releases keep one reason, and so does a lack of reserve |
+
+A node could remember the references of the attempts that it drops. That was rejected: the answer would differ between nodes and vanish with a restart.
+The node derives the payment id from the key, because a browser offers SHA-256 only to pages from HTTPS or localhost.
+
+**Tests.** `tests/test_dashboard_payments.py`, and the partition in `tests/test_dashboard.py`.
