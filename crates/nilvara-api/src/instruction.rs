@@ -76,7 +76,7 @@ pub struct NetPosition {
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub outgoing: u128,
-    /// The sum of their legs to it.
+    /// The sum of the legs to it in trades. Other senders' transfers do not count, because anyone can queue one.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub incoming: u128,
@@ -127,7 +127,7 @@ pub struct InstructionPage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SettlementSetRequest {
-    /// Up to 262,144 queued transfers and trades.
+    /// Up to 16,384 queued transfers and trades.
     pub numbers: Vec<u64>,
 }
 

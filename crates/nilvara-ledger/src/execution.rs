@@ -320,6 +320,8 @@ impl<'a> Executor<'a> {
             self.writer.globals.demand =
                 self.parent_globals.compute_next_demand(self.genesis, use_unit_count, self.time_ms);
             base_fee = self.base_fee;
+            let first_number = self.parent_globals.instructions.next_number;
+            self.writer.remove_resolved(self.writer.globals.instructions.next_number - first_number);
         }
         ExecutionResults {
             delta: self.writer.into_delta(),

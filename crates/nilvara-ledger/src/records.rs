@@ -10,7 +10,7 @@ use nilvara_types::{
 use crate::{
     account::{Account, CurrencyIndex, Field, FurtherCell},
     globals::Globals,
-    instructions::OpenInstruction,
+    instructions::{OpenInstruction, ResolvedGroup},
     retention::{QueueEntry, RetentionKey, RetentionRecord},
 };
 
@@ -32,6 +32,8 @@ const INSTRUCTION_ID: u8 = 10;
 const HELD: u8 = 11;
 /// The number of the first instruction after an account's last change of keys.
 const POLICY_CHANGE: u8 = 12;
+/// Marks the resolved instructions of one group.
+pub const RESOLVED: u8 = 13;
 
 /// This many consecutive entries of a list are one group, and so adjacent on disk.
 const LIST_GROUP_LENGTH: u64 = 64;
@@ -99,7 +101,11 @@ pub fn create_instruction_key(number: InstructionNumber) -> Key {
     )
 }
 
-/// `record` is of the kind [`INSTRUCTION`], and may be absent.
+pub fn create_resolved_key(group: u64) -> Key {
+    Key::new(RESOLVED, &group.to_le_bytes(), 0)
+}
+
+/// `record` is of the kind [`INSTRUCTION`], and may be absent. For [`RESOLVED`], returns the first number of the group.
 pub fn decode_instruction_number(record: &Record) -> InstructionNumber {
     let group = u64::from_le_bytes(record.identifier().try_into().expect("the group is a number"));
     group * INSTRUCTION_GROUP_LENGTH + u64::from(record.member())
@@ -137,6 +143,7 @@ pub fn is_well_formed(record: &Record) -> bool {
         (RETENTION, _) => has_format::<RetentionRecord>(record),
         (RETENTION_QUEUE, _) => has_format::<QueueEntry>(record),
         (INSTRUCTION, _) => has_format::<OpenInstruction>(record),
+        (RESOLVED, _) => has_format::<ResolvedGroup>(record),
         (INSTRUCTION_ID | HELD | POLICY_CHANGE, _) => has_format::<u64>(record),
         _ => false,
     }

@@ -8,8 +8,10 @@ use std::{
 use nilvara_ledger::{LedgerReader, SetFinder};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer pause would delay the set that a pay-in has completed.
+const MAX_PAUSE: Duration = Duration::from_millis(200);
 
-/// Searches after each final block. It pauses as long as it has worked, so it takes at most half a core.
+/// Searches after each final block. It pauses as long as it has worked, within these bounds.
 pub fn run_solver(ledger: &LedgerReader) -> ! {
     let mut finder = SetFinder::new(ledger.clone());
     loop {
@@ -17,6 +19,6 @@ pub fn run_solver(ledger: &LedgerReader) -> ! {
         if let Some(instruction_count) = finder.update_proposal().filter(|&count| count > 0) {
             tracing::debug!(instruction_count, duration = ?start_time.elapsed(), "found a settlement set");
         }
-        thread::sleep(start_time.elapsed().max(POLL_INTERVAL));
+        thread::sleep(start_time.elapsed().clamp(POLL_INTERVAL, MAX_PAUSE));
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, HashSet, fast::RandomState};
+use indexmap::IndexMap;
 use nilvara_types::{
     Action, Amount, Batch, InstructionNumber, InstructionResult, MAX_OPERATIONS, MAX_SET_LENGTH, Outcome, Payload,
     Payment, Resolution, Transaction, split_payload,
@@ -14,7 +15,7 @@ use crate::{
     account::Field,
     cells::CellKey,
     instructions::{InstructionReader, NetPositions, OpenInstruction, Proposal, ResultFinder, find_set},
-    records::{create_instruction_id_key, create_instruction_key},
+    records::{INSTRUCTION_GROUP_LENGTH, StateReader, create_instruction_key},
 };
 
 /// A leader examines this many of the instructions that its block has queued or marked. The solver's thread gets the others.
@@ -23,7 +24,7 @@ const MAX_TOUCHED_COUNT: usize = 4_096;
 const OUTLINE_BYTES: u64 = 126;
 const NUMBER_BYTES: u64 = size_of::<InstructionNumber>() as u64;
 
-type Entry = (OpenInstruction, InstructionResult);
+type Entry = (Box<OpenInstruction>, InstructionResult);
 
 impl Executor<'_> {
     /// Executes all of a block's `transactions`. Returns them with each resolution in its full form.
@@ -39,26 +40,25 @@ impl Executor<'_> {
 
     /// After an error the caller must discard the block.
     fn execute_resolutions(&mut self, stated: &[Transaction]) -> Result<Vec<Transaction>, SetError> {
-        let batches = || stated.iter().filter_map(Transaction::as_batch);
-        let count = batches().flat_map(Batch::list_resolved_numbers).count();
-        if count > MAX_SET_LENGTH {
-            return Err(SetError::Length(count));
+        let batches = Vec::from_iter(stated.iter().filter_map(Transaction::as_batch));
+        let numbers = Vec::from_iter(batches.iter().flat_map(|batch| batch.list_resolved_numbers()));
+        if numbers.len() > MAX_SET_LENGTH {
+            return Err(SetError::Length { length: numbers.len(), limit: MAX_SET_LENGTH });
         }
-        let (mut finder, mut seen_numbers, mut groups) = (ResultFinder::default(), HashSet::default(), Vec::new());
-        for batch in batches() {
-            let numbers = Vec::from_iter(batch.list_resolved_numbers());
-            if let Some(&number) = numbers.iter().find(|&&number| !seen_numbers.insert(number)) {
-                return Err(SetError::Repeated(number));
-            }
-            let group: Vec<_> = self.read_entries(&mut finder, &numbers).collect::<Result<_, _>>()?;
-            if group.iter().any(|(open, _)| open.sender != batch.sender) {
-                return Err(SetError::Mismatch(numbers[0]));
-            }
-            groups.push(group);
+        let mut seen_numbers = HashSet::default();
+        if let Some(&number) = numbers.iter().find(|&&number| !seen_numbers.insert(number)) {
+            return Err(SetError::Repeated(number));
         }
-        let resolutions = self.apply_groups(&Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
-        match groups.iter().zip(stated.iter().zip(&resolutions)).find(|(_, (stated, actual))| stated != actual) {
-            Some((group, _)) => Err(SetError::Mismatch(group[0].0.number)),
+        let entries: Vec<_> = self.read_entries(&numbers).into_iter().collect::<Result<_, _>>()?;
+        let senders = batches.iter().flat_map(|batch| batch.list_resolved_numbers().map(|_| &batch.sender));
+        if let Some((entry, _)) = entries.iter().zip(senders).find(|(entry, sender)| entry.0.sender != **sender) {
+            return Err(SetError::Mismatch(entry.0.number));
+        }
+        let lengths = Vec::from_iter(batches.iter().map(|batch| batch.list_resolved_numbers().count()));
+        let resolutions = self.apply_entries(entries, &lengths)?;
+        let wrong_index = stated.iter().zip(&resolutions).position(|(stated, actual)| stated != actual);
+        match wrong_index.and_then(|index| batches[index].list_resolved_numbers().next()) {
+            Some(number) => Err(SetError::Mismatch(number)),
             None => Ok(resolutions),
         }
     }
@@ -84,19 +84,27 @@ impl Executor<'_> {
         };
         let free_bytes = max_payload_bytes - count_payload_bytes(transactions);
         let mut entries = self.select_entries(proposal, max_count);
-        let count_bytes = |groups: &[&[Entry]]| {
-            groups.iter().map(|group| OUTLINE_BYTES + NUMBER_BYTES * group.len() as u64).sum::<u64>()
-        };
-        if count_bytes(&group_entries(&mut entries)) > free_bytes {
-            entries =
-                self.select_entries(proposal, max_count.min((free_bytes / (OUTLINE_BYTES + NUMBER_BYTES)) as usize));
+        // The first retry assumes as many instructions per sender as before, and the second only one.
+        for is_last_retry in [false, true] {
+            let byte_count: u64 = entries
+                .chunk_by(has_same_sender)
+                .map(|run| OUTLINE_BYTES * run.len().div_ceil(MAX_OPERATIONS) as u64 + NUMBER_BYTES * run.len() as u64)
+                .sum();
+            if byte_count > free_bytes {
+                let entry_bytes =
+                    if is_last_retry { OUTLINE_BYTES } else { byte_count / entries.len() as u64 } + NUMBER_BYTES;
+                entries = self.select_entries(proposal, max_count.min((free_bytes / entry_bytes) as usize));
+            }
         }
+        let lengths = entries.chunk_by(has_same_sender).flat_map(|run| run.chunks(MAX_OPERATIONS)).map(<[_]>::len);
+        let lengths = Vec::from_iter(lengths);
         // A set that fails changes nothing.
-        transactions.extend(self.apply_groups(&group_entries(&mut entries)).into_iter().flatten());
+        transactions.extend(self.apply_entries(entries, &lengths).into_iter().flatten());
     }
 
+    /// Returns them by sender and number.
     fn select_entries(&mut self, proposal: &Proposal, max_count: usize) -> Vec<Entry> {
-        let (mut finder, mut seen_numbers, mut selected) = (ResultFinder::default(), HashSet::default(), Vec::new());
+        let (mut seen_numbers, mut selected) = (HashSet::default(), Vec::<Entry>::new());
         let touched_numbers = Vec::from_iter(self.touched_numbers.iter().copied().take(MAX_TOUCHED_COUNT));
         for numbers in [&*proposal.offered_numbers, &proposal.found_numbers, &proposal.ended_numbers, &touched_numbers]
         {
@@ -106,7 +114,8 @@ impl Executor<'_> {
             }
             let numbers = Vec::from_iter(numbers.iter().copied().filter(|&number| seen_numbers.insert(number)));
             let (due, mut entries): (Vec<_>, Vec<_>) = self
-                .read_entries(&mut finder, &numbers)
+                .read_entries(&numbers)
+                .into_iter()
                 .flatten()
                 .partition(|entry| entry.1 == InstructionResult::Settled);
             entries.truncate(free_count);
@@ -116,32 +125,40 @@ impl Executor<'_> {
                 let get_balance = |account, asset| {
                     Amount::try_from(positions.compute_remainder(&self.writer, account, asset)).unwrap_or(Amount::MAX)
                 };
-                let indexes = find_set(due.iter().map(|entry| &entry.0), get_balance, free_count - entries.len());
+                let indexes = find_set(due.iter().map(|entry| &*entry.0), get_balance, free_count - entries.len());
                 let mut indexes = indexes.into_iter().peekable();
                 entries.extend((0..).zip(due).filter_map(|(index, entry)| indexes.next_if_eq(&index).map(|_| entry)));
             }
             selected.append(&mut entries);
         }
+        selected.sort_by_cached_key(|(open, _)| (open.sender, open.number));
         selected
     }
 
-    fn read_entries<'a>(
-        &'a mut self,
-        finder: &'a mut ResultFinder,
-        numbers: &'a [InstructionNumber],
-    ) -> impl Iterator<Item = Result<Entry, SetError>> {
-        self.writer.prefetch_records([].into_iter(), numbers.iter().copied().map(create_instruction_key).collect());
-        numbers.iter().map(|&number| {
-            let open = self.writer.find_instruction(number).ok_or(SetError::NotOpen(number))?;
-            let result = finder.find_result(&self.writer, &open, |time_ms| self.clock.is_past(time_ms));
-            Ok((open, result.ok_or(SetError::NotDue(number))?))
-        })
+    fn read_entries(&mut self, numbers: &[InstructionNumber]) -> Vec<Result<Entry, SetError>> {
+        let (mut finder, mut groups) = (ResultFinder::default(), HashMap::default());
+        let mut entries = Vec::with_capacity(numbers.len());
+        for numbers in numbers.chunks(MAX_OPERATIONS) {
+            let find_key = |&number: &InstructionNumber| {
+                let read_group = || self.writer.read_resolved_group(number);
+                let resolved = groups.entry(number / INSTRUCTION_GROUP_LENGTH).or_insert_with(read_group);
+                (!resolved.contains(number)).then(|| create_instruction_key(number))
+            };
+            let keys = Vec::from_iter(numbers.iter().map(find_key));
+            self.writer.prefetch_records([].into_iter(), keys.iter().flatten().cloned().collect());
+            entries.extend(numbers.iter().zip(keys).map(|(&number, key)| {
+                let open: Box<_> = key.and_then(|key| self.writer.read_value(&key)).ok_or(SetError::NotOpen(number))?;
+                let result = finder.find_result(&self.writer, &open, |time_ms| self.clock.is_past(time_ms));
+                Ok((open, result.ok_or(SetError::NotDue(number))?))
+            }));
+        }
+        entries
     }
 
-    /// Resolves `groups` as one set, and returns the batch of each. After an error the state is unchanged.
-    fn apply_groups(&mut self, groups: &[&[Entry]]) -> Result<Vec<Transaction>, SetError> {
-        let (mut positions, mut deposits) = (NetPositions::default(), HashMap::<_, Amount>::default());
-        for (open, result) in groups.iter().copied().flatten() {
+    /// Resolves `entries` as one set, in batches of `lengths`, each of one sender. After an error the state is unchanged.
+    fn apply_entries(&mut self, entries: Vec<Entry>, lengths: &[usize]) -> Result<Vec<Transaction>, SetError> {
+        let (mut positions, mut deposits) = (NetPositions::default(), IndexMap::<_, Amount, RandomState>::default());
+        for (open, result) in &entries {
             positions.add_result(open, *result);
             let deposit = deposits.entry(&open.depositor).or_default();
             *deposit = deposit.saturating_add(open.deposit);
@@ -152,36 +169,31 @@ impl Executor<'_> {
             let reserve = CellKey { account: self.writer.load_account(depositor), field: Field::RESERVE };
             self.writer.decrease_value(reserve, deposit.min(self.writer.get_value(reserve)));
         }
-        Ok(groups.iter().map(|group| self.record_resolution(group)).collect())
+        let mut numbers = Vec::from_iter(entries.iter().map(|entry| entry.0.number));
+        numbers.sort_unstable();
+        self.writer.mark_resolved(&numbers);
+        let mut entries = entries.into_iter();
+        Ok(lengths.iter().map(|&length| self.record_resolution(entries.by_ref().take(length).collect())).collect())
     }
 
-    fn record_resolution(&mut self, group: &[Entry]) -> Transaction {
-        let create_payment = |&(ref open, result): &Entry| {
-            let resolution = Resolution { number: open.number, instruction: open.instruction.clone(), result };
-            Payment::new(open.payment_id, Some(open.deadline_ms), Action::Resolve(resolution.into()))
-        };
+    fn record_resolution(&mut self, entries: Vec<Entry>) -> Transaction {
         let find_reason =
             |entry: &Entry| if let Outcome::Rejected(reason) = entry.1.to_outcome() { Some(reason) } else { None };
-        let address = group[0].0.sender;
-        let batch = Batch::from_resolutions(address, self.height, group.iter().map(create_payment).collect());
-        let transaction = Transaction::from_batch(batch.into()).expect("the numbers of a group ascend");
-        let id_keys = group.iter().map(|(open, _)| create_instruction_id_key(&address, &open.payment_id));
-        self.writer.prefetch_records([].into_iter(), id_keys.collect());
-        self.writer.commit_changes();
+        let (address, reasons) = (entries[0].0.sender, Vec::from_iter(entries.iter().map(find_reason)));
+        let create_payment = |(open, result): Entry| {
+            let resolution = Resolution { number: open.number, instruction: open.instruction, result };
+            Payment::new(open.payment_id, Some(open.deadline_ms), Action::Resolve(resolution.into()))
+        };
+        let batch = Batch::from_resolutions(address, self.height, entries.into_iter().map(create_payment).collect());
+        let transaction = Transaction::from_batch(batch.into()).expect("the numbers of a batch ascend");
         let (batch, sender) = (transaction.as_batch().expect("it is a batch"), self.writer.load_account(&address));
-        self.writer.remove_instructions(sender, group.iter().map(|entry| &entry.0));
-        self.record_outcomes(
-            &transaction,
-            OpenBatch { batch, sender, payer: sender },
-            &Vec::from_iter(group.iter().map(find_reason)),
-        );
+        self.writer.edit_account(sender).instruction_count -= reasons.len() as u64;
+        self.record_outcomes(&transaction, OpenBatch { batch, sender, payer: sender }, &reasons);
         self.transaction_count += 1;
         transaction
     }
 }
 
-/// Sorts `entries`, and splits them into the contents of batches.
-fn group_entries(entries: &mut [Entry]) -> Vec<&[Entry]> {
-    entries.sort_by_cached_key(|(open, _)| (open.sender, open.number));
-    entries.chunk_by(|left, right| left.0.sender == right.0.sender).flat_map(|run| run.chunks(MAX_OPERATIONS)).collect()
+fn has_same_sender(left: &Entry, right: &Entry) -> bool {
+    left.0.sender == right.0.sender
 }

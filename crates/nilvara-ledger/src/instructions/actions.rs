@@ -1,4 +1,4 @@
-//! Creates, marks and removes the records of instructions.
+//! Creates and marks the records of instructions.
 
 use nilvara_types::{
     Amount, Asset, Batch, Decision, InstructionLeg, InstructionNumber, Payment, PublicKey, RejectionReason, Terms,
@@ -37,20 +37,6 @@ impl DeltaWriter<'_> {
         self.globals.instructions.next_number += 1;
         self.globals.instructions.open_count += 1;
         Ok(())
-    }
-
-    /// Removes the records of `instructions`, which belong to `sender`.
-    pub fn remove_instructions<'a>(
-        &mut self,
-        sender: AccountIndex,
-        instructions: impl ExactSizeIterator<Item = &'a OpenInstruction>,
-    ) {
-        self.edit_account(sender).instruction_count -= instructions.len() as u64;
-        self.globals.instructions.open_count -= instructions.len() as u64;
-        for open in instructions {
-            self.remove_record(create_instruction_key(open.number));
-            self.remove_record(create_instruction_id_key(&open.sender, &open.payment_id));
-        }
     }
 
     pub fn set_held_amount(&mut self, address: &PublicKey, asset: &Asset, amount: Amount) {

@@ -10,10 +10,13 @@ use nilvara_state::Record;
 use nilvara_types::{Amount, Asset, InstructionNumber, PaymentId, PublicKey};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use super::{OpenInstruction, Proposal};
+use super::{InstructionReader, OpenInstruction, Proposal, ResolvedGroup};
 use crate::{
     AccountState, LedgerReader,
-    records::{INSTRUCTION, INSTRUCTION_GROUP_LENGTH, create_instruction_key, decode_instruction_number, decode_value},
+    records::{
+        INSTRUCTION, INSTRUCTION_GROUP_LENGTH, RESOLVED, create_instruction_key, decode_instruction_number,
+        decode_value,
+    },
     state::Delta,
 };
 
@@ -42,7 +45,10 @@ impl InstructionFeed {
         let Some(Changes { records, height: last_height }) = &mut *changes else { return };
         if delta.parent_globals.instructions.open_count > 0 || delta.globals.instructions.open_count > 0 {
             let new_records = delta.changes.iter().flat_map(|list| &list.changes).map(|change| &change.new);
-            records.extend(new_records.filter(|record| record.kind() == INSTRUCTION).cloned());
+            let first_index = records.len();
+            records.extend(new_records.filter(|record| matches!(record.kind(), INSTRUCTION | RESOLVED)).cloned());
+            // An instruction that the block has queued or marked, and then resolved, must end up absent.
+            records[first_index..].sort_by_key(Record::kind);
         }
         *last_height = height;
         changes.take_if(|changes| changes.records.len() > MAX_CHANGE_COUNT);
@@ -67,25 +73,35 @@ pub struct InstructionBook {
 
 impl InstructionBook {
     fn apply_record(&mut self, record: &Record) {
-        let (number, new) = (decode_instruction_number(record), decode_value::<OpenInstruction>(record));
-        let list_parties = |open: &OpenInstruction| [open.sender, *open.instruction.get_counterparty()];
-        if let Some(open) = new {
-            list_parties(&open)
-                .into_iter()
-                .for_each(|party| _ = self.numbers_by_party.entry(party).or_default().insert(number));
-            self.instructions.insert(number, open.into());
-        } else if let Some(open) = self.instructions.remove(&number) {
+        let number = decode_instruction_number(record);
+        if record.kind() == RESOLVED {
+            let resolved = decode_value::<ResolvedGroup>(record).unwrap_or_default();
+            resolved.list_numbers(number / INSTRUCTION_GROUP_LENGTH).for_each(|number| self.remove_instruction(number));
+        } else if let Some(open) = decode_value::<OpenInstruction>(record) {
             for party in list_parties(&open) {
-                if self
-                    .numbers_by_party
-                    .get_mut(&party)
-                    .is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty())
-                {
-                    self.numbers_by_party.remove(&party);
-                }
+                self.numbers_by_party.entry(party).or_default().insert(number);
+            }
+            self.instructions.insert(number, open.into());
+        } else {
+            self.remove_instruction(number);
+        }
+    }
+
+    fn remove_instruction(&mut self, number: InstructionNumber) {
+        for party in self.instructions.remove(&number).iter().flat_map(|open| list_parties(open)) {
+            if self
+                .numbers_by_party
+                .get_mut(&party)
+                .is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty())
+            {
+                self.numbers_by_party.remove(&party);
             }
         }
     }
+}
+
+fn list_parties(open: &OpenInstruction) -> [PublicKey; 2] {
+    [open.sender, *open.instruction.get_counterparty()]
 }
 
 /// Selects some of an account's instructions.
@@ -105,7 +121,7 @@ pub struct InstructionTotals {
     /// Of all its holds, whatever the filter.
     pub held: Amount,
     pub available: Amount,
-    /// This and the next field leave out holds and void instructions.
+    /// This and the next field leave out holds, void instructions and other senders' transfers.
     pub outgoing: u128,
     pub incoming: u128,
     /// The earliest of the outgoing legs.
@@ -148,9 +164,14 @@ impl LedgerReader {
                 if found_count == counts.open_count {
                     break;
                 }
-                for record in tables.records.scan_group(&create_instruction_key(group * INSTRUCTION_GROUP_LENGTH)) {
-                    found_count += u64::from(decode_instruction_number(&record) < counts.next_number);
-                    book.apply_record(&record);
+                let first_number = group * INSTRUCTION_GROUP_LENGTH;
+                let resolved = tables.read_resolved_group(first_number);
+                for record in tables.records.scan_group(&create_instruction_key(first_number)) {
+                    let number = decode_instruction_number(&record);
+                    if !resolved.contains(number) {
+                        found_count += u64::from(number < counts.next_number);
+                        book.apply_record(&record);
+                    }
                 }
             }
         }
@@ -192,7 +213,9 @@ impl AccountInstructions {
         } else if open.number >= filter.first_number {
             self.instructions.push(open.clone());
         }
-        for leg in open.list_legs().filter(|_| !open.instruction.is_hold() && !open.is_decided()) {
+        // Anyone can queue an unfunded transfer to the account, which must not lower what it pays in.
+        let is_signed = open.sender == *account || open.instruction.find_trade().is_some();
+        for leg in open.list_legs().filter(|_| is_signed && !open.instruction.is_hold() && !open.is_decided()) {
             let totals = self.totals.entry(leg.asset.clone()).or_default();
             if leg.payer == account {
                 totals.outgoing += u128::from(leg.amount);

@@ -1,10 +1,11 @@
 //! Queued transfers, trades and holds. `docs/netting.md` states the rules, and `journal/netting.md` the reasons.
 //!
-//! Signed actions only create and mark records. The [resolutions](crate::execution) at the end of a block remove them.
+//! Signed actions only create and mark records. The [resolutions](crate::execution) at the end of a block end them.
 
 mod actions;
 mod book;
 mod proposal;
+mod removal;
 mod set;
 
 pub use book::{AccountInstructions, InstructionBook, InstructionFeed, InstructionFilter, InstructionTotals};
@@ -15,12 +16,14 @@ use nilvara_types::{
     PublicKey,
 };
 pub use proposal::{Proposal, SetFinder};
+pub use removal::ResolvedGroup;
 pub use set::{NetPositions, SetError, find_set};
 
 use crate::{
     account::Field,
     records::{
-        StateReader, create_held_key, create_instruction_id_key, create_instruction_key, create_policy_change_key,
+        INSTRUCTION_GROUP_LENGTH, StateReader, create_held_key, create_instruction_id_key, create_instruction_key,
+        create_policy_change_key, create_resolved_key,
     },
 };
 
@@ -28,6 +31,8 @@ use crate::{
 pub struct InstructionCounts {
     pub next_number: InstructionNumber,
     pub open_count: u64,
+    /// The top of the stack of [`ResolvedGroup`]s.
+    pub first_resolved_group: Option<u64>,
 }
 
 /// What the parties have decided about an open instruction.
@@ -79,13 +84,14 @@ impl OpenInstruction {
 
 /// The reads of instructions, in any state.
 pub trait InstructionReader: StateReader {
-    fn find_instruction(&self, number: InstructionNumber) -> Option<OpenInstruction> {
-        self.read_value(&create_instruction_key(number))
+    fn read_resolved_group(&self, number: InstructionNumber) -> ResolvedGroup {
+        self.read_value(&create_resolved_key(number / INSTRUCTION_GROUP_LENGTH)).unwrap_or_default()
     }
 
     fn find_instruction_by_id(&self, sender: &PublicKey, id: &PaymentId) -> Option<OpenInstruction> {
         self.inspect_account(sender, |account| account.instruction_count > 0).then_some(())?;
-        self.find_instruction(self.read_value(&create_instruction_id_key(sender, id))?)
+        let number = self.read_value(&create_instruction_id_key(sender, id))?;
+        self.read_value(&create_instruction_key(number)).filter(|_| !self.read_resolved_group(number).contains(number))
     }
 
     fn get_held_amount(&self, address: &PublicKey, asset: &Asset) -> Amount {

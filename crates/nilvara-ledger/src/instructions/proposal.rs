@@ -5,11 +5,17 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use nilvara_types::{Amount, Asset, InstructionNumber, InstructionResult, MAX_SET_LENGTH, PublicKey};
 
-use super::{InstructionReader, NetPositions, OpenInstruction, ResultFinder, SetError, find_set};
+use super::{InstructionBook, InstructionReader, NetPositions, OpenInstruction, ResultFinder, SetError, find_set};
 use crate::LedgerReader;
 
 /// The limit on a proposal's instructions that end without a settlement, which bounds the work of expiry in a block.
 const MAX_ENDED_COUNT: usize = 8_192;
+/// The limit on a client's set, and the lowest limit on the solver's. Checking a set costs a leader time even if it fails.
+const MAX_OFFERED_COUNT: usize = 16_384;
+/// A longer set must have mostly settled this many blocks after it was found, or the limit falls.
+const SETTLEMENT_TIMEOUT_HEIGHTS: u64 = 16;
+/// The limit then doubles once in this many blocks.
+const RECOVERY_HEIGHTS: u64 = 128;
 /// While there is a proposal, signed transactions leave it this fraction of a payload.
 const RESERVED_BYTES_DIVISOR: u64 = 8;
 
@@ -36,14 +42,47 @@ impl Proposal {
 pub struct SetFinder {
     ledger: LedgerReader,
     height: Option<u64>,
-    /// This and the next field are the inputs of the last search.
+    /// This and the next two fields are the inputs of the last search.
+    max_count: usize,
     due_numbers: Vec<InstructionNumber>,
     balances: Vec<(PublicKey, Asset, Amount)>,
+    limit: SetLimit,
+}
+
+/// Shortens the solver's sets after a long one has failed, such as one that a party defunds in every block or that fits no payload.
+/// It would otherwise occupy the ledger's thread of every leader.
+#[derive(Default)]
+struct SetLimit {
+    /// The oldest long set that has not been judged, and the height at which it was found.
+    observed_set: Option<(Arc<Vec<InstructionNumber>>, u64)>,
+    failure_height: Option<u64>,
+}
+
+impl SetLimit {
+    /// `found_numbers` is the current set.
+    fn update_limit(&mut self, book: &InstructionBook, found_numbers: &Arc<Vec<InstructionNumber>>) -> usize {
+        if let Some((numbers, _)) = self.observed_set.take_if(|set| book.height >= set.1 + SETTLEMENT_TIMEOUT_HEIGHTS) {
+            if 2 * numbers.iter().filter(|number| book.instructions.contains_key(number)).count() > numbers.len() {
+                self.failure_height = Some(book.height);
+            }
+        } else if found_numbers.len() > MAX_OFFERED_COUNT {
+            self.observed_set.get_or_insert_with(|| (found_numbers.clone(), book.height));
+        }
+        let doubling_count = self.failure_height.map_or(u64::MAX, |height| (book.height - height) / RECOVERY_HEIGHTS);
+        MAX_OFFERED_COUNT << doubling_count.min((MAX_SET_LENGTH / MAX_OFFERED_COUNT).ilog2().into())
+    }
 }
 
 impl SetFinder {
     pub fn new(ledger: LedgerReader) -> Self {
-        Self { ledger, height: None, due_numbers: Vec::new(), balances: Vec::new() }
+        Self {
+            ledger,
+            height: None,
+            max_count: 0,
+            due_numbers: Vec::new(),
+            balances: Vec::new(),
+            limit: SetLimit::default(),
+        }
     }
 
     /// Returns the length of the new set, or `None` if the due instructions and their balances are unchanged.
@@ -52,7 +91,11 @@ impl SetFinder {
         if self.height.replace(tables.final_height) == Some(tables.final_height) {
             return None;
         }
-        let instructions = Vec::from_iter(self.ledger.read_book().instructions.values().cloned());
+        let (book, proposal) = (self.ledger.read_book(), &self.ledger.instruction_feed.proposal);
+        let found_numbers = proposal.lock().found_numbers.clone();
+        let max_count = self.limit.update_limit(&book, &found_numbers);
+        let instructions = Vec::from_iter(book.instructions.values().cloned());
+        drop(book);
         let (mut finder, mut due, mut ended) = (ResultFinder::default(), Vec::new(), Vec::new());
         for open in instructions.iter().map(Arc::as_ref) {
             match finder.find_result(&tables, open, |time_ms| tables.final_time_ms > time_ms) {
@@ -61,7 +104,6 @@ impl SetFinder {
                 None => {}
             }
         }
-        let proposal = &self.ledger.instruction_feed.proposal;
         let (ended_numbers, offered_numbers) = (select_ended(ended), proposal.lock().offered_numbers.clone());
         proposal.lock().ended_numbers = ended_numbers.into();
         if !offered_numbers.is_empty() && check_set(&self.ledger, &offered_numbers).is_err() {
@@ -73,7 +115,10 @@ impl SetFinder {
 
         let is_unchanged =
             |(account, asset, amount): &(_, _, _)| tables.get_available_amount(account, asset) == *amount;
-        if due.iter().map(|open| &open.number).eq(&self.due_numbers) && self.balances.iter().all(is_unchanged) {
+        if std::mem::replace(&mut self.max_count, max_count) == max_count
+            && due.iter().map(|open| &open.number).eq(&self.due_numbers)
+            && self.balances.iter().all(is_unchanged)
+        {
             return None;
         }
         self.due_numbers = due.iter().map(|open| open.number).collect();
@@ -83,7 +128,7 @@ impl SetFinder {
             self.balances.push((*account, asset.clone(), amount));
             amount
         };
-        let indexes = find_set(due.iter().copied(), get_balance, MAX_SET_LENGTH);
+        let indexes = find_set(due.iter().copied(), get_balance, max_count);
         proposal.lock().found_numbers = Arc::new(indexes.iter().map(|&index| due[index].number).collect());
         Some(indexes.len())
     }
@@ -105,8 +150,8 @@ fn select_ended(ended: Vec<&OpenInstruction>) -> Vec<InstructionNumber> {
 
 /// Returns the final height at which all of `numbers` can settle together.
 fn check_set(ledger: &LedgerReader, numbers: &[InstructionNumber]) -> Result<u64, SetError> {
-    if !(1..=MAX_SET_LENGTH).contains(&numbers.len()) {
-        return Err(SetError::Length(numbers.len()));
+    if !(1..=MAX_OFFERED_COUNT).contains(&numbers.len()) {
+        return Err(SetError::Length { length: numbers.len(), limit: MAX_OFFERED_COUNT });
     }
     let (book, tables) = (ledger.read_book(), ledger.tables.read().clone());
     let (mut finder, mut seen_numbers, mut positions) =

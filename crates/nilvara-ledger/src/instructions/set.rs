@@ -3,7 +3,7 @@
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use nilvara_netting::{Leg, find_settlement_set};
-use nilvara_types::{Amount, Asset, InstructionLeg, InstructionNumber, InstructionResult, MAX_SET_LENGTH, PublicKey};
+use nilvara_types::{Amount, Asset, InstructionLeg, InstructionNumber, InstructionResult, PublicKey};
 
 use super::{InstructionReader, OpenInstruction};
 use crate::{
@@ -15,8 +15,8 @@ use crate::{
 /// Why a set is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SetError {
-    #[error("the set has {0} instructions, expected 1 to {MAX_SET_LENGTH}")]
-    Length(usize),
+    #[error("the set has {length} instructions, expected 1 to {limit}")]
+    Length { length: usize, limit: usize },
     #[error("instruction {0} is not open")]
     NotOpen(InstructionNumber),
     #[error("instruction {0} occurs twice")]

@@ -165,7 +165,7 @@ fn an_unfunded_cycle_settles_once_it_closes_and_returns_its_reserves() {
     );
     assert_eq!(network.follower.get_account(0).reserve, DEPOSIT);
     let totals = network.list_instructions(1).totals[&USD.into()];
-    assert_eq!((totals.outgoing, totals.incoming, totals.deadline_ms), (50, 50, Some(FAR_DEADLINE_MS)));
+    assert_eq!((totals.outgoing, totals.incoming, totals.deadline_ms), (50, 0, Some(FAR_DEADLINE_MS)));
     assert_eq!(network.send_payments([(2, queue_transfer(3, 0, 50))]), Results::default());
     assert_eq!(network.append_block(&[]), expect_resolved(&[(1, Settled), (2, Settled), (3, Settled)]));
     for account in 0..3 {
@@ -419,6 +419,42 @@ fn a_set_fits_the_payload_and_stays_out_of_an_empty_one() {
         assert!(network.leader.propose_block(selection).1.transactions.is_empty());
     }
     assert_eq!([(); 3].map(|()| network.append_block(&[]).resolved.len()), [14, 14, 12]);
+}
+
+#[test]
+fn an_id_that_is_reused_before_its_records_are_removed_stays_open() {
+    let mut network = Network::new(1, &[]);
+    let payments = Vec::from_iter((0..4_096).map(|id| set_times(queue_transfer(id, 7, 1), 0, 1_000)));
+    network.append_block(&Vec::from_iter(payments.chunks(MAX_OPERATIONS).map(|payments| create_batch(0, 0, payments))));
+    network.append_block(&[]);
+    assert_eq!(network.append_block(&[]).resolved.len(), 4_096);
+    assert_eq!(network.send_payments([(0, queue_transfer(0, 7, 1))]), Results::default());
+    network.follower.restart_from_snapshot(&network.setup);
+    assert_eq!(network.list_instructions(0).instruction_count, 1);
+    assert_eq!(network.check_resolutions(&[network.create_outline(0, &[1])]), SetError::NotOpen(1).into());
+    let count_state_bytes =
+        |network: &mut Network| network.follower.ledger.export_snapshot().read_chunks().unwrap().concat().len();
+    let byte_count = count_state_bytes(&mut network);
+    (0..4).for_each(|_| drop(network.append_block(&[])));
+    assert!(count_state_bytes(&mut network) < byte_count / 2);
+    let attempt = network.create_batch(0, create_transfer_payment(0, 7, NATIVE_ASSET, 1));
+    assert!(matches!(network.follower.admit_one(&attempt), Err(AdmissionError::PaymentsDecided { .. })));
+}
+
+#[test]
+fn the_solver_shortens_its_sets_after_a_long_one_has_not_settled() {
+    let mut network = Network::new(1, &[(0, USD, 20_000)]);
+    let payments = Vec::from_iter((0..20_000).map(|id| set_times(queue_transfer(id, 7, 1), 3_000, FAR_DEADLINE_MS)));
+    for payments in payments.chunks(10_000) {
+        network.append_block(&Vec::from_iter(
+            payments.chunks(MAX_OPERATIONS).map(|payments| create_batch(0, 0, payments)),
+        ));
+    }
+    let append_empty_block = |_| {
+        network.leader.settle_all(&[]);
+        network.finder.update_proposal()
+    };
+    assert_eq!(Vec::from_iter((0..200).filter_map(append_empty_block)), [20_000, 16_384, 20_000, 16_384]);
 }
 
 /// Derives the balances from the blocks alone, as statements do, across forks, snapshots and stale proposals.
