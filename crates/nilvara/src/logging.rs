@@ -14,6 +14,9 @@ pub struct LogArguments {
     /// One of error, warn, info, debug and trace.
     #[arg(long, env = "NILVARA_LOG_LEVEL", default_value = "info")]
     log_level: Level,
+    /// Logs when each block and a sample of the transactions pass each phase, for `scripts/time_breakdown.py`.
+    #[arg(long, env = "NILVARA_LOG_PHASES")]
+    log_phases: bool,
 }
 
 impl LogArguments {
@@ -24,7 +27,7 @@ impl LogArguments {
             .lossy(true)
             .finish(std::io::stderr());
         tracing_subscriber::fmt()
-            .with_max_level(self.log_level)
+            .with_max_level(Level::TRACE)
             .with_writer(writer.clone())
             .with_ansi(std::io::stderr().is_terminal())
             .finish()
@@ -32,6 +35,7 @@ impl LogArguments {
             .with(
                 Targets::new()
                     .with_default(self.log_level)
+                    .with_target("phase", self.log_phases.then_some(Level::TRACE))
                     .with_targets(["fjall", "lsm_tree"].map(|name| (name, Level::ERROR))),
             )
             .init();

@@ -24,9 +24,6 @@ pub struct Arguments {
     pub config: PathBuf,
     #[command(flatten)]
     log: LogArguments,
-    /// Logs when each block and a sample of the transactions pass each phase, for `scripts/time_breakdown.py`.
-    #[arg(long, env = "NILVARA_LOG_PHASES")]
-    log_phases: bool,
 }
 
 pub fn run(
