@@ -53,7 +53,7 @@ pub struct Account {
     /// The lowest `checked_height` of the account's batches that are pending on this node. Null without any.
     #[serde(default)]
     pub oldest_pending_checked_height: Option<u64>,
-    /// Always false. In earlier releases, whether the ledger was too full for a new lane.
+    /// Always false. The SDKs of earlier releases require the field.
     pub should_reuse_lanes: bool,
     /// The lane whose `next_sequence` a policy change takes, so that concurrent changes conflict.
     #[serde(default = "get_default_policy_lane")]

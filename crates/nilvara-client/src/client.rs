@@ -19,7 +19,10 @@ use nilvara_api::{
     Account, ErrorCode, EventPage, HeightRate, HeightView, HistoryQuery, NodeStatus, Reason, Status, TransactionStatus,
     WaitQuery,
 };
-use nilvara_types::{Amount, Genesis, NetworkId, ParseError, PublicKey, TransactionId, Transfer};
+use nilvara_types::{
+    Amount, DEFAULT_MAX_FEE_FACTOR, Genesis, MAX_BASE_FEE_FACTOR, NetworkId, ParseError, PublicKey, TransactionId,
+    Transfer,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -52,6 +55,7 @@ pub struct Client {
     shared: Arc<Shared>,
     pub(crate) failover_timeout: Duration,
     pub(crate) from_height: Option<u64>,
+    pub(crate) max_fee_factor: Amount,
     pub(crate) rollback_check: Arc<RollbackCheck>,
 }
 
@@ -108,6 +112,7 @@ impl Client {
             shared: Arc::new(shared),
             failover_timeout: DEFAULT_FAILOVER_TIMEOUT,
             from_height: None,
+            max_fee_factor: DEFAULT_MAX_FEE_FACTOR,
             rollback_check: Arc::default(),
         }
     }
@@ -115,6 +120,12 @@ impl Client {
     /// Sets how long a node may answer without making progress before the client tries the next. Default 20 s.
     pub fn with_failover_timeout(self, failover_timeout: Duration) -> Self {
         Self { failover_timeout, ..self }
+    }
+
+    /// Sets the highest base fee that a payment accepts, as a multiple of `operation_fee`, within 1 to 65,536. Default 1,024.
+    /// A payment waits while the base fee is higher. A cancellation accepts any.
+    pub fn with_max_fee_factor(self, max_fee_factor: Amount) -> Self {
+        Self { max_fee_factor: max_fee_factor.clamp(1, MAX_BASE_FEE_FACTOR), ..self }
     }
 
     /// Accepts nodes that lack the outcomes below `from_height`, such as those of a replaced network. **A payment from there can

@@ -7,7 +7,6 @@ use nilvara_types::{
     Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES, Role,
     SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
 };
-use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountKey, Client, Error, Offer, PaymentOutcome, VersionedFile, WaitOptions};
@@ -244,8 +243,8 @@ fn find_signing_account(kind: DraftKind, batch: &Batch) -> PublicKey {
 
 /// Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`.
 fn select_policy_slot(account: &Account) -> (u16, u64) {
-    let view = account.lanes.iter().find(|view| view.lane == account.policy_lane);
-    (account.policy_lane, view.map_or(0, |view| view.next_sequence))
+    let view = account.lanes.iter().find(|view| view.lane == POLICY_LANE);
+    (POLICY_LANE, view.map_or(0, |view| view.next_sequence))
 }
 
 impl Client {
@@ -262,7 +261,7 @@ impl Client {
         let slot = if operations.iter().any(|operation| matches!(operation, Operation::SetPolicy(_))) {
             select_policy_slot(&self.get_account(&sender).await?)
         } else {
-            let lane = self.select_draft_lane(&sender).await?.unwrap_or(0);
+            let lane = rand::random_range(FIRST_DRAFT_LANE..POLICY_LANE);
             (lane, self.get_lane_state(&sender, lane).await?.next_free_sequence)
         };
         self.prepare_in_slot(sender, slot, operations, validity).await
@@ -279,16 +278,6 @@ impl Client {
         let body =
             TransactionBody { sender, lane, sequence, expiry_height, fee: 0, operations, nonce: Some(rand::random()) };
         self.create_plain_draft(body).await
-    }
-
-    /// Returns a random lane that wallets never use. In a full ledger, returns such a lane that `address` has, if any.
-    async fn select_draft_lane(&self, address: &PublicKey) -> Result<Option<u16>, Error> {
-        let account = self.get_account(address).await?;
-        if !account.should_reuse_lanes {
-            return Ok(Some(rand::random_range(FIRST_DRAFT_LANE..POLICY_LANE)));
-        }
-        let lanes = account.lanes.iter().filter(|view| view.lane >= FIRST_DRAFT_LANE && view.next_sequence > 0);
-        Ok(lanes.choose(&mut rand::rng()).map(|view| view.lane))
     }
 
     /// Replaces the keys of the account that `key` controls alone, and returns the outcome.
@@ -337,7 +326,7 @@ impl Client {
             (account.signing_policy, account.operation_fee.unwrap_or(self.genesis().operation_fee));
         // The maker has signed the fee of an acceptance.
         if kind != DraftKind::Acceptance {
-            batch.fee = batch.compute_default_fee(operation_fee, policy.threshold.into());
+            batch.fee = batch.compute_max_fee(operation_fee, self.max_fee_factor, policy.threshold.into());
         }
         let (body, approvals) = (DraftBody::Batch(Encoded(batch)), Encoded((maker_approvals, ApprovalList::default())));
         let draft = Draft { version: 2, kind, policy, body, approvals, genesis: self.genesis().clone() };

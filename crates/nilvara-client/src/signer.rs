@@ -24,7 +24,7 @@ impl Signer {
         let fee_payer = fee_payer_key.map(AccountKey::address);
         let signature_count = 1 + usize::from(fee_payer.is_some());
         let mut batch = create_batch(sender, fee_payer, checked_height, payments);
-        batch.fee = batch.compute_default_fee(operation_fee, signature_count);
+        batch.fee = batch.compute_max_fee(operation_fee, client.max_fee_factor, signature_count);
         let mut signed = SignedBatch::from(batch);
         self.key.sign_batch(client.network_id(), Role::Sender, &mut signed).await?;
         if let Some(key) = fee_payer_key {

@@ -19,6 +19,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
@@ -38,6 +39,8 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// From the start of a connection's last authenticated request. It exceeds the longest request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the connections to nodes, without which no waiting request would end.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 2_048;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// One connection then carries 10,000 payments/s at a latency of 5 s.
 const MAX_STREAM_COUNT: u32 = 50_000;
@@ -83,7 +86,13 @@ impl Server {
             socket.listen(LISTEN_BACKLOG)
         };
         let listener = bind_listener().with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { listener, tls_acceptor, max_connection_count: options.max_connections as usize })
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let available_count = descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
+        let max_connection_count = available_count.min(options.max_connections.into()) as usize;
+        if max_connection_count < options.max_connections as usize {
+            tracing::warn!(max_connection_count, "the limit on open files has lowered --max-connections");
+        }
+        Ok(Self { listener, tls_acceptor, max_connection_count })
     }
 
     pub fn get_local_address(&self) -> SocketAddr {

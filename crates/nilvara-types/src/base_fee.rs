@@ -64,8 +64,8 @@ impl Batch {
     }
 
     /// Returns the `fee` that a client signs. A cancellation must be valid whenever the attempt that it ends is.
-    pub fn compute_default_fee(&self, operation_fee: Amount, signature_count: usize) -> Amount {
-        let factor = if self.is_cancellation() { MAX_BASE_FEE_FACTOR } else { DEFAULT_MAX_FEE_FACTOR };
+    pub fn compute_max_fee(&self, operation_fee: Amount, max_fee_factor: Amount, signature_count: usize) -> Amount {
+        let factor = if self.is_cancellation() { MAX_BASE_FEE_FACTOR } else { max_fee_factor };
         operation_fee.saturating_mul(factor).saturating_mul(self.count_fee_units(signature_count))
     }
 }

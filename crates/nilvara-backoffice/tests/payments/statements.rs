@@ -23,7 +23,7 @@ fn list_statement_rows(statement: Statement<CsvStatement>) -> Vec<String> {
 /// Account 1 pays the fee, which is far below the signed maximum.
 async fn finalize_sponsored_batch(node: &TestNode, actions: impl IntoIterator<Item = (PaymentId, Action)>, role: Role) {
     let batch = Batch { fee_payer: Some(derive_address(1)), ..create_batch(node, actions).await };
-    let fee = batch.compute_default_fee(node.genesis().operation_fee, 2);
+    let fee = batch.compute_max_fee(node.genesis().operation_fee, nilvara_types::DEFAULT_MAX_FEE_FACTOR, 2);
     let (mut signed, network_id) = (SignedBatch::from(Batch { fee, ..batch }), node.genesis().compute_network_id());
     signed.add_signature(&network_id, Role::Sender, &derive_account_key(0));
     signed.add_signature(&network_id, role, &derive_account_key(1));

@@ -65,6 +65,14 @@ async fn payments_and_plain_transactions_settle_above_the_floor_and_report_their
     let refusal = node_client.submit_transactions(&[floor_transaction]).await.unwrap().remove(0).error.unwrap();
     assert!(refusal.retryable && refusal.message.contains("base_fee is 160"), "{refusal:?}");
 
+    // A payment whose `max_fee_factor` is below the base fee is refused, and waits.
+    let limited_wallet = Wallet::new(client.clone().with_max_fee_factor(15), derive_account_key(1));
+    let mut reports = limited_wallet.watch_payment(create_payment("b", 5), WAIT.into());
+    let wait_for_refusal =
+        async { while !format!("{:?}", reports.recv().await.unwrap()).contains("base_fee is 160") {} };
+    tokio::time::timeout(WAIT.timeout, wait_for_refusal).await.unwrap();
+    drop(reports);
+
     let wallet = Wallet::open(client.clone(), derive_account_key(0), 1).await.unwrap();
     let outcome = node.finalize_until(wallet.send_payment(create_payment("a", 5), WAIT.into())).await.unwrap();
     let charge = get_balance_change(&client, 0, "NIL").await.unsigned_abs();

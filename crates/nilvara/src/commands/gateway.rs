@@ -3,6 +3,7 @@
 use anyhow::Result;
 use nilvara_client::{Client, Wallet};
 use nilvara_gateway::{Gateway, GatewayOptions};
+use nilvara_types::{DEFAULT_MAX_FEE_FACTOR, MAX_BASE_FEE_FACTOR};
 
 use crate::{
     client_arguments::NodeArguments, key_source::KeySource, logging::LogArguments, shutdown::listen_for_shutdown,
@@ -13,6 +14,12 @@ pub struct Arguments {
     /// The key file or PKCS#11 URI of the account that pays.
     #[arg(long = "key", value_name = "KEY")]
     key_source: KeySource,
+    /// The key of another account, which pays the fees.
+    #[arg(long = "fee-payer", value_name = "KEY")]
+    fee_payer_source: Option<KeySource>,
+    /// Payments wait while the base fee is above this multiple of the operation fee.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_FEE_FACTOR, value_parser = clap::value_parser!(u64).range(1..=MAX_BASE_FEE_FACTOR))]
+    max_fee_factor: u64,
     #[command(flatten)]
     nodes: NodeArguments,
     /// Only 1, for a network that has replaced another. An idempotency key from that network can pay again.
@@ -28,10 +35,13 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let _log = arguments.log.start_logging();
     let key = arguments.key_source.load_key()?;
+    let fee_payer_key = arguments.fee_payer_source.as_ref().map(KeySource::load_key).transpose()?;
     let client =
         arguments.from_height.into_iter().fold(arguments.nodes.connect_client().await?, Client::with_from_height);
     let (account, shutdown) = (key.address(), listen_for_shutdown()?);
-    let gateway = Gateway::bind(Wallet::new(client, key), arguments.options).await?;
+    let wallet = Wallet::new(client.with_max_fee_factor(arguments.max_fee_factor), key);
+    let gateway =
+        Gateway::bind(fee_payer_key.into_iter().fold(wallet, Wallet::with_fee_payer), arguments.options).await?;
     println!("Serving the account {account} on {}", gateway.get_local_address());
     gateway.run(shutdown).await;
     Ok(())

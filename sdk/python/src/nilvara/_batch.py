@@ -156,13 +156,14 @@ def create_batch(
     payments: Sequence[Payment],
     operation_fee: int,
     signature_count: int,
+    max_fee_factor: int = DEFAULT_MAX_FEE_FACTOR,
 ) -> Batch:
-    """Returns a batch with the default maximum fee and a random nonce. `signature_count` covers both roles."""
+    """Returns a batch with its maximum fee and a random nonce. `signature_count` covers both roles."""
     batch = Batch(sender, fee_payer, checked_height, 0, secrets.randbits(64), False, False, payments)
     unit_count = 1 if batch.is_exchange else sum(map(Payment.count_fee_units, payments)) + signature_count - 1
     # A cancellation must be valid whenever the attempt that it ends is.
     is_cancellation = all(payment.action in (CANCEL, CLOSE) for payment in payments)
-    factor = MAX_BASE_FEE_FACTOR if is_cancellation else DEFAULT_MAX_FEE_FACTOR
+    factor = MAX_BASE_FEE_FACTOR if is_cancellation else max_fee_factor
     return batch._replace(fee=min(operation_fee * factor * unit_count, 2**64 - 1))
 
 

@@ -35,19 +35,14 @@ def get_lane_state(pool: NodePool, address: str, lane: int) -> tuple[int, list[r
     return next_sequence, gaps
 
 
-def select_draft_lane(pool: NodePool, address: str) -> int | None:
-    """Returns a random lane that wallets never use. In a full ledger, returns one that `address` has, if any."""
-    account = fetch_account(pool, address)
-    if not account["should_reuse_lanes"]:
-        return secrets.choice(range(DRAFT_LANES.start, POLICY_LANE))
-    lanes = [int(view["lane"]) for view in account["lanes"] if view["lane"] in DRAFT_LANES and view["next_sequence"]]
-    return secrets.choice(lanes) if lanes else None
+def select_draft_lane() -> int:
+    """Returns a random lane that wallets never use, so that drafts can settle in any order."""
+    return secrets.choice(range(DRAFT_LANES.start, POLICY_LANE))
 
 
 def select_policy_slot(account: Json) -> tuple[int, int]:
     """Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`."""
-    lane = account.get("policy_lane", POLICY_LANE)
-    return lane, next((view["next_sequence"] for view in account["lanes"] if view["lane"] == lane), 0)
+    return POLICY_LANE, next((view["next_sequence"] for view in account["lanes"] if view["lane"] == POLICY_LANE), 0)
 
 
 def check_validity(validity: float) -> None:

@@ -68,7 +68,9 @@ def retain_payment(
 def create_long_lived_batch(
     pool: NodePool, sender: bytes, taker: bytes | None, checked_height: int, payment: Payment, signature_count: int
 ) -> Batch:
-    batch = create_batch(sender, taker, checked_height, [payment], pool.operation_fee, signature_count)
+    batch = create_batch(
+        sender, taker, checked_height, [payment], pool.operation_fee, signature_count, pool.max_fee_factor
+    )
     return Batch.from_reader(Reader(batch._replace(is_long_lived=True).to_bytes()), pool.genesis)
 
 

@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from ._batch import DEFAULT_MAX_FEE_FACTOR
 from ._encoding import Json
 from ._http import REQUEST_TIMEOUT, Node, get_request_deadline
 from ._last_final_block import LastFinalBlock
@@ -76,6 +77,7 @@ class NodePool:
         self.nodes = [Node(url) for url in urls]
         self.current_node = self.nodes[0]
         self.failover_timeout = failover_timeout
+        self.max_fee_factor = DEFAULT_MAX_FEE_FACTOR
         self._silence_deadlines: dict[Node, float] = {}
         self._recent_height, self._recent_height_time = 1, -math.inf
         self.genesis = genesis or Genesis(

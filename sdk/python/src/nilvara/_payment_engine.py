@@ -298,7 +298,9 @@ class PaymentEngine:
     def _sign_payments(self, payments: Sequence[Payment], head: LedgerHead) -> Transaction:
         genesis, payer = self._pool.genesis, self._fee_payer
         accounts = (self._key.account_key, payer.account_key if payer else None)
-        batch = create_batch(*accounts, head.checked_height, payments, head.operation_fee, 2 if payer else 1)
+        batch = create_batch(
+            *accounts, head.checked_height, payments, head.operation_fee, 2 if payer else 1, self._pool.max_fee_factor
+        )
         return sign_batch(genesis, batch, self._key, payer)
 
 

@@ -79,8 +79,7 @@ class Account:
             if len(operations) != 1:
                 raise InvalidInputError(f"transfers has {len(operations)} entries, expected 1 with an idempotency_key")
             return self._prepare_payment(derive_payment_id(idempotency_key), operations[0], validity)
-        # A random lane that wallets never use lets drafts settle in any order.
-        lane = select_draft_lane(self._pool, self.address) or 0
+        lane = select_draft_lane()
         expiry_height = compute_expiry_height(self._pool, validity)
         sequence, _ = get_lane_state(self._pool, self.address, lane)
         return self._create_plain_draft(lane, sequence, expiry_height, operations, secrets.randbits(64))

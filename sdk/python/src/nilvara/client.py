@@ -5,7 +5,7 @@ import time
 from collections.abc import Sequence
 
 from ._address import parse_address
-from ._batch import select_payment_id
+from ._batch import DEFAULT_MAX_FEE_FACTOR, MAX_BASE_FEE_FACTOR, select_payment_id
 from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
 from ._history import format_cursor, search_history
 from ._lanes import fetch_account
@@ -32,7 +32,8 @@ class Client:
 
     Without `genesis`, takes it from the first node that answers. A node of another network is never used. A node that
     answers but makes no progress for `failover_timeout` seconds is replaced with the next. `state_directory` holds the
-    last block that a call has seen final. A node whose history lacks that block is not used.
+    last block that a call has seen final. A node whose history lacks that block is not used. A payment waits while the
+    base fee is above `max_fee_factor` times the operation fee.
     """
 
     def __init__(
@@ -42,10 +43,14 @@ class Client:
         *,
         failover_timeout: float = 20.0,
         state_directory: PathName | None = None,
+        max_fee_factor: int = DEFAULT_MAX_FEE_FACTOR,
     ) -> None:
+        if not (isinstance(max_fee_factor, int) and 1 <= max_fee_factor <= MAX_BASE_FEE_FACTOR):
+            raise InvalidInputError(f"max_fee_factor is {max_fee_factor}, expected 1 to {MAX_BASE_FEE_FACTOR}")
         self.pool = NodePool(
             [urls] if isinstance(urls, str) else urls, genesis, failover_timeout, find_state_directory(state_directory)
         )
+        self.pool.max_fee_factor = max_fee_factor
         self.genesis = self.pool.genesis
 
     def get_balances(self, address: str) -> Balances:
