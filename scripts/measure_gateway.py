@@ -64,6 +64,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=10_000)
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--cores", default="0,1", help="the gateway's cores")
+    parser.add_argument("--finality-level", default="delay_bound")
     arguments = parser.parse_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -72,6 +73,7 @@ def main() -> None:
         rows = "".join(f"{index},{index},USD,{2**58}\n{index},{index},NIL,{2**58}\n" for index in range(4))
         (directory / "accounts.csv").write_text("account_index,broker_index,asset,balance\n" + rows)
         options = ["--accounts", directory / "accounts.csv", "--target-rate", 4 * arguments.rate, "--no-proxy"]
+        options += ["--set", f"consensus.finality_level={arguments.finality_level}"]
         command = [arguments.build_directory / "nilvara", "devnet", "--nodes", 4]
         devnet = start_process(stack, *command, "--data-directory", directory / "devnet", *options)
         while not (manifest := directory / "devnet/devnet.json").exists():

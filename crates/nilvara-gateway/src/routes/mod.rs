@@ -7,6 +7,7 @@ mod payments;
 use std::sync::Arc;
 
 use axum::{Json, Router, extract::State, http::Method, routing::get};
+use nilvara_api::Assumptions;
 use serde::Deserialize;
 use utoipa::{
     OpenApi,
@@ -25,7 +26,7 @@ struct EmptyQuery {}
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Nilvara gateway", description = "Amounts are decimal strings of minor units."),
-    components(schemas(WebhookMessage)),
+    components(schemas(Assumptions, WebhookMessage)),
     security(("token" = []))
 )]
 struct Schema;
