@@ -8,6 +8,8 @@ use utoipa::{
     openapi::{Object, OneOf, RefOr, Schema, Type},
 };
 
+use crate::MIN_RISK;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
     /// The larger of `vote_risk` and `signer_risk`. At least the network's `risk_bound` while `vote_risk` is null.
@@ -85,6 +87,10 @@ impl Risk {
     }
 }
 
+pub fn parse_max_risk(text: &str) -> Result<f64, String> {
+    text.parse().ok().filter(|risk| (MIN_RISK..=1.0).contains(risk)).ok_or(format!("expected {MIN_RISK:e} to 1"))
+}
+
 /// Serializes a flattened `None` as `"risk": null`, so that the field is always present.
 pub fn serialize_optional_risk<S: Serializer>(risk: &Option<Risk>, serializer: S) -> Result<S::Ok, S::Error> {
     match risk {
@@ -94,7 +100,7 @@ pub fn serialize_optional_risk<S: Serializer>(risk: &Option<Risk>, serializer: S
 }
 
 /// The schema of what [`serialize_optional_risk`] writes.
-pub struct OptionalRisk;
+pub(crate) struct OptionalRisk;
 
 impl PartialSchema for OptionalRisk {
     fn schema() -> RefOr<Schema> {

@@ -2,8 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{
-    ApiError, ErrorCode, EventPage, HistoryQuery, MAX_BATCH_LENGTH, PaymentList, PaymentLookupRequest, PaymentState,
-    PaymentStatus, Reason, ReferenceList, ReferenceLookupRequest, ReferenceQuery, WaitQuery,
+    ApiError, ErrorCode, EventPage, HistoryQuery, InstructionPage, InstructionQuery, MAX_BATCH_LENGTH, PaymentList,
+    PaymentLookupRequest, PaymentState, PaymentStatus, Reason, ReferenceList, ReferenceLookupRequest, ReferenceQuery,
+    WaitQuery,
 };
 use nilvara_types::{PaymentId, PublicKey};
 
@@ -76,6 +77,14 @@ impl Client {
     pub async fn get_current_history(&self, address: &PublicKey, query: &HistoryQuery) -> Result<EventPage> {
         let call = |node: NodeClient| async move {
             node.get_history(address, query.clone()).await.map(|page| (page.freshness.withheld_reason, page))
+        };
+        self.call_current_node(call).await
+    }
+
+    /// Returns a page of the open instructions in which `address` is a party. Prefers a node whose finality advances.
+    pub async fn list_instructions(&self, address: &PublicKey, query: &InstructionQuery) -> Result<InstructionPage> {
+        let call = |node: NodeClient| async move {
+            node.get_instructions(address, query).await.map(|page| (page.freshness.withheld_reason, page))
         };
         self.call_current_node(call).await
     }

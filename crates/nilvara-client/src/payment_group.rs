@@ -7,7 +7,7 @@ use std::{
 };
 
 use nilvara_api::{
-    ApiError, ErrorCode, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, Status,
+    ActionKind, ApiError, ErrorCode, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, Status,
     TransactionStatus, WaitQuery,
 };
 use nilvara_types::{
@@ -295,14 +295,17 @@ impl Group {
                 hash != entry.content_hash && !is_withdrawal(hash) && !is_withdrawal(entry.content_hash)
             })
         };
-        let is_permanent = match status.status {
+        let cancels_instruction = status.status == PaymentState::Queued && entry.payment.action == Action::Cancel;
+        // Whether the status ends the call, whichever attempt has caused it.
+        let is_decisive = match status.status {
             PaymentState::Final | PaymentState::Cancelled => true,
+            PaymentState::Queued => !cancels_instruction,
             PaymentState::Rejected | PaymentState::Expired => self.options.keeps_first_outcome,
             _ => false,
         };
         match (status.status, status.transaction_id) {
             (PaymentState::Unknown, _) => return Step::Wait,
-            (_, Some(id)) if is_permanent && has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
+            (_, Some(id)) if is_decisive && has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
             // An earlier call with this content may be pending on another node, and win.
             (PaymentState::Pending, _) if entry.attempt_indexes.is_empty() && has_other_content() => return Step::Wait,
             (PaymentState::Pending, Some(id))
@@ -311,8 +314,12 @@ impl Group {
                 return Step::Finish(PaymentOutcome::new(status.clone(), id, !is_own).into());
             }
             (PaymentState::Pending, _) => {}
-            (PaymentState::Queued, _) if status.content_hash != Some(entry.content_hash) => return Step::Wait,
-            (state, Some(id)) if is_own || is_permanent || state == PaymentState::Queued => {
+            _ if cancels_instruction && status.action != Some(ActionKind::QueuedTransfer) => {
+                let cause =
+                    "an open hold or trade cannot be cancelled; its recipient, or both of its parties, can void it";
+                return Step::Fail(PaymentFailure::Invalid(cause.into()));
+            }
+            (_, Some(id)) if is_own || is_decisive => {
                 return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
                     Err(cause) => Step::Fail(cause.into()),
                     Ok(()) if status.meets_max_risk == Some(false) => Step::Wait,

@@ -67,7 +67,7 @@ impl Wallet {
 
     /// Returns the cause with which sending `payment` would fail as [`PaymentFailure::Invalid`].
     pub fn check_payment(&self, payment: &Payment) -> Result<(), String> {
-        self.queue.check_payment(payment)
+        self.queue.check_payment(&self.address(), payment)
     }
 
     fn enqueue_entries(&self, mut entries: Vec<Entry>, options: PaymentOptions) {
@@ -114,24 +114,31 @@ impl PaymentQueue {
     }
 
     /// Keeps one caller's mistake from invalidating a shared transaction.
-    fn check_payment(&self, payment: &Payment) -> Result<(), String> {
+    fn check_payment(&self, sender: &PublicKey, payment: &Payment) -> Result<(), String> {
         payment.action.check_format().map_err(|error| error.to_string())?;
         if payment.secondary_id == Some(payment.id) {
             return Err("secondary_id equals id".into());
         }
-        match &payment.action {
-            Action::Transfer(transfer) if !self.valid_recipients.lock().contains(&transfer.recipient) => {
-                transfer.recipient.check_validity().map_err(|error| error.to_string())?;
-                let mut recipients = self.valid_recipients.lock();
-                if recipients.len() == MAX_CACHED_RECIPIENT_COUNT {
-                    recipients.clear();
-                }
-                recipients.insert(transfer.recipient);
-                Ok(())
+        let recipient = match &payment.action {
+            action if action.find_trade().is_some() => {
+                return Err("an exchange needs the taker's signature; use sign_offer".into());
             }
-            Action::Exchange(_) => Err("an exchange needs the taker's signature; use sign_offer".into()),
-            _ => Ok(()),
+            Action::Transfer(transfer) => transfer.recipient,
+            Action::Queue(instruction) => {
+                instruction.check_format(sender, payment).map_err(|error| error.to_string())?;
+                *instruction.get_counterparty()
+            }
+            _ => return Ok(()),
+        };
+        if !self.valid_recipients.lock().contains(&recipient) {
+            recipient.check_validity().map_err(|error| error.to_string())?;
+            let mut recipients = self.valid_recipients.lock();
+            if recipients.len() == MAX_CACHED_RECIPIENT_COUNT {
+                recipients.clear();
+            }
+            recipients.insert(recipient);
         }
+        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
 //! The events of one account. They depend only on the final history, so every gateway derives the same ones.
 
-use nilvara_api::{Event, PaymentState, Reason, TransferKind, TransferView};
+use nilvara_api::{Event, InstructionView, PaymentState, Reason, TransferKind, TransferView};
 use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -14,6 +14,8 @@ pub enum EventType {
     Incoming,
     Outgoing,
     Fee,
+    /// A queued transfer, trade or hold of another account names this one, or has ended without a settlement.
+    Instruction,
 }
 
 /// An event changes a balance exactly if its `status` is `final`. It then has `asset` and `amount`.
@@ -28,7 +30,7 @@ pub struct AccountEvent {
     pub status: Status,
     #[schema(required)]
     pub reason: Option<Reason>,
-    /// In an outgoing event, the hash of this account's idempotency key. In an incoming event, that of the signer's.
+    /// In an outgoing event, the hash of this account's idempotency key. In other events, that of the signer's.
     #[schema(value_type = Option<String>, required)]
     pub payment_id: Option<PaymentId>,
     #[schema(required)]
@@ -46,6 +48,9 @@ pub struct AccountEvent {
     /// and so block all later ones.
     #[schema(required)]
     pub reference: Option<String>,
+    /// The terms, in an event of the type `instruction`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub instruction: Option<InstructionView>,
     #[schema(value_type = String)]
     pub transaction_id: TransactionId,
     pub height: u64,
@@ -67,6 +72,7 @@ pub fn list_account_events(genesis: &Genesis, account: &PublicKey, transaction: 
         asset: None,
         amount: None,
         reference: None,
+        instruction: None,
         transaction_id: transaction.id,
         height: transaction.position.height,
         timestamp_ms: transaction.timestamp_ms,
@@ -78,7 +84,7 @@ pub fn list_account_events(genesis: &Genesis, account: &PublicKey, transaction: 
         counterparty: Some(counterparty),
         asset: Some(leg.asset.clone()),
         amount: Some(leg.amount),
-        reference: Some(leg.reference.replace(char::is_control, "\u{fffd}")),
+        reference: Some(replace_control_characters(&leg.reference)),
         ..create_event(event_type, status, transaction.reason, payment_id)
     };
     let (is_signer, mut events) = (transaction.sender == *account, Vec::new());
@@ -95,6 +101,16 @@ pub fn list_account_events(genesis: &Genesis, account: &PublicKey, transaction: 
     for payment in transaction.payments.iter().filter(|payment| is_signer && payment.status != PaymentState::Final) {
         events.push(create_event(EventType::Outgoing, payment.status.into(), payment.reason, Some(payment.payment_id)));
     }
+    for instruction in transaction.instructions.iter().filter(|_| !is_signer) {
+        let InstructionView { status, reason, payment_id, sender, .. } = *instruction;
+        // One that has failed to open has no number.
+        if status == PaymentState::Queued || (status != PaymentState::Final && instruction.number.is_some()) {
+            let mut instruction = instruction.clone();
+            instruction.legs.iter_mut().for_each(|leg| leg.reference = replace_control_characters(&leg.reference));
+            let event = create_event(EventType::Instruction, status.into(), reason, Some(payment_id));
+            events.push(AccountEvent { counterparty: Some(sender), instruction: Some(instruction), ..event });
+        }
+    }
     if transaction.fee_payer.unwrap_or(transaction.sender) == *account && transaction.fee > 0 {
         let (asset, amount) = (Some(genesis.get_currency(&Asset::NATIVE).code.clone()), Some(transaction.fee));
         events.push(AccountEvent { asset, amount, ..create_event(EventType::Fee, Status::Final, None, None) });
@@ -103,4 +119,8 @@ pub fn list_account_events(genesis: &Genesis, account: &PublicKey, transaction: 
         event.id = format!("{:012}-{:07}-{ordinal:05}", event.height, transaction.position.index);
     }
     events
+}
+
+fn replace_control_characters(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
 }

@@ -8,7 +8,7 @@ use axum::{
     http::{header::AUTHORIZATION, request::Parts},
 };
 use nilvara_api::MAX_WAIT;
-use serde::{Deserializer, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use tokio::time::timeout;
 
 use crate::{
@@ -107,9 +107,20 @@ impl<T: DeserializeOwned> FromRequest<Arc<Context>> for JsonBody<T> {
     }
 }
 
+pub fn deserialize_duration<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> std::result::Result<Option<Duration>, D::Error> {
+    let text = Option::<String>::deserialize(deserializer)?;
+    text.map(|text| nilvara_types::parse_duration(&text)).transpose().map_err(serde::de::Error::custom)
+}
+
 pub fn deserialize_wait<'de, D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Option<Duration>, D::Error> {
     match nilvara_types::deserialize_duration(deserializer)? {
         wait if wait > MAX_WAIT => Err(serde::de::Error::custom(format!("expected at most {MAX_WAIT:?}"))),
         wait => Ok(Some(wait)),
     }
+}
+
+pub fn deserialize_max_risk<'de, D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Option<f64>, D::Error> {
+    nilvara_api::parse_max_risk(&String::deserialize(deserializer)?).map(Some).map_err(serde::de::Error::custom)
 }

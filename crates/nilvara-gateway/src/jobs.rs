@@ -148,6 +148,8 @@ fn convert_error(error: PaymentError, content_hash: ContentHash) -> Result<Payme
             let message = format!("the idempotency key belongs to a different payment, in transaction {id}");
             return Err(ErrorCode::KeyReuse.with_message(message));
         }
+        // The payment has passed the wallet's check, so only its target can be the cause.
+        PaymentFailure::Invalid(cause) => return Err(ErrorCode::NotCancellable.with_message(cause)),
         PaymentFailure::Unresolved(SettlementFailure::Timeout { last_error }) => {
             last_error.map(|error| error.to_string())
         }

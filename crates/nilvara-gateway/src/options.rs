@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
-use nilvara_api::Cursor;
+use nilvara_api::{Cursor, parse_max_risk};
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct GatewayOptions {
@@ -42,6 +42,9 @@ pub struct GatewayOptions {
     /// The most events in one message, each of about 500 bytes. Raise it if the receiver's round trips limit the rate.
     #[arg(long, value_name = "N", default_value_t = 100, requires = "webhook_url", value_parser = clap::value_parser!(u16).range(1..=10_000))]
     pub(crate) webhook_max_events: u16,
+    /// Delivers an event only once its risk is at most this, from 1e-30 to 1.
+    #[arg(long, value_name = "RISK", default_value = "1", requires = "webhook_url", value_parser = parse_max_risk)]
+    pub(crate) webhook_max_risk: f64,
 }
 
 impl GatewayOptions {

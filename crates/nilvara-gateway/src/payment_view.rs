@@ -5,14 +5,14 @@ use axum::{
     http::{StatusCode, header::RETRY_AFTER},
     response::{IntoResponse, Response},
 };
-use nilvara_api::{OptionalRisk, PaymentState, PaymentStatus, Position, Reason, Risk, serialize_optional_risk};
+use nilvara_api::{PaymentState, PaymentStatus, Position, Reason};
 use nilvara_client::PaymentOutcome;
 use nilvara_types::{PaymentId, TransactionId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 /// `final`, `rejected`, `expired` and `cancelled` are outcomes, and only `final` has paid. After `pending` or `unknown`, repeat
-/// the request.
+/// the request. `queued` is durable, and the ledger adds the outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -20,6 +20,7 @@ pub enum Status {
     Rejected,
     Expired,
     Cancelled,
+    Queued,
     Pending,
     Unknown,
 }
@@ -31,7 +32,8 @@ impl From<PaymentState> for Status {
             PaymentState::Rejected => Self::Rejected,
             PaymentState::Expired => Self::Expired,
             PaymentState::Cancelled => Self::Cancelled,
-            PaymentState::Pending | PaymentState::Queued => Self::Pending,
+            PaymentState::Queued => Self::Queued,
+            PaymentState::Pending => Self::Pending,
             PaymentState::Unknown | PaymentState::NotFound => Self::Unknown,
         }
     }
@@ -55,9 +57,9 @@ pub struct PaymentView {
     /// What prevents an outcome, for logs.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detail: Option<String>,
-    #[serde(flatten, serialize_with = "serialize_optional_risk")]
-    #[schema(value_type = OptionalRisk)]
-    pub risk: Option<Risk>,
+    /// Bounds the probability that the block at `position` is reverted. A node has the details under `transaction_id`.
+    #[schema(required)]
+    pub risk: Option<f64>,
 }
 
 impl PaymentView {
@@ -67,20 +69,22 @@ impl PaymentView {
 
     pub fn from_outcome(payment_id: PaymentId, outcome: PaymentOutcome) -> Self {
         let PaymentOutcome { id, status, reason, position, risk, .. } = outcome;
-        Self { payment_id, status: status.into(), reason, transaction_id: Some(id), position, detail: None, risk }
+        let (status, risk) = (status.into(), risk.map(|risk| risk.risk));
+        Self { payment_id, status, reason, transaction_id: Some(id), position, detail: None, risk }
     }
 
     /// `status` has an outcome.
     pub fn from_status(status: PaymentStatus) -> Self {
         let PaymentStatus { payment_id, status, reason, transaction_id, position, risk, .. } = status;
-        Self { payment_id, status: status.into(), reason, transaction_id, position, detail: None, risk }
+        let (status, risk) = (status.into(), risk.map(|risk| risk.risk));
+        Self { payment_id, status, reason, transaction_id, position, detail: None, risk }
     }
 }
 
 impl IntoResponse for PaymentView {
     fn into_response(self) -> Response {
         match self.status {
-            Status::Pending | Status::Unknown => {
+            Status::Queued | Status::Pending | Status::Unknown => {
                 (StatusCode::ACCEPTED, [(RETRY_AFTER, "1")], Json(self)).into_response()
             }
             _ => Json(self).into_response(),

@@ -20,6 +20,7 @@ const MIN_PUBLIC_TOKEN_LENGTH: usize = 32;
 pub enum Scope {
     Pay,
     Cancel,
+    Decide,
     Read,
     Metrics,
 }
@@ -136,6 +137,15 @@ impl Token {
             }
             None => Ok(id),
         }
+    }
+
+    /// A decision names a payment only by its id, which shows neither its key nor its terms.
+    pub fn check_own_decision(&self) -> Result<()> {
+        if self.key_prefix.is_some() || self.max_amounts.is_some() || self.recipients.is_some() {
+            let message = "a token with key_prefix, max_amount or recipients cannot decide the account's own payments";
+            return Err(ErrorCode::Forbidden.with_message(message));
+        }
+        Ok(())
     }
 
     pub fn check_debit(&self, recipient: &PublicKey, asset: &Asset, amount: Amount) -> Result<()> {

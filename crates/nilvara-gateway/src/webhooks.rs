@@ -5,8 +5,8 @@ use std::{fs, mem, net::IpAddr, path::Path, sync::Arc, time::Duration};
 use anyhow::{Context as _, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::Timestamp;
-use nilvara_api::Cursor;
-use nilvara_client::{StreamMessage, create_http_client};
+use nilvara_api::{Cursor, Event, Risk};
+use nilvara_client::{StreamMessage, WaitOptions, create_http_client};
 use reqwest::{Url, header::CONTENT_TYPE};
 use ring::hmac;
 use serde::Serialize;
@@ -52,6 +52,7 @@ pub struct WebhookSender {
     file: CursorFile,
     start_cursor: Cursor,
     max_event_count: usize,
+    max_risk: f64,
 }
 
 impl WebhookSender {
@@ -78,15 +79,8 @@ impl WebhookSender {
         };
         let start_cursor =
             load_cursor().with_context(|| format!("cannot use --webhook-cursor-file {}", cursor_path.display()))?;
-        Ok(Some(Self {
-            context,
-            http,
-            url,
-            keys,
-            file,
-            start_cursor,
-            max_event_count: options.webhook_max_events.into(),
-        }))
+        let (max_event_count, max_risk) = (options.webhook_max_events.into(), options.webhook_max_risk);
+        Ok(Some(Self { context, http, url, keys, file, start_cursor, max_event_count, max_risk }))
     }
 
     pub async fn run(self) {
@@ -100,6 +94,7 @@ impl WebhookSender {
         let (client, account) = (self.context.client(), self.file.account);
         let (mut follower, mut events) =
             (client.follow_events(&[account], self.start_cursor), Vec::<AccountEvent>::new());
+        let mut block_risk = None;
         loop {
             let message = match follower.receive_message().await {
                 Ok(message) => message,
@@ -114,7 +109,8 @@ impl WebhookSender {
                 self.deliver_messages(mem::take(&mut events)).await;
                 acknowledged_cursor.send_replace(Cursor { index: 0, ..cursor });
             }
-            if let StreamMessage::Outcome(transaction) = message {
+            if let StreamMessage::Outcome(mut transaction) = message {
+                self.wait_for_risk(&mut transaction, &mut block_risk).await;
                 events.extend(list_account_events(client.genesis(), &account, &transaction));
             }
             if events.len() >= self.max_event_count {
@@ -124,6 +120,25 @@ impl WebhookSender {
                 acknowledged_cursor.send_replace(cursor);
             }
             self.context.metrics.webhook_height.set(acknowledged_cursor.borrow().height.saturating_sub(1) as i64);
+        }
+    }
+
+    /// Returns once the risk of `transaction` meets `max_risk`. `block_risk` caches the last awaited height and its risk.
+    async fn wait_for_risk(&self, transaction: &mut Event, block_risk: &mut Option<(u64, Risk)>) {
+        let (height, options) =
+            (transaction.position.height, WaitOptions { max_risk: Some(self.max_risk), ..Default::default() });
+        while !transaction.risk.is_within(self.max_risk) {
+            if let Some((_, risk)) = block_risk.as_ref().filter(|entry| entry.0 == height) {
+                transaction.risk = risk.clone();
+                return;
+            }
+            match self.context.client().wait_for_outcomes(&[transaction.id], options).await {
+                Ok(mut statuses) => *block_risk = statuses.remove(0).risk.map(|risk| (height, risk)),
+                Err(error) => {
+                    self.record_failure("an event does not meet --webhook-max-risk", error.into());
+                    sleep(MAX_BACKOFF).await;
+                }
+            }
         }
     }
 

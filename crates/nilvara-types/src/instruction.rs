@@ -92,7 +92,7 @@ impl Instruction {
     }
 
     /// `payment` has this instruction, and is in a batch of `sender`.
-    pub(crate) fn check_format(&self, sender: &PublicKey, payment: &Payment) -> Result<(), TransactionFormatError> {
+    pub fn check_format(&self, sender: &PublicKey, payment: &Payment) -> Result<(), TransactionFormatError> {
         self.list_legs(sender).try_for_each(|leg| check_leg(self.get_reference(), leg.amount))?;
         if payment.deadline_ms.is_none_or(|deadline_ms| deadline_ms < self.not_before_ms) {
             return Err(TransactionFormatError::InstructionDeadline(self.not_before_ms));

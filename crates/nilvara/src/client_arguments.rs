@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use nilvara_api::MIN_RISK;
+use nilvara_api::parse_max_risk;
 use nilvara_client::{Client, WaitOptions, get_default_state_directory};
 use nilvara_testbed::Manifest;
 use nilvara_types::{PaymentId, PublicKey};
@@ -109,10 +109,6 @@ impl WaitArguments {
     pub fn to_options(&self) -> WaitOptions {
         WaitOptions { timeout: self.timeout, max_risk: self.max_risk }
     }
-}
-
-fn parse_max_risk(text: &str) -> Result<f64, String> {
-    text.parse().ok().filter(|risk| (MIN_RISK..=1.0).contains(risk)).ok_or(format!("expected {MIN_RISK:e} to 1"))
 }
 
 pub fn parse_validity(text: &str) -> Result<Duration> {

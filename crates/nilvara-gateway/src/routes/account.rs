@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use axum::{Json, extract::State};
-use nilvara_api::{Account, Cursor, Freshness, HistoryQuery};
+use nilvara_api::{Account, Cursor, Freshness, HistoryQuery, Position};
 use nilvara_types::{Amount, PublicKey};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -14,7 +14,7 @@ use super::{EmptyQuery, SharedContext};
 use crate::{
     error::{ErrorResponse, Result},
     events::{AccountEvent, EventType, list_account_events},
-    extract::{Caller, Query, deserialize_wait},
+    extract::{Caller, Query, deserialize_max_risk, deserialize_wait},
     tokens::Scope,
 };
 
@@ -80,6 +80,9 @@ pub struct EventQuery {
     #[serde(default, deserialize_with = "deserialize_wait")]
     #[param(value_type = Option<String>)]
     wait: Option<Duration>,
+    /// Ends the page before the first event whose risk is above this, from 1e-30 to 1.
+    #[serde(default, deserialize_with = "deserialize_max_risk")]
+    max_risk: Option<f64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -89,7 +92,7 @@ pub struct EventList {
     /// Store it atomically with the effects of `events`.
     #[schema(value_type = String)]
     next_cursor: Cursor,
-    /// Whether more of the history up to `to_height`, or else up to `final_height`, remains.
+    /// Whether more of the history up to `to_height`, or else of what is available now, remains.
     has_more: bool,
     #[serde(flatten)]
     freshness: Freshness,
@@ -108,7 +111,7 @@ pub struct EventList {
 pub async fn list_events(
     State(context): SharedContext,
     Caller(token): Caller,
-    Query(EventQuery { cursor, event_type, to_height, wait }): Query<EventQuery>,
+    Query(EventQuery { cursor, event_type, to_height, wait, max_risk }): Query<EventQuery>,
 ) -> Result<Json<EventList>> {
     token.check_scope(&[Scope::Read])?;
     let _permit = context.reads.acquire_permit(1)?;
@@ -116,7 +119,12 @@ pub async fn list_events(
         (context.client(), context.wallet.address(), Instant::now() + wait.unwrap_or_default());
     let mut query = HistoryQuery { cursor, to_height, limit: None };
     loop {
-        let page = context.query_nodes(client.get_current_history(&address, &query)).await?;
+        let mut page = context.query_nodes(client.get_current_history(&address, &query)).await?;
+        if let Some(index) = page.events.iter().position(|event| !event.risk.is_within(max_risk.unwrap_or(1.0))) {
+            let Position { height, index: transaction_index, .. } = page.events[index].position;
+            (page.next_cursor.height, page.next_cursor.index, page.has_more) = (height, transaction_index, false);
+            page.events.truncate(index);
+        }
         let events = page.events.iter().flat_map(|event| list_account_events(client.genesis(), &address, event));
         let events = Vec::from_iter(events.filter(|event| event_type.is_none_or(|other| other == event.event_type)));
         // The node's final height may be below `to_height`.

@@ -1,13 +1,13 @@
 //! The routes. Each handler is registered once, for both the router and the OpenAPI schema.
 
 mod account;
+mod instructions;
 mod monitoring;
 mod payments;
 
 use std::sync::Arc;
 
 use axum::{Json, Router, extract::State, http::Method, routing::get};
-use nilvara_api::Assumptions;
 use serde::Deserialize;
 use utoipa::{
     OpenApi,
@@ -26,7 +26,7 @@ struct EmptyQuery {}
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Nilvara gateway", description = "Amounts are decimal strings of minor units."),
-    components(schemas(Assumptions, WebhookMessage)),
+    components(schemas(WebhookMessage)),
     security(("token" = []))
 )]
 struct Schema;
@@ -37,6 +37,8 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(payments::create_payments))
         .routes(routes!(payments::get_payment))
         .routes(routes!(payments::cancel_payment))
+        .routes(routes!(instructions::list_instructions))
+        .routes(routes!(instructions::create_decision))
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_events))
         .routes(routes!(monitoring::check_readiness))

@@ -1,10 +1,11 @@
 //! Makes, looks up and cancels payments.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State};
-use nilvara_api::{MIN_RISK, PaymentState};
-use nilvara_types::{Action, Amount, Payment, PublicKey, Transfer};
+use nilvara_api::PaymentState;
+use nilvara_client::{add_duration, get_clock_ms};
+use nilvara_types::{Action, Amount, Instruction, Payment, PublicKey, Terms, Transfer};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep};
@@ -14,7 +15,9 @@ use super::{EmptyQuery, SharedContext};
 use crate::{
     context::Context,
     error::{ErrorCode, ErrorResponse, Result, create_malformed_error},
-    extract::{Caller, IdempotencyKey, JsonBody, Path, Query, deserialize_wait},
+    extract::{
+        Caller, IdempotencyKey, JsonBody, Path, Query, deserialize_duration, deserialize_max_risk, deserialize_wait,
+    },
     jobs::start_job,
     payment_view::{PaymentView, Status},
     tokens::{Scope, Token},
@@ -33,15 +36,18 @@ pub struct WaitQuery {
     #[param(value_type = Option<String>)]
     wait: Option<Duration>,
     /// Reports an outcome only once its risk is at most this, from 1e-30 to 1.
+    #[serde(default, deserialize_with = "deserialize_max_risk")]
     max_risk: Option<f64>,
 }
 
 impl WaitQuery {
-    fn check_values(&self) -> Result<(Duration, Option<f64>)> {
-        match self.max_risk.filter(|risk| !(MIN_RISK..=1.0).contains(risk)) {
-            Some(risk) => Err(create_malformed_error(format!("max_risk is {risk:e}, expected {MIN_RISK:e} to 1"))),
-            None => Ok((self.wait.unwrap_or(DEFAULT_WAIT), self.max_risk)),
-        }
+    /// Makes `payment`, and returns its outcome or its state after the wait.
+    pub async fn run_job(&self, context: &Arc<Context>, payment: Payment) -> Result<PaymentView> {
+        start_job(context, payment, self.max_risk)?.wait_for_answer(context, Instant::now(), self.get_wait()).await
+    }
+
+    fn get_wait(&self) -> Duration {
+        self.wait.unwrap_or(DEFAULT_WAIT)
     }
 }
 
@@ -62,15 +68,39 @@ pub struct PaymentRequest {
     reference: String,
     /// After this time, in milliseconds since the Unix epoch, the outcome is `expired`. A repeated request cannot change it.
     deadline_ms: Option<u64>,
+    /// Waits this long on the ledger for funds or an offset, such as `10m`, instead of being rejected.
+    #[serde(default, deserialize_with = "deserialize_duration")]
+    #[schema(value_type = Option<String>)]
+    queue: Option<Duration>,
+    /// With `queue`, the earliest time of the settlement, from which that duration counts.
+    not_before_ms: Option<u64>,
+    /// Only locks the amount for this long, such as `1h`. A decision posts or voids it.
+    #[serde(default, deserialize_with = "deserialize_duration")]
+    #[schema(value_type = Option<String>)]
+    hold: Option<Duration>,
 }
 
 impl PaymentRequest {
     fn into_payment(self, context: &Context, token: &Token, idempotency_key: &str) -> Result<Payment> {
-        let Self { recipient, asset, amount, reference, deadline_ms } = self;
+        let Self { recipient, asset, amount, reference, deadline_ms, queue, not_before_ms, hold } = self;
         let id = token.derive_payment_id(idempotency_key)?;
         let asset = context.client().genesis().parse_asset(&asset).map_err(create_malformed_error)?;
         token.check_debit(&recipient, &asset, amount)?;
-        let payment = Payment::new(id, deadline_ms, Action::Transfer(Transfer { recipient, asset, amount, reference }));
+        let transfer = Transfer { recipient, asset, amount, reference };
+        let create_instruction = |terms, duration| {
+            let not_before_ms = not_before_ms.unwrap_or(0);
+            let deadline_ms = add_duration(get_clock_ms().max(not_before_ms), duration);
+            Payment::new(id, Some(deadline_ms), Action::Queue(Instruction { not_before_ms, terms }.into()))
+        };
+        let payment = match (deadline_ms, queue, hold, not_before_ms) {
+            (_, None, None, None) => Payment::new(id, deadline_ms, Action::Transfer(transfer)),
+            (None, Some(duration), None, _) => create_instruction(Terms::Transfer(transfer), duration),
+            (None, None, Some(duration), None) => create_instruction(Terms::Hold(transfer), duration),
+            _ => {
+                let cause = "expected at most one of deadline_ms, queue and hold, and not_before_ms only with queue";
+                return Err(create_malformed_error(cause));
+            }
+        };
         context.wallet.check_payment(&payment).map_err(create_malformed_error)?;
         Ok(payment)
     }
@@ -78,7 +108,7 @@ impl PaymentRequest {
 
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "only describes the schema")]
-enum PaymentResponses {
+pub enum PaymentResponses {
     /// The outcome.
     #[response(status = 200)]
     Outcome(PaymentView),
@@ -106,9 +136,7 @@ pub async fn create_payment(
     JsonBody(request): JsonBody<PaymentRequest>,
 ) -> Result<PaymentView> {
     token.check_scope(&[Scope::Pay])?;
-    let (wait, max_risk) = query.check_values()?;
-    let job = start_job(&context, request.into_payment(&context, &token, &key)?, max_risk)?;
-    job.wait_for_answer(&context, Instant::now(), wait).await
+    query.run_job(&context, request.into_payment(&context, &token, &key)?).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -156,7 +184,7 @@ pub async fn create_payments(
     JsonBody(PaymentListRequest { payments }): JsonBody<PaymentListRequest>,
 ) -> Result<Json<PaymentResultList>> {
     token.check_scope(&[Scope::Pay])?;
-    let ((wait, max_risk), start_time) = (query.check_values()?, Instant::now());
+    let (wait, max_risk, start_time) = (query.get_wait(), query.max_risk, Instant::now());
     if payments.len() > MAX_LIST_LENGTH {
         let message = format!("the list has {} payments, expected at most {MAX_LIST_LENGTH}", payments.len());
         return Err(ErrorCode::RequestTooLarge.with_message(message));
@@ -172,8 +200,8 @@ pub async fn create_payments(
     Ok(Json(PaymentResultList { results }))
 }
 
-/// The payment's state, or 404 if a node has none. A request that is under way can still pay after a 404. Scope: `read`, `pay`
-/// or `cancel`.
+/// The payment's state, or 404 if a node has none. A request that is under way can still pay after a 404. Any scope but
+/// `metrics`.
 #[utoipa::path(get, path = "/v1/payments/{key}", params(("key" = String, Path)), responses(PaymentResponses))]
 pub async fn get_payment(
     State(context): SharedContext,
@@ -181,7 +209,7 @@ pub async fn get_payment(
     Path(key): Path,
     _: Query<EmptyQuery>,
 ) -> Result<PaymentView> {
-    token.check_scope(&[Scope::Read, Scope::Pay, Scope::Cancel])?;
+    token.check_scope(&[Scope::Read, Scope::Pay, Scope::Cancel, Scope::Decide])?;
     let (id, _permit) = (token.derive_payment_id(&key)?, context.reads.acquire_permit(1)?);
     let had_job = context.jobs.has_job(&id);
     let create_unknown = |detail| Ok(PaymentView::without_outcome(id, Status::Unknown, Some(detail)));
@@ -228,7 +256,5 @@ pub async fn cancel_payment(
     Query(query): Query<WaitQuery>,
 ) -> Result<PaymentView> {
     token.check_scope(&[Scope::Cancel])?;
-    let (wait, max_risk) = query.check_values()?;
-    let job = start_job(&context, Payment::new(token.derive_payment_id(&key)?, None, Action::Cancel), max_risk)?;
-    job.wait_for_answer(&context, Instant::now(), wait).await
+    query.run_job(&context, Payment::new(token.derive_payment_id(&key)?, None, Action::Cancel)).await
 }

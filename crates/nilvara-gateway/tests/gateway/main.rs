@@ -1,6 +1,7 @@
 //! The gateway, against nodes whose blocks and faults each test controls.
 
 mod events;
+mod instructions;
 mod listener;
 mod payments;
 mod tokens;
@@ -26,8 +27,8 @@ fn start_node() -> TestNode {
     node
 }
 
-fn create_wallet(node: &TestNode) -> Wallet {
-    Wallet::new(Client::new([node.url()], node.genesis().clone()).unwrap(), derive_account_key(0))
+fn create_wallet(node: &TestNode, account_index: u64) -> Wallet {
+    Wallet::new(Client::new([node.url()], node.genesis().clone()).unwrap(), derive_account_key(account_index))
 }
 
 /// Returns a gateway of account 0.
@@ -38,7 +39,7 @@ async fn bind_gateway(node: &TestNode, tokens: &str, arguments: &[&str]) -> anyh
     if !arguments.contains(&"--listen") {
         all_arguments.extend(["--listen", "127.0.0.1:0"]);
     }
-    Gateway::bind(create_wallet(node), GatewayOptions::try_parse_from(all_arguments.iter().chain(arguments))?).await
+    Gateway::bind(create_wallet(node, 0), GatewayOptions::try_parse_from(all_arguments.iter().chain(arguments))?).await
 }
 
 async fn get_startup_error(node: &TestNode, tokens: &str, arguments: &[&str]) -> String {

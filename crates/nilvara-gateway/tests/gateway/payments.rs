@@ -33,7 +33,7 @@ async fn a_delayed_duplicate_does_not_pay_after_a_rejection() {
     assert_eq!(gateway.get_usd_change().await, 5);
 
     // The SDK does retry, and the gateway then reports that settlement.
-    let (wallet, transfer) = (create_wallet(&node), create_transfer(1, OPENING_BALANCE + 1));
+    let (wallet, transfer) = (create_wallet(&node, 0), create_transfer(1, OPENING_BALANCE + 1));
     let transfer = Transfer { reference: "invoice 7".into(), ..transfer };
     let outcome = node.finalize_until(wallet.send_transfer_once(transfer, "order", WaitOptions::default())).await;
     assert_eq!(outcome.unwrap().status, PaymentState::Final);

@@ -114,6 +114,20 @@ async fn messages_are_equal_and_ordered_across_failures_restarts_and_gateways() 
 }
 
 #[tokio::test]
+async fn events_wait_for_max_risk() {
+    let (node, mut receiver) = (start_node(), Receiver::start().await);
+    finalize_transfers(&node, 1, [create_transfer(0, 1)]);
+    let arguments = receiver.list_arguments("cursor");
+    let arguments = Vec::from_iter(arguments.iter().map(String::as_str).chain(["--webhook-max-risk=1e-7"]));
+    let gateway = TestGateway::start_with(&node, TOKEN, &arguments).await;
+    let (_, page) = gateway.get_json("/v1/events?max_risk=1e-7&wait=500ms").await;
+    assert_eq!(page["events"], json!([]));
+    node.lower_risk(list_events(&gateway, &json!("1-0"), "").await[0]["height"].as_u64().unwrap(), 1e-9);
+    let events = list_events(&gateway, &page["next_cursor"], "&max_risk=1e-7").await;
+    assert_eq!((&events[0]["risk"], &receiver.receive_delivery().await.events), (&json!(1e-8), &events));
+}
+
+#[tokio::test]
 async fn a_mistake_in_the_options_prevents_the_start() {
     let (node, mut receiver) = (start_node(), Receiver::start().await);
     let check_error = async |receiver: &Receiver, cause: &str| {

@@ -1,0 +1,73 @@
+use nilvara_client::{WaitOptions, get_clock_ms};
+use nilvara_ledger::SetFinder;
+use nilvara_types::{Instruction, Terms};
+
+use crate::{events::list_events, *};
+
+fn create_instruction_body(amount: u64, field: &str) -> Value {
+    let mut body = create_body(amount);
+    body[field] = "1h".into();
+    body
+}
+
+async fn post_decision(node: &TestNode, gateway: &TestGateway, key: &str, body: Value) -> String {
+    let request = gateway.build_request(Method::POST, "/v1/decisions?wait=120s").header("Idempotency-Key", key);
+    describe_response(node.finalize_until(send_request(request.json(&body))).await)
+}
+
+#[tokio::test]
+async fn a_queued_payment_waits_for_funds_or_its_cancellation() {
+    let node = start_node();
+    let (gateway, body) = (TestGateway::start(&node).await, create_instruction_body(OPENING_BALANCE + 5, "queue"));
+    for key in ["first", "first", "second"] {
+        assert_eq!(describe_response(gateway.settle_payment(&node, key, &body).await), "202 queued");
+    }
+    assert_eq!(describe_response(gateway.get_json("/v1/payments/first").await), "202 queued");
+    assert_eq!(describe_response(gateway.settle_payment(&node, "first", &create_body(1)).await), "409 key_reuse");
+    assert_eq!(describe_response(gateway.cancel_payment(&node, "second").await), "200 cancelled");
+    let (_, page) = gateway.get_json("/v1/instructions").await;
+    assert_eq!((&page["instruction_count"], &page["positions"][0]["pay_in"]), (&json!(1), &json!("5")));
+    finalize_transfers(&node, 2, [create_transfer(0, 5)]);
+    SetFinder::new(node.ledger().clone()).update_proposal();
+    node.finalize_mempool();
+    assert_eq!(describe_response(gateway.settle_payment(&node, "first", &body).await), "200 final");
+    assert_eq!(describe_response(gateway.settle_payment(&node, "second", &body).await), "200 cancelled");
+    let events = list_events(&gateway, &json!("1-0"), "&type=outgoing").await;
+    let statuses = Vec::from_iter(events.iter().map(|event| &event["status"]));
+    assert_eq!(statuses, ["queued", "queued", "cancelled", "cancelled", "final"]);
+    assert_eq!(events[4]["amount"], body["amount"]);
+}
+
+#[tokio::test]
+async fn a_hold_moves_funds_only_when_it_is_posted() {
+    let node = start_node();
+    let gateway = TestGateway::start_with(&node, &format!("{TOKEN}\nlimited max_amount=USD:1"), &[]).await;
+    let (_, own_hold) = gateway.settle_payment(&node, "own", &create_instruction_body(100, "hold")).await;
+    assert_eq!(describe_response(gateway.cancel_payment(&node, "own").await), "409 not_cancellable");
+    let mut native_hold = create_instruction_body(100, "hold");
+    native_hold["asset"] = "NIL".into();
+    assert_eq!(gateway.post_payment("native", &native_hold, "0s").await.0, 400);
+
+    let id = PaymentId::from_idempotency_key("incoming").unwrap();
+    let instruction = Instruction { not_before_ms: 0, terms: Terms::Hold(create_transfer(0, 50)) };
+    let payment = Payment::new(id, Some(get_clock_ms() + 3_600_000), Action::Queue(instruction.into()));
+    node.finalize_until(create_wallet(&node, 1).send_payment(payment, WaitOptions::default().into())).await.unwrap();
+    let events = list_events(&gateway, &json!("1-0"), "&type=instruction").await;
+    assert_eq!((events.len(), &events[0]["instruction"]["legs"][0]["amount"]), (1, &json!("50")));
+    assert_eq!(gateway.get_usd_change().await, 0);
+
+    let post =
+        json!({"sender": events[0]["counterparty"], "payment_id": events[0]["payment_id"], "posted_amount": "30"});
+    assert_eq!(post_decision(&node, &gateway, "capture", post.clone()).await, "200 final");
+    assert_eq!(post_decision(&node, &gateway, "capture", post.clone()).await, "200 final");
+    assert_eq!(post_decision(&node, &gateway, "second capture", post).await, "200 rejected");
+    let own_post = json!({"sender": derive_address(0), "payment_id": own_hold["payment_id"], "posted_amount": "100"});
+    assert_eq!(
+        post_decision(&node, &gateway.with_token("limited"), "release", own_post.clone()).await,
+        "403 forbidden"
+    );
+    assert_eq!(post_decision(&node, &gateway, "release", own_post).await, "200 final");
+    assert_eq!(gateway.get_usd_change().await, 30 - 100);
+    let incoming = list_events(&gateway, &json!("1-0"), "&type=incoming").await;
+    assert_eq!(Vec::from_iter(incoming.iter().map(|event| &event["amount"])), ["30"]);
+}
