@@ -302,7 +302,8 @@ def test_payment_is_signed_again_with_a_raised_fee(node: ScriptedNode, is_refuse
 def test_max_fee_factor_limits_a_payment_but_not_its_cancellation(node: ScriptedNode) -> None:
     wallet = Wallet(Client(node.url, node.genesis, max_fee_factor=3), KEY)
     node.on_batch = lambda batch: node.record_outcome("rejected" if len(node.batches) == 1 else "cancelled", batch)
-    wallet.send_transfer(TRANSFER, idempotency_key="a")
+    with pytest.raises(RejectedError):
+        wallet.send_transfer(TRANSFER, idempotency_key="a")
     wallet.cancel_payment(idempotency_key="a")
     assert [batch.fee for batch in node.batches] == [10 * 3, 10 * 65_536]
     with pytest.raises(InvalidInputError, match="max_fee_factor is 0"):
