@@ -83,7 +83,10 @@ impl PaymentFile {
                 is_long_lived,
                 payments,
             };
-            Batch { fee: batch.compute_default_fee(operation_fee, policy.threshold.into()), ..batch }
+            Batch {
+                fee: batch.compute_max_fee(operation_fee, client.max_fee_factor(), policy.threshold.into()),
+                ..batch
+            }
         });
         FileDraft::new(client.genesis().clone(), policy.clone(), batches)
     }

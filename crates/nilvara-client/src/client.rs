@@ -145,6 +145,10 @@ impl Client {
         }
     }
 
+    pub fn max_fee_factor(&self) -> Amount {
+        self.max_fee_factor
+    }
+
     pub fn genesis(&self) -> &Genesis {
         &self.shared.genesis
     }
