@@ -137,10 +137,6 @@ impl BlockTree {
         self.blocks.insert(block.hash, block);
     }
 
-    pub fn set_first_arrival(&mut self, hash: &Hash, first_arrival: Duration) {
-        self.nonempty_blocks.entry(*hash).and_modify(|filter| filter.first_arrival = first_arrival);
-    }
-
     /// Adds a child of the tip whose delta is applied.
     pub fn push_tip(&mut self, block: TentativeBlock, first_arrival: Duration) {
         self.active_branch.push_back(block.hash);

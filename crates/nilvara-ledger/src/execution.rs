@@ -149,7 +149,6 @@ pub enum Execution<'a> {
 }
 
 pub struct ExecutionResults {
-    pub delta: Delta,
     pub rejections: Rejections,
     /// The ledger times with which the block has the same results, apart from the demand.
     pub equivalent_times: RangeInclusive<u64>,
@@ -312,8 +311,8 @@ impl<'a> Executor<'a> {
             .map(|(_, asset, amount)| self.writer.covers_debit(transaction.sender(), asset, amount))
     }
 
-    /// Returns the block's results. Its delta remains applied.
-    pub fn into_results(mut self) -> ExecutionResults {
+    /// Ends the block. Only [`Self::into_delta`] may follow.
+    pub fn take_results(&mut self) -> ExecutionResults {
         let (equivalent_times, use_unit_count, mut base_fee) =
             (self.clock.get_equivalent_times(), self.use_unit_count, 0);
         if self.version >= BATCH_RULES_VERSION {
@@ -324,12 +323,16 @@ impl<'a> Executor<'a> {
             self.writer.remove_resolved(self.writer.globals.instructions.next_number - first_number);
         }
         ExecutionResults {
-            delta: self.writer.into_delta(),
-            rejections: self.rejections,
+            rejections: std::mem::take(&mut self.rejections),
             equivalent_times,
             base_fee,
             use_unit_count,
         }
+    }
+
+    /// Encodes the changes, which takes a third of a block's time, and applies them to the tip.
+    pub fn into_delta(self) -> Delta {
+        self.writer.into_delta()
     }
 
     fn check_stateless_rules(&self, transaction: &Transaction) -> Result<(), InclusionError> {

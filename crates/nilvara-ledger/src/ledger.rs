@@ -325,12 +325,11 @@ impl Ledger {
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);
         let mut transactions = select_transactions(&mut executor, &candidates, limits);
         executor.append_resolutions(&mut transactions, &proposal, selection);
-        let ExecutionResults { delta, rejections, equivalent_times, base_fee, use_unit_count } =
-            executor.into_results();
+        let ExecutionResults { rejections, equivalent_times, base_fee, use_unit_count } = executor.take_results();
+        let delta = Arc::new(executor.into_delta());
         drop(candidates);
         drop(mempool);
         let summary = self.build_summary_if_due(height);
-        let delta = Arc::new(delta);
         self.tree.unbound_delta = Some(delta.clone());
         let commitment = PayloadCommitment {
             transaction_count: transactions.len() as u32,
@@ -389,8 +388,8 @@ impl Ledger {
         self.check_and_report_payload(block, transactions, now, |_| {})
     }
 
-    /// Like [`Self::check_payload`], but calls `report_validity` for a valid block before the mempool is updated, so that
-    /// the prepare need not wait for that.
+    /// Like [`Self::check_payload`], but calls `report_validity` as soon as the block is known to be valid, so that the
+    /// prepare does not wait for the updates of the tip and the mempool.
     pub fn check_and_report_payload(
         &mut self,
         block: &Block,
@@ -398,19 +397,15 @@ impl Ledger {
         now: Duration,
         report_validity: impl FnOnce(&ExecutedPayload),
     ) -> Result<ExecutedPayload, PayloadError> {
-        let hash = block.hash();
-        let is_new = self.tree.get_block(&hash).is_err();
-        if is_new {
-            let tentative = self.execute_block(block, transactions)?;
-            self.tree.push_tip(tentative, Duration::ZERO);
+        if let Some(payload) = self.get_executed(&block.hash()) {
+            report_validity(&payload);
+            return Ok(payload);
         }
-        report_validity(&self.tree.get_block(&hash)?.payload);
-        if is_new {
-            self.prepare_summary(block.height());
-            let first_arrival = self.record_inclusions(self.tree.get_block(&hash)?, now);
-            self.tree.set_first_arrival(&hash, first_arrival);
-        }
-        Ok(self.tree.get_block(&hash)?.payload.clone())
+        let tentative = self.execute_block(block, transactions, report_validity)?;
+        let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
+        self.tree.push_tip(tentative, first_arrival);
+        self.prepare_summary(block.height());
+        Ok(payload)
     }
 
     /// Returns the payload of a validated tentative block.
@@ -440,7 +435,7 @@ impl Ledger {
             return Err(PayloadError::NotChildOfFinal(block.hash()));
         }
         if self.tree.get_block(&block.hash()).is_err() {
-            let tentative = self.execute_block(block, transactions)?;
+            let tentative = self.execute_block(block, transactions, |_| {})?;
             self.tree.push_tip(tentative, Duration::ZERO);
         }
         self.finalize_block(&block.hash())
@@ -481,7 +476,12 @@ impl Ledger {
     }
 
     /// Checks every rule of a payload. On success its delta remains applied.
-    fn execute_block(&mut self, block: &Block, transactions: Payload) -> Result<TentativeBlock, PayloadError> {
+    fn execute_block(
+        &mut self,
+        block: &Block,
+        transactions: Payload,
+        report_validity: impl FnOnce(&ExecutedPayload),
+    ) -> Result<TentativeBlock, PayloadError> {
         let (parent, height, stated) = (block.parent(), block.height(), block.header().payload);
         let context = BlockContext::from_block(block);
         let parent_version = self.tree.check_context(context)?;
@@ -504,43 +504,35 @@ impl Ledger {
         let rewarded_miners = block.body().list_rewarded_miners();
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, &rewarded_miners);
         let result = executor.execute_payload(transactions);
-        let ExecutionResults { delta, rejections, base_fee, .. } = executor.into_results();
-        let fee_error = PayloadError::BaseFee { stated: stated.base_fee, expected: base_fee };
-        let (transactions, summary) = result
-            .and_then(|transactions| (stated.base_fee == base_fee).then_some(transactions).ok_or(fee_error))
-            .and_then(|transactions| {
-                Ok((transactions, self.check_results(&stated, height, rejections.compute_hash())?))
-            })
+        let results = executor.take_results();
+        let payload = result.and_then(|transactions| check_results(&stated, transactions, results));
+        let mut report_validity = Some(report_validity);
+        let mut report_once = |payload| report_validity.take().into_iter().for_each(|report| report(payload));
+        if stated.state_root.is_none() && !self.genesis.parameters.is_snapshot_height(height) {
+            payload.iter().for_each(&mut report_once);
+        }
+        let delta = executor.into_delta();
+        let (payload, summary) = (payload.as_ref().map_err(Clone::clone))
+            .and_then(|payload| Ok((payload, self.check_state_root(stated.state_root, height)?)))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
-        let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
+        report_once(payload);
         Ok(TentativeBlock {
             hash: block.hash(),
             parent,
             height,
             version: context.version,
             timestamp_ms: context.timestamp_ms,
-            payload,
+            payload: payload.clone(),
             delta: delta.into(),
             summary,
         })
     }
 
-    /// Compares the results of the block at the tip with `stated`, and returns its summary.
-    fn check_results(
-        &mut self,
-        stated: &PayloadCommitment,
-        height: u64,
-        rejections_hash: Hash,
-    ) -> Result<Option<StateSummary>, PayloadError> {
-        if rejections_hash != stated.rejections_hash {
-            return Err(PayloadError::RejectionsHash);
-        }
+    /// Compares the state at the tip, which has `height`, with `stated`, and returns its summary.
+    fn check_state_root(&mut self, stated: Option<Hash>, height: u64) -> Result<Option<StateSummary>, PayloadError> {
         let summary = self.build_summary_if_due(height);
         let expected = summary.as_ref().map(StateSummary::compute_root);
-        if expected != stated.state_root {
-            return Err(PayloadError::StateRoot { stated: stated.state_root, expected });
-        }
-        Ok(summary)
+        if expected == stated { Ok(summary) } else { Err(PayloadError::StateRoot { stated, expected }) }
     }
 
     /// Starts to hash the active branch, which has `height`, if a state root will soon be due.
@@ -620,4 +612,19 @@ impl Ledger {
             batch.iter().for_each(|transaction| update(&mut mempool, transaction));
         }
     }
+}
+
+/// Compares `results` with `stated`, apart from its state root.
+fn check_results(
+    stated: &PayloadCommitment,
+    transactions: Payload,
+    results: ExecutionResults,
+) -> Result<ExecutedPayload, PayloadError> {
+    if results.base_fee != stated.base_fee {
+        return Err(PayloadError::BaseFee { stated: stated.base_fee, expected: results.base_fee });
+    }
+    if results.rejections.compute_hash() != stated.rejections_hash {
+        return Err(PayloadError::RejectionsHash);
+    }
+    Ok(ExecutedPayload { transactions, rejections: Arc::new(results.rejections) })
 }

@@ -4,14 +4,8 @@ use nilvara_types::{Batch, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, PublicKey
 use smallvec::SmallVec;
 
 use crate::{
-    delta_writer::DeltaWriter,
-    globals::Globals,
-    instructions::InstructionReader,
-    payment_window::{PaymentWindow, create_window_key},
-    records::StateReader,
-    retention::find_retention,
-    state::Tip,
-    tables::Tables,
+    delta_writer::DeltaWriter, globals::Globals, instructions::InstructionReader, payment_window::PaymentWindow,
+    records::StateReader, retention::find_retention, state::Tip, tables::Tables,
 };
 
 /// Why no block at a given height, nor any of its descendants, can contain a batch.
@@ -56,7 +50,7 @@ impl<R: StateReader> PaymentMemory<'_, R> {
         };
         let mut is_skipped = |payment @ Payment { id, .. }: &Payment| {
             let mut last_height =
-                self.window.find_last_height(&create_window_key(&batch.sender, id), max_outcome_height);
+                self.window.find_last_height(&self.window.compute_key(&batch.sender, id), max_outcome_height);
             if needs_retention {
                 let record = find_retention(self.state, &(batch.sender, *id), &mut is_past);
                 let record = record.filter(|record| record.min_checked_height <= checked_height).ok_or(outdated)?;
@@ -113,7 +107,7 @@ impl DeltaWriter<'_> {
 
     /// `checked_height` must be within the window. An open instruction counts at any height.
     pub fn has_outcome_above(&self, sender: &PublicKey, id: &PaymentId, checked_height: u64) -> bool {
-        self.tip.window.find_last_height(&create_window_key(sender, id), u64::MAX) > Some(checked_height)
+        self.tip.window.find_last_height(&self.tip.window.compute_key(sender, id), u64::MAX) > Some(checked_height)
             || self.find_instruction_by_id(sender, id).is_some()
     }
 }

@@ -3,7 +3,7 @@
 //! Each height appends one immutable [`Segment`] of keys, and each key has a serial number. A hash table maps a key's hash to
 //! its serial numbers, so a key is stored once.
 
-use std::{collections::VecDeque, hash::BuildHasher, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, hash::BuildHasher, sync::Arc};
 
 use foldhash::quality::RandomState;
 use nilvara_state::{Key, Record};
@@ -14,12 +14,13 @@ use crate::{hashed_slab::IndexTable, records::create_window_part_key, tables::Ta
 /// A hash table stops the ledger while it grows, so the index is sharded.
 const SHARD_COUNT: usize = 64;
 const KEYS_PER_RECORD: usize = 1_024;
+const RECENT_KEY_COUNT: usize = 1_024;
 
 /// A collision can only skip a payment, and one with another sender's id takes over 2^100 attempts.
 pub type WindowKey = [u8; 16];
 
 #[inline]
-pub fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
+fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
     *Hash::compute(Domain::WindowKey, &(sender, id)).0.first_chunk().expect("a hash has 32 bytes")
 }
 
@@ -47,6 +48,8 @@ impl Segment {
     }
 }
 
+type RecentKey = (PublicKey, PaymentId, WindowKey);
+
 pub struct PaymentWindow {
     /// The non-empty segments by ascending height, each with the serial number of its first key.
     segments: VecDeque<(u64, Arc<Segment>)>,
@@ -58,6 +61,8 @@ pub struct PaymentWindow {
     /// The low 32 bits of the serial numbers. Of a key's final occurrences, only the last is present.
     shards: [IndexTable; SHARD_COUNT],
     hasher: RandomState,
+    /// A direct-mapped cache, because the prefetch, the check and the insertion of a payment each need its key.
+    recent_keys: Box<[Cell<Option<RecentKey>>]>,
 }
 
 impl Default for PaymentWindow {
@@ -70,6 +75,7 @@ impl Default for PaymentWindow {
             first_open_serial: 0,
             shards: std::array::from_fn(|_| IndexTable::default()),
             hasher: RandomState::default(),
+            recent_keys: vec![Cell::new(None); RECENT_KEY_COUNT].into(),
         }
     }
 }
@@ -106,10 +112,19 @@ impl PaymentWindow {
         window
     }
 
+    #[inline]
+    pub fn compute_key(&self, sender: &PublicKey, id: &PaymentId) -> WindowKey {
+        let entry = &self.recent_keys[self.hasher.hash_one(u128::from_le_bytes(id.0)) as usize % RECENT_KEY_COUNT];
+        let recent = entry.get().filter(|recent| recent.1 == *id && recent.0 == *sender);
+        let key = recent.map_or_else(|| create_window_key(sender, id), |recent| recent.2);
+        entry.set(Some((*sender, *id, key)));
+        key
+    }
+
     /// Prefetches what a look-up or an insertion of the payment ids of `transactions` reads.
     pub fn prefetch_keys<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) {
         for batch in transactions.filter_map(Transaction::as_batch) {
-            batch.payments.iter().for_each(|payment| self.prefetch_key(&create_window_key(&batch.sender, &payment.id)));
+            batch.payments.iter().for_each(|payment| self.prefetch_key(&self.compute_key(&batch.sender, &payment.id)));
         }
     }
 

@@ -8,7 +8,6 @@ use nilvara_types::{PAYMENT_WINDOW_HEIGHTS, PaymentId, PublicKey, Retention};
 
 use crate::{
     delta_writer::{AccountIndex, DeltaWriter},
-    payment_window::create_window_key,
     pricing::RETENTION_UNITS,
     records::{StateReader, create_queue_key, create_retention_key},
 };
@@ -44,7 +43,7 @@ impl DeltaWriter<'_> {
     pub fn record_outcomes<'a>(&mut self, sender: AccountIndex, ids: impl Iterator<Item = &'a PaymentId>, height: u64) {
         let (address, has_records) = (*self.get_address(sender), self.get_account(sender).retention_count > 0);
         for id in ids {
-            self.tip.window.insert_key(create_window_key(&address, id), height);
+            self.tip.window.insert_key(self.tip.window.compute_key(&address, id), height);
             if has_records && let Some(record) = find_retention(self, &(address, *id), |_| false) {
                 self.write_value(
                     create_retention_key(&(address, *id)),
@@ -68,7 +67,7 @@ impl DeltaWriter<'_> {
         let record = stored.filter(|record| record.expiry_ms >= time_ms).unwrap_or_else(|| {
             self.growth.retention_unit_count += RETENTION_UNITS;
             let min_checked_height = height.saturating_sub(PAYMENT_WINDOW_HEIGHTS);
-            let last_height = self.tip.window.find_last_height(&create_window_key(&key.0, &key.1), height);
+            let last_height = self.tip.window.find_last_height(&self.tip.window.compute_key(&key.0, &key.1), height);
             // The window also has earlier heights, but only on nodes whose final height is low enough.
             let last_outcome_height = last_height.filter(|&last_height| last_height > min_checked_height).unwrap_or(0);
             RetentionRecord { min_checked_height, last_outcome_height, expiry_ms }

@@ -11,7 +11,7 @@ use nilvara_consensus::{ChainSnapshot, Input, PayloadContent, PayloadRequest, Pa
 use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
 use nilvara_http::SubmitError;
 use nilvara_ledger::{
-    Admission, AdmissionError, BlockContext, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection,
+    Admission, AdmissionError, BlockContext, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection, split_batches,
 };
 use nilvara_network::{Network, Priority};
 use nilvara_types::{Block, CommittedBatch, Hash, Payload, PeerId, PublicKey, Transaction};
@@ -28,6 +28,8 @@ use crate::{
 };
 
 const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// After this long, one batch of submissions goes before further work on blocks.
+const MAX_ADMISSION_PAUSE: Duration = Duration::from_millis(100);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader builds during the wait for votes if the mempool fills this fraction of a payload. A smaller payload is built
 /// quickly, and the transactions that arrive during that wait would lose a height. See `journal/throughput.md`.
@@ -96,6 +98,8 @@ pub struct LedgerWorker {
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
     regossip_policy: RegossipPolicy,
     excess_age_end_time: Duration,
+    /// Or when no submission was waiting.
+    last_admission_time: Instant,
 }
 
 impl LedgerWorker {
@@ -109,6 +113,7 @@ impl LedgerWorker {
             unchecked_blocks: HashMap::default(),
             regossip_policy: RegossipPolicy::default(),
             excess_age_end_time: Duration::ZERO,
+            last_admission_time: Instant::now(),
         }
     }
 
@@ -132,9 +137,13 @@ impl LedgerWorker {
                     self.context.state_store.release_unused_snapshots(&self.context.store);
                 }
                 recv(submissions) -> batch => {
-                    let batch = batch?.into_iter();
-                    time_task("Admit", || batch.for_each(|submission| self.admit_submission(submission)));
+                    self.admit_batch(batch?);
                 }
+            }
+            if submissions.is_empty() {
+                self.last_admission_time = Instant::now();
+            } else if self.last_admission_time.elapsed() > MAX_ADMISSION_PAUSE {
+                submissions.try_recv().into_iter().for_each(|batch| self.admit_batch(batch));
             }
             let evicted = self.ledger.take_evicted();
             if !evicted.is_empty() {
@@ -349,9 +358,15 @@ impl LedgerWorker {
         self.execute_ready_blocks();
     }
 
+    fn admit_batch(&mut self, batch: Vec<Submission>) {
+        time_task("Admit", || batch.into_iter().for_each(|submission| self.admit_submission(submission)));
+        self.last_admission_time = Instant::now();
+    }
+
     fn admit_submission(&mut self, Submission { transactions, submitter }: Submission) {
         let is_verified = |transaction: &Transaction| transaction.is_verified(&self.context.network_id);
-        let verified: Vec<_> = transactions.iter().filter(|transaction| is_verified(transaction)).cloned().collect();
+        let verified: Vec<_> =
+            split_batches(&transactions).flatten().filter(|transaction| is_verified(transaction)).cloned().collect();
         let (origin, source) = match submitter {
             Submitter::Peer(peer) => (Origin::Peer, Some(peer)),
             Submitter::Client(_) => (Origin::Local, None),

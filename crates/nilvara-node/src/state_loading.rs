@@ -5,15 +5,20 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use nilvara_config::{BalancesFile, NodeConfig};
 use nilvara_consensus::ChainSnapshot;
-use nilvara_ledger::{Ledger, MempoolLimits, PastState, SnapshotExport, SnapshotImporter, SnapshotManifest};
+use nilvara_ledger::{
+    Ledger, LedgerReader, MempoolLimits, PastState, SnapshotExport, SnapshotImporter, SnapshotManifest,
+};
 use nilvara_state::{Checkpoint, DiskCheckpoint, StoreError};
 use nilvara_storage::{Recovered, Snapshot, StorageError, StoreReader};
-use nilvara_types::Genesis;
+use nilvara_types::{Genesis, Transaction};
 
 use crate::{snapshots::SnapshotAssembler, state_store::StateStore};
 
 /// A smaller snapshot is verified at each start. A larger one only after a read has failed, because that takes too long.
 const MAX_VERIFIED_BYTES: u64 = 32 << 20;
+const PREFETCH_THREAD_COUNT: usize = 4;
+/// Fewer transactions are not worth a thread.
+const MIN_PREFETCH_LENGTH: usize = 256;
 
 /// The checkpoints of snapshots that an earlier process has left, with their labels.
 type Checkpoints = [(String, Arc<DiskCheckpoint>)];
@@ -129,6 +134,16 @@ fn import_snapshot(
     Ok((importer, ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state }))
 }
 
+/// Reads the accounts of `transactions` on several threads. With a cold cache, that takes most of a replay's CPU time.
+fn prefetch_payload(reader: &LedgerReader, transactions: &[Transaction]) {
+    let mut parts = transactions.chunks(transactions.len().div_ceil(PREFETCH_THREAD_COUNT).max(MIN_PREFETCH_LENGTH));
+    let own_part = parts.next().unwrap_or_default();
+    std::thread::scope(|scope| {
+        parts.for_each(|part| drop(scope.spawn(move || reader.prefetch_records(part))));
+        reader.prefetch_records(own_part);
+    });
+}
+
 /// Loads the latest snapshot and replays the blocks above it. Signatures were verified before they were stored.
 pub fn recover_state(
     config: &NodeConfig,
@@ -149,7 +164,7 @@ pub fn recover_state(
                 // Without an intact snapshot, the replay starts at the genesis.
                 let lookup = nilvara_storage::allow_archive_reads(|| store.read_executed_block(height));
                 let lookup = lookup.map(|lookup| lookup.into_option());
-                lookup.iter().flatten().for_each(|(executed, _)| reader.prefetch_records(executed.payload.iter()));
+                lookup.iter().flatten().for_each(|(executed, _)| prefetch_payload(&reader, &executed.payload));
                 sender.send((height, lookup)).ok()
             })
         });
