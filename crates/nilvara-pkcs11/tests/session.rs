@@ -58,6 +58,7 @@ async fn assert_failure(key: &AccountKey, expected: &str) {
 }
 
 #[tokio::test]
+#[ignore = "needs softhsm2 and openssl"]
 async fn key_logs_in_again_after_a_logout() {
     let Some(key) = open_key_in_child_process() else { return };
     assert_signature(&key).await;
@@ -66,6 +67,7 @@ async fn key_logs_in_again_after_a_logout() {
 }
 
 #[tokio::test]
+#[ignore = "needs softhsm2 and openssl"]
 async fn removed_token_is_reported_and_signs_again_after_its_return() {
     let Some(key) = open_key_in_child_process() else { return };
     fs::rename("tokens", "removed").unwrap();
@@ -76,6 +78,7 @@ async fn removed_token_is_reported_and_signs_again_after_its_return() {
 }
 
 #[tokio::test]
+#[ignore = "needs softhsm2 and openssl"]
 async fn rejected_pin_is_never_tried_again() {
     let Some(key) = open_key_in_child_process() else { return };
     open_other_session().logout().unwrap();

@@ -46,6 +46,7 @@ fn format_transfer(key: &str) -> String {
 }
 
 #[tokio::test]
+#[ignore = "needs softhsm2 and openssl"]
 async fn every_command_signs_through_a_token() {
     let (setup, [sender, other, replacement]) = (Setup::create(), [0, 1, 2].map(format_uri));
     let (address, recipient, taker) = (derive_address(0), derive_address(10), derive_address(1));
@@ -83,6 +84,7 @@ async fn every_command_signs_through_a_token() {
 }
 
 #[tokio::test]
+#[ignore = "needs softhsm2 and openssl"]
 async fn unusable_token_sends_nothing_and_no_error_has_the_pin() {
     let (setup, uri) = (Setup::create(), format_uri(0));
     let without_pin = uri.replace("&pin-source=file:pin", "");
@@ -119,6 +121,7 @@ async fn unusable_token_sends_nothing_and_no_error_has_the_pin() {
 }
 
 #[tokio::test]
+#[ignore = "needs softhsm2 and openssl"]
 async fn last_pin_attempt_of_a_token_is_not_used() {
     /// SoftHSM's attribute `CKA_OS_TOKENFLAGS`. In its file, the kind and the value follow as big-endian 64-bit integers.
     const TOKEN_FLAGS_ATTRIBUTE: [u8; 8] = 0x8000_534b_u64.to_be_bytes();
