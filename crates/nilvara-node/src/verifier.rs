@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crossbeam_channel::Sender;
+use crossbeam_channel::{SendTimeoutError, Sender};
 use foldhash::HashMap;
 use nilvara_http::{MAX_CLIENT_BACKLOG_BYTES, SubmitError, compute_backlog_charge};
 use nilvara_ledger::{LedgerReader, MAX_SLOT_CANDIDATES, estimate_memory};
@@ -40,6 +40,10 @@ const GOSSIP_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// After gossip has arrived, a client's submission waits up to this many batch delays to share the next gossip batch.
 /// See `journal/network-cpu.md`.
 const SHARED_BATCH_DELAY_FACTOR: u32 = 4;
+/// How often a thread whose batch waits for the ledger looks for payloads.
+const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// If submissions wait longer for a busy ledger, clients are refused, so that they use another node.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(2);
 /// Clients are refused long before gossip is dropped, so that overload stops where it enters the network.
 const MAX_GOSSIP_BACKLOG_BYTES: usize = 96 << 20;
 /// One honest peer can relay all the traffic, so its share is large.
@@ -66,8 +70,13 @@ struct PayloadCheck {
     has_failed: AtomicBool,
 }
 
+struct PayloadBatch {
+    transactions: Vec<Transaction>,
+    check: Option<Arc<PayloadCheck>>,
+}
+
 enum Batch {
-    Payload { transactions: Vec<Transaction>, check: Option<Arc<PayloadCheck>> },
+    Payload(PayloadBatch),
     Submissions(Vec<Submission>),
 }
 
@@ -86,12 +95,14 @@ struct PeerUsage {
 #[derive(Default)]
 struct Backlog {
     peers: HashMap<PeerId, PeerUsage>,
-    payload_batches: VecDeque<Batch>,
+    payload_batches: VecDeque<PayloadBatch>,
     submissions: VecDeque<QueuedSubmission>,
     shared_batch_deadline: Option<Instant>,
     /// Only a full batch of submissions starts before this time.
     next_batch_time: Option<Instant>,
     last_batch_duration: Duration,
+    /// Until then clients are refused, because the ledger is too far behind.
+    refusal_end_time: Option<Instant>,
     transaction_count: usize,
     byte_count: usize,
 }
@@ -104,6 +115,10 @@ impl Backlog {
         if let Submitter::Peer(peer) = queued.submission.submitter {
             self.peers.entry(peer).and_modify(|usage| usage.byte_count -= queued.byte_count);
         }
+    }
+
+    fn refuses_clients(&self) -> bool {
+        self.byte_count >= MAX_CLIENT_BACKLOG_BYTES || self.refusal_end_time.is_some_and(|time| Instant::now() < time)
     }
 
     fn has_full_batch(&self) -> bool {
@@ -167,17 +182,19 @@ impl VerifierQueue {
 
     /// Returns `false`, and drops the submission, if the backlog or the submitting peer is at its limit.
     pub fn push_submission(&self, submission: Submission) -> bool {
-        let (limit, byte_count) = match submission.submitter {
-            Submitter::Peer(_) => (MAX_GOSSIP_BACKLOG_BYTES, submission.transactions.iter().map(estimate_memory).sum()),
-            Submitter::Client(_) => (MAX_CLIENT_BACKLOG_BYTES, compute_backlog_charge(&submission.transactions)),
+        let byte_count = match submission.submitter {
+            Submitter::Peer(_) => submission.transactions.iter().map(estimate_memory).sum(),
+            Submitter::Client(_) => compute_backlog_charge(&submission.transactions),
         };
         let mut backlog = self.backlog.lock();
-        if backlog.byte_count >= limit {
-            return false;
-        }
-        if let Submitter::Peer(peer) = submission.submitter
-            && !backlog.reserve_bytes(self.started_at.elapsed(), peer, byte_count)
-        {
+        let is_accepted = match submission.submitter {
+            Submitter::Peer(peer) => {
+                backlog.byte_count < MAX_GOSSIP_BACKLOG_BYTES
+                    && backlog.reserve_bytes(self.started_at.elapsed(), peer, byte_count)
+            }
+            Submitter::Client(_) => !backlog.refuses_clients(),
+        };
+        if !is_accepted {
             return false;
         }
         backlog.byte_count += byte_count;
@@ -203,7 +220,7 @@ impl VerifierQueue {
     }
 
     pub fn refuses_clients(&self) -> bool {
-        self.backlog.lock().byte_count >= MAX_CLIENT_BACKLOG_BYTES
+        self.backlog.lock().refuses_clients()
     }
 
     /// Counts transactions of `peer` that failed admission. Above [`REFUSAL_RATE`], drops its queued submissions.
@@ -223,19 +240,31 @@ impl VerifierQueue {
 
     /// Verifies part of a payload ahead of [`Self::push_payload`].
     pub fn push_chunk(&self, transactions: Vec<Transaction>) {
-        self.push_payload_batches([Batch::Payload { transactions, check: None }]);
+        self.push_payload_batches([PayloadBatch { transactions, check: None }]);
     }
 
-    fn push_payload_batches(&self, batches: impl IntoIterator<Item = Batch>) {
+    fn push_payload_batches(&self, batches: impl IntoIterator<Item = PayloadBatch>) {
         self.backlog.lock().payload_batches.extend(batches);
         self.changed.notify_all();
+    }
+
+    fn pop_payload_batch(&self) -> Option<PayloadBatch> {
+        self.backlog.lock().payload_batches.pop_front()
+    }
+
+    /// Records that the ledger's queue of verified batches is full.
+    fn record_blocked_admission(&self) {
+        let (mut backlog, now) = (self.backlog.lock(), Instant::now());
+        if backlog.submissions.front().is_some_and(|first| now > first.deadline + MAX_ADMISSION_DELAY) {
+            backlog.refusal_end_time = Some(now + MAX_ADMISSION_DELAY / 4);
+        }
     }
 
     fn wait_for_batch(&self) -> Batch {
         let mut backlog = self.backlog.lock();
         loop {
             if let Some(batch) = backlog.payload_batches.pop_front() {
-                return batch;
+                return Batch::Payload(batch);
             }
             match backlog.submissions.front().and_then(|queued| backlog.next_batch_time.max(Some(queued.deadline))) {
                 None => self.changed.wait(&mut backlog),
@@ -272,7 +301,7 @@ impl VerifierQueue {
         let check = Arc::new(PayloadCheck { block, payload, has_failed: AtomicBool::new(false) });
         let chunks = unverified.chunks(PAYLOAD_BATCH_SIZE);
         self.push_payload_batches(
-            chunks.map(|chunk| Batch::Payload { transactions: chunk.to_vec(), check: Some(check.clone()) }),
+            chunks.map(|chunk| PayloadBatch { transactions: chunk.to_vec(), check: Some(check.clone()) }),
         );
         release_check(context, check);
     }
@@ -315,34 +344,47 @@ fn verify_submissions(network_id: &NetworkId, submissions: &[Submission]) {
     }
 }
 
+fn verify_payload_batch(context: &Context, PayloadBatch { transactions, check }: PayloadBatch) {
+    let Some(check) = check else {
+        if verify_transactions(&context.network_id, &transactions) {
+            context.ledger.prefetch_records(&transactions);
+        }
+        return;
+    };
+    if !check.has_failed.load(Ordering::Relaxed) && !verify_transactions(&context.network_id, &transactions) {
+        check.has_failed.store(true, Ordering::Relaxed);
+    }
+    release_check(context, check);
+}
+
 /// Runs one verifier thread.
 pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submission>>) -> anyhow::Result<()> {
     loop {
-        match context.verifier.wait_for_batch() {
-            Batch::Payload { transactions, check: None } => {
-                if verify_transactions(&context.network_id, &transactions) {
-                    context.ledger.prefetch_records(&transactions);
-                }
+        let mut submissions = match context.verifier.wait_for_batch() {
+            Batch::Payload(batch) => {
+                verify_payload_batch(context, batch);
+                continue;
             }
-            Batch::Payload { transactions, check: Some(check) } => {
-                if !check.has_failed.load(Ordering::Relaxed) && !verify_transactions(&context.network_id, &transactions)
-                {
-                    check.has_failed.store(true, Ordering::Relaxed);
-                }
-                release_check(context, check);
+            Batch::Submissions(submissions) => submissions,
+        };
+        drop_excess_gossip(&context.ledger, &mut submissions);
+        let start_time = Instant::now();
+        verify_submissions(&context.network_id, &submissions);
+        let transactions = submissions.iter().flat_map(|submission| &submission.transactions);
+        context
+            .ledger
+            .prefetch_records(transactions.filter(|transaction| transaction.is_verified(&context.network_id)));
+        context.verifier.backlog.lock().last_batch_duration = start_time.elapsed();
+        // A ledger that is busy with blocks admits nothing. If its next payloads waited for that, it would never catch up.
+        loop {
+            match verified_submissions.send_timeout(submissions, PAYLOAD_POLL_INTERVAL) {
+                Ok(()) => break,
+                Err(SendTimeoutError::Disconnected(_)) => return Ok(()),
+                Err(SendTimeoutError::Timeout(unsent)) => submissions = unsent,
             }
-            Batch::Submissions(mut submissions) => {
-                drop_excess_gossip(&context.ledger, &mut submissions);
-                let start_time = Instant::now();
-                verify_submissions(&context.network_id, &submissions);
-                let transactions = submissions.iter().flat_map(|submission| &submission.transactions);
-                context
-                    .ledger
-                    .prefetch_records(transactions.filter(|transaction| transaction.is_verified(&context.network_id)));
-                context.verifier.backlog.lock().last_batch_duration = start_time.elapsed();
-                if verified_submissions.send(submissions).is_err() {
-                    return Ok(());
-                }
+            context.verifier.record_blocked_admission();
+            while let Some(batch) = context.verifier.pop_payload_batch() {
+                verify_payload_batch(context, batch);
             }
         }
     }
@@ -442,6 +484,22 @@ mod tests {
     }
 
     #[test]
+    fn clients_are_refused_while_old_submissions_wait_for_the_ledger() {
+        let queue = VerifierQueue::new(Duration::ZERO);
+        assert!(push_batch(&queue, Submitter::Peer(PeerId(0))));
+        for (deadline, expected) in
+            [(Instant::now() + 1000 * MAX_ADMISSION_DELAY, false), (queue.started_at - MAX_ADMISSION_DELAY, true)]
+        {
+            queue.backlog.lock().submissions[0].deadline = deadline;
+            queue.record_blocked_admission();
+            assert_eq!(queue.backlog.lock().refusal_end_time.is_some(), expected);
+        }
+        queue.backlog.lock().refusal_end_time = Some(Instant::now() + 1000 * MAX_ADMISSION_DELAY);
+        assert!(queue.refuses_clients() && !push_batch(&queue, Submitter::Client(oneshot::channel().0)));
+        assert!(push_batch(&queue, Submitter::Peer(PeerId(0))));
+    }
+
+    #[test]
     fn one_peer_cannot_fill_the_backlog() {
         let queue = VerifierQueue::new(Duration::ZERO);
         assert!((0..1000).any(|_| !push_batch(&queue, Submitter::Peer(PeerId(0)))));
@@ -478,7 +536,7 @@ mod tests {
         assert!(queue.push_submission(create_gossip(transactions.clone())));
         assert!((0..1000).any(|_| !queue.push_submission(create_gossip(transactions.clone()))));
         queue.push_chunk(transactions.clone());
-        assert!(matches!(queue.wait_for_batch(), Batch::Payload { .. }));
+        assert!(matches!(queue.wait_for_batch(), Batch::Payload(_)));
         assert!(matches!(queue.wait_for_batch(), Batch::Submissions(submissions) if submissions.len() == 1));
     }
 }

@@ -587,3 +587,24 @@ async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an
         assert_built_count(requested_content, expected);
     }
 }
+
+#[test]
+fn a_payload_is_verified_while_the_ledger_admits_nothing() {
+    let node = Node::start();
+    let (context, (sender, _receiver)) = (node.context.clone(), crossbeam_channel::bounded(0));
+    thread::spawn(move || run_verifier(&context, &sender));
+    let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
+    let [gossip, chunk] = [(); 2].map(|()| body.clone().sign(&network_id, &create_key()).unwrap());
+    let wait_until_verified = |transaction: &nilvara_types::Transaction| {
+        let deadline = std::time::Instant::now() + Duration::from_secs(60);
+        while !transaction.is_verified(&network_id) {
+            assert!(std::time::Instant::now() < deadline, "the transaction is unverified after 60 s");
+            thread::sleep(Duration::from_millis(1));
+        }
+    };
+    let submission = Submission { transactions: vec![gossip.clone()], submitter: Submitter::Peer(PeerId(0)) };
+    assert!(node.context.verifier.push_submission(submission));
+    wait_until_verified(&gossip);
+    node.context.verifier.push_chunk(vec![chunk.clone()]);
+    wait_until_verified(&chunk);
+}
