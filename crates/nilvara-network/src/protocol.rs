@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use crate::{
     address_scope::AddressScope,
     context::{Action, Context, Link, Receipt, Slot, SlotSet},
-    gossip::Gossip,
+    gossip::{Gossip, is_network_congested},
     interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, Priority, RequestId, Statistics},
     peers::peer_manager::PeerManager,
     relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
@@ -55,6 +55,7 @@ pub struct Protocol {
     /// Whether the node's own attestation or heartbeat waits, which needs no cycle.
     has_own_signature: bool,
     lag_event_time: Duration,
+    congestion_log_time: Duration,
 }
 
 impl Protocol {
@@ -81,6 +82,7 @@ impl Protocol {
             poll_time: Duration::ZERO,
             has_own_signature: false,
             lag_event_time: Duration::ZERO,
+            congestion_log_time: Duration::ZERO,
             context,
         }
     }
@@ -372,10 +374,17 @@ impl Protocol {
         self.transactions.yields_to_payload = self.payloads.is_downloading();
         self.transactions.poll(context, flushes_transactions, is_flushing);
         if self.transactions.is_congested(context) {
-            context.record_congestion();
+            if now >= self.congestion_log_time {
+                self.congestion_log_time = now + LAG_EVENT_INTERVAL;
+                self.transactions.log_congestion(context);
+            }
+            // Without queues, the longer cycles and timeouts would only prolong the waits that count as congestion.
+            if context.has_standing_queues() || context.is_self_starved() || is_network_congested(context, false) {
+                context.record_congestion();
+            }
         }
         let is_lagging = self.transactions.is_lagging(context);
-        if is_lagging && now >= self.lag_event_time && context.has_queued_links() {
+        if is_lagging && now >= self.lag_event_time && context.has_queued_links() && context.has_standing_queues() {
             self.lag_event_time = now + LAG_EVENT_INTERVAL;
             context.deliver_event(Event::Lagging);
         }

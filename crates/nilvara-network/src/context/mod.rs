@@ -37,6 +37,10 @@ const PATH_SAMPLE_COUNT: usize = 3;
 const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
 /// The limit on the time that a full downlink adds to a timeout.
 const MAX_DOWNLINK_ALLOWANCE: Duration = Duration::from_secs(3);
+const QUEUE_AVERAGING_TIME: Duration = Duration::from_secs(1);
+const MIN_STANDING_SHARE: f64 = 0.4;
+/// The sample after a pause of this node's thread counts for no longer than this.
+const MAX_QUEUE_SAMPLE_TIME: Duration = Duration::from_millis(20);
 /// How long a node counts as limited by bandwidth after congestion. It outlasts the gaps between the episodes of an overload.
 const BANDWIDTH_LIMIT_TIME: Duration = Duration::from_secs(10);
 
@@ -126,6 +130,9 @@ pub struct Context {
     slots: SlotSet,
     /// The median queueing delay of the data from all peers, which no minority of them can raise.
     downlink_delay: Duration,
+    /// The moving average of [`Self::has_queued_links`] up to `queue_sample_time`.
+    queued_share: f64,
+    queue_sample_time: Duration,
     round_trip_limit: Duration,
     /// The median over the peers, without queues.
     path_round_trip: Duration,
@@ -147,6 +154,8 @@ impl Context {
             peers: create_slot_table(),
             slots: SlotSet::default(),
             downlink_delay: Duration::ZERO,
+            queued_share: 0.0,
+            queue_sample_time: Duration::ZERO,
             round_trip_limit: USUAL_ROUND_TRIP_LIMIT,
             path_round_trip: Duration::ZERO,
         }
@@ -273,13 +282,19 @@ impl Context {
         self.is_overloaded || self.get_peer(slot).send_window.delay.get_queueing_delay(self.now) > TOLERATED_DELAY
     }
 
+    /// Returns whether at least half of the links have had a queue for much of the last [`QUEUE_AVERAGING_TIME`]. A thread that
+    /// pauses, or that then sends all at once, causes shorter queues on a link of any capacity.
+    pub fn has_standing_queues(&self) -> bool {
+        self.queued_share > MIN_STANDING_SHARE
+    }
+
     /// Returns whether at least half of the links have a queue in either direction.
     pub fn has_queued_links(&self) -> bool {
         let has_queue = |slot: &Slot| {
             let delays = [&self.get_peer(*slot).send_window.delay, &self.get_peer(*slot).mark_receiver.delay];
             delays.iter().any(|delay| delay.get_queueing_delay(self.now) > TOLERATED_DELAY)
         };
-        2 * self.get_slots().iter().filter(has_queue).count() >= self.get_slots().len()
+        2 * self.get_slots().iter().filter(has_queue).count() >= self.get_slots().len().max(1)
     }
 
     /// Returns whether this node's downlink is full while most peers keep up. If all links are full, the origins slow down.
@@ -362,6 +377,9 @@ impl Context {
             }
         }
         self.downlink_delay = compute_median(delays);
+        let elapsed = now - std::mem::replace(&mut self.queue_sample_time, now);
+        let weight = elapsed.min(MAX_QUEUE_SAMPLE_TIME).div_duration_f64(QUEUE_AVERAGING_TIME);
+        self.queued_share += weight * (f64::from(self.has_queued_links()) - self.queued_share);
     }
 
     pub fn deliver_event(&mut self, event: Event) {

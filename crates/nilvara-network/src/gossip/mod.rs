@@ -22,7 +22,8 @@ use std::{collections::VecDeque, mem, time::Duration};
 use foldhash::HashMap;
 use item_cache::{Arrival, Entry, ItemCache, PREFETCH_COUNT};
 use lag::LagMeter;
-use local_queue::{LocalQueue, is_network_congested};
+use local_queue::LocalQueue;
+pub use local_queue::is_network_congested;
 use nilvara_config::GossipStrategy;
 use nilvara_types::PeerId;
 use outbox::{Outbox, SendFunction};
@@ -305,6 +306,24 @@ impl<T: Item> Gossip<T> {
         self.is_lagging(context) || is_network_congested(context, false) || !self.get_backlog(context.now).is_zero()
     }
 
+    pub fn log_congestion(&self, context: &Context) {
+        let describe_link = |slot| {
+            let peer = context.get_peer(slot);
+            let [sent_ms, received_ms] = [&peer.send_window.delay, &peer.mark_receiver.delay]
+                .map(|delay| delay.get_queueing_delay(context.now).as_millis());
+            (sent_ms, received_ms, peer.send_window.get_free_bytes(Priority::Normal), peer.send_window.is_peer_lagging)
+        };
+        tracing::debug!(
+            is_lagging = self.is_lagging(context),
+            is_overloaded = context.is_overloaded,
+            has_standing_queues = context.has_standing_queues(),
+            mean_wait_ms = self.lag.compute_mean_wait(context.now).as_millis(),
+            backlog_ms = self.get_backlog(context.now).as_millis(),
+            links = ?Vec::from_iter(context.get_slots().iter().map(describe_link)),
+            "congested"
+        );
+    }
+
     pub fn is_lagging(&self, context: &Context) -> bool {
         let mean_wait = self.lag.compute_mean_wait(context.now);
         // A request takes a round trip on an empty path too.
@@ -312,7 +331,8 @@ impl<T: Item> Gossip<T> {
             || context.get_slots().iter().map(|slot| context.get_round_trip(slot)).min().unwrap_or_default();
         context.is_self_starved()
             || mean_wait > MAX_QUEUED_MEAN_WAIT
-                && (context.has_queued_links() || mean_wait > MAX_MEAN_WAIT + get_round_trip())
+                && (context.has_standing_queues() && context.has_queued_links()
+                    || mean_wait > MAX_MEAN_WAIT + get_round_trip())
     }
 
     /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.

@@ -18,6 +18,10 @@ use crate::{base_delay::BaseDelay, context::compute_path_factor};
 /// An uncongested connection always returns to this window, so a block needs no slow start. QUIC spreads a window over
 /// one round trip, so this and the minimum grow with a long path. Otherwise the pacer would be the link's bottleneck.
 const INITIAL_WINDOW_BYTES: u64 = 384 << 10;
+/// On a path up to [`MAX_BURST_ROUND_TRIP`], the initial window also carries this many bytes per second, which is a burst of
+/// 30,000 transfers/s from one origin. The send window would take a wait for the pacer for a queue of the link.
+const BURST_RATE: f64 = 5e6;
+const MAX_BURST_ROUND_TRIP: Duration = Duration::from_millis(300);
 const MIN_WINDOW_BYTES: u64 = 12 << 10;
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
@@ -82,6 +86,8 @@ impl DelayController {
         let path_factor = compute_path_factor(self.base_delay.get_base());
         let [min_bytes, initial_bytes] =
             [MIN_WINDOW_BYTES, INITIAL_WINDOW_BYTES].map(|byte_count| (byte_count as f64 * path_factor) as u64);
+        let burst_bytes = BURST_RATE * self.base_delay.get_base().min(MAX_BURST_ROUND_TRIP).as_secs_f64();
+        let initial_bytes = initial_bytes.max(burst_bytes as u64);
         let next_bytes = if std::mem::take(&mut self.base_delay.has_jumped) && self.round.lost_bytes == 0 {
             window_bytes.max(initial_bytes)
         } else if self.round.is_congested(queueing_delay) {
@@ -94,7 +100,7 @@ impl DelayController {
         } else {
             2 * window_bytes
         };
-        let max_bytes = (2 * acknowledged_bytes).clamp(initial_bytes, MAX_WINDOW_BYTES);
+        let max_bytes = (4 * acknowledged_bytes).clamp(initial_bytes, MAX_WINDOW_BYTES);
         self.window_bytes = next_bytes.clamp(min_bytes, max_bytes);
         (self.round, self.round_start_time) = (Round::default(), now);
     }
