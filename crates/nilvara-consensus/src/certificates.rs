@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashMap;
 use nilvara_types::{
-    Attestation, Certificate, CertificateError, Checkpoint, Hash, Phase, RecoveryProposal, Signature, SignerIndex,
-    Statement, is_quorum,
+    Attestation, Certificate, CertificateError, Checkpoint, Hash, Phase, PublicKey, RecoveryProposal, Signature,
+    SignerIndex, Statement, is_quorum,
 };
 
 use crate::Keyring;
@@ -37,12 +37,15 @@ pub struct CertificatePool {
     relayed_commit_weight: u128,
     /// The height of the current epoch's highest certificate, or of its start.
     highest_height: u64,
+    /// By signer index.
+    signed_heights: Vec<u64>,
 }
 
 impl CertificatePool {
     pub(crate) fn new(checkpoint: Checkpoint, height: u64) -> Self {
         Self {
             total_weight: checkpoint.table.compute_total_weight(),
+            signed_heights: vec![height; checkpoint.table.signers.len()],
             checkpoints: BTreeMap::from([(checkpoint.epoch, checkpoint)]),
             replaced_checkpoints: Vec::new(),
             certificates: BTreeMap::new(),
@@ -186,6 +189,7 @@ impl CertificatePool {
         }
         if statement.epoch == self.checkpoint().epoch {
             self.highest_height = self.highest_height.max(statement.height);
+            certificate.signatures.iter().for_each(|(index, _)| self.record_signer(*index, &statement));
         }
         self.certificates.insert(statement, certificate.clone());
         if statement.phase == Phase::Commit && self.relayed_commit_weight > 0 {
@@ -228,6 +232,7 @@ impl CertificatePool {
         if !is_requested {
             *self.unknown_counts.entry((statement.height, signer_index)).or_default() += 1;
         }
+        self.record_signer(signer_index, &statement);
         let weight = u128::from(self.checkpoint().table.signers[usize::from(signer_index)].weight);
         let tally = self.tallies.entry(statement).or_default();
         tally.signatures.insert(signer_index, signature);
@@ -243,6 +248,17 @@ impl CertificatePool {
             Arc::make_mut(&mut stored.signatures).insert(index, (signer_index, signature));
         }
         certificate
+    }
+
+    fn record_signer(&mut self, index: SignerIndex, statement: &Statement) {
+        if let Some(height) = self.signed_heights.get_mut(usize::from(index)) {
+            *height = statement.height.max(*height);
+        }
+    }
+
+    /// Returns the highest height at which `key` is known to have signed in this epoch, or else that of the epoch's start.
+    pub(crate) fn find_signed_height(&self, key: &PublicKey) -> Option<u64> {
+        Some(self.signed_heights[usize::from(self.checkpoint().table.find_index(key)?)])
     }
 
     /// Returns whether over a third of the weight has signed `statement`.

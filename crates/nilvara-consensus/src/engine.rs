@@ -227,6 +227,8 @@ pub enum Input {
     Syncing(bool),
     /// Transactions reach this node late, because its link is full. Repeated while that holds.
     Lagging,
+    /// Building, executing or applying blocks has just occupied the ledger for this long (rule L2).
+    LedgerBusy(Duration),
     /// The operator approves this change (rule P). It replaces an earlier approval.
     ApproveParameterChange(ParameterChange),
     /// A verified conflict from the disk, from sync or from [`Effect::CheckOldCertificate`]. Causes [`Effect::Halt`].

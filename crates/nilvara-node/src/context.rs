@@ -22,6 +22,8 @@ use crate::{
     state_store::StateStore, status_age::StatusAge, storage_worker::StorageTask, verifier::VerifierQueue,
 };
 
+/// The shortest view timeout has this much slack, so a shorter task is not worth waking the consensus thread.
+const MIN_REPORTED_LEDGER_TIME: Duration = Duration::from_millis(20);
 /// Old certificates are dropped beyond this many queued sync inputs.
 const MAX_SYNC_INPUTS: usize = 64;
 const MAX_STORAGE_TASKS: usize = 256;
@@ -141,6 +143,13 @@ impl Context {
 
     pub fn send_input(&self, input: Input) {
         self.send_to_consensus(ConsensusTask::Input(input));
+    }
+
+    /// Lets the view timeouts allow for a task of the ledger that took `duration`.
+    pub fn report_ledger_time(&self, duration: Duration) {
+        if duration >= MIN_REPORTED_LEDGER_TIME {
+            self.send_input(Input::LedgerBusy(duration));
+        }
     }
 
     pub fn send_to_consensus(&self, task: ConsensusTask) {

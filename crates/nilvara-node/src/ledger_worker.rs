@@ -127,8 +127,9 @@ impl LedgerWorker {
         loop {
             select_biased! {
                 recv(tasks) -> task => {
-                    let task = task?;
+                    let (task, start_time) = (task?, Instant::now());
                     time_task((&task).into(), || self.handle_task(task))?;
+                    self.context.report_ledger_time(start_time.elapsed());
                 }
                 recv(sample_ticker) -> _ => time_task("Regossip", || self.regossip_transactions()),
                 recv(ticker) -> _ => {

@@ -356,6 +356,7 @@ impl Engine for Consensus {
             }
             Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
             Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
+            Input::LedgerBusy(duration) => self.pacemaker.record_ledger_time(&self.timing, duration),
             Input::ApproveParameterChange(change) => self.approve_parameter_change(change),
             Input::Conflict(conflict) => self.halt_finality(conflict),
             Input::ConfirmRecovery(hash) => drop(self.options.confirmed_recoveries.insert(hash)),

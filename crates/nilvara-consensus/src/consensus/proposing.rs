@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use foldhash::HashSet;
 use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, Phase, PublicKey, is_quorum};
 
 use super::Consensus;
@@ -13,6 +14,10 @@ use crate::{
 
 /// A leader proposes no transactions further above its committed block, and signers prepare none twice as far (rule C5).
 const MAX_UNCOMMITTED_HEIGHTS: u64 = 32;
+
+/// A leader without a signature at this many heights up to the tip delays no other (rule L2). Its heartbeats would show a
+/// failure only after `5Δ`. An attacker can hide signatures, so the heights that it wins thus raise the backoff score, which ends this.
+const SILENT_HEIGHT_COUNT: u64 = 2;
 
 /// Returns whether `blocks` disqualify their leader (rule L4). It may replace one with transactions by one without.
 fn has_twin_blocks(blocks: &[&TreeBlock]) -> bool {
@@ -59,24 +64,40 @@ impl Consensus {
             return self.predict_proposal(self.chain.tree.tip().hash());
         };
         self.check_expiry_support();
-        let (mut is_payload_pending, mut disqualified_count) = (false, 0);
+        let (mut is_payload_pending, mut skipped_count) = (false, 0);
+        // The time that the better leaders get to build their payloads.
+        let (ledger_time, mut build_time) = (self.pacemaker.ledger_time, Duration::ZERO);
         let (mut has_validated_block, mut fallback_count) = (false, self.pacemaker.backoff.count_fallback_blocks());
         // Without a quorum no block ends the round, so every key of an attacker could add two.
         let leader_count = if self.is_cut_off() { DRAW_COUNT as usize } else { usize::MAX };
+        let mut supported_leaders = self.list_supported_leaders(&round);
         for (index, &(leader, frozen_rank)) in round.leaders().iter().take(leader_count).enumerate() {
-            let rank = frozen_rank - disqualified_count;
-            let due_time = round.get_due_time(rank, is_payload_pending);
-            if !self.poll_timer(round.get_proposal_time(rank, is_payload_pending)) {
-                break;
+            let rank = frozen_rank - skipped_count;
+            let due_time = round.get_due_time(rank, is_payload_pending) + build_time;
+            let is_due = self.poll_timer(round.get_proposal_time(rank, is_payload_pending) + build_time);
+            if !(supported_leaders.remove(&leader) || is_due) {
+                if supported_leaders.is_empty() {
+                    break;
+                }
+                continue;
             }
-            if leader == self.key && self.can_sign() && !self.is_abstaining(&leader) {
+            let approval_deadline =
+                round.get_approval_deadline(frozen_rank, is_payload_pending) + build_time + ledger_time;
+            let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
+            let unsigned_count = self.count_unsigned_heights(&leader);
+            if is_expected && unsigned_count == 0 && rank <= MAX_PAYLOAD_RANK {
+                build_time += ledger_time;
+            }
+            if is_due && leader == self.key && self.can_sign() && !self.is_abstaining(&leader) {
                 self.propose_block(rank);
             }
             let Some(block) = self.relay_blocks(&round, &leader) else {
-                let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
                 if is_expected && has_twin_blocks(&Vec::from_iter(self.list_round_blocks(&leader))) {
-                    disqualified_count += 1;
+                    skipped_count += 1;
                     self.pacemaker.backoff.record_equivocation();
+                } else if is_expected && unsigned_count >= SILENT_HEIGHT_COUNT && self.pacemaker.backoff.is_score_low()
+                {
+                    skipped_count += 1;
                 }
                 continue;
             };
@@ -85,12 +106,12 @@ impl Consensus {
                 continue;
             }
             if !std::mem::replace(&mut has_validated_block, true) {
-                // Beside prepares of over a third of the weight, the first candidate gets no certificate.
+                // Beside prepares of over a third of the weight, no other block gets a commit certificate.
                 let hash = block.hash();
-                let switch_time = Some(round.get_switch_time(hash)).filter(|_| !self.has_honest_prepare(hash));
-                let prepare_time = due_time.max(switch_time.unwrap_or_default());
-                self.pacemaker.candidate = Some(hash).filter(|_| self.poll_timer(prepare_time));
-                self.pacemaker.approval_deadline = round.get_approval_deadline(frozen_rank, is_payload_pending);
+                let is_ready =
+                    self.has_honest_prepare(hash) || self.poll_timer(due_time.max(round.get_switch_time(hash)));
+                self.pacemaker.candidate = is_ready.then_some(hash);
+                self.pacemaker.approval_deadline = approval_deadline;
             }
             let Some(remaining_count) = fallback_count.checked_sub(1) else { break };
             fallback_count = remaining_count;
@@ -103,6 +124,20 @@ impl Consensus {
         if let Some(candidate) = candidate.filter(|candidate| self.has_quorum_votes(candidate)) {
             self.predict_proposal(candidate.hash());
         }
+    }
+
+    /// Returns the leaders whose blocks an honest signer has found due (rule L4). Timeouts differ between nodes, most of all
+    /// if only some are in backoff, and the quorum must not wait for the longest.
+    fn list_supported_leaders(&self, round: &Round) -> HashSet<PublicKey> {
+        let blocks = self.chain.tree.list_blocks(round.position.1..=round.position.1);
+        let blocks = blocks.filter(|block| block.epoch == self.epoch() && self.has_honest_prepare(block.hash()));
+        blocks.map(|block| block.block.header().leader).collect()
+    }
+
+    /// Returns how many heights up to the tip lie above the last known signature of `leader`.
+    fn count_unsigned_heights(&self, leader: &PublicKey) -> u64 {
+        let signed_height = self.chain.pool.find_signed_height(leader).filter(|_| *leader != self.key);
+        signed_height.map_or(0, |height| self.chain.tree.tip().height().saturating_sub(height))
     }
 
     fn has_honest_prepare(&self, hash: Hash) -> bool {

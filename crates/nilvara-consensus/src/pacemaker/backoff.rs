@@ -21,6 +21,11 @@ impl Backoff {
         self.score >= ACTIVE_SCORE
     }
 
+    /// Returns whether the last heights have gone so well that a missing signature indicates a failure, not a chosen delay.
+    pub fn is_score_low(&self) -> bool {
+        self.score < ACTIVE_SCORE / 2
+    }
+
     /// With slow payloads, fallback blocks prevent commits. So they spread only while a leader may disqualify itself late.
     pub fn count_fallback_blocks(&self) -> usize {
         if self.is_active() && self.remaining_fallback_heights > 0 { FALLBACK_BLOCK_COUNT } else { 0 }

@@ -69,6 +69,9 @@ pub(crate) struct Pacemaker {
     /// The last tip for which the node has decided on [`crate::Effect::ExpectProposal`].
     pub predicted_parent: Hash,
     last_round_duration: Duration,
+    /// How long a leader may need for its payload: twice the longest recent task of the local ledger, since the leader's can
+    /// be busy with another. See `journal/lost-region.md`.
+    pub ledger_time: Duration,
     pub backoff: Backoff,
     payload_limit: PayloadLimit,
     throttle: Throttle,
@@ -89,6 +92,7 @@ impl Pacemaker {
             replacement_time: None,
             predicted_parent: Hash::ZERO,
             last_round_duration: Duration::MAX,
+            ledger_time: Duration::ZERO,
             backoff: Backoff::default(),
             payload_limit: PayloadLimit::default(),
             throttle: Throttle::default(),
@@ -97,6 +101,11 @@ impl Pacemaker {
 
     pub fn cancel_round(&mut self) {
         (self.round, self.proposal, self.candidate) = (None, None, None);
+    }
+
+    /// The limit bounds what an attacker gains from an expensive block.
+    pub fn record_ledger_time(&mut self, timing: &Timing, duration: Duration) {
+        self.ledger_time = self.ledger_time.max((2 * duration).min(timing.delay_bound / 2));
     }
 
     fn reelects_leaders(&self) -> bool {
@@ -151,7 +160,7 @@ impl Pacemaker {
     /// Returns [`Round::get_inclusion_time`] if the tip has ended the round, and its leader can be elected again.
     pub fn find_inclusion_time(&self, tip: &TreeBlock) -> Option<Duration> {
         let round = self.round.as_ref().filter(|round| round.position == (tip.epoch, tip.height()))?;
-        (self.reelects_leaders()).then(|| round.get_inclusion_time())
+        (self.reelects_leaders()).then(|| round.get_inclusion_time().saturating_sub(self.ledger_time))
     }
 
     /// Rule L1.
@@ -194,6 +203,8 @@ impl Pacemaker {
     pub fn record_heights(&mut self, context: Context, first_height: u64) {
         let Context { now, timing, tree, .. } = context;
         let tip = tree.tip();
+        let ledger_time = self.ledger_time;
+        self.ledger_time = ledger_time * 3 / 4;
         let rivals = tree.list_blocks(first_height..=tip.height());
         let rivals =
             Vec::from_iter(rivals.filter(|block| block.epoch == tip.epoch && block.get_prepare_time().is_none()));
@@ -208,7 +219,7 @@ impl Pacemaker {
             && let Some(start_time) = tree.find_block(&tip.block.parent()).and_then(|parent| parent.get_prepare_time())
         {
             self.last_round_duration = now.saturating_sub(round.start_time);
-            let is_slow = now - start_time > timing.slow_height_duration
+            let is_slow = now - start_time > timing.slow_height_duration + 2 * ledger_time
                 || tip.height() - tree.committed().height() > MAX_COMMIT_LAG;
             // Missing leaders rarely let a high rank win, whereas chosen delays usually do.
             let entry = round.leaders().iter().find(|(key, _)| *key == winner && !is_slow);

@@ -14,6 +14,10 @@ const TRANSACTION_BYTES: f64 = 160.0;
 const MIN_TRANSACTION_COUNT: f64 = 64.0;
 /// Per timely height while some signer lags, and per second of a longer block interval.
 const GROWTH_FACTOR: f64 = 1.1;
+/// Per timely height until [`CONFIRMING_SLOW_COUNT`] heights were slow. In a large network some signer always lags, so a
+/// single wait can have any cause. See `journal/lost-region.md`.
+const PROBING_FACTOR: f64 = 2.0;
+const CONFIRMING_SLOW_COUNT: u32 = 3;
 /// Per height while no signer lags.
 const RECOVERY_FACTOR: f64 = 4.0;
 
@@ -25,6 +29,8 @@ pub(super) struct Throttle {
     validation_time: Option<Duration>,
     is_slow: bool,
     max_transaction_count: Option<f64>,
+    /// The slow heights since the limit began.
+    slow_count: u32,
 }
 
 impl Throttle {
@@ -40,14 +46,16 @@ impl Throttle {
         let growth = if self.is_slow {
             1.0
         } else if has_lagging_signers {
-            GROWTH_FACTOR.powi(interval_seconds).clamp(GROWTH_FACTOR, RECOVERY_FACTOR)
+            let min_factor = if self.slow_count >= CONFIRMING_SLOW_COUNT { GROWTH_FACTOR } else { PROBING_FACTOR };
+            GROWTH_FACTOR.powi(interval_seconds).clamp(min_factor, RECOVERY_FACTOR)
         } else {
             RECOVERY_FACTOR
         };
         let count = self.max_transaction_count.map(|count| count * growth);
         let max_transaction_count =
             count.filter(|count| count * TRANSACTION_BYTES < parameters.max_payload_bytes as f64);
-        *self = Self { height, max_transaction_count, ..Self::default() };
+        let slow_count = max_transaction_count.map_or(0, |_| self.slow_count + u32::from(self.is_slow));
+        *self = Self { height, max_transaction_count, slow_count, ..Self::default() };
     }
 
     /// Returns whether the node must hold back its clients' transactions.
@@ -93,9 +101,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_limit_after_two_slow_heights_ends_within_eight_although_signers_lag() {
+        let mut throttle = Throttle { max_transaction_count: Some(650.0), slow_count: 2, ..Throttle::default() };
+        (1..=8).for_each(|height| throttle.advance_height(height, true, &Profile::Fast.to_parameters()));
+        assert_eq!((throttle.max_transaction_count, throttle.slow_count), (None, 0));
+    }
+
+    #[test]
     fn the_limit_grows_by_a_tenth_per_second_of_the_block_interval_and_at_most_fourfold() {
         for (block_interval_ms, expected) in [(250, 1_100.0), (3_000, 1_331.0), (15_000, 4_000.0)] {
-            let mut throttle = Throttle { max_transaction_count: Some(1_000.0), ..Throttle::default() };
+            let (max_transaction_count, slow_count) = (Some(1_000.0), CONFIRMING_SLOW_COUNT);
+            let mut throttle = Throttle { max_transaction_count, slow_count, ..Throttle::default() };
             throttle.advance_height(1, true, &Parameters { block_interval_ms, ..Profile::Fast.to_parameters() });
             assert_eq!(throttle.max_transaction_count.map(f64::round), Some(expected));
         }

@@ -17,4 +17,5 @@ mod restarts;
 mod signer_bound;
 mod stolen_keys;
 mod upgrade;
+mod view_timeouts;
 mod vote_expiry;

@@ -36,7 +36,7 @@ pub enum Signing {
 /// What an attacker does apart from proposing.
 #[derive(Clone, Copy)]
 pub struct Policy {
-    /// Heartbeats make the honest nodes wait for the attacker's ranks.
+    /// Heartbeats and decoy prepares make the honest nodes wait for the attacker's ranks.
     pub sends_heartbeats: bool,
     /// Otherwise its votes appear only in its own blocks.
     pub publishes_votes: bool,
@@ -110,6 +110,7 @@ pub struct AttackEngine {
     /// The recent statements that honest nodes have signed, and those of them that the next step handles.
     seen_statements: BTreeSet<Statement>,
     new_statements: Vec<Statement>,
+    last_tip: Hash,
 }
 
 impl AttackEngine {
@@ -131,6 +132,7 @@ impl AttackEngine {
             planned_round: None,
             seen_statements: BTreeSet::new(),
             new_statements: Vec::new(),
+            last_tip: Hash::ZERO,
         })
     }
 
@@ -287,6 +289,13 @@ impl Engine for AttackEngine {
         self.participant.now = now;
         let policy = self.strategy.get_policy();
         let deadline = self.follow_chain(&policy);
+        let tip = self.participant.tree().tip().hash();
+        if std::mem::replace(&mut self.last_tip, tip) != tip
+            && policy.sends_heartbeats
+            && policy.signing != Signing::Everything
+        {
+            self.participant.publish_decoy_prepares();
+        }
         self.plan_round();
         self.proposals.release_blocks(&mut self.participant);
         self.sign_statements(policy.signing);

@@ -214,6 +214,23 @@ impl Participant {
         }
     }
 
+    /// Publishes prepares on blocks that do not exist, so that honest nodes wait for the keys that may lead soon (rule L2).
+    pub fn publish_decoy_prepares(&mut self) {
+        let (tip, pool) = (self.tree().tip(), self.consensus.pool());
+        let draws = (1..=3).flat_map(|offset| self.consensus.leader_draw().list_leaders(tip.height() + offset));
+        let incumbents = self.tree().list_ancestors(tip.hash()).take(2).map(|entry| entry.block.header().leader);
+        let sign_decoy = |key: PublicKey| {
+            let (keyring, signer_index) = (self.keyrings.get(&key)?, pool.checkpoint().table.find_index(&key)?);
+            let statement =
+                pool.build_statement(pool.checkpoint().epoch, tip.height() + 1, Hash(key.0), Phase::Prepare);
+            Some(Attestation { statement, signer_index, signature: keyring.sign(&statement.compute_signing_hash()) })
+        };
+        let keys = std::collections::BTreeSet::from_iter(draws.chain(incumbents));
+        for attestation in Vec::from_iter(keys.into_iter().filter_map(sign_decoy)) {
+            self.publish_message(&Audience::All, ConsensusMessage::Attestation(attestation));
+        }
+    }
+
     /// Signs for a side of a fork whose epoch [`Self::consensus`] has left or cannot follow.
     pub fn send_signatures(&mut self, statement: Statement) {
         for attestation in self.sign_statement(statement) {

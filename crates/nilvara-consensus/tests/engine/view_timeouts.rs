@@ -1,0 +1,87 @@
+//! View timeouts beside failed leaders and busy ledgers (rules L2 and L4).
+
+use std::{collections::VecDeque, time::Duration};
+
+use nilvara_consensus::{Input, Variant};
+
+use crate::cluster::{Cluster, Disk};
+
+const NODE_COUNT: usize = 8;
+
+/// Draws the leaders of every height, so that each node is often the best.
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::new(NODE_COUNT);
+    cluster.options.variant = Some(Variant::DrawnLeaders);
+    for index in 0..NODE_COUNT {
+        cluster.nodes[index] = cluster.create_node(cluster.nodes[index].key.clone(), Disk::default(), true);
+    }
+    cluster.connect_nodes();
+    cluster.run_seconds(8.0);
+    cluster
+}
+
+fn take_built_payloads(cluster: &mut Cluster, index: usize) -> Vec<Input> {
+    cluster.nodes[index].inputs.extract_if(.., |input| matches!(input, Input::PayloadBuilt { .. })).collect()
+}
+
+/// Returns the most steps that one of the next `height_count` heights takes. `prepare_step` runs before each step.
+fn measure_longest_height(cluster: &mut Cluster, height_count: usize, prepare_step: impl Fn(&mut Cluster)) -> usize {
+    let count_steps = |_| {
+        let (tip_height, mut step_count) = (cluster.get_status(NODE_COUNT - 1).tip_height, 0);
+        while cluster.get_status(NODE_COUNT - 1).tip_height == tip_height && step_count < 100 {
+            prepare_step(cluster);
+            cluster.run_steps(1);
+            step_count += 1;
+        }
+        step_count
+    };
+    (0..height_count).map(count_steps).max().unwrap()
+}
+
+#[test]
+fn a_failed_leader_delays_no_height_long_before_its_heartbeat_is_overdue() {
+    for index in 0..NODE_COUNT - 1 {
+        let mut cluster = start_cluster();
+        let expected = measure_longest_height(&mut cluster, 8, |_| {});
+        cluster.nodes[index].is_paused = true;
+        measure_longest_height(&mut cluster, 3, |_| {});
+        assert_eq!(measure_longest_height(&mut cluster, 8, |_| {}), expected, "node {index} has failed");
+    }
+}
+
+#[test]
+fn no_rival_is_built_while_the_best_leader_is_as_slow_as_the_local_ledger() {
+    for (ledger_time, expects_rivals) in [(Duration::ZERO, true), (Duration::from_millis(500), false)] {
+        let mut cluster = start_cluster();
+        let (first_height, mut build_count) = (cluster.get_status(0).tip_height, 0);
+        // A build takes four more steps, which is 500 ms.
+        let mut queues = vec![VecDeque::from(vec![Vec::new(); 4]); NODE_COUNT];
+        while cluster.get_status(0).tip_height < first_height + 6 {
+            for (index, queue) in queues.iter_mut().enumerate() {
+                queue.push_back(take_built_payloads(&mut cluster, index));
+                build_count += queue[4].len();
+                cluster.nodes[index].inputs.extend(queue.pop_front().unwrap());
+                cluster.nodes[index].inputs.push(Input::LedgerBusy(ledger_time));
+            }
+            cluster.run_steps(1);
+        }
+        assert_eq!(build_count > 7, expects_rivals, "{build_count} builds at a ledger_time of {ledger_time:?}");
+    }
+}
+
+#[test]
+fn signers_with_a_longer_timeout_follow_the_prepares_of_a_third() {
+    let [expected, step_count] = [0, 3].map(|busy_count| {
+        let mut cluster = start_cluster();
+        cluster.nodes[..3].iter_mut().for_each(|node| node.is_lagging = true);
+        cluster.run_seconds(5.0);
+        measure_longest_height(&mut cluster, 24, |cluster| {
+            // Node 3 signs and never proposes. The quorum needs one of the busy nodes, which abstain as leaders.
+            take_built_payloads(cluster, 3);
+            for node in &mut cluster.nodes[..busy_count] {
+                node.inputs.push(Input::LedgerBusy(Duration::from_secs(1)));
+            }
+        })
+    });
+    assert!(step_count <= expected + 2, "{step_count} steps against {expected}");
+}
