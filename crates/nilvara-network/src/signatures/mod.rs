@@ -263,12 +263,9 @@ impl SignatureGossip {
         }
     }
 
-    /// On a full link, the bytes of an echo would cost more time than it saves.
+    /// Echoes continue during congestion, in which they save the most time. Only a link that delays payloads carries none.
     fn route_echoes(&mut self, context: &Context) {
-        let has_capacity = |slot: &Slot| {
-            !context.is_bandwidth_limited() && !context.is_congested(*slot) && !context.is_slow_link(*slot)
-        };
-        let slots = Vec::from_iter(context.get_slots().iter().filter(has_capacity));
+        let slots = Vec::from_iter(context.get_slots().iter().filter(|slot| !context.is_slow_link(*slot)));
         for (id, echo, source) in mem::take(&mut self.unsent_echoes) {
             let Some(table) = self.tables.by_id.get(&id) else { continue };
             let source_slot = source.and_then(|peer| context.find_slot(peer));

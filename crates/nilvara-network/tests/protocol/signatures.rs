@@ -64,7 +64,17 @@ fn signatures_arrive_in_few_copies_unless_they_are_flooded() {
 
 #[test]
 fn an_echo_reaches_every_node_on_the_paths_of_the_prepares_of_its_miner() {
+    assert_echo_spreads(false);
+}
+
+#[test]
+fn an_echo_reaches_every_node_during_an_overload() {
+    assert_echo_spreads(true);
+}
+
+fn assert_echo_spreads(is_overloaded: bool) {
     let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    simulation.nodes.iter_mut().for_each(|node| node.protocol.set_overloaded(is_overloaded));
     exchange_signatures(&mut simulation, NETWORK_SIZE, 1, Phase::Prepare, SECOND);
     let Attestation { statement, signer_index, signature } = create_attestation(1, 0);
     let prepares = PrepareDigest::new([(signer_index, &signature)]);
