@@ -11,6 +11,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [The block tree and the state per block](chain-state.md)
 - [A commit that leaves with a later prepare](deferred-commit.md)
 - [Echo anchors](echo-anchors.md)
+- [The wait for the vote bound](vote-bound-latency.md)
 - [Attackers against re-election](re-election-attackers.md)
 - [Committing at once](immediate-commit.md)
 - [Votes in the grandchild](pipelined-votes.md)

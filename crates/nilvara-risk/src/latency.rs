@@ -40,10 +40,10 @@ pub struct LatencyEstimate {
     pub longest_finality_seconds: f64,
 }
 
-/// Returns the expected latencies at a node whose anchor is its prepare of the block's parent. They are infinite if the
-/// vote rate is too low for `vote_theta`.
+/// Returns the expected latencies at a node whose anchor is its prepare of the block's parent, at `vote_theta`. Echoes and
+/// the bound's larger `θ` only shorten them. They are infinite if the vote rate is too low for `vote_theta`.
 pub fn estimate_latency(parameters: &Parameters, conditions: NetworkConditions) -> LatencyEstimate {
-    let (bound, reference_rate) = (VoteBound::new(parameters), parameters.get_vote_rate());
+    let (bound, reference_rate) = (VoteBound::new(parameters).bounds[0], parameters.get_vote_rate());
     let (vote_rate, delay) = (conditions.compute_vote_rate(parameters), conditions.delay_seconds);
     let round_seconds = conditions.compute_round_seconds(parameters);
     // The anchor precedes the parent's certificate by one delay, and the first vote follows the block's by another.

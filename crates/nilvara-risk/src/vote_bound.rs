@@ -14,77 +14,81 @@ pub const MIN_WAITING_SHARE: f64 = 1.0 / 2_000.0;
 /// A signer with at most this share of the weight waits for its `vote_risk`. A larger one has too few other miners.
 pub const MAX_WAITING_SHARE: f64 = 0.1;
 
-/// The `θ` at which a third of the reference rate meets [`IncludedAttackerBound`] soonest, for an `α` of 0.25.
+/// The `θ` at which a third of the reference rate meets [`VoteBound::new_reduced`] soonest, for an `α` of 0.25.
 const QUORUM_THETA: f64 = 0.2;
 
-/// The constants of the bound for one set of parameters. Votes and rates share one unit of work.
+/// The bound at one `θ`. Votes and rates share one unit of work.
 #[derive(Clone, Copy, Debug)]
-pub struct VoteBound {
+pub(crate) struct ThetaBound {
     theta: f64,
     /// `(exp(θ) - 1)·A`, per unit of the reference rate.
     attacker_growth: f64,
-    /// `ln k`.
-    log_anchor_count: f64,
+    /// `ln 2k`: the union over `k` anchors and both values of `θ`.
+    log_test_count: f64,
+}
+
+impl ThetaBound {
+    pub fn get_min_rate_share(&self) -> f64 {
+        self.attacker_growth / self.theta
+    }
+
+    pub fn compute_required_support(&self, risk: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> f64 {
+        (self.log_test_count - libm::log(risk)) / self.theta
+            + self.get_min_rate_share() * reference_vote_rate * anchor_age_seconds
+    }
+
+    fn compute_log_risk(&self, support: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> f64 {
+        self.log_test_count - self.theta * support + self.attacker_growth * reference_vote_rate * anchor_age_seconds
+    }
+}
+
+/// The lower of the bounds at two values of `θ`, each with half of the risk. The larger value is met sooner after a fresh
+/// anchor, and the smaller one at a lower vote rate. See `journal/vote-bound-latency.md`.
+#[derive(Clone, Copy, Debug)]
+pub struct VoteBound {
+    /// By ascending `θ`.
+    pub(crate) bounds: [ThetaBound; 2],
 }
 
 impl VoteBound {
+    /// Returns the bound against an attacker with `α` of the sum of its own and the reference rate.
     pub fn new(parameters: &Parameters) -> Self {
         let Parameters { attacker_share, vote_theta: theta, .. } = *parameters;
+        Self::from_thetas(parameters, [theta, 2.0 * theta], attacker_share / (1.0 - attacker_share))
+    }
+
+    /// Returns the bound against an attacker with `α` of the reference rate, which the rest of a quorum can meet.
+    pub fn new_reduced(parameters: &Parameters) -> Self {
+        let theta = parameters.vote_theta.min(QUORUM_THETA);
+        Self::from_thetas(parameters, [theta, parameters.vote_theta.max(2.0 * theta)], parameters.attacker_share)
+    }
+
+    fn from_thetas(parameters: &Parameters, thetas: [f64; 2], attacker_rate_share: f64) -> Self {
+        let log_test_count = libm::log(thetas.len() as f64 * f64::from(parameters.votes_per_block));
+        let compute_growth = |theta| libm::expm1(theta) * RATE_HEADROOM * attacker_rate_share;
         Self {
-            theta,
-            attacker_growth: libm::expm1(theta) * RATE_HEADROOM * attacker_share / (1.0 - attacker_share),
-            log_anchor_count: libm::log(parameters.votes_per_block.into()),
+            bounds: thetas.map(|theta| ThetaBound { theta, attacker_growth: compute_growth(theta), log_test_count }),
         }
     }
 
     /// Returns the share of the reference rate below which votes never establish the bound.
     pub fn get_min_rate_share(&self) -> f64 {
-        self.attacker_growth / self.theta
+        self.bounds[0].get_min_rate_share()
     }
 
     /// Returns the bound, from [`MIN_VOTE_RISK`] to 1, for `support` votes of other nodes within `anchor_age_seconds`.
     /// `reference_vote_rate` is the reference hash rate divided by the unit of `support`.
     pub fn compute_vote_risk(&self, support: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> f64 {
-        let score = self.theta * support - self.attacker_growth * reference_vote_rate * anchor_age_seconds;
-        libm::exp(self.log_anchor_count - score).clamp(MIN_VOTE_RISK, 1.0)
+        let [first, second] =
+            self.bounds.map(|bound| bound.compute_log_risk(support, anchor_age_seconds, reference_vote_rate));
+        libm::exp(first.min(second)).clamp(MIN_VOTE_RISK, 1.0)
     }
 
     /// Returns the support at which [`Self::compute_vote_risk`] equals `risk`.
     pub fn compute_required_support(&self, risk: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> f64 {
-        (self.log_anchor_count - libm::log(risk)) / self.theta
-            + self.get_min_rate_share() * reference_vote_rate * anchor_age_seconds
-    }
-}
-
-/// The bound against an attacker with `α` of the reference rate. A large `θ` is met sooner, but needs a higher vote rate
-/// than the rest of a quorum may have. So `vote_theta` shares `risk_bound` with a smaller value.
-#[derive(Clone, Copy, Debug)]
-pub struct IncludedAttackerBound {
-    /// By ascending `θ`.
-    bounds: [VoteBound; 2],
-    risk_per_theta: f64,
-}
-
-impl IncludedAttackerBound {
-    pub fn new(parameters: &Parameters) -> Self {
-        let bounds = [parameters.vote_theta.min(QUORUM_THETA), parameters.vote_theta].map(|vote_theta| {
-            let bound = VoteBound::new(&Parameters { vote_theta, ..*parameters });
-            VoteBound { attacker_growth: bound.attacker_growth * (1.0 - parameters.attacker_share), ..bound }
-        });
-        let theta_count = if parameters.vote_theta > QUORUM_THETA { 2.0 } else { 1.0 };
-        Self { bounds, risk_per_theta: parameters.risk_bound / theta_count }
-    }
-
-    /// Returns the share of the reference rate below which votes never meet the bound.
-    pub fn get_min_rate_share(&self) -> f64 {
-        self.bounds[0].get_min_rate_share()
-    }
-
-    /// Takes the arguments of [`VoteBound::compute_vote_risk`].
-    pub fn is_met(&self, support: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> bool {
-        self.bounds.iter().any(|bound| {
-            support >= bound.compute_required_support(self.risk_per_theta, anchor_age_seconds, reference_vote_rate)
-        })
+        let [first, second] =
+            self.bounds.map(|bound| bound.compute_required_support(risk, anchor_age_seconds, reference_vote_rate));
+        first.min(second)
     }
 }
 

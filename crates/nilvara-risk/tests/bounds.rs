@@ -31,9 +31,46 @@ fn ak_meets_the_published_bound_at_600_seconds_but_not_at_15() {
 fn the_vote_bound_of_fast_matches_independently_computed_values() {
     let bound = VoteBound::new(&Profile::Fast.to_parameters());
     assert_near(bound.get_min_rate_share(), 0.4059, 0.0001);
-    assert_near(bound.compute_required_support(1e-9, 2.0, 512.0), 2.0 * 207.82 + 127.88, 0.02);
-    assert_near(bound.compute_vote_risk(543.52, 2.0, 512.0), 1e-9, 1e-11);
+    // `θ` = 0.4 decides up to an age of 2.85 s, and `θ` = 0.2 afterwards.
+    for (age_seconds, support) in [(2.0, 2.0 * 230.83 + 65.67), (4.0, 4.0 * 207.823 + 131.34)] {
+        assert_near(bound.compute_required_support(1e-9, age_seconds, 512.0), support, 0.02);
+        assert_near(bound.compute_vote_risk(support, age_seconds, 512.0), 1e-9, 1e-11);
+    }
     assert_eq!([0.0, 1e12].map(|support| bound.compute_vote_risk(support, 2.0, 512.0)), [1.0, MIN_VOTE_RISK]);
+}
+
+#[test]
+fn the_reduced_bound_of_fast_matches_independently_computed_values() {
+    let bound = VoteBound::new_reduced(&Profile::Fast.to_parameters());
+    assert_near(bound.get_min_rate_share(), 0.3044, 0.0001);
+    for (age_seconds, support) in [(2.0, 2.0 * 173.122 + 65.67), (4.0, 4.0 * 155.868 + 131.34)] {
+        assert_near(bound.compute_required_support(1e-9, age_seconds, 512.0), support, 0.02);
+    }
+}
+
+/// The probability that the attacker's votes ever meet the bound, by dynamic programming over its vote count.
+#[test]
+fn vote_risk_exceeds_the_probability_of_ever_meeting_the_bound() {
+    const STEP_SECONDS: f64 = 0.000_5;
+    let parameters = Profile::Fast.to_parameters();
+    let (bound, rate) = (VoteBound::new(&parameters), parameters.get_vote_rate());
+    let step_mean = RATE_HEADROOM * rate / 3.0 * STEP_SECONDS;
+    let increments = [0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0]
+        .map(|count: f64| (count * step_mean.ln() - step_mean - libm::lgamma(count + 1.0)).exp());
+    for risk in [0.1, 1e-9] {
+        let (mut probabilities, mut success_probability) = (vec![1.0], 0.0);
+        for step in 0..8_000 {
+            let mut next = vec![0.0; probabilities.len() + increments.len()];
+            for (increment, weight) in increments.iter().enumerate() {
+                next[increment..].iter_mut().zip(&probabilities).for_each(|(sum, value)| *sum += value * weight);
+            }
+            let support = bound.compute_required_support(risk, f64::from(step) * STEP_SECONDS, rate).ceil() as usize;
+            success_probability += next.drain(support.min(next.len())..).sum::<f64>();
+            probabilities = next;
+        }
+        let ratio = success_probability * f64::from(parameters.votes_per_block) / risk;
+        assert!(0.25 < ratio && ratio < 1.0, "the probability is {ratio} of the bound {risk}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_risk::{IncludedAttackerBound, VoteBound};
+use nilvara_risk::VoteBound;
 use nilvara_types::{PendingReason, Signer, TableBounds, is_quorum};
 
 use super::Consensus;
@@ -67,7 +67,7 @@ impl Consensus {
     fn is_hash_rate_low(&self) -> bool {
         let min_rate_share = match self.get_vote_requirement() {
             VoteRequirement::None => 0.0,
-            VoteRequirement::IncludedAttacker => IncludedAttackerBound::new(self.parameters()).get_min_rate_share(),
+            VoteRequirement::IncludedAttacker => VoteBound::new_reduced(self.parameters()).get_min_rate_share(),
             VoteRequirement::HiddenAttacker => VoteBound::new(self.parameters()).get_min_rate_share(),
         };
         // The bound ignores this node's votes.

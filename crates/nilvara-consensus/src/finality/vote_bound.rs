@@ -169,7 +169,7 @@ impl VoteRiskTracker {
         let chain: Vec<_> = tree.list_ancestors(tree.tip().hash()).collect();
         let (mut unit, mut summed_count, mut vote_sum, mut risk) = (0, 0, 0.0, 1.0_f64);
         let (formula, mut lowered) = (nilvara_risk::VoteBound::new(parameters), Vec::new());
-        let included_bound = nilvara_risk::IncludedAttackerBound::new(parameters);
+        let reduced_formula = nilvara_risk::VoteBound::new_reduced(parameters);
         let (mut met_requirement, mut supported) = (VoteRequirement::None, Vec::new());
         for (index, block) in chain.iter().enumerate() {
             if block.bound.vote_risk == Some(MIN_VOTE_RISK) {
@@ -181,7 +181,9 @@ impl VoteRiskTracker {
                     risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
                     if risk <= parameters.risk_bound {
                         met_requirement = VoteRequirement::HiddenAttacker;
-                    } else if included_bound.is_met(vote_sum, age_seconds, vote_rate) {
+                    } else if reduced_formula.compute_vote_risk(vote_sum, age_seconds, vote_rate)
+                        <= parameters.risk_bound
+                    {
                         met_requirement = met_requirement.max(VoteRequirement::IncludedAttacker);
                     }
                 };
