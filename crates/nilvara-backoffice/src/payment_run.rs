@@ -282,7 +282,7 @@ impl PaymentRun {
             ensure!(!batches.is_empty(), "the run has neither a key nor a draft");
             let indexes =
                 batches.iter().flat_map(|(_, payments)| payments).map(|payment| self.file.indexes[&payment.id]);
-            (indexes.collect(), self.client.send_batches(batches, self.get_wait_options()))
+            (indexes.collect(), self.client.send_batches(batches, self.get_wait_options().into()))
         };
         let (mut outcome_count, mut first_error, mut signer_error) = (self.file.rows.len() - indexes.len(), None, None);
         while let Some((payment_index, result)) = results.next().await {

@@ -7,7 +7,8 @@ use nilvara_types::{
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    AccountKey, Client, Draft, Error, Offer, PaymentOptions, PaymentOutcome, WaitOptions, Wallet,
+    AccountKey, Client, Draft, Error, Offer, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions,
+    Wallet,
     stored_transaction::{derive_continuation, find_retired_body, list_stored_transactions},
 };
 
@@ -47,6 +48,8 @@ pub enum CancellationError {
     PaymentMayContinue(TransactionId),
     #[error("the cancellation is {0}, so its target can still settle")]
     Rejected(String),
+    #[error("{0}")]
+    OpenInstruction(String),
 }
 
 impl Wallet {
@@ -62,7 +65,12 @@ impl Wallet {
         options: WaitOptions,
     ) -> Result<Cancellation, Error> {
         let payment = Payment::new(id, None, Action::Cancel);
-        let outcome = self.send_payment(payment, PaymentOptions { from_height, ..options.into() }).await?;
+        let outcome = match self.send_payment(payment, PaymentOptions { from_height, ..options.into() }).await {
+            Err(PaymentError { cause: PaymentFailure::Invalid(cause), .. }) => {
+                return Err(CancellationError::OpenInstruction(cause).into());
+            }
+            result => result?,
+        };
         // After any other outcome, a later attempt could settle.
         if !matches!(outcome.status, PaymentState::Final | PaymentState::Cancelled) {
             return Err(CancellationError::Rejected(outcome.describe_state()).into());

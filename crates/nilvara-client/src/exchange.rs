@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use nilvara_api::Encoded;
 use nilvara_types::{
-    Action, Amount, ApprovalList, Asset, Batch, Genesis, NetworkId, Payment, PaymentId, PublicKey, Role, SignedBatch,
-    Trade, Transaction,
+    Action, Amount, ApprovalList, Asset, Batch, Genesis, Instruction, NetworkId, Payment, PaymentId, PublicKey, Role,
+    SignedBatch, Terms, Trade, Transaction,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -19,7 +19,7 @@ pub struct OfferRequest {
     pub maker_pays: (Asset, Amount),
     pub taker_pays: (Asset, Amount),
     pub reference: String,
-    /// How long the taker can accept the offer.
+    /// How long the taker can accept the offer, and how long a trade can settle.
     pub validity: Duration,
 }
 
@@ -37,6 +37,10 @@ pub struct Offer {
     /// In ledger time.
     #[serde_as(as = "DisplayFromStr")]
     pub deadline_ms: u64,
+    /// Set for a trade, whose acceptance binds both parties. It settles between this time and `deadline_ms`, once it is funded.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_before_ms: Option<u64>,
     #[serde_as(as = "DisplayFromStr")]
     pub checked_height: u64,
     #[serde_as(as = "DisplayFromStr")]
@@ -62,6 +66,8 @@ pub struct OfferLeg {
 impl VersionedFile for Offer {
     const NAME: &str = "offer";
     const VERSION: u32 = 2;
+    /// Version 3 is a trade.
+    const LAST_VERSION: u32 = 3;
     const MAX_BYTES: usize = 64 << 10;
 }
 
@@ -94,7 +100,7 @@ impl Offer {
             id: self.payment_id,
             secondary_id: None,
             deadline_ms: Some(self.deadline_ms),
-            action: Action::Exchange(trade.into()),
+            action: create_action(trade, self.not_before_ms),
         };
         let batch = Batch {
             sender: maker.address,
@@ -109,7 +115,9 @@ impl Offer {
         batch.check_format()?;
         self.maker_approvals.0.check_format()?;
         let message = Role::Sender.compute_signing_hash(&self.network_id, &batch.compute_id());
-        if !self.maker_approvals.0.list_claims(message).all(|claim| claim.is_valid()) {
+        if self.version != select_version(self.not_before_ms)
+            || !self.maker_approvals.0.list_claims(message).all(|claim| claim.is_valid())
+        {
             return Err(OfferError::InvalidSignature.into());
         }
         Ok(batch)
@@ -126,8 +134,10 @@ impl Offer {
             Some(OfferLeg { address, pays_asset: genesis.find_currency(asset)?.into_owned().code, pays_amount })
         };
         let trade = batch.find_trade().filter(|_| batch.is_long_lived)?;
+        let not_before_ms = batch.payments[0].action.find_instruction().map(|instruction| instruction.not_before_ms);
         Some(Self {
-            version: Self::VERSION,
+            version: select_version(not_before_ms),
+            not_before_ms,
             network_id: genesis.compute_network_id(),
             maker: create_leg(batch.sender, &trade.maker_asset, trade.maker_amount)?,
             taker: create_leg(trade.taker, &trade.taker_asset, trade.taker_amount)?,
@@ -144,10 +154,26 @@ impl Offer {
 
 impl OfferRequest {
     pub fn to_action(&self) -> Action {
+        self.build_action(None)
+    }
+
+    /// With `not_before_ms`, returns a trade instead of an exchange.
+    pub fn build_action(&self, not_before_ms: Option<u64>) -> Action {
         let Self { taker, maker_pays, taker_pays, reference, .. } = self.clone();
         let ((maker_asset, maker_amount), (taker_asset, taker_amount)) = (maker_pays, taker_pays);
-        Action::Exchange(Trade { maker_asset, maker_amount, taker, taker_asset, taker_amount, reference }.into())
+        create_action(Trade { maker_asset, maker_amount, taker, taker_asset, taker_amount, reference }, not_before_ms)
     }
+}
+
+fn create_action(trade: Trade, not_before_ms: Option<u64>) -> Action {
+    match not_before_ms {
+        Some(not_before_ms) => Action::Queue(Instruction { not_before_ms, terms: Terms::Trade(trade) }.into()),
+        None => Action::Exchange(trade.into()),
+    }
+}
+
+fn select_version(not_before_ms: Option<u64>) -> u32 {
+    if not_before_ms.is_some() { Offer::LAST_VERSION } else { Offer::VERSION }
 }
 
 pub(crate) fn check_network(actual: NetworkId, genesis: &Genesis) -> Result<(), OfferError> {
@@ -164,8 +190,20 @@ impl Wallet {
         request: OfferRequest,
         options: WaitOptions,
     ) -> Result<Offer, Error> {
-        let mut draft =
-            self.client.prepare_payment(self.address(), id, request.to_action(), Some(request.validity)).await?;
+        self.sign_terms(id, request, None, options).await
+    }
+
+    /// Like [`Self::sign_offer`]. With `not_before_ms`, which may be 0, offers a trade, and `request.validity` counts from that time
+    /// if it is later than now.
+    pub async fn sign_terms(
+        &self,
+        id: Option<PaymentId>,
+        request: OfferRequest,
+        not_before_ms: Option<u64>,
+        options: WaitOptions,
+    ) -> Result<Offer, Error> {
+        let action = request.build_action(not_before_ms);
+        let mut draft = self.client.prepare_payment(self.address(), id, action, Some(request.validity)).await?;
         draft.collect_signature(&self.signer.key).await?;
         let offer = draft.to_offer()?;
         self.retain_draft(&draft, request.validity, options).await?;
@@ -199,7 +237,7 @@ impl Client {
     }
 
     /// Signs the transaction that accepts `offer`, for [`Self::settle_transaction`]. Sends nothing. Accepting an offer again gives
-    /// the same transaction.
+    /// the same transaction. Check [`Offer::not_before_ms`] first, because a trade binds the taker.
     pub async fn sign_acceptance(&self, taker_key: impl Into<AccountKey>, offer: &Offer) -> Result<Transaction, Error> {
         let (taker_key, batch) = (taker_key.into(), offer.verify(self.genesis())?);
         if offer.taker.address != taker_key.address() {

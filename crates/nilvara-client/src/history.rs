@@ -1,7 +1,8 @@
 //! Reads the history of an account completely, or fails.
 
 use nilvara_api::{
-    Account, Cursor, Event, EventPage, Freshness, HistoryQuery, MAX_BATCH_LENGTH, Status, unquote_reference,
+    Account, Cursor, Event, EventPage, Freshness, HistoryQuery, InstructionView, MAX_BATCH_LENGTH, PaymentState,
+    Status, unquote_reference,
 };
 use nilvara_types::PublicKey;
 
@@ -12,6 +13,8 @@ use crate::{Client, NodeClient, RequestError};
 pub struct ReferenceMatches {
     /// Each has only the matching transfers.
     pub events: Vec<Event>,
+    /// The queued transfers, trades and holds that can still settle.
+    pub open_instructions: Vec<InstructionView>,
     #[serde(flatten)]
     pub freshness: Freshness,
 }
@@ -45,13 +48,24 @@ impl Client {
             return Err(RequestError::FutureFromHeight { from_height, next_height });
         }
         let (reference, mut events) = (unquote_reference(reference), Vec::new());
+        let mut open_instructions = Vec::<InstructionView>::new();
         let add_event = |mut event: Event| {
+            event
+                .instructions
+                .retain(|view| view.legs.iter().any(|leg| unquote_reference(&leg.reference) == reference));
+            for view in &event.instructions {
+                if view.status == PaymentState::Queued {
+                    open_instructions.push(view.clone());
+                } else if event.is_resolution {
+                    open_instructions.retain(|open| (open.sender, open.payment_id) != (view.sender, view.payment_id));
+                }
+            }
             event.transfers.retain(|transfer| unquote_reference(&transfer.reference) == reference);
             events.extend((!event.transfers.is_empty()).then_some(event));
             Ok::<_, RequestError>(())
         };
         self.scan_history(&account.address, from_height, account.height, add_event).await?;
-        Ok(ReferenceMatches { events, freshness: account.freshness })
+        Ok(ReferenceMatches { events, open_instructions, freshness: account.freshness })
     }
 
     /// Returns the page at `cursor`, from a node whose final height reaches it.

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use nilvara_api::{MAX_BATCH_LENGTH, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, list_legs};
+use nilvara_api::{ActionKind, MAX_BATCH_LENGTH, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, list_legs};
 use nilvara_types::{
-    Action, ApprovalList, Batch, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, PublicKey, Retention,
-    Transaction,
+    Action, ApprovalList, Batch, MAX_OPERATIONS, MAX_RETENTION_SECONDS, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId,
+    PublicKey, Retention, Transaction,
 };
 
 use crate::{
     Client, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError, PaymentFailure, PaymentOptions,
-    PaymentOutcome, PaymentResult, PaymentStream, RequestError, WaitOptions, Wallet, add_duration,
+    PaymentOutcome, PaymentResult, PaymentStream, RequestError, WaitOptions, Wallet, add_duration, get_clock_ms,
     lookup::check_completeness, payment_group::Group, payment_queue::create_entries, signer::create_batch,
 };
 
@@ -22,7 +22,8 @@ impl Client {
     /// Prepares `action` of `sender` for keys on other machines. Drafts and calls with one `id` settle at most once in total;
     /// without one, it is random. Sends nothing.
     ///
-    /// The draft is valid for 256 heights. With a `validity`, [`Wallet::retain_draft`] extends that.
+    /// The draft is valid for 256 heights. With a `validity`, [`Wallet::retain_draft`] extends that. An instruction needs one,
+    /// which counts from its `not_before_ms` if that is later than now.
     pub async fn prepare_payment(
         &self,
         sender: PublicKey,
@@ -34,9 +35,9 @@ impl Client {
         let from_height = if id.is_some() { None } else { Some(self.get_next_height(&sender).await?) };
         let id = id.unwrap_or_else(|| PaymentId(rand::random()));
         let list = self.look_up_payments(&sender, &[id], from_height).await?;
-        check_open(&list.results[0])?;
-        let taker = if let Action::Exchange(trade) = &action { Some(trade.taker) } else { None };
-        let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms, validity));
+        check_open(&list.results[0], &action)?;
+        let (taker, start_ms) = (action.find_trade().map(|trade| trade.taker), get_not_before_ms(&action));
+        let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms.max(start_ms), validity));
         let batch = create_batch(sender, taker, list.checked_height, vec![Payment::new(id, deadline_ms, action)]);
         list_legs(&batch).try_for_each(|leg| leg.recipient.check_validity())?;
         let kind = if taker.is_some() { DraftKind::Offer } else { DraftKind::Transaction };
@@ -54,29 +55,41 @@ impl Client {
     /// so every other signer checks this. A batch that can no longer settle passes.
     pub async fn check_batch(&self, batch: &Batch) -> Result<(), Error> {
         let ids = Vec::from_iter(batch.payments.iter().map(|payment| payment.id));
-        let look_up = async |node: NodeClient| {
-            let request = PaymentLookupRequest { ids: ids.clone(), from_height: self.from_height, after_height: None };
-            let list = node.look_up_payments(&batch.sender, &request, Default::default()).await?;
+        let statuses = self.look_up_at_height(&batch.sender, &ids, batch.checked_height).await?;
+        let is_checked =
+            |status: &PaymentStatus| status.position.is_some_and(|position| position.height <= batch.checked_height);
+        let mut entries = statuses.iter().zip(&batch.payments).filter(|(status, _)| is_checked(status));
+        entries.try_for_each(|(status, payment)| check_open(status, &payment.action))
+    }
+
+    /// Returns the status of each of `ids` from a node whose final height is at least `height`.
+    pub(crate) async fn look_up_at_height(
+        &self,
+        sender: &PublicKey,
+        ids: &[PaymentId],
+        height: u64,
+    ) -> Result<Vec<PaymentStatus>, RequestError> {
+        let request = &PaymentLookupRequest { ids: ids.to_vec(), from_height: self.from_height, after_height: None };
+        let look_up = |node: NodeClient| async move {
+            let list = node.look_up_payments(sender, request, Default::default()).await?;
             check_completeness(&node, &list.results)?;
-            if list.checked_height < batch.checked_height {
-                return Err(RequestError::Behind { url: node.url().to_owned(), height: batch.checked_height });
+            if list.checked_height < height {
+                return Err(RequestError::Behind { url: node.url().to_owned(), height });
             }
             Ok(list.results)
         };
-        let is_checked =
-            |status: &&PaymentStatus| status.position.is_some_and(|position| position.height <= batch.checked_height);
-        self.call_with_retries(look_up).await?.iter().filter(is_checked).try_for_each(check_open)
+        self.call_with_retries(look_up).await
     }
 
     /// Sends signed batches of one sender, and yields the outcome of each listed payment, by its index in all lists together.
-    pub fn send_batches(&self, batches: Vec<(Transaction, Vec<Payment>)>, options: WaitOptions) -> PaymentStream {
+    pub fn send_batches(&self, batches: Vec<(Transaction, Vec<Payment>)>, options: PaymentOptions) -> PaymentStream {
         let checked_heights =
             batches.iter().filter_map(|(transaction, _)| Some(transaction.as_batch()?.checked_height));
         let from_height = checked_heights.min().map(|height| height.saturating_add(1));
-        let group_options = PaymentOptions { from_height, ..options.into() }.into();
+        let group_options = PaymentOptions { from_height, ..options }.into();
         let lengths = Vec::from_iter(batches.iter().map(|(_, payments)| payments.len()));
         let (transactions, payments): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
-        let (entries, results) = create_entries(payments.concat(), options.timeout);
+        let (entries, results) = create_entries(payments.concat(), options.wait.timeout);
         let mut entries = entries.into_iter();
         let batches = transactions
             .into_iter()
@@ -90,12 +103,17 @@ impl Client {
     }
 
     /// `transaction` is a batch. Returns the outcome of its first payment.
-    pub(crate) async fn settle_batch(&self, transaction: &Transaction, options: WaitOptions) -> PaymentResult {
+    pub(crate) async fn settle_batch(&self, transaction: &Transaction, options: PaymentOptions) -> PaymentResult {
         let batch = transaction.as_batch().expect("the caller has checked the kind");
         let mut results = self.send_batches(vec![(transaction.clone(), batch.payments[..1].to_vec())], options);
         let result = results.next().await.expect("each payment has a result").1;
         let settled_id = match &result {
-            Ok(outcome) if outcome.status == PaymentState::Final => outcome.id,
+            // A trade settles in its resolution, and the engine has compared the terms.
+            Ok(outcome)
+                if outcome.status == PaymentState::Final && batch.payments[0].action.find_instruction().is_none() =>
+            {
+                outcome.id
+            }
             Err(PaymentError { cause: PaymentFailure::KeyReuse(id), .. }) => *id,
             _ => return result,
         };
@@ -117,11 +135,20 @@ impl Client {
     }
 }
 
-fn check_open(status: &PaymentStatus) -> Result<(), Error> {
+fn check_open(status: &PaymentStatus, action: &Action) -> Result<(), Error> {
     match status.status {
-        PaymentState::Final | PaymentState::Cancelled => Err(Error::ClosedPayment(status.payment_id, status.status)),
+        PaymentState::Queued if *action == Action::Cancel && status.action == Some(ActionKind::QueuedTransfer) => {
+            Ok(())
+        }
+        PaymentState::Final | PaymentState::Cancelled | PaymentState::Queued => {
+            Err(Error::ClosedPayment(status.payment_id, status.status))
+        }
         _ => Ok(()),
     }
+}
+
+fn get_not_before_ms(action: &Action) -> u64 {
+    action.find_instruction().map_or(0, |instruction| instruction.not_before_ms)
 }
 
 impl Wallet {
@@ -129,6 +156,9 @@ impl Wallet {
     /// within 256 heights of the draft's preparation.
     pub async fn retain_draft(&self, draft: &Draft, validity: Duration, options: WaitOptions) -> Result<(), Error> {
         let DraftBody::Batch(batch) = draft.body() else { return Ok(()) };
+        let delay_ms = get_not_before_ms(&batch.0.payments[0].action).saturating_sub(get_clock_ms());
+        let max_delay = Duration::from_secs(MAX_RETENTION_SECONDS.into()).saturating_sub(validity);
+        let validity = validity + max_delay.min(Duration::from_millis(delay_ms));
         if !self.client.needs_retention(validity) {
             return Ok(());
         }

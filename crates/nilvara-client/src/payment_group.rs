@@ -35,12 +35,27 @@ pub(crate) struct GroupOptions {
     from_height: Option<u64>,
     max_checked_height: Option<u64>,
     keeps_first_outcome: bool,
+    waits_for_resolution: bool,
 }
 
 impl From<PaymentOptions> for GroupOptions {
     fn from(options: PaymentOptions) -> Self {
-        let PaymentOptions { wait, skips_outcome, from_height, max_checked_height, keeps_first_outcome } = options;
-        Self { max_risk: wait.max_risk, skips_outcome, from_height, max_checked_height, keeps_first_outcome }
+        let PaymentOptions {
+            wait,
+            skips_outcome,
+            from_height,
+            max_checked_height,
+            keeps_first_outcome,
+            waits_for_resolution,
+        } = options;
+        Self {
+            max_risk: wait.max_risk,
+            skips_outcome,
+            from_height,
+            max_checked_height,
+            keeps_first_outcome,
+            waits_for_resolution,
+        }
     }
 }
 
@@ -55,6 +70,10 @@ pub(crate) struct Entry {
     /// The call's own attempts. Only the last one is resent.
     attempt_indexes: Vec<usize>,
     is_closing: bool,
+    /// The height at which the ledger has queued the payment, while the call waits for its resolution.
+    queued_height: Option<u64>,
+    /// Whether an attempt of this call has queued it.
+    has_queued: bool,
     last_status: Option<Box<PaymentStatus>>,
     /// The state in the last provisional result, or `None` if that had an error.
     reported_state: Option<PaymentState>,
@@ -70,6 +89,8 @@ impl Entry {
             reports,
             attempt_indexes: Vec::new(),
             is_closing: false,
+            queued_height: None,
+            has_queued: false,
             last_status: None,
             reported_state: Some(PaymentState::NotFound),
         }
@@ -112,7 +133,7 @@ impl Entry {
 
     /// Returns the deadline at which the call sends a close.
     fn get_close_time_ms(&self) -> Option<u64> {
-        self.payment.deadline_ms.filter(|_| self.payment.action != Action::Cancel)
+        self.payment.deadline_ms.filter(|_| self.payment.action != Action::Cancel && self.queued_height.is_none())
     }
 }
 
@@ -150,6 +171,7 @@ enum Step {
     Finish(Box<PaymentOutcome>),
     Fail(PaymentFailure),
     Wait,
+    AwaitResolution { queued_height: u64, is_own: bool },
     Resend(usize),
     Sign { checked_height: u64, is_close: bool },
 }
@@ -235,6 +257,9 @@ impl Group {
             match step {
                 Step::Finish(outcome) => entry.finish(Ok(*outcome)),
                 Step::Fail(cause) => entry.fail(cause),
+                Step::AwaitResolution { queued_height, is_own } => {
+                    (entry.queued_height, entry.has_queued) = (entry.queued_height.max(Some(queued_height)), is_own)
+                }
                 Step::Resend(attempt_index) if entry.is_open() => drop(resent_indexes.insert(attempt_index)),
                 Step::Sign { checked_height, is_close } if entry.is_open() => {
                     unsigned.push((index, checked_height, is_close))
@@ -266,8 +291,7 @@ impl Group {
     }
 
     async fn look_up_entries(&self, node: &NodeClient, may_wait: bool) -> Result<PaymentList, RequestError> {
-        let last_attempts = self.entries.iter().filter_map(|entry| entry.attempt_indexes.last());
-        let after_height = last_attempts.map(|&index| self.attempts[index].get_batch().checked_height).min();
+        let after_height = self.entries.iter().filter_map(|entry| self.find_awaited_height(entry)).min();
         let request = PaymentLookupRequest {
             ids: self.entries.iter().map(|entry| entry.payment.id).collect(),
             // A pending attempt hides the outcomes up to `after_height`.
@@ -285,9 +309,24 @@ impl Group {
         node.look_up_payments(&self.sender, &request, WaitQuery { wait, max_risk: self.options.max_risk }).await
     }
 
+    /// Returns the height above which an outcome voids the call's attempts, or resolves its instruction.
+    fn find_awaited_height(&self, entry: &Entry) -> Option<u64> {
+        let last_attempt = entry.attempt_indexes.last().map(|&index| &self.attempts[index]);
+        last_attempt.map(|attempt| attempt.get_batch().checked_height).max(entry.queued_height)
+    }
+
     fn select_step(&self, entry: &Entry, status: &PaymentStatus, list: &PaymentList) -> Step {
         let is_own = |&index: &usize| Some(*self.attempts[index].transaction.id()) == status.transaction_id;
-        let is_own = entry.attempt_indexes.iter().any(is_own);
+        // A resolution is a transaction of its own, and the call may not have seen the `queued` before it.
+        let may_be_resolution = matches!(entry.payment.action, Action::Queue(_))
+            && status.status != PaymentState::Queued
+            && (status.content_hash == Some(entry.content_hash) || entry.queued_height.is_some())
+            && status
+                .position
+                .zip(self.find_awaited_height(entry))
+                .is_some_and(|(position, height)| position.height > height);
+        let is_own = entry.attempt_indexes.iter().any(is_own)
+            || (may_be_resolution && (entry.has_queued || entry.queued_height.is_none()));
         let is_withdrawal =
             |hash| [Action::Cancel, Action::Close].iter().any(|action| action.compute_content_hash() == hash);
         let has_other_content = || {
@@ -300,12 +339,18 @@ impl Group {
         let is_decisive = match status.status {
             PaymentState::Final | PaymentState::Cancelled => true,
             PaymentState::Queued => !cancels_instruction,
-            PaymentState::Rejected | PaymentState::Expired => self.options.keeps_first_outcome,
+            PaymentState::Rejected | PaymentState::Expired => self.options.keeps_first_outcome || may_be_resolution,
             _ => false,
         };
         match (status.status, status.transaction_id) {
             (PaymentState::Unknown, _) => return Step::Wait,
             (_, Some(id)) if is_decisive && has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
+            (PaymentState::Queued, _) if is_decisive && self.options.waits_for_resolution => {
+                let queued_height = status.position.map_or(0, |position| position.height);
+                return Step::AwaitResolution { queued_height, is_own };
+            }
+            // This node is behind the one that has reported `queued`.
+            _ if entry.queued_height.is_some() && !is_decisive => return Step::Wait,
             // An earlier call with this content may be pending on another node, and win.
             (PaymentState::Pending, _) if entry.attempt_indexes.is_empty() && has_other_content() => return Step::Wait,
             (PaymentState::Pending, Some(id))

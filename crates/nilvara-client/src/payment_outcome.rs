@@ -20,6 +20,8 @@ pub struct PaymentOptions {
     /// Reports another call's `rejected` or `expired` instead of signing again. If all calls set this, an id has one outcome,
     /// so a delayed duplicate cannot pay after a rejection.
     pub keeps_first_outcome: bool,
+    /// Continues after `queued`, until the ledger settles, cancels or expires the instruction.
+    pub waits_for_resolution: bool,
 }
 
 impl From<WaitOptions> for PaymentOptions {
@@ -34,7 +36,8 @@ pub struct PaymentOutcome {
     pub payment_id: Option<PaymentId>,
     /// The transaction that decided the payment. It can carry other payments too.
     pub id: TransactionId,
-    /// `final`, `cancelled`, `rejected` or `expired`. Also `pending` with [`PaymentOptions::skips_outcome`].
+    /// `final`, `cancelled`, `rejected` or `expired`. Also `queued` for an open instruction, and `pending` with
+    /// [`PaymentOptions::skips_outcome`].
     pub status: PaymentState,
     pub reason: Option<Reason>,
     pub position: Option<Position>,

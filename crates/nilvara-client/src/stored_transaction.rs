@@ -135,13 +135,15 @@ impl Client {
         Ok(RETIRED_LANES.contains(&winner.lane) && !winner.transfers.is_empty())
     }
 
-    /// Returns the outcome of a signed draft, acceptance or stored transaction. Only ever resends `transaction`.
+    /// Returns the outcome of a signed draft, acceptance or stored transaction. Only ever resends `transaction`. Waits for the
+    /// resolution of an instruction.
     pub async fn settle_transaction(
         &self,
         transaction: &Transaction,
         options: WaitOptions,
     ) -> Result<PaymentOutcome, Error> {
         if transaction.as_batch().is_some() {
+            let options = PaymentOptions { waits_for_resolution: true, ..options.into() };
             return Ok(self.settle_batch(transaction, options).await?);
         }
         let status = match find_retired_body(transaction).filter(|_| !self.may_be_of_predecessor(transaction)) {

@@ -44,7 +44,7 @@ enum Identity {
 #[derive(Debug)]
 pub struct StoredTransfer {
     file: LockedFile,
-    transfer: Transfer,
+    action: Action,
     identity: Identity,
     is_resumed: bool,
 }
@@ -97,28 +97,30 @@ impl Wallet {
         result
     }
 
-    /// The first step of [`Self::send_transfer`]. Sends nothing.
-    pub async fn store_transfer(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
-        self.check_new_transfer(&transfer)?;
+    /// The first step of [`Self::send_transfer`]. Sends nothing. `action` can also queue a transfer or a hold.
+    pub async fn store_transfer(&self, action: impl Into<Action>) -> Result<StoredTransfer, Error> {
+        let action = action.into();
+        self.check_new_transfer(&action)?;
         let (id, from_height) = (PaymentId(rand::random()), self.get_next_height().await?);
-        let (directory, prefix) = self.locate_files(&transfer);
+        let (directory, prefix) = self.locate_files(&action);
         let content = PaymentFile { version: PaymentFile::VERSION, from_height }.to_json();
         let file = self.create_file(directory.join(format!("{prefix}{id}.json")), content).await?;
-        Ok(StoredTransfer { file, transfer, identity: Identity::Payment { id, from_height }, is_resumed: false })
+        Ok(StoredTransfer { file, action, identity: Identity::Payment { id, from_height }, is_resumed: false })
     }
 
     /// Like [`Self::store_transfer`], for a plain transaction in the wallet's lane.
     pub async fn store_plain_transfer(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
-        self.check_new_transfer(&transfer)?;
+        let action = Action::Transfer(transfer.clone());
+        self.check_new_transfer(&action)?;
         let transaction = self.sign_transfers(std::slice::from_ref(&transfer), 1).await?.remove(0);
         let path = self.state_directory.join(TRANSACTIONS_DIRECTORY).join(format!("{}.json", transaction.id().digest));
         let file = self.create_file(path, TransactionFile::new(&transaction).to_json()).await?;
-        Ok(StoredTransfer { file, transfer, identity: Identity::Transaction(transaction), is_resumed: false })
+        Ok(StoredTransfer { file, action, identity: Identity::Transaction(transaction), is_resumed: false })
     }
 
     /// The first step of [`Self::retry_transfer`]. Sends nothing.
-    pub fn resume_transfer(&self, transfer: Transfer) -> Result<StoredTransfer, Error> {
-        self.find_abandoned_transfer(&transfer, true)?.ok_or(Error::NothingToRetry)
+    pub fn resume_transfer(&self, action: impl Into<Action>) -> Result<StoredTransfer, Error> {
+        self.find_abandoned_transfer(&action.into(), true)?.ok_or(Error::NothingToRetry)
     }
 
     /// Returns the outcome of `stored`, and keeps its file. `report_acceptance` is called once a node holds a plain transaction.
@@ -138,7 +140,7 @@ impl Wallet {
                 }
             }
         };
-        let payment = Payment::new(id, deadline_ms, Action::Transfer(stored.transfer.clone()));
+        let payment = Payment::new(id, deadline_ms, stored.action.clone());
         Ok(self.send_payment(payment, PaymentOptions { from_height: Some(from_height), ..options }).await?)
     }
 
@@ -148,25 +150,23 @@ impl Wallet {
         Some(PaymentFile::from_json(&fs::read(path).ok()?).ok()?.from_height)
     }
 
-    fn check_new_transfer(&self, transfer: &Transfer) -> Result<(), Error> {
-        transfer.recipient.check_validity()?;
-        Action::Transfer(transfer.clone()).check_format()?;
-        self.find_abandoned_transfer(transfer, false)?.map_or(Ok(()), |stored| {
+    fn check_new_transfer(&self, action: &Action) -> Result<(), Error> {
+        if let Action::Transfer(transfer) = action {
+            transfer.recipient.check_validity()?;
+        }
+        action.check_format()?;
+        self.find_abandoned_transfer(action, false)?.map_or(Ok(()), |stored| {
             Err(Error::AbandonedPayment { identity: stored.describe_identity(), path: stored.file.path.clone() })
         })
     }
 
-    fn find_abandoned_transfer(
-        &self,
-        transfer: &Transfer,
-        is_exclusive: bool,
-    ) -> Result<Option<StoredTransfer>, Error> {
+    fn find_abandoned_transfer(&self, action: &Action, is_exclusive: bool) -> Result<Option<StoredTransfer>, Error> {
         let create_stored =
-            |file, identity| StoredTransfer { file, transfer: transfer.clone(), identity, is_resumed: true };
+            |file, identity| StoredTransfer { file, action: action.clone(), identity, is_resumed: true };
         // A successor's opening balances contain the payments of the network that it has replaced.
         let is_successor = self.client.genesis().find_predecessor_hash().is_some();
         let find_transfer = || -> io::Result<_> {
-            let (directory, prefix) = self.locate_files(transfer);
+            let (directory, prefix) = self.locate_files(action);
             for path in list_paths(&directory, &prefix, ".json")? {
                 let Some(file) = LockedFile::open_abandoned(path, is_exclusive)? else { continue };
                 let name = file.path.file_stem().unwrap_or_default().to_string_lossy();
@@ -175,6 +175,7 @@ impl Wallet {
                 let from_height = PaymentFile::from_json(&fs::read(&file.path)?).map_err(convert_error)?.from_height;
                 return Ok(Some(create_stored(file, Identity::Payment { id, from_height })));
             }
+            let Action::Transfer(transfer) = action else { return Ok(None) };
             for (path, transaction) in list_stored_transactions(&self.state_directory, &self.address())? {
                 if get_sole_transfer(&transaction).is_some_and(|other| is_same_payment(other, transfer))
                     && (is_successor || self.client.is_signed_for_network(&transaction))
@@ -209,9 +210,9 @@ impl Wallet {
         network_directory.join(self.address().to_string())
     }
 
-    /// Returns the directory of the files of `transfer`, and the start of their names.
-    fn locate_files(&self, transfer: &Transfer) -> (PathBuf, String) {
-        (self.get_payments_directory(), format!("{}-", Action::Transfer(transfer.clone()).compute_content_hash()))
+    /// Returns the directory of the files of `action`, and the start of their names.
+    fn locate_files(&self, action: &Action) -> (PathBuf, String) {
+        (self.get_payments_directory(), format!("{}-", action.compute_content_hash()))
     }
 
     async fn create_file(&self, path: PathBuf, content: String) -> Result<LockedFile, Error> {

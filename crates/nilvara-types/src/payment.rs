@@ -231,6 +231,12 @@ impl Action {
     }
 }
 
+impl From<Transfer> for Action {
+    fn from(transfer: Transfer) -> Self {
+        Self::Transfer(transfer)
+    }
+}
+
 pub(crate) fn check_leg(reference: &str, amount: Amount) -> Result<(), TransactionFormatError> {
     if reference.len() > MAX_REFERENCE_BYTES {
         return Err(TransactionFormatError::ReferenceLength(reference.len()));

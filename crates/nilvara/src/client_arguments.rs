@@ -116,3 +116,26 @@ pub fn parse_validity(text: &str) -> Result<Duration> {
         .filter(|duration| !duration.is_zero())
         .context("expected a positive duration")
 }
+
+/// Returns milliseconds since the Unix epoch, at least 0.
+pub fn parse_time_ms(text: &str) -> Result<u64> {
+    Ok(text.parse::<jiff::Timestamp>()?.as_millisecond().try_into().unwrap_or(0))
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct QueueArguments {
+    /// Waits this long on the ledger for funds or an offset, instead of being rejected.
+    #[arg(long, value_name = "DURATION", value_parser = parse_validity, conflicts_with = "expires_in")]
+    pub queue: Option<Duration>,
+    /// The earliest time of the settlement, such as 2027-03-01T09:00:00Z. --queue counts from it.
+    #[arg(long, value_name = "TIME", value_parser = parse_time_ms, requires = "queue")]
+    not_before: Option<u64>,
+}
+
+impl QueueArguments {
+    /// Returns `None` without `--queue`.
+    pub fn get_not_before_ms(&self) -> Option<u64> {
+        self.queue.map(|_| self.not_before.unwrap_or(0))
+    }
+}

@@ -1,9 +1,10 @@
 //! Describes a draft from its signed bytes alone, so that a signer sees exactly what it approves.
 
 use anyhow::{Context, Result};
+use nilvara_api::ActionKind;
 use nilvara_client::{Draft, DraftBody, DraftKind};
 use nilvara_types::{
-    Action, Amount, Asset, Batch, Genesis, Operation, PublicKey, SigningPolicy, TransactionBody, Transfer,
+    Action, Amount, Asset, Batch, Genesis, Operation, PublicKey, SigningPolicy, Terms, Trade, TransactionBody, Transfer,
 };
 use serde_json::{Value, json};
 
@@ -78,21 +79,41 @@ impl Description<'_> {
         let payment = &batch.payments[0];
         match &payment.action {
             Action::Transfer(transfer) => self.add_transfer(transfer)?,
-            Action::Exchange(trade) => self.add_exchange(
-                if kind == DraftKind::Offer { "Offers" } else { "Accepts" },
-                &trade.reference,
-                (batch.sender, &trade.maker_asset, trade.maker_amount),
-                (trade.taker, &trade.taker_asset, trade.taker_amount),
-            )?,
+            Action::Exchange(trade) => self.add_offer(kind, batch.sender, trade)?,
+            Action::Queue(instruction) => {
+                let (start, time_ms) = (format_time(instruction.not_before_ms), instruction.not_before_ms);
+                let field = match &instruction.terms {
+                    Terms::Trade(trade) => {
+                        self.add_offer(kind, batch.sender, trade).map(|()| ("Trade", describe_trade(time_ms)))
+                    }
+                    Terms::Transfer(transfer) => self
+                        .add_transfer(transfer)
+                        .map(|()| ("Queued", format!("settles once it is funded, from {start} on"))),
+                    Terms::Hold(transfer) => self
+                        .add_transfer(transfer)
+                        .map(|()| ("Hold", "locks the amount, which the recipient can take".into())),
+                };
+                self.fields.push(field?);
+                self.result["action"] = json!(ActionKind::from(&payment.action));
+                self.result["not_before_ms"] = json!(time_ms);
+            }
+            Action::Decide(decision) => {
+                let target = format!("instruction {} of {}", decision.payment_id, decision.sender);
+                self.fields.push(match decision.posted_amount {
+                    0 => ("Voids", target),
+                    amount => ("Posts", format!("{amount} minor units of {target}")),
+                });
+                self.result["decision"] = json!({
+                    "sender": decision.sender, "payment_id": decision.payment_id, "posted_amount": decision.posted_amount.to_string(),
+                });
+            }
             Action::SetPolicy(policy) => self.add_policy(policy),
             Action::Cancel => self.fields.push(("Cancels", "the payment or offer with the id below".into())),
             Action::Close => self.fields.push(("Closes", "the open attempts with the id below".into())),
             Action::Retain(retention) => {
                 self.fields.push(("Retains", format!("payment {} of {}", retention.id, retention.account)))
             }
-            Action::Queue(_) | Action::Decide(_) | Action::Resolve(_) | Action::Outline(_) => {
-                anyhow::bail!("the draft has a queued transfer, trade, hold or decision, which drafts do not support")
-            }
+            Action::Resolve(_) | Action::Outline(_) => anyhow::bail!("the draft has a resolution, which nobody signs"),
         }
         self.fields.push(("Payment", payment.id.to_string()));
         self.fields.push(("Checked height", batch.checked_height.to_string()));
@@ -110,6 +131,15 @@ impl Description<'_> {
             ("  Reference", format!("{:?}", transfer.reference)),
         ]);
         Ok(())
+    }
+
+    fn add_offer(&mut self, kind: DraftKind, maker: PublicKey, trade: &Trade) -> Result<()> {
+        self.add_exchange(
+            if kind == DraftKind::Offer { "Offers" } else { "Accepts" },
+            &trade.reference,
+            (maker, &trade.maker_asset, trade.maker_amount),
+            (trade.taker, &trade.taker_asset, trade.taker_amount),
+        )
     }
 
     fn add_policy(&mut self, policy: &SigningPolicy) {
@@ -131,6 +161,11 @@ impl Description<'_> {
         }
         Ok(())
     }
+}
+
+pub fn describe_trade(not_before_ms: u64) -> String {
+    let start = if not_before_ms > 0 { format!(", from {} on", format_time(not_before_ms)) } else { String::new() };
+    format!("BINDING until its deadline unless both parties void it; settles once it is funded{start}")
 }
 
 fn format_funds(genesis: &Genesis, asset: &Asset, amount: Amount) -> Result<String> {

@@ -16,6 +16,7 @@ mod commands {
     pub mod find;
     pub mod gateway;
     pub mod genesis;
+    pub mod instruction;
     pub mod key;
     pub mod load;
     pub mod node;
@@ -108,6 +109,8 @@ enum Command {
     Receipt(commands::receipt::Arguments),
     /// Swaps two currencies between two accounts, so that both legs settle or neither does.
     Exchange(commands::exchange::Arguments),
+    /// Lists an account's queued transfers, trades and holds with its pay-in amounts, and posts or voids them.
+    Instruction(commands::instruction::Arguments),
     /// Cancels a payment, and reports whether it settled first.
     Cancel(commands::cancel::Arguments),
     /// Prints or audits the supply of an issued currency.
@@ -154,6 +157,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Balance(arguments) => commands::balance::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),
         Command::Exchange(arguments) => commands::exchange::run(arguments),
+        Command::Instruction(arguments) => commands::instruction::run(arguments),
         Command::Cancel(arguments) => commands::cancel::run(arguments),
         Command::Currency(arguments) => commands::currency::run(arguments),
         Command::Draft(arguments) => commands::draft::run(arguments),

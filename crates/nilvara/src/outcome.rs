@@ -64,8 +64,9 @@ pub fn print_error_status(output: Output, error: &Error) {
         }
         Error::Payment(error @ PaymentError { payment_id, last_status, .. }) if error.is_unresolved() => {
             // Any other answer precedes this run's attempt, or concerns another one.
-            let is_current =
-                |status: &&PaymentStatus| matches!(status.status, PaymentState::Pending | PaymentState::Final);
+            let is_current = |status: &&PaymentStatus| {
+                matches!(status.status, PaymentState::Pending | PaymentState::Queued | PaymentState::Final)
+            };
             let status = last_status.as_deref().filter(is_current).cloned();
             let value = match &status {
                 Some(status) => {
@@ -102,10 +103,10 @@ pub fn report_outcome(output: Output, result: Result<PaymentOutcome, Error>) -> 
     }
 }
 
-/// Fails unless the payment is final, or pending as the caller has allowed.
+/// Fails unless the payment is final, or pending or queued as the caller has allowed.
 pub fn check_payment(outcome: &PaymentOutcome) -> Result<()> {
     let consequence = match (outcome.status, outcome.reason) {
-        (PaymentState::Final | PaymentState::Pending, _) => return Ok(()),
+        (PaymentState::Final | PaymentState::Pending | PaymentState::Queued, _) => return Ok(()),
         (_, Some(Reason::Conflict | Reason::GuardConflict | Reason::Duplicate)) => {
             "so it moved no funds; `nilvara find` shows whether another one made the same payment"
         }

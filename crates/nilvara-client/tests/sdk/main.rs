@@ -6,6 +6,7 @@ mod external_signer;
 mod fee_changes;
 mod follower;
 mod history;
+mod instructions;
 mod last_final_block;
 mod payments;
 mod policy_changes;

@@ -35,7 +35,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     #[command(flatten)]
-    Prepare(PrepareCommand),
+    Prepare(Box<PrepareCommand>),
     /// Prints what a draft does and who has signed it. Needs no network.
     Show {
         /// The draft file.
@@ -272,7 +272,8 @@ impl PrepareCommand {
             }
             Self::Offer { account, terms, key, .. } => {
                 let request = terms.to_request(client.genesis())?;
-                return key.prepare_payment(client, *account, request.to_action(), request.validity).await;
+                let action = request.build_action(terms.queue.get_not_before_ms());
+                return key.prepare_payment(client, *account, action, request.validity).await;
             }
             Self::Accept { offer_file, .. } => client.prepare_acceptance(&read_versioned_file(offer_file)?).await,
             Self::Withdraw { offer_file, .. } => client.prepare_withdrawal(&read_versioned_file(offer_file)?).await,

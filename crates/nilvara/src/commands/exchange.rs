@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ArgAction;
 use nilvara_api::{PaymentState, Reason};
 use nilvara_client::{Client, Error, Offer, OfferError, OfferLeg, OfferRequest, PlainOffer, WaitOptions, Wallet};
@@ -14,8 +14,9 @@ use nilvara_types::{Genesis, PaymentId, PublicKey};
 use serde_json::{Value, json};
 
 use crate::{
-    client_arguments::{HistoryArguments, NodeArguments, WaitArguments, parse_validity},
+    client_arguments::{HistoryArguments, NodeArguments, QueueArguments, WaitArguments, parse_validity},
     commands::cancel::{EXIT_CODES_HELP, report_cancellation},
+    draft_output::describe_trade,
     files::{create_versioned_file, read_versioned_file},
     key_source::KeySource,
     outcome::{classify_repetition_error, report_outcome},
@@ -35,7 +36,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Signs an offer to one taker, and writes it to a file.
+    /// Signs an offer to one taker, and writes it to a file. With --queue it is a trade, whose acceptance binds both parties.
     Offer(OfferArguments),
     /// Verifies an offer, and prints its terms and its status.
     Show {
@@ -54,6 +55,12 @@ enum Command {
         /// The taker's key file or PKCS#11 URI.
         #[arg(long = "key", value_name = "KEY")]
         key_source: KeySource,
+        /// Confirms that the offer is a trade, which binds the taker until its deadline unless both parties void it.
+        #[arg(long)]
+        binding: bool,
+        /// Exits with 0 once the trade is queued, before it settles.
+        #[arg(long, requires = "binding")]
+        no_wait: bool,
         #[command(flatten)]
         history: HistoryArguments,
         #[command(flatten)]
@@ -112,6 +119,8 @@ pub struct TermsArguments {
     /// How long the taker can accept the offer.
     #[arg(long, value_parser = parse_validity, default_value = "10m")]
     expires_in: Duration,
+    #[command(flatten)]
+    pub queue: QueueArguments,
 }
 
 impl TermsArguments {
@@ -122,7 +131,7 @@ impl TermsArguments {
             maker_pays: parse_payment(&self.pay)?,
             taker_pays: parse_payment(&self.receive)?,
             reference: self.reference.clone(),
-            validity: self.expires_in,
+            validity: self.queue.queue.unwrap_or(self.expires_in),
         })
     }
 }
@@ -160,8 +169,12 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             };
             report_cancellation(output, withdraw_offer.await)
         }
-        Command::Accept { file, key_source, history, wait, nodes } => {
+        Command::Accept { file, key_source, binding, no_wait, history, wait, nodes } => {
             let (offer, key) = (OfferFile::read(&file)?, key_source.load_key()?);
+            match matches!(offer, OfferFile::Batch(Offer { not_before_ms: Some(_), .. })) {
+                true => ensure!(binding, "this run sent nothing: the offer is a trade, which needs --binding"),
+                false => ensure!(!binding, "this run sent nothing: the offer is no trade, so omit --binding"),
+            }
             let accept_offer = async {
                 let client = history.configure_client(nodes.connect_client().await?);
                 let transaction = match offer {
@@ -169,7 +182,11 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
                     OfferFile::Plain(offer) => offer.sign_acceptance(client.genesis(), &key).await?,
                 };
                 eprintln!("Sending transaction {}", transaction.id());
-                report_outcome(output, client.settle_transaction(&transaction, wait.to_options()).await)
+                let result = match no_wait {
+                    true => client.queue_trade(&transaction, wait.to_options()).await,
+                    false => client.settle_transaction(&transaction, wait.to_options()).await,
+                };
+                report_outcome(output, result)
             };
             // Any run may be a repetition, because the offer alone determines the transaction.
             accept_offer
@@ -191,28 +208,37 @@ fn is_offer_unusable(error: &anyhow::Error) -> bool {
 async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
     let OfferArguments { key_source, terms, idempotency_key, history, output_file, nodes } = arguments;
     let (key, client) = (key_source.load_key()?, history.configure_client(nodes.connect_client().await?));
-    let request = terms.to_request(client.genesis())?;
+    let (request, not_before_ms) = (terms.to_request(client.genesis())?, terms.queue.get_not_before_ms());
+    let action = request.build_action(not_before_ms);
     let is_repeated = |offer: &Offer| {
         Some(offer.payment_id) == idempotency_key
             && offer
                 .verify(client.genesis())
-                .is_ok_and(|batch| batch.sender == key.address() && batch.payments[0].action == request.to_action())
+                .is_ok_and(|batch| batch.sender == key.address() && batch.payments[0].action == action)
     };
     let offer = match read_versioned_file(&output_file).ok().filter(is_repeated) {
         Some(offer) => offer,
-        None => Wallet::new(client.clone(), key).sign_offer(idempotency_key, request, WaitOptions::default()).await?,
+        None => {
+            Wallet::new(client.clone(), key)
+                .sign_terms(idempotency_key, request, not_before_ms, WaitOptions::default())
+                .await?
+        }
     };
     create_versioned_file(&output_file, &offer)?;
     print_offer(output, &client, &offer).await
 }
 
 async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<()> {
-    let id = offer.verify(client.genesis())?.compute_id();
+    let batch = offer.verify(client.genesis())?;
+    let (id, content_hash) = (batch.compute_id(), batch.payments[0].action.compute_content_hash());
     let from_height = offer.checked_height.saturating_add(1);
     let mut list = client.look_up_payments(&offer.maker.address, &[offer.payment_id], Some(from_height)).await?;
     let (mut status, is_expired) = (list.results.remove(0), offer.deadline_ms < list.ledger_time_ms);
     let is_decided = status.status == PaymentState::Final
         || status.position.is_some_and(|position| position.height > offer.checked_height);
+    // The resolution of a trade is another transaction, which its receipt needs.
+    let is_same_trade = offer.not_before_ms.is_some() && is_decided && status.content_hash == Some(content_hash);
+    let id = status.transaction_id.filter(|_| is_same_trade).unwrap_or(id);
     (status.status, status.reason) = match status.status {
         PaymentState::Cancelled => (status.status, None),
         _ if status.transaction_id == Some(id) && (is_decided || !is_expired) => (status.status, status.reason),
@@ -228,6 +254,9 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     let mut fields =
         [vec![("Reference", format!("{:?}", offer.reference)), ("Expiry", expiry)], list_payment_fields(&status)]
             .concat();
+    if let Some(time_ms) = offer.not_before_ms {
+        fields.insert(0, ("Trade", describe_trade(time_ms)));
+    }
     for (_, text) in fields.iter_mut().filter(|(name, _)| *name == "Status" && status.status == PaymentState::Unknown) {
         *text = match has_outdated_fee {
             true => format!(

@@ -23,7 +23,7 @@ const TIMEOUT_BLOCK_COUNT: u32 = 20;
     0 for any status, so read it; 3 if no node can tell.\n\n\
     With --reference, lists final and rejected transfers. If none is final, first waits for a new block to become \
     final and for the account's own pending transactions, up to the longer of 20 s and 20 block intervals. \
-    Exit codes: 0 found, 1 none is final or rejected, 3 not known, as while a transaction is pending or finality is withheld."
+    Exit codes: 0 found, 1 none is final or rejected, 3 not known, as while a transaction is pending or queued, or finality is withheld."
 )]
 #[command(group(clap::ArgGroup::new("target").required(true).args(["reference", "idempotency_key", "payment_id"])))]
 pub struct Arguments {
@@ -60,7 +60,8 @@ async fn find_payment(arguments: &Arguments, id: PaymentId) -> Result<()> {
     let fields = [list_payment_fields(status), vec![("Final height", list.checked_height.to_string())]].concat();
     arguments.output.print_result(&result, &format_fields(&fields))?;
     match (list.withheld_reason, status.status) {
-        (None, _) | (_, PaymentState::Final | PaymentState::Cancelled | PaymentState::Pending) => Ok(()),
+        (None, _)
+        | (_, PaymentState::Final | PaymentState::Cancelled | PaymentState::Pending | PaymentState::Queued) => Ok(()),
         (Some(reason), _) => bail!("finality is withheld ({reason}), so the nodes may lack a later outcome"),
     }
 }
@@ -107,6 +108,9 @@ async fn find_reference(arguments: &Arguments, reference: &str) -> Result<()> {
     let is_any_final = matches.has_final_event();
     if !is_any_final {
         wait_result.map_err(UnresolvedOutcome)?;
+        if let Some(view) = matches.open_instructions.first() {
+            bail!(UnresolvedOutcome(anyhow!("payment {} of {} is queued", view.payment_id, view.sender)));
+        }
     }
     ensure!(
         is_any_final || arguments.history.from_height.is_some() || client.genesis().find_predecessor_hash().is_none(),

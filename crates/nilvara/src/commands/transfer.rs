@@ -11,11 +11,14 @@ use nilvara_client::{
     get_clock_ms, get_default_state_directory, get_sole_transfer, has_abandoned_transfer, is_same_payment,
 };
 use nilvara_config::parse_written_amount;
-use nilvara_types::{Action, ParseError, Payment, PaymentId, PublicKey, Transaction, Transfer};
+use nilvara_types::{Action, Instruction, ParseError, Payment, PaymentId, PublicKey, Terms, Transaction, Transfer};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    client_arguments::{HistoryArguments, MIN_CONNECTION_TIMEOUT, NodeArguments, WaitArguments, parse_validity},
+    client_arguments::{
+        HistoryArguments, MIN_CONNECTION_TIMEOUT, NodeArguments, QueueArguments, WaitArguments, parse_time_ms,
+        parse_validity,
+    },
     files::{create_versioned_file, read_versioned_file},
     key_source::KeySource,
     lane_lock::LaneLock,
@@ -33,7 +36,7 @@ use crate::{
     one may have. After exit code 3 or a crash, repeat the command with --retry on this machine. Only --idempotency-key \
     also holds across machines."
 )]
-#[command(group(clap::ArgGroup::new("plain").multiple(true).conflicts_with_all(["idempotency_key", "deadline", "fee_payer"])))]
+#[command(group(clap::ArgGroup::new("plain").multiple(true).conflicts_with_all(["idempotency_key", "deadline", "fee_payer", "queue", "hold"])))]
 pub struct Arguments {
     /// The sender's key file or PKCS#11 URI.
     #[arg(long = "key", value_name = "KEY")]
@@ -60,11 +63,16 @@ pub struct Arguments {
     #[arg(long = "fee-payer", value_name = "KEY")]
     fee_payer: Option<KeySource>,
     /// The time after which the payment cannot settle, such as 2027-03-01T16:00:00Z.
-    #[arg(long, value_name = "TIME", conflicts_with = "expires_in")]
-    deadline: Option<jiff::Timestamp>,
+    #[arg(long, value_name = "TIME", value_parser = parse_time_ms, conflicts_with_all = ["expires_in", "queue"])]
+    deadline: Option<u64>,
     /// Sets the deadline this long from now. Default: none, or 1h for a plain transaction.
     #[arg(long, value_parser = parse_validity)]
     expires_in: Option<Duration>,
+    #[command(flatten)]
+    queue: QueueArguments,
+    /// Only locks the amount for this long, and exits with 0 once it is locked. See `instruction post` and `instruction void`.
+    #[arg(long, value_name = "DURATION", value_parser = parse_validity, conflicts_with_all = ["queue", "deadline", "expires_in"])]
+    hold: Option<Duration>,
     /// Sends a plain transaction in this lane, from 0 to 31743. Those of one lane settle in order. Only one machine at a time
     /// may use a lane.
     #[arg(long, group = "plain")]
@@ -127,14 +135,24 @@ impl Arguments {
     }
 
     fn compute_deadline_ms(&self) -> Option<u64> {
-        let deadline_ms = self.deadline.map(|time| time.as_millisecond().try_into().unwrap_or(0));
-        deadline_ms.or(self.expires_in.map(|validity| add_duration(get_clock_ms(), validity)))
+        let start_ms = get_clock_ms().max(self.queue.get_not_before_ms().unwrap_or(0));
+        let validity = self.expires_in.or(self.queue.queue).or(self.hold);
+        self.deadline.or(validity.map(|validity| add_duration(start_ms, validity)))
+    }
+
+    fn create_action(&self, transfer: Transfer) -> Action {
+        let (not_before_ms, terms) = match (self.queue.get_not_before_ms(), self.hold) {
+            (Some(not_before_ms), _) => (not_before_ms, Terms::Transfer(transfer)),
+            (_, Some(_)) => (0, Terms::Hold(transfer)),
+            _ => return Action::Transfer(transfer),
+        };
+        Action::Queue(Instruction { not_before_ms, terms }.into())
     }
 }
 
 /// How a repetition recognizes the transfer.
 enum Identity {
-    Key(PaymentId, Transfer),
+    Key(PaymentId, Action),
     File { transaction: Transaction, is_resumed: bool },
     Stored(StoredTransfer),
 }
@@ -165,8 +183,9 @@ impl Run {
         if let Some(source) = &arguments.fee_payer {
             wallet = wallet.with_fee_payer(source.load_key()?);
         }
+        let action = arguments.create_action(transfer.clone());
         let identity = match (arguments.idempotency_key, &arguments.transaction_file) {
-            (Some(id), _) => Identity::Key(id, transfer),
+            (Some(id), _) => Identity::Key(id, action),
             (_, Some(path)) if path.try_exists()? => Identity::File {
                 transaction: read_transaction(path, &client, wallet.address(), &transfer)?,
                 is_resumed: true,
@@ -176,16 +195,17 @@ impl Run {
                 create_versioned_file(path, &TransactionFile::new(&transaction))?;
                 Identity::File { transaction, is_resumed: false }
             }
-            _ if arguments.retry => Identity::Stored(wallet.resume_transfer(transfer)?),
+            _ if arguments.retry => Identity::Stored(wallet.resume_transfer(action)?),
             _ if lane_lock.is_some() => Identity::Stored(wallet.store_plain_transfer(transfer).await?),
-            _ => Identity::Stored(wallet.store_transfer(transfer).await?),
+            _ => Identity::Stored(wallet.store_transfer(action).await?),
         };
         Ok(Self { wallet, identity, lane_lock })
     }
 
     async fn settle_transfer(mut self, arguments: &Arguments, start_time: Instant) -> Result<()> {
         let wait = arguments.wait.to_options().subtract_elapsed(start_time);
-        let options = PaymentOptions { skips_outcome: arguments.no_wait, ..wait.into() };
+        let waits_for_resolution = !arguments.no_wait && arguments.hold.is_none();
+        let options = PaymentOptions { skips_outcome: arguments.no_wait, waits_for_resolution, ..wait.into() };
         let shutdown = listen_for_shutdown().map_err(|error| UnresolvedOutcome(error.into()))?;
         let result = tokio::select! {
             result = self.send_transfer(arguments.compute_deadline_ms(), options) => result,
@@ -239,9 +259,9 @@ impl Run {
             }
         };
         match identity {
-            Identity::Key(id, transfer) => {
+            Identity::Key(id, action) => {
                 eprintln!("Sending payment {id}");
-                let payment = Payment::new(*id, deadline_ms, Action::Transfer(transfer.clone()));
+                let payment = Payment::new(*id, deadline_ms, action.clone());
                 Ok(wallet.send_payment(payment, options).await?)
             }
             Identity::File { transaction, .. } => {

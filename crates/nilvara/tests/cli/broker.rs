@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::{CommandOutput, process::start_devnet, run_command};
 
-const ACCOUNT_COUNT: u64 = 8;
+const ACCOUNT_COUNT: u64 = 12;
 const EPOCH_LENGTH: u64 = 6;
 const OPENING_BALANCE: u64 = 1 << 54;
 
@@ -70,6 +70,8 @@ async fn broker_workflows_hold_on_a_devnet() {
         check_rejection_and_invalid_input(&fixture),
         check_concurrent_identical_transfers(&fixture),
         check_exchange(&fixture),
+        check_queue_and_hold(&fixture),
+        check_trade(&fixture),
         check_sequence_gap_and_resends(&fixture),
     );
     // The receipt of the next transfer then needs an epoch proof.
@@ -111,6 +113,55 @@ async fn check_concurrent_identical_transfers(fixture: &Fixture<'_>) {
     let (first, second) = tokio::join!(fixture.run_command(&arguments), fixture.run_command(&arguments));
     assert_ne!(first.parse_json(0)["id"], second.parse_json(0)["id"]);
     assert_eq!(fixture.get_balance(recipient, "USD").await, 200);
+}
+
+async fn check_queue_and_hold(fixture: &Fixture<'_>) {
+    let [sender, recipient] = [8, 9].map(|index| fixture.accounts.derive_key(index).public_key());
+    let run_command = async |arguments: &str, exit_code| fixture.run_command(arguments).await.parse_json(exit_code);
+    let transfer = format!("transfer --key 8.key --to {recipient} --asset USD");
+    assert_eq!(run_command(&format!("{transfer} --amount 1 --queue 1h"), 0).await["status"], "final");
+    let future_transfer =
+        format!("{transfer} --amount 2 --queue 1h --not-before 2200-01-01T00:00:00Z --reference r --idempotency-key q");
+    run_command(&format!("{future_transfer} --no-wait"), 0).await;
+    while run_command("find --key 8.key --idempotency-key q", 0).await["status"] != "queued" {}
+    run_command("find --key 9.key --reference r", 3).await;
+    assert_eq!(run_command("cancel --key 8.key --idempotency-key q", 0).await["status"], "cancelled");
+    assert_eq!(run_command(&future_transfer, 1).await["status"], "cancelled");
+    let unfunded_transfer = format!("{transfer} --amount 900000000000000 --queue 3s");
+    assert_eq!(run_command(&unfunded_transfer, 1).await["status"], "expired");
+
+    assert_eq!(
+        run_command(&format!("{transfer} --amount 5 --hold 1h --idempotency-key h"), 0).await["status"],
+        "queued"
+    );
+    let post = format!("instruction post --key 9.key --sender {sender} --idempotency-key h --amount 3");
+    while run_command("instruction list --key 8.key", 0).await["positions"][0]["held"] != "500" {}
+    fixture.run_command(&format!("{post} --asset EUR")).await.assert_failure("the hold's currency is USD");
+    fixture.run_command("cancel --key 8.key --idempotency-key h").await.assert_failure("can void it");
+    assert_eq!(run_command(&format!("{post} --asset USD"), 0).await["status"], "final");
+    while fixture.get_balance(recipient, "USD").await != OPENING_BALANCE + 400 {}
+}
+
+async fn check_trade(fixture: &Fixture<'_>) {
+    let [maker, taker] = [10, 11].map(|index| fixture.accounts.derive_key(index).public_key());
+    let run_command = async |arguments: &str, exit_code| fixture.run_command(arguments).await.parse_json(exit_code);
+    let offer = format!("exchange offer --key 10.key --taker {taker} --pay 10 USD --receive 9 EUR --queue 1h");
+    run_command(&format!("{offer} --output trade.json"), 0).await;
+    fixture.run_command("exchange accept trade.json --key 11.key").await.assert_failure("needs --binding");
+    let outcome = run_command("exchange accept trade.json --key 11.key --binding", 0).await;
+    assert_eq!(outcome["status"], "final");
+    while run_command("exchange show trade.json", 0).await["transaction"]["id"] != outcome["id"] {}
+
+    run_command(&format!("{offer} --not-before 2200-01-01T00:00:00Z --idempotency-key t --output forward.json"), 0)
+        .await;
+    assert_eq!(
+        run_command("exchange accept forward.json --key 11.key --binding --no-wait", 0).await["status"],
+        "queued"
+    );
+    let void = format!("instruction void --sender {maker} --idempotency-key t");
+    assert_eq!(run_command(&format!("{void} --key 10.key"), 3).await["status"], "queued");
+    run_command(&format!("{void} --key 11.key"), 0).await;
+    assert_eq!(fixture.get_balance(taker, "USD").await, OPENING_BALANCE + 1_000);
 }
 
 async fn check_exchange(fixture: &Fixture<'_>) {

@@ -1,0 +1,226 @@
+use std::time::Duration;
+
+use nilvara_client::{
+    CancellationError, Client, Error, Offer, OfferError, OfferRequest, PaymentFailure, PaymentOptions, PaymentOutcome,
+    ReceiptError, TrustAnchor, VersionedFile, Wallet,
+    api::{Cursor, InstructionQuery, PaymentState},
+    get_clock_ms,
+    types::{Amount, PaymentId},
+};
+use nilvara_http::test_node::*;
+use nilvara_ledger::SetFinder;
+
+use crate::{WAIT, create_client, create_wallet, get_balance_change, record_submissions, start_node};
+
+const DURATION: Duration = Duration::from_secs(3_600);
+const KEY: &str = "deal-7";
+/// Exceeds an opening balance by 5.
+const UNFUNDED_AMOUNT: Amount = OPENING_BALANCE + 5;
+
+fn get_id() -> PaymentId {
+    PaymentId::from_idempotency_key(KEY).unwrap()
+}
+
+fn open_wallet(node: &TestNode, account_index: u64) -> Wallet {
+    Wallet::new(create_client(&[node]), derive_account_key(account_index))
+}
+
+/// Finalizes blocks with the solver's sets until `future` completes.
+async fn resolve_until<T>(node: &TestNode, future: impl Future<Output = T>) -> T {
+    let mut future = std::pin::pin!(future);
+    loop {
+        if let Ok(value) = tokio::time::timeout(Duration::from_millis(50), &mut future).await {
+            return value;
+        }
+        SetFinder::new(node.ledger().clone()).update_proposal();
+        node.finalize_mempool();
+    }
+}
+
+async fn wait_until_queued(client: &Client) {
+    let get_state =
+        async || client.look_up_payments(&derive_address(0), &[get_id()], None).await.unwrap().results[0].status;
+    while get_state().await != PaymentState::Queued {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn pass_deadlines(node: &TestNode) {
+    node.advance_ledger_time(Duration::from_millis(get_clock_ms()) + 2 * DURATION);
+}
+
+async fn queue_transfer(wallet: &Wallet, amount: Amount, waits_for_resolution: bool) -> Result<PaymentOutcome, Error> {
+    let options = PaymentOptions { waits_for_resolution, ..WAIT.into() };
+    wallet.queue_transfer(create_transfer(1, amount), KEY, 0, DURATION, options).await
+}
+
+/// Account 0 pays `UNFUNDED_AMOUNT` USD, and account 1 pays 90 EUR.
+async fn offer_trade(node: &TestNode, reference: &str) -> Result<Offer, Error> {
+    let (maker_pays, taker_pays) = ((USD.into(), UNFUNDED_AMOUNT), (EUR.into(), 90));
+    let request = OfferRequest {
+        taker: derive_address(1),
+        maker_pays,
+        taker_pays,
+        reference: reference.into(),
+        validity: DURATION,
+    };
+    node.finalize_until(open_wallet(node, 0).sign_terms(Some(get_id()), request, Some(0), WAIT)).await
+}
+
+async fn pay_in(node: &TestNode) {
+    let wallet = open_wallet(node, 2);
+    node.finalize_until(wallet.send_transfer_once(create_transfer(0, 5), "pay-in", WAIT)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_queued_transfer_settles_once_and_has_an_event_and_a_receipt() {
+    let node = start_node();
+    let (wallet, client) = (open_wallet(&node, 0), create_client(&[&node]));
+    let queued = node.finalize_until(queue_transfer(&wallet, UNFUNDED_AMOUNT, false)).await.unwrap();
+    assert_eq!((queued.status, queued.is_repeated), (PaymentState::Queued, false));
+    let result = queue_transfer(&wallet, 1, true).await;
+    assert!(matches!(result, Err(Error::Payment(error)) if matches!(error.cause, PaymentFailure::KeyReuse(_))));
+    let page = client.list_instructions(&derive_address(0), &InstructionQuery::default()).await.unwrap();
+    assert_eq!(page.positions[0].pay_in, 5);
+    let find_transfers =
+        async || client.find_transfers(&derive_address(1), &create_transfer(1, 1).reference, 1).await.unwrap();
+    assert_eq!(find_transfers().await.open_instructions.len(), 1);
+
+    pay_in(&node).await;
+    let mut submissions = record_submissions(&node, true);
+    let settled = resolve_until(&node, queue_transfer(&wallet, UNFUNDED_AMOUNT, true)).await.unwrap();
+    assert_eq!((settled.status, settled.is_repeated), (PaymentState::Final, true));
+    assert!(submissions.try_recv().is_err());
+    assert_eq!(get_balance_change(&client, 1, "USD").await, UNFUNDED_AMOUNT as i64);
+    assert!(find_transfers().await.open_instructions.is_empty());
+
+    let event = client.follow_events(&[derive_address(1)], Cursor::from_height(1)).receive_payment().await.unwrap();
+    assert_eq!((event.id, event.transfers[0].amount), (settled.id, UNFUNDED_AMOUNT));
+    let anchor = TrustAnchor::from_genesis(node.genesis().clone());
+    let receipt = client.get_receipt(&settled.id, &anchor).await.unwrap();
+    assert_eq!(receipt.verify(&anchor).unwrap().transfers, event.transfers);
+    assert!(matches!(client.get_receipt(&queued.id, &anchor).await, Err(Error::Receipt(ReceiptError::MissingPayment))));
+}
+
+#[tokio::test]
+async fn a_funded_transfer_is_final_without_a_queued_outcome() {
+    let node = start_node();
+    let outcome = node.finalize_until(queue_transfer(&open_wallet(&node, 0), 7, false)).await.unwrap();
+    assert_eq!((outcome.status, outcome.is_repeated), (PaymentState::Final, false));
+}
+
+#[tokio::test]
+async fn a_waiting_call_reports_the_expiry_and_does_not_queue_again() {
+    let node = start_node();
+    let (wallet, client, mut submissions) =
+        (open_wallet(&node, 0), create_client(&[&node]), record_submissions(&node, true));
+    let expire_transfer = async {
+        wait_until_queued(&client).await;
+        pass_deadlines(&node);
+    };
+    let calls = async { tokio::join!(queue_transfer(&wallet, UNFUNDED_AMOUNT, true), expire_transfer).0 };
+    assert_eq!(resolve_until(&node, calls).await.unwrap().status, PaymentState::Expired);
+    let first_id = *submissions.try_recv().unwrap().id();
+    assert!(std::iter::from_fn(|| submissions.try_recv().ok()).all(|transaction| *transaction.id() == first_id));
+}
+
+#[tokio::test]
+async fn a_cancellation_ends_a_waiting_call_and_its_key() {
+    let node = start_node();
+    let (wallet, client) = (create_wallet(&[&node]), create_client(&[&node]));
+    let cancel_transfer = async {
+        wait_until_queued(&client).await;
+        wallet.cancel_payment(get_id(), WAIT).await.unwrap()
+    };
+    let calls = async { tokio::join!(queue_transfer(&wallet, UNFUNDED_AMOUNT, true), cancel_transfer) };
+    let (outcome, cancellation) = resolve_until(&node, calls).await;
+    assert!(outcome.unwrap().status == PaymentState::Cancelled && cancellation.is_cancelled);
+    pay_in(&node).await;
+    assert_eq!(
+        resolve_until(&node, queue_transfer(&wallet, UNFUNDED_AMOUNT, true)).await.unwrap().status,
+        PaymentState::Cancelled
+    );
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 0);
+}
+
+#[tokio::test]
+async fn a_trade_binds_its_maker_and_settles_after_the_pay_in() {
+    let node = start_node();
+    let (client, offer, rival) =
+        (create_client(&[&node]), offer_trade(&node, "a").await.unwrap(), offer_trade(&node, "b").await.unwrap());
+    assert_eq!(Offer::from_json(offer.to_json().as_bytes()).unwrap(), offer);
+    for disguised in [Offer { version: 2, ..offer.clone() }, Offer { version: 2, not_before_ms: None, ..offer.clone() }]
+    {
+        assert!(matches!(disguised.verify(node.genesis()), Err(Error::Offer(OfferError::InvalidSignature))));
+    }
+    let acceptance = client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap();
+    assert_eq!(node.finalize_until(client.queue_trade(&acceptance, WAIT)).await.unwrap().status, PaymentState::Queued);
+    let withdrawal = client.withdraw_offer(&derive_account_key(0), &offer, WAIT).await;
+    assert!(matches!(withdrawal, Err(Error::Cancellation(CancellationError::OpenInstruction(_)))));
+    assert!(matches!(offer_trade(&node, "a").await, Err(Error::ClosedPayment(_, PaymentState::Queued))));
+    let rival = client.sign_acceptance(&derive_account_key(1), &rival).await.unwrap();
+    assert_eq!(client.settle_transaction(&rival, WAIT).await.unwrap().describe_state(), "rejected (duplicate)");
+
+    let calls = async { tokio::join!(client.settle_transaction(&acceptance, WAIT), pay_in(&node)).0 };
+    assert_eq!(resolve_until(&node, calls).await.unwrap().status, PaymentState::Final);
+    assert_eq!(client.settle_transaction(&rival, WAIT).await.unwrap().describe_state(), "rejected (duplicate)");
+    assert_eq!(get_balance_change(&client, 0, "EUR").await, 90);
+    let outcome = node.finalize_until(open_wallet(&node, 1).void_instruction(derive_address(0), get_id(), WAIT)).await;
+    assert_eq!(outcome.unwrap().status, PaymentState::Final);
+}
+
+#[tokio::test]
+async fn a_trade_ends_unsettled_only_by_both_parties_or_its_deadline() {
+    for is_voided in [true, false] {
+        let node = start_node();
+        let client = create_client(&[&node]);
+        let acceptance =
+            client.sign_acceptance(&derive_account_key(1), &offer_trade(&node, "").await.unwrap()).await.unwrap();
+        node.finalize_until(client.queue_trade(&acceptance, WAIT)).await.unwrap();
+        let void_trade = async |account_index| {
+            let wallet = open_wallet(&node, account_index);
+            node.finalize_until(wallet.void_instruction(derive_address(0), get_id(), WAIT))
+                .await
+                .map(|outcome| outcome.status)
+        };
+        assert!(matches!(void_trade(2).await, Err(Error::Cancellation(CancellationError::Rejected(_)))));
+        for _ in 0..2 {
+            assert_eq!(void_trade(0).await.unwrap(), PaymentState::Queued);
+        }
+        let expected = if is_voided {
+            assert_eq!(void_trade(1).await.unwrap(), PaymentState::Cancelled);
+            PaymentState::Cancelled
+        } else {
+            pass_deadlines(&node);
+            PaymentState::Expired
+        };
+        assert_eq!(resolve_until(&node, client.settle_transaction(&acceptance, WAIT)).await.unwrap().status, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_hold_is_posted_once_or_voided_by_its_recipient() {
+    let node = start_node();
+    let ([sender, recipient], address) = ([0, 1].map(|index| open_wallet(&node, index)), derive_address(0));
+    let create_hold = async |key| {
+        node.finalize_until(sender.create_hold(create_transfer(1, 100), key, DURATION, WAIT)).await.unwrap().status
+    };
+    let post_hold = async |wallet: &Wallet, amount| {
+        node.finalize_until(wallet.post_hold(address, get_id(), amount, WAIT)).await.unwrap().describe_state()
+    };
+    assert_eq!(create_hold(KEY).await, PaymentState::Queued);
+    assert!(node.finalize_until(sender.void_instruction(address, get_id(), WAIT)).await.is_err());
+    assert!(recipient.post_hold(address, get_id(), 0, WAIT).await.is_err());
+    assert_eq!(post_hold(&sender, 60).await, "rejected (instruction_unavailable)");
+    for _ in 0..2 {
+        assert_eq!(post_hold(&recipient, 60).await, "final");
+    }
+    assert_eq!(post_hold(&recipient, 40).await, "rejected (instruction_unavailable)");
+    assert_eq!(create_hold(KEY).await, PaymentState::Final);
+
+    assert_eq!(create_hold("other").await, PaymentState::Queued);
+    let id = PaymentId::from_idempotency_key("other").unwrap();
+    let outcome = node.finalize_until(recipient.void_instruction(address, id, WAIT)).await.unwrap();
+    assert_eq!(outcome.status, PaymentState::Cancelled);
+    assert_eq!(get_balance_change(sender.client(), 1, "USD").await, 60);
+}
