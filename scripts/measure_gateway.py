@@ -32,6 +32,13 @@ def read_usage(pid: int) -> tuple[float, int]:
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK"), int(peak_kib) // 1024
 
 
+def pin_workers(pid: int, cores: str) -> None:
+    """On a busy machine, the kernel otherwise wakes both workers on one core, and leaves them there for a whole burst."""
+    tasks = [path for path in Path(f"/proc/{pid}/task").iterdir() if "tokio" in (path / "comm").read_text()]
+    for task, core in zip(sorted(int(path.name) for path in tasks), cores.split(","), strict=False):
+        os.sched_setaffinity(task, [int(core)])
+
+
 def measure_run(arguments: argparse.Namespace, directory: Path, urls: str, mode: str) -> dict[str, Any]:
     keys, load = directory / "devnet/account-keys", arguments.build_directory / "examples/measure_latency"
     with ExitStack() as stack:
@@ -39,8 +46,9 @@ def measure_run(arguments: argparse.Namespace, directory: Path, urls: str, mode:
         command += ["--node", urls, "--key", keys / "0.key", "--token-file", directory / "tokens"]
         gateway = start_process(stack, *command, "--listen", "127.0.0.1:0", "--log-level", "error")
         gateway_url = "http://" + gateway.stdout.readline().split()[-1]
-        options = [
-            "--rate",
+        if arguments.pin_workers:
+            pin_workers(gateway.pid, arguments.cores)
+        options = ["--rate",
             arguments.rate,
             "--seconds",
             arguments.seconds,
@@ -64,6 +72,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=10_000)
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--cores", default="0,1", help="the gateway's cores")
+    parser.add_argument("--pin-workers", action="store_true", help="gives each worker thread one of those cores")
     parser.add_argument("--finality-level", default="delay_bound")
     arguments = parser.parse_args()
     with ExitStack() as stack:

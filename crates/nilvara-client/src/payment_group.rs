@@ -13,14 +13,11 @@ use nilvara_api::{
 use nilvara_types::{
     Action, Amount, Batch, ContentHash, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PublicKey, Transaction,
 };
-use tokio::{
-    sync::mpsc::UnboundedSender,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, NodeClient, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, PaymentReport, PaymentResult,
-    RequestError, SettlementFailure,
+    Client, NodeClient, PaymentError, PaymentFailure, PaymentObserver, PaymentOptions, PaymentOutcome, PaymentReport,
+    PaymentResult, RequestError, SettlementFailure,
     failover::{Failover, MIN_BACKOFF, POLL_WAIT, STATUS_BYTES},
     lookup::check_completeness,
     settlement::check_max_risk,
@@ -66,7 +63,7 @@ pub(crate) struct Entry {
     /// The payment's index in its call.
     index: usize,
     /// `None` once the result is sent.
-    reports: Option<UnboundedSender<(usize, PaymentReport)>>,
+    observer: Option<Arc<dyn PaymentObserver>>,
     /// The call's own attempts. Only the last one is resent.
     attempt_indexes: Vec<usize>,
     is_closing: bool,
@@ -80,13 +77,13 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    pub fn new(payment: Payment, index: usize, reports: UnboundedSender<(usize, PaymentReport)>) -> Self {
-        let (content_hash, reports) = (payment.action.compute_content_hash(), Some(reports));
+    pub fn new(payment: Payment, index: usize, observer: Arc<dyn PaymentObserver>) -> Self {
+        let (content_hash, observer) = (payment.action.compute_content_hash(), Some(observer));
         Self {
             payment,
             content_hash,
             index,
-            reports,
+            observer,
             attempt_indexes: Vec::new(),
             is_closing: false,
             queued_height: None,
@@ -101,8 +98,8 @@ impl Entry {
     }
 
     fn finish(&mut self, result: PaymentResult) {
-        if let Some(reports) = self.reports.take() {
-            let _ = reports.send((self.index, PaymentReport::Result(result.into())));
+        if let Some(observer) = self.observer.take() {
+            observer.receive_report(self.index, PaymentReport::Result(result.into()));
         }
     }
 
@@ -123,7 +120,7 @@ impl Entry {
     }
 
     fn is_open(&self) -> bool {
-        self.reports.as_ref().is_some_and(|reports| !reports.is_closed())
+        self.observer.as_ref().is_some_and(|observer| observer.is_waiting())
     }
 
     fn may_be_pending(&self) -> bool {
@@ -528,11 +525,11 @@ impl Group {
                 && !entry.attempt_indexes.iter().any(|&index| self.attempts[index].may_be_delivered)
             {
                 entry.fail(SettlementFailure::IncompleteIndex(error.clone().into()).into());
-            } else if let Some(reports) = &entry.reports
+            } else if let Some(observer) = &entry.observer
                 && (std::mem::replace(&mut entry.reported_state, state) != state || error.is_some())
             {
-                let _ =
-                    reports.send((entry.index, PaymentReport::Provisional(entry.create_error(timeout.into()).into())));
+                observer
+                    .receive_report(entry.index, PaymentReport::Provisional(entry.create_error(timeout.into()).into()));
             }
         }
     }

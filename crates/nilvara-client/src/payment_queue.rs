@@ -32,8 +32,25 @@ const MAX_CACHED_RECIPIENT_COUNT: usize = 1 << 16;
 
 /// Yields the index and the result of each payment once. After it is dropped, nothing more is signed or sent.
 pub type PaymentStream = BoxStream<'static, (usize, PaymentResult)>;
-/// Like [`PaymentStream`], but without a timeout, and with each change of a payment's status before its result.
-pub type ReportReceiver = mpsc::UnboundedReceiver<(usize, PaymentReport)>;
+
+/// Receives each change of a payment's status, and then its result. The wallet drops it once it has done with the payment.
+pub trait PaymentObserver: std::fmt::Debug + Send + Sync {
+    /// `index` is that of the payment in its call. Must not block.
+    fn receive_report(&self, index: usize, report: PaymentReport);
+
+    /// Once this is false, nothing more is signed or sent.
+    fn is_waiting(&self) -> bool;
+}
+
+impl PaymentObserver for mpsc::UnboundedSender<(usize, PaymentReport)> {
+    fn receive_report(&self, index: usize, report: PaymentReport) {
+        let _ = self.send((index, report));
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.is_closed()
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct PaymentQueue {
@@ -58,11 +75,9 @@ impl Wallet {
         results
     }
 
-    /// Like [`Self::send_payment`], but runs until the receiver is dropped, and also reports the progress.
-    pub fn watch_payment(&self, payment: Payment, options: PaymentOptions) -> ReportReceiver {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        self.enqueue_entries(vec![Entry::new(payment, 0, sender)], options);
-        receiver
+    /// Like [`Self::send_payment`], but without a task or a timeout of its own.
+    pub fn start_payment(&self, payment: Payment, options: PaymentOptions, observer: Arc<dyn PaymentObserver>) {
+        self.enqueue_entries(vec![Entry::new(payment, 0, observer)], options);
     }
 
     /// Returns the cause with which sending `payment` would fail as [`PaymentFailure::Invalid`].
@@ -151,6 +166,7 @@ pub(crate) fn create_entries(payments: Vec<Payment>, timeout: Duration) -> (Vec<
     };
     let open_errors = Vec::from_iter(payments.iter().map(|payment| create_timeout(payment.id)));
     let (sender, receiver) = mpsc::unbounded_channel();
+    let sender = Arc::new(sender);
     let entries = (0..).zip(payments).map(|(index, payment)| Entry::new(payment, index, sender.clone())).collect();
     let state = (receiver, open_errors, Box::pin(sleep(timeout)), 0);
     let results = futures::stream::unfold(state, |(mut receiver, mut open_errors, mut timer, mut index)| async move {

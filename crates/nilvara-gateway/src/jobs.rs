@@ -2,17 +2,23 @@
 //!
 //! Jobs exist only in memory. Losing one loses no answer, because clients repeat a request until it has an outcome.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
 
 use nilvara_api::{ActionKind, PaymentState};
 use nilvara_client::{
-    PaymentError, PaymentFailure, PaymentOptions, PaymentReport, ReportReceiver, SettlementFailure, WaitOptions,
+    PaymentError, PaymentFailure, PaymentObserver, PaymentOptions, PaymentReport, SettlementFailure, WaitOptions,
 };
 use nilvara_types::{Action, ContentHash, Payment, PaymentId};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tokio::{
     sync::{OwnedSemaphorePermit, watch},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 use crate::{
@@ -28,14 +34,23 @@ const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// `None` until a node has answered. The channel closes when the job ends.
 type Answer = Option<Box<Result<PaymentView>>>;
 
+/// The content hash, the deadline and `max_risk`.
+type JobKey = (ContentHash, Option<u64>, Option<f64>);
+type JobEntries = SmallVec<[(JobKey, watch::Receiver<Answer>); 1]>;
+
+/// The wallet owns it.
 struct Job {
-    /// The content hash, the deadline and `max_risk`.
-    request: (ContentHash, Option<u64>, Option<f64>),
-    answers: watch::Receiver<Answer>,
+    context: Arc<Context>,
+    id: PaymentId,
+    key: JobKey,
+    start_time: Instant,
+    _permit: OwnedSemaphorePermit,
+    /// Dropped last, so that the clients of waiting requests find the capacity free.
+    answers: watch::Sender<Answer>,
 }
 
 pub struct JobTable {
-    jobs: Mutex<HashMap<PaymentId, Vec<Job>>>,
+    jobs: Mutex<HashMap<PaymentId, JobEntries>>,
     payments: Limit,
     /// Separate, so that an overloaded gateway can still cancel.
     cancellations: Limit,
@@ -87,58 +102,63 @@ impl JobHandle {
 
 /// Joins the job with the same `payment` and `max_risk`, or starts one. `payment` has passed the wallet's check.
 pub fn start_job(context: &Arc<Context>, payment: Payment, max_risk: Option<f64>) -> Result<JobHandle> {
-    let (table, id, content_hash) = (&context.jobs, payment.id, payment.action.compute_content_hash());
-    let is_cancellation = payment.action == Action::Cancel;
+    let (table, id, is_cancellation) = (&context.jobs, payment.id, payment.action == Action::Cancel);
+    let key = (payment.action.compute_content_hash(), payment.deadline_ms, max_risk);
     let mut jobs = table.jobs.lock();
-    let request = (content_hash, payment.deadline_ms, max_risk);
-    if let Some(job) = jobs.get(&id).and_then(|jobs| jobs.iter().find(|job| job.request == request)) {
-        return Ok(JobHandle { id, answers: job.answers.clone(), _permit: Some(table.waiters.acquire_permit(1)?) });
+    if let Some((_, answers)) = jobs.get(&id).and_then(|entries| entries.iter().find(|entry| entry.0 == key)) {
+        return Ok(JobHandle { id, answers: answers.clone(), _permit: Some(table.waiters.acquire_permit(1)?) });
     }
-    let permit = if is_cancellation { &table.cancellations } else { &table.payments }.acquire_permit(1)?;
+    let _permit = if is_cancellation { &table.cancellations } else { &table.payments }.acquire_permit(1)?;
     let (sender, answers) = watch::channel(None);
-    jobs.entry(id).or_default().push(Job { request, answers: answers.clone() });
+    jobs.entry(id).or_default().push((key, answers.clone()));
     drop(jobs);
+    context.metrics.pending_payments.inc();
+    let job = Job { context: context.clone(), id, key, start_time: Instant::now(), _permit, answers: sender };
     // A cancellation must also claim an id whose attempt was rejected, since other clients of the account may retry that.
     let wait = WaitOptions { timeout: JOB_TIMEOUT, max_risk };
     let options = PaymentOptions { keeps_first_outcome: !is_cancellation, ..wait.into() };
-    let (reports, context) = (context.wallet.watch_payment(payment, options), context.clone());
-    context.metrics.pending_payments.inc();
-    tokio::spawn(async move {
-        let _ = timeout(JOB_TIMEOUT, forward_reports(&context, id, content_hash, reports, &sender)).await;
-        let mut jobs = context.jobs.jobs.lock();
-        let mut other_jobs = jobs.remove(&id).unwrap_or_default();
-        other_jobs.retain(|job| job.request != request);
-        jobs.extend((!other_jobs.is_empty()).then_some((id, other_jobs)));
-        context.metrics.pending_payments.dec();
-        // The waiting requests wake last, so that their clients find the capacity free.
-        drop((jobs, permit, sender));
-    });
+    context.wallet.start_payment(payment, options, Arc::new(job));
     Ok(JobHandle { id, answers, _permit: None })
 }
 
-async fn forward_reports(
-    context: &Context,
-    id: PaymentId,
-    content_hash: ContentHash,
-    mut reports: ReportReceiver,
-    answers: &watch::Sender<Answer>,
-) {
-    let start_time = Instant::now();
-    while let Some((_, report)) = reports.recv().await {
+impl PaymentObserver for Job {
+    fn receive_report(&self, _index: usize, report: PaymentReport) {
         let result = match report {
             PaymentReport::Provisional(error) => Err(*error),
             PaymentReport::Result(result) => *result,
         };
         if let Some(outcome) = result.as_ref().ok().filter(|outcome| !outcome.is_repeated) {
-            context.metrics.outcomes.get_or_create(&[("status", outcome.status.to_string())]).inc();
-            context.metrics.outcome_seconds.observe(start_time.elapsed().as_secs_f64());
+            self.context.metrics.outcomes.get_or_create(&[("status", outcome.status.to_string())]).inc();
+            self.context.metrics.outcome_seconds.observe(self.start_time.elapsed().as_secs_f64());
         }
         let answer = match result {
-            Ok(outcome) => Ok(PaymentView::from_outcome(id, outcome)),
-            Err(error) => convert_error(error, content_hash),
+            Ok(outcome) => Ok(PaymentView::from_outcome(self.id, outcome)),
+            Err(error) => convert_error(error, self.key.0),
         };
         // Only the first answer and the end of the job concern a waiting request.
-        answers.send_if_modified(|last_answer| last_answer.replace(answer.into()).is_none());
+        self.answers.send_if_modified(|last_answer| last_answer.replace(answer.into()).is_none());
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.start_time.elapsed() < JOB_TIMEOUT
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut entries) = self.context.jobs.jobs.lock().entry(self.id) {
+            entries.get_mut().retain(|entry| entry.0 != self.key);
+            if entries.get().is_empty() {
+                entries.remove();
+            }
+        }
+        self.context.metrics.pending_payments.dec();
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.id.fmt(formatter)
     }
 }
 

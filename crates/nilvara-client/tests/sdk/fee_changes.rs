@@ -67,7 +67,8 @@ async fn payments_and_plain_transactions_settle_above_the_floor_and_report_their
 
     // A payment whose `max_fee_factor` is below the base fee is refused, and waits.
     let limited_wallet = Wallet::new(client.clone().with_max_fee_factor(15), derive_account_key(1));
-    let mut reports = limited_wallet.watch_payment(create_payment("b", 5), WAIT.into());
+    let (sender, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    limited_wallet.start_payment(create_payment("b", 5), WAIT.into(), std::sync::Arc::new(sender));
     let wait_for_refusal =
         async { while !format!("{:?}", reports.recv().await.unwrap()).contains("base_fee is 160") {} };
     tokio::time::timeout(WAIT.timeout, wait_for_refusal).await.unwrap();
