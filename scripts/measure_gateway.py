@@ -11,10 +11,14 @@ import os
 import re
 import subprocess
 import tempfile
+import threading
 import time
 from contextlib import ExitStack
+from functools import partial
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
+from urllib.request import Request, urlopen
 
 TOKEN = "measurement"
 
@@ -33,22 +37,30 @@ def read_usage(pid: int) -> tuple[float, int]:
 
 
 def pin_workers(pid: int, cores: str) -> None:
-    """On a busy machine, the kernel otherwise wakes both workers on one core, and leaves them there for a whole burst."""
+    """On a busy machine, the kernel otherwise wakes both workers on one core during a burst of outcomes."""
     tasks = [path for path in Path(f"/proc/{pid}/task").iterdir() if "tokio" in (path / "comm").read_text()]
     for task, core in zip(sorted(int(path.name) for path in tasks), cores.split(","), strict=False):
         os.sched_setaffinity(task, [int(core)])
 
 
+def start_gateway(
+    stack: ExitStack, arguments: argparse.Namespace, directory: Path, urls: str, *options: object
+) -> tuple[subprocess.Popen[str], str]:
+    command = ["taskset", "--cpu-list", arguments.cores, arguments.build_directory / "nilvara", "gateway"]
+    command += ["--node", urls, "--key", directory / "devnet/account-keys/0.key", "--token-file", directory / "tokens"]
+    gateway = start_process(stack, *command, "--listen", "127.0.0.1:0", "--log-level", "error", *options)
+    url = "http://" + gateway.stdout.readline().split()[-1]
+    if arguments.pin_workers:
+        pin_workers(gateway.pid, arguments.cores)
+    return gateway, url
+
+
 def measure_run(arguments: argparse.Namespace, directory: Path, urls: str, mode: str) -> dict[str, Any]:
     keys, load = directory / "devnet/account-keys", arguments.build_directory / "examples/measure_latency"
     with ExitStack() as stack:
-        command = ["taskset", "--cpu-list", arguments.cores, arguments.build_directory / "nilvara", "gateway"]
-        command += ["--node", urls, "--key", keys / "0.key", "--token-file", directory / "tokens"]
-        gateway = start_process(stack, *command, "--listen", "127.0.0.1:0", "--log-level", "error")
-        gateway_url = "http://" + gateway.stdout.readline().split()[-1]
-        if arguments.pin_workers:
-            pin_workers(gateway.pid, arguments.cores)
-        options = ["--rate",
+        gateway, gateway_url = start_gateway(stack, arguments, directory, urls)
+        options = [
+            "--rate",
             arguments.rate,
             "--seconds",
             arguments.seconds,
@@ -65,9 +77,53 @@ def measure_run(arguments: argparse.Namespace, directory: Path, urls: str, mode:
     return {"mode": mode, **results, "gateway_cpu_us_per_payment": cpu_microseconds, "gateway_peak_mib": peak_mib}
 
 
+def measure_events(arguments: argparse.Namespace, directory: Path, urls: str) -> dict[str, Any]:
+    """Returns the rates at which a new gateway lists and delivers the events of the preceding runs."""
+    event_counts = []
+
+    class Receiver(BaseHTTPRequestHandler):
+        protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+
+        def do_POST(self) -> None:
+            event_counts.append(len(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"]["events"]))
+            self.wfile.write(b"HTTP/1.1 204 No Content\r\n\r\n")
+
+    with ExitStack() as stack:
+        url, cursor, event_count, has_more = start_gateway(stack, arguments, directory, urls)[1], "1-0", 0, True
+        start_time = time.monotonic()
+        while has_more:
+            with urlopen(
+                Request(f"{url}/v1/events?cursor={cursor}", headers={"Authorization": f"Bearer {TOKEN}"})
+            ) as response:
+                page = json.load(response)
+            cursor, event_count, has_more = page["next_cursor"], event_count + len(page["events"]), page["has_more"]
+        listed_rate = event_count / (time.monotonic() - start_time)
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Receiver))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        stack.callback(server.shutdown)
+        (directory / "secret").write_text("whsec_" + "A" * 32)
+        (directory / "cursor").unlink(missing_ok=True)
+        options = [
+            "--webhook-url",
+            f"http://127.0.0.1:{server.server_port}",
+            "--webhook-secret-file",
+            directory / "secret",
+        ]
+        start_gateway(stack, arguments, directory, urls, *options, "--webhook-cursor-file", directory / "cursor")
+        start_time = time.monotonic()
+        while sum(event_counts) < event_count:
+            time.sleep(0.01)
+        delivered_rate = event_count / (time.monotonic() - start_time)
+    return {
+        "event_count": event_count,
+        "listed_per_second": round(listed_rate),
+        "delivered_per_second": round(delivered_rate),
+    }
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("modes", nargs="+", choices=["http1", "http2", "list"], help="one run for each")
+    parser.add_argument("modes", nargs="+", choices=["http1", "http2", "list", "events"], help="one run for each")
     parser.add_argument("--build-directory", type=Path, default=Path("target/release"))
     parser.add_argument("--rate", type=int, default=10_000)
     parser.add_argument("--seconds", type=int, default=20)
@@ -92,7 +148,8 @@ def main() -> None:
         warm_up = argparse.Namespace(**vars(arguments) | {"rate": 100, "seconds": 5})
         measure_run(warm_up, directory, urls, "list")
         for mode in arguments.modes:
-            print(json.dumps(measure_run(arguments, directory, urls, mode)), flush=True)
+            measure = measure_events if mode == "events" else partial(measure_run, mode=mode)
+            print(json.dumps(measure(arguments, directory, urls)), flush=True)
 
 
 if __name__ == "__main__":

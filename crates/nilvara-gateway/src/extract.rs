@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::{
     context::Context,
     error::{ErrorCode, ErrorResponse, Result, create_malformed_error},
-    server::ConnectionDeadline,
+    server::Connection,
     tokens::Token,
 };
 
@@ -35,7 +35,7 @@ impl FromRequestParts<Arc<Context>> for Caller {
             .ok_or_else(|| {
                 ErrorCode::Unauthorized.with_message("expected a valid token in Authorization: Bearer TOKEN")
             })?;
-        parts.extensions.get::<ConnectionDeadline>().expect("the server adds it to each request").extend();
+        parts.extensions.get::<Arc<Connection>>().expect("the server adds it to each request").record_authentication();
         Ok(Self(token))
     }
 }

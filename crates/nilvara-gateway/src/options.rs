@@ -24,7 +24,7 @@ pub struct GatewayOptions {
     /// Further payments get HTTP 429 until some have an outcome.
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     pub(crate) max_pending_payments: u32,
-    /// Further connections wait until one closes.
+    /// Further connections get HTTP 429.
     #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub(crate) max_connections: u32,
     /// Posts the account's events to this URL, in order and at least once.

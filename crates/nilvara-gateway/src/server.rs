@@ -5,7 +5,10 @@ use std::{net::SocketAddr, path::Path, pin::pin, sync::Arc, time::Duration};
 use anyhow::{Context as _, Result, ensure};
 use axum::{
     Router,
-    http::{HeaderValue, Request, header::CACHE_CONTROL},
+    http::{
+        HeaderValue, Request,
+        header::{CACHE_CONTROL, CONNECTION},
+    },
     serve::Listener,
 };
 use futures::TryFutureExt;
@@ -27,17 +30,28 @@ use rustls::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
+    sync::{Notify, OwnedSemaphorePermit},
     task::JoinSet,
     time::{Instant, sleep_until, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{GatewayOptions, context::Context, routes::build_router};
+use crate::{
+    GatewayOptions,
+    context::{Context, Limit},
+    error::ErrorResponse,
+    routes::build_router,
+};
 
 /// A connection must send a valid token within this time.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// From the start of a connection's last authenticated request. It exceeds the longest request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
+/// Bounds the unread responses that a client without a token can accumulate over HTTP/2.
+const MAX_ANONYMOUS_RESPONSE_COUNT: usize = 100;
+/// This many connections beyond the limit get HTTP 429, each for at most `REFUSAL_TIMEOUT`. Further ones wait in the backlog.
+const MAX_REFUSAL_COUNT: usize = 256;
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the connections to nodes, without which no waiting request would end.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 2_048;
@@ -47,17 +61,36 @@ const MAX_STREAM_COUNT: u32 = 50_000;
 /// Clients of HTTP/1.1 open a connection for each pending payment, thousands at once. The kernel may lower it.
 const LISTEN_BACKLOG: u32 = 65_535;
 
-/// When the server closes a connection.
-#[derive(Clone)]
-pub struct ConnectionDeadline(Arc<Mutex<Instant>>);
+/// Decides when the server closes a connection.
+pub struct Connection {
+    deadline: Mutex<Instant>,
+    /// `None` once a request has had a valid token.
+    anonymous_response_count: Mutex<Option<usize>>,
+    abort: Notify,
+}
 
-impl ConnectionDeadline {
-    pub fn extend(&self) {
-        *self.0.lock() = Instant::now() + IDLE_TIMEOUT;
+impl Connection {
+    fn new(timeout: Duration) -> Arc<Self> {
+        let (deadline, anonymous_response_count) = ((Instant::now() + timeout).into(), Some(0).into());
+        Self { deadline, anonymous_response_count, abort: Notify::new() }.into()
+    }
+
+    pub fn record_authentication(&self) {
+        *self.deadline.lock() = Instant::now() + IDLE_TIMEOUT;
+        *self.anonymous_response_count.lock() = None;
+    }
+
+    fn record_response(&self) {
+        if let Some(count) = &mut *self.anonymous_response_count.lock() {
+            *count += 1;
+            if *count > MAX_ANONYMOUS_RESPONSE_COUNT {
+                self.abort.notify_one();
+            }
+        }
     }
 
     async fn wait_until_expired(&self) {
-        let get_deadline = || *self.0.lock();
+        let get_deadline = || *self.deadline.lock();
         while get_deadline() > Instant::now() {
             sleep_until(get_deadline()).await;
         }
@@ -101,10 +134,12 @@ impl Server {
 
     pub async fn run(mut self, context: Arc<Context>, shutdown: impl Future<Output = ()>) {
         let (router, mut connections, mut shutdown) = (build_router(context.clone()), JoinSet::new(), pin!(shutdown));
+        let limit = Limit::new(self.max_connection_count, "connections");
         loop {
             tokio::select! {
-                (stream, _) = Listener::accept(&mut self.listener), if connections.len() < self.max_connection_count => {
-                    connections.spawn(accept_connection(context.clone(), router.clone(), self.tls_acceptor.clone(), stream));
+                (stream, _) = Listener::accept(&mut self.listener), if connections.len() < self.max_connection_count + MAX_REFUSAL_COUNT => {
+                    let (permit, acceptor) = (limit.acquire_permit(1), self.tls_acceptor.clone());
+                    connections.spawn(accept_connection(context.clone(), router.clone(), acceptor, stream, permit));
                 }
                 Some(_) = connections.join_next() => {}
                 () = &mut shutdown => break,
@@ -133,28 +168,38 @@ fn create_tls_acceptor((certificate_path, key_path): (&Path, &Path)) -> Result<T
     Ok(Arc::new(config).into())
 }
 
-async fn accept_connection(context: Arc<Context>, router: Router, acceptor: Option<TlsAcceptor>, stream: TcpStream) {
+async fn accept_connection(
+    context: Arc<Context>,
+    router: Router,
+    acceptor: Option<TlsAcceptor>,
+    stream: TcpStream,
+    permit: std::result::Result<OwnedSemaphorePermit, ErrorResponse>,
+) {
     let _ = stream.set_nodelay(true);
+    let (router, duration) = match permit.as_ref().map_err(Clone::clone) {
+        Ok(_) => (router, AUTHENTICATION_TIMEOUT),
+        Err(error) => (Router::new().fallback(async move || ([(CONNECTION, "close")], error)), REFUSAL_TIMEOUT),
+    };
+    let state = Connection::new(duration);
     // The boxes keep the state of TLS out of each plain connection's task.
-    let Some(acceptor) = acceptor else { return Box::pin(serve_connection(context, router, stream)).await };
-    if let Ok(Ok(stream)) =
-        Box::pin(timeout(AUTHENTICATION_TIMEOUT, acceptor.accept(stream))).await.map(|result| result.map(Box::new))
-    {
-        Box::pin(serve_connection(context, router, stream)).await;
+    let Some(acceptor) = acceptor else { return Box::pin(serve_connection(context, router, state, stream)).await };
+    if let Ok(Ok(stream)) = Box::pin(timeout(duration, acceptor.accept(stream).map_ok(Box::new))).await {
+        Box::pin(serve_connection(context, router, state, stream)).await;
     }
 }
 
 async fn serve_connection(
     context: Arc<Context>,
     router: Router,
+    state: Arc<Connection>,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
 ) {
-    let deadline = ConnectionDeadline(Mutex::new(Instant::now() + AUTHENTICATION_TIMEOUT).into());
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: Request<Incoming>| {
-        request.extensions_mut().insert(deadline.clone());
-        let context = context.clone();
+        request.extensions_mut().insert(state.clone());
+        let (context, state) = (context.clone(), state.clone());
         router.call(request).map_ok(move |mut response| {
+            state.record_response();
             context.metrics.responses.get_or_create(&[("code", response.status().as_u16())]).inc();
             response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
             response
@@ -166,7 +211,8 @@ async fn serve_connection(
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         _ = &mut connection => return,
-        () = deadline.wait_until_expired() => {}
+        () = state.abort.notified() => return,
+        () = state.wait_until_expired() => {}
         () = context.shutdown.cancelled() => {}
     }
     connection.as_mut().graceful_shutdown();

@@ -7,7 +7,13 @@ mod payments;
 
 use std::sync::Arc;
 
-use axum::{Json, Router, extract::State, http::Method, routing::get};
+use axum::{
+    Router,
+    body::Bytes,
+    extract::State,
+    http::{Method, header::CONTENT_TYPE},
+    routing::get,
+};
 use serde::Deserialize;
 use utoipa::{
     OpenApi,
@@ -47,8 +53,9 @@ pub fn build_router(context: Arc<Context>) -> Router {
     schema.info.license = None;
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     schema.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let schema_json = Bytes::from(schema.to_json().expect("the schema has a JSON form"));
     router
-        .route("/openapi.json", get(Json(Arc::new(schema))))
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], schema_json)))
         .fallback(async || ErrorCode::UnknownRoute.with_message("no such route; /openapi.json lists the routes"))
         .method_not_allowed_fallback(async |method: Method| {
             ErrorCode::MethodNotAllowed.with_message(format!("this route does not accept {method}"))

@@ -65,3 +65,38 @@ async fn a_shutdown_answers_waiting_requests() {
     let (response, ..) = tokio::join!(client.post_payment("order", &body, "120s"), gateway.run(shutdown), stop_gateway);
     assert_eq!(response.0, 202);
 }
+
+#[tokio::test]
+async fn a_connection_beyond_the_limit_is_refused() {
+    let node = start_node();
+    let gateway = TestGateway::start_with(&node, TOKEN, &["--max-connections", "1"]).await;
+    let other_client = TestGateway { http: create_http_client(&gateway.url).unwrap().0, ..gateway.clone() };
+    let (mut stream, mut response) = (TcpStream::connect(&gateway.url["http://".len()..]).await.unwrap(), [0; 12]);
+    stream
+        .write_all(format!("GET /metrics HTTP/1.1\r\nAuthorization: Bearer {TOKEN}\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    stream.read_exact(&mut response).await.unwrap();
+    let get_status =
+        async || other_client.build_request(Method::GET, "/metrics").send().await.map(|response| response.status());
+    wait_until(async || get_status().await.is_ok_and(|status| status == 429)).await;
+    drop(stream);
+    wait_until(async || get_status().await.is_ok_and(|status| status == 200)).await;
+}
+
+#[tokio::test]
+async fn a_connection_without_a_token_gets_few_responses() {
+    let node = start_node();
+    let gateway = TestGateway::start(&node).await;
+    for (token, expected_range) in [("invalid", 100..=101), (TOKEN, 150..=150)] {
+        let (mut stream, mut response_count) = (TcpStream::connect(&gateway.url["http://".len()..]).await.unwrap(), 0);
+        let request = format!("HEAD /metrics HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        while response_count < 150
+            && stream.write_all(request.as_bytes()).await.is_ok()
+            && stream.read(&mut [0; 1_024]).await.is_ok_and(|length| length > 0)
+        {
+            response_count += 1;
+        }
+        assert!(expected_range.contains(&response_count), "{token}: {response_count}");
+    }
+}
