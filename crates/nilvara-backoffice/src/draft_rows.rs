@@ -4,15 +4,19 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use foldhash::HashSet;
-use futures::StreamExt;
-use nilvara_api::{Account, PaymentState};
+use futures::{StreamExt, stream};
+use nilvara_api::{Account, MAX_BATCH_LENGTH, PaymentState};
 use nilvara_client::{AccountKey, Client, PaymentOptions, WaitOptions, Wallet};
 use nilvara_types::{Action, Asset, Batch, MAX_OPERATIONS, Payment, PaymentId, PublicKey, Retention};
 
 use crate::{FileDraft, PaymentFile, RowErrors, RowStatus};
 
+/// Blocks create about 4,000 retention records per second. A longer backlog would only delay everyone's payments to new accounts.
+const MAX_PENDING_CHUNK_COUNT: usize = 4;
+
 impl PaymentFile {
-    /// Makes the ledger remember the id of each unpaid row of `sender` for `validity`, at the cost of `payer`.
+    /// Makes the ledger remember the id of each unpaid row of `sender` for `validity`, at the cost of `payer`. The timeout
+    /// applies to each chunk, because a large file takes minutes.
     pub(crate) async fn retain_ids(
         &self,
         client: &Client,
@@ -44,7 +48,9 @@ impl PaymentFile {
         let options =
             PaymentOptions { from_height: Some(account.height + 1), ..WaitOptions { max_risk: None, ..wait }.into() };
         let wallet = Wallet::new(client.clone(), payer);
-        let mut results = wallet.send_payments(payments, options).enumerate();
+        let chunks = stream::iter(payments.chunks(MAX_BATCH_LENGTH));
+        let results = chunks.map(|chunk| wallet.send_payments(chunk.to_vec(), options));
+        let mut results = results.flatten_unordered(MAX_PENDING_CHUNK_COUNT).enumerate();
         while let Some((index, (_, result))) = results.next().await {
             match result {
                 Ok(outcome) if outcome.status == PaymentState::Final => report_progress(index + 1),

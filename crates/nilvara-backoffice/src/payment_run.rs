@@ -117,8 +117,9 @@ impl PaymentRun {
         // The retentions start later, so they outlast the deadline.
         let (deadline_ms, is_long_lived) = (add_duration(self.ledger_time_ms, validity), retention_payer.is_some());
         if let Some(payer) = retention_payer.filter(|_| self.file.count_rows(RowStatus::Unpaid) > 0) {
-            let (sender, wait) = (self.account.address, self.get_wait_options());
+            let (sender, wait) = (self.account.address, self.options.wait);
             self.file.retain_ids(&self.client, sender, payer, validity, wait, report_progress).await?;
+            self.start_time = Instant::now();
             // A retention covers only a checked height from 256 below its own.
             let min_height = self.client.get_account(&sender).await?.height;
             self.check_rows_at(min_height).await?;
