@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
-use nilvara_api::{Cursor, ErrorCode, Event, PaymentState, Position, TransferKind, TransferView};
+use nilvara_api::{Cursor, ErrorCode, Event, PaymentState, PaymentStatus, TransferKind, TransferView};
 use nilvara_client::{Client, RequestError};
 use nilvara_types::{Action, Domain, Hash, Payment, PaymentId, PublicKey, Transfer};
 
@@ -50,7 +50,7 @@ pub async fn prepare_return(
     payment_id: PaymentId,
     reason: &ReturnReason,
 ) -> Result<Payment> {
-    let (_, original) = find_transfer(client, sender, payment_id, recipient)
+    let original = find_transfer(client, sender, payment_id, recipient)
         .await
         .context("cannot look up the payment")?
         .with_context(|| {
@@ -60,7 +60,7 @@ pub async fn prepare_return(
     let id = compute_return_id(sender, payment_id);
     let earlier_return =
         find_transfer(client, recipient, id, sender).await.context("cannot look up earlier returns")?;
-    let earlier_reason = earlier_return.and_then(|(_, transfer)| parse_claim(&transfer)).map(|(_, reason)| reason);
+    let earlier_reason = earlier_return.and_then(|transfer| parse_claim(&transfer)).map(|(_, reason)| reason);
     let transfer = Transfer {
         recipient: *sender,
         asset: client.genesis().parse_asset(&original.asset)?,
@@ -76,18 +76,27 @@ async fn find_transfer(
     sender: &PublicKey,
     payment_id: PaymentId,
     recipient: &PublicKey,
-) -> Result<Option<(Position, TransferView)>, RequestError> {
-    let status = client.look_up_payments(sender, &[payment_id], None).await?.results.remove(0);
+) -> Result<Option<TransferView>, RequestError> {
+    read_transfer(client, sender, &client.look_up_payments(sender, &[payment_id], None).await?.results[0], recipient)
+        .await
+}
+
+async fn read_transfer(
+    client: &Client,
+    sender: &PublicKey,
+    status: &PaymentStatus,
+    recipient: &PublicKey,
+) -> Result<Option<TransferView>, RequestError> {
     let Some(position) = status.position.filter(|_| status.status == PaymentState::Final) else { return Ok(None) };
     let cursor = Cursor::new(position.height, position.index).with_network(client.network_id());
     let events = client.read_history_events(recipient, cursor, position.height, 1).await?.events;
     let transfers =
         events.into_iter().filter(|event| event.position.index == position.index).flat_map(|event| event.transfers);
     let is_match = |transfer: &TransferView| {
-        (transfer.kind, transfer.payment_id) == (TransferKind::Transfer, Some(payment_id))
+        (transfer.kind, transfer.payment_id) == (TransferKind::Transfer, Some(status.payment_id))
             && (transfer.sender, transfer.recipient) == (*sender, *recipient)
     };
-    Ok(transfers.into_iter().find(is_match).map(|transfer| (position, transfer)))
+    Ok(transfers.into_iter().find(is_match))
 }
 
 /// Returns the payment id and the reason, if `transfer` has the id and the reference of a return.
@@ -98,23 +107,44 @@ fn parse_claim(transfer: &TransferView) -> Option<(PaymentId, ReturnReason)> {
     (has_return_id && transfer.kind == TransferKind::Transfer).then_some((payment_id, reason))
 }
 
-/// A sender chooses its ids and references freely, so each claim is compared with its original. A claim whose original no node
-/// stores is omitted, or anyone could make a statement fail.
+/// A sender chooses its ids and references freely, so each claim is compared with its original.
 pub(crate) async fn verify_returns(client: &Client, events: &[Event]) -> Result<Returns, RequestError> {
-    let transfers = events.iter().flat_map(|event| event.transfers.iter().map(|transfer| (event.position, transfer)));
-    let claims = transfers.filter_map(|(position, transfer)| Some((position, transfer, parse_claim(transfer)?)));
-    let results = stream::iter(claims).map(async |(Position { height, index, .. }, transfer, (payment_id, reason))| {
-        let original = match find_transfer(client, &transfer.recipient, payment_id, &transfer.sender).await {
-            Err(RequestError::IncompleteIndex { .. }) => None,
-            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => None,
-            result => result?,
-        };
-        let original = original.filter(|(position, original)| {
-            (position.height, position.index) < (height, index)
-                && (&original.asset, original.amount) == (&transfer.asset, transfer.amount)
-        });
-        let key = (height, index, transfer.operation_index);
-        Ok(original.map(|(_, TransferView { reference, .. })| (key, ReturnedPayment { payment_id, reference, reason })))
+    let mut claims = HashMap::<PublicKey, Vec<_>>::default();
+    for (position, transfer) in
+        events.iter().flat_map(|event| event.transfers.iter().map(|transfer| (event.position, transfer)))
+    {
+        if let Some((payment_id, reason)) = parse_claim(transfer) {
+            claims.entry(transfer.recipient).or_default().push((position, transfer, payment_id, reason));
+        }
+    }
+    // One request refutes a page of claims without an original.
+    let look_ups = stream::iter(claims).map(async |(sender, claims)| {
+        let ids = Vec::from_iter(claims.iter().map(|&(_, _, payment_id, _)| payment_id));
+        let statuses =
+            ignore_missing_history(client.look_up_payments(&sender, &ids, None).await.map(|list| list.results))?;
+        Ok::<_, RequestError>(claims.into_iter().zip(statuses))
     });
+    let claims: Vec<_> = look_ups.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+    let results =
+        stream::iter(claims.into_iter().flatten()).map(async |((position, transfer, payment_id, reason), status)| {
+            let is_earlier =
+                status.position.is_some_and(|other| (other.height, other.index) < (position.height, position.index));
+            let original =
+                ignore_missing_history(read_transfer(client, &transfer.recipient, &status, &transfer.sender).await)?;
+            let original = original.filter(|original| {
+                is_earlier && (&original.asset, original.amount) == (&transfer.asset, transfer.amount)
+            });
+            let key = (position.height, position.index, transfer.operation_index);
+            Ok(original.map(|TransferView { reference, .. }| (key, ReturnedPayment { payment_id, reference, reason })))
+        });
     results.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_filter_map(async |entry| Ok(entry)).try_collect().await
+}
+
+/// A claim whose original no node stores stays an ordinary transfer, or anyone could make a statement fail.
+fn ignore_missing_history<T: Default>(result: Result<T, RequestError>) -> Result<T, RequestError> {
+    match result {
+        Err(RequestError::IncompleteIndex { .. }) => Ok(T::default()),
+        Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(T::default()),
+        result => result,
+    }
 }

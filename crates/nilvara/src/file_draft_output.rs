@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashSet},
     fs::File,
-    io::{BufReader, BufWriter, Read, Write},
+    io::{BufRead, BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
 };
 
@@ -23,9 +23,15 @@ pub fn is_file_draft(path: &Path) -> bool {
     struct Header {
         kind: FileDraftKind,
     }
-    let read_header = |file: File| serde_json::from_reader(BufReader::new(file.take(FileDraft::MAX_BYTES as u64))).ok();
-    path.is_file()
-        && File::open(path).ok().and_then(read_header).is_some_and(|Header { kind }| kind == FileDraftKind::PaymentFile)
+    let read_header = || -> Result<Header> {
+        let (mut reader, mark) =
+            (BufReader::new(File::open(path)?.take(FileDraft::MAX_BYTES as u64)), "\u{feff}".as_bytes());
+        if reader.fill_buf()?.starts_with(mark) {
+            reader.consume(mark.len());
+        }
+        Ok(serde_json::from_reader(reader)?)
+    };
+    path.is_file() && read_header().is_ok_and(|header| header.kind == FileDraftKind::PaymentFile)
 }
 
 /// `paths` are one or more copies with different signatures.

@@ -145,3 +145,26 @@ async fn statements_list_instructions_and_book_only_their_settlements() {
     let payment = prepare_return(&client, &taker, &derive_address(0), ids[1], &"AC04".parse().unwrap()).await.unwrap();
     assert!(matches!(payment.action, Action::Transfer(Transfer { amount: 300, .. })));
 }
+
+#[tokio::test]
+async fn cancelled_row_leaves_the_queue_for_good() {
+    let (node, row) = (start_node_in_2100(), "@,USD,1.00,INV-1,order-1,2100-01-02\n");
+    assert_eq!(schedule_rows(&node, row).await, [RowStatus::Queued]);
+    let wallet = nilvara_client::Wallet::new(create_client(&[&node]), derive_account_key(0));
+    let cancellation =
+        wallet.cancel_payment(PaymentId::from_idempotency_key("order-1").unwrap(), WaitOptions::default());
+    assert!(node.finalize_until(cancellation).await.unwrap().is_cancelled);
+    advance_time(&node, DAY * 3 / 2);
+    assert_eq!(schedule_rows(&node, row).await, [RowStatus::Cancelled]);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn concurrent_runs_with_different_keys_queue_a_row_once() {
+    let node = start_node_in_2100();
+    let mut concurrent_run = prepare_dated_rows(&node, "@,USD,1.00,INV-1,order-1,2100-01-02\n").await.unwrap();
+    assert_eq!(schedule_rows(&node, "@,USD,1.00,INV-1,order-2,2100-01-02\n").await, [RowStatus::Queued]);
+    let result = node.finalize_until(concurrent_run.settle_rows(|_| {})).await;
+    assert!(result.is_err(), "known issue: an instruction has no secondary id");
+}
