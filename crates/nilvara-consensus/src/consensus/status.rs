@@ -57,9 +57,11 @@ impl Consensus {
         }
     }
 
-    /// Blocks from before a stall can become final seconds into it, which helps no new transfer. So the tip must advance too.
+    /// Blocks from before a stall can become final seconds into it, which helps no new transfer. So the tip must advance too,
+    /// or the final block itself must be recent if the blocks above it lack commits.
     fn is_advancing(&self, now: Duration) -> bool {
-        let time = self.finality.last_time.min(self.chain.tree.tip().get_prepare_time());
+        let final_block = self.chain.tree.find_block(&self.finality.hash).filter(|_| self.finality.lacks_commit_weight);
+        let time = self.finality.last_time.min(final_block.unwrap_or(self.chain.tree.tip()).get_prepare_time());
         time.is_some_and(|time| now < time + self.timing.withheld_timeout)
     }
 

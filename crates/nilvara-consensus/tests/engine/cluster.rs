@@ -8,7 +8,7 @@ use nilvara_consensus::{
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, Genesis, Hash, Parameters, PayloadCommitment, PeerId,
-    Phase, Profile, PublicKey, SecretKey, Signer, Vote,
+    Phase, Profile, PublicKey, SecretKey, Signer,
 };
 
 const STEP: Duration = Duration::from_millis(125);
@@ -56,6 +56,8 @@ pub struct Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub penalty_count: usize,
+    /// Whether votes have echoes, as those of a real miner do.
+    pub has_echoes: bool,
     /// The number of transactions that each payload from the mempool claims.
     pub transaction_count: u32,
     /// The lowest `max_bytes` of those payloads.
@@ -94,6 +96,7 @@ impl Cluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             penalty_count: 0,
+            has_echoes: false,
             transaction_count: 0,
             min_payload_limit: u64::MAX,
             options: EngineOptions::default(),
@@ -233,9 +236,11 @@ impl Cluster {
         if let Some(job) = node.job {
             let attempts = (0..node.votes_per_step.max(job.needs_anchor.into())).map(|_| {
                 self.nonce += 1;
-                Vote::new(job.parent, node.key.public_key(), now.wall_ms, self.nonce)
+                let job = MiningJob { digest_hash: job.digest_hash.filter(|_| self.has_echoes), ..job };
+                (job.list_attempts(node.key.public_key(), now.wall_ms, self.nonce).next().unwrap(), self.nonce)
             });
-            inputs.extend(attempts.filter(|vote| vote.meets_work(job.work)).map(|vote| Input::VoteMined(vote, 0)));
+            let solutions = attempts.filter(|(vote, _)| vote.meets_work(job.work));
+            inputs.extend(solutions.map(|(vote, salt)| Input::VoteMined(vote, salt)));
         }
         inputs.into_iter().for_each(|input| node.engine.handle_input(now, input));
         let mut effects = Vec::new();

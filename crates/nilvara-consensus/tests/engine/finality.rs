@@ -457,10 +457,19 @@ fn join_from_snapshot(cluster: &mut Cluster) -> u64 {
 
 #[test]
 fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate() {
-    // In shorter epochs, two anchors of a joiner would earn weight, and with it a stronger requirement.
+    join_old_network(20, true);
+}
+
+#[test]
+fn a_joiner_whose_anchors_earn_no_weight_keeps_the_rate_of_its_checkpoint() {
+    join_old_network(36, false);
+}
+
+/// `anchors_earn_weight` tells whether epochs are so short that two anchors give a joiner weight for a while.
+fn join_old_network(epoch_length: u64, anchors_earn_weight: bool) {
     let parameters = Parameters {
         initial_vote_work: 4,
-        epoch_length: 36,
+        epoch_length,
         window_epochs: 2,
         snapshot_interval: 20,
         ..Profile::Fast.to_parameters()
@@ -498,7 +507,8 @@ fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis
         let accepted_rate = status.reference_vote_rate * status.vote_work as f64;
         let chain_rate = status.reference_hash_rate.to_attempts_per_second();
         // Only a joiner whose anchors have earned weight goes on to the full bound, which needs 41% of that rate.
-        let meets_full_bound = status.vote_requirement == nilvara_consensus::VoteRequirement::HiddenAttacker
+        let meets_full_bound = (anchors_earn_weight
+            || status.vote_requirement == nilvara_consensus::VoteRequirement::HiddenAttacker)
             && status.measured_vote_rate * status.vote_work as f64 > 0.41 * trusted_rate;
         let min_rate = if meets_full_bound { chain_rate } else { trusted_rate };
         assert!(chain_rate < 0.99 * trusted_rate, "{status:?}");

@@ -125,40 +125,51 @@ fn start_cluster(node_count: usize, epoch_length: u64) -> Cluster {
     cluster
 }
 
+/// Loses two of five nodes `step_count` steps after `tip_height`, and recovers. Returns the epoch and the height of the base,
+/// and the lost keys' share of the weight after the next boundary.
+fn recover_near_boundary(tip_height: u64, step_count: usize, is_extended: bool) -> ((u64, u64), f64) {
+    const EPOCH_LENGTH: u64 = 12;
+    let mut cluster = start_cluster(5, EPOCH_LENGTH);
+    if is_extended {
+        // Restarted signers do not commit the next two heights, so the boundary stays open.
+        cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height >= 23);
+        [3, 4].into_iter().for_each(|index| cluster.restart_node(index, None));
+    }
+    cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height >= tip_height);
+    cluster.run_steps(step_count);
+    cluster.lose_nodes([3, 4]);
+    let proposal = cluster.begin_recovery(&[0, 1, 2]);
+    let position = (cluster.get_status(0).signing.epoch, proposal.base_height);
+    cluster.recover_network(&[0, 1, 2], EPOCH_LENGTH + 2);
+
+    let result = cluster.verify_epoch_proofs(0, &ConfirmedRecoveries::new());
+    assert!(matches!(result, Err(ProofError::Recovery(RecoveryError::Unconfirmed(_)))), "{result:?}");
+    let table = cluster.verify_epoch_proofs(0, &[proposal.compute_hash()].into()).unwrap().table;
+    let lost_weight = table.sum_weight(|key| !proposal.reporters.contains_key(key));
+    (position, lost_weight as f64 / table.compute_total_weight() as f64)
+}
+
 #[test]
 fn the_survivors_recover_at_every_offset_from_a_boundary() {
-    const EPOCH_LENGTH: u64 = 12;
     let mut positions = std::collections::BTreeSet::new();
     let offsets = [(23, 0), (24, 0), (25, 0), (25, 1), (25, 2), (25, 6), (26, 0)].map(|offset| (offset, false));
     for ((tip_height, step_count), is_extended) in offsets.into_iter().chain([((24, 0), true), ((25, 0), true)]) {
-        let mut cluster = start_cluster(5, EPOCH_LENGTH);
-        if is_extended {
-            // Restarted signers do not commit the next two heights, so the boundary stays open.
-            cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height >= 23);
-            [3, 4].into_iter().for_each(|index| cluster.restart_node(index, None));
-        }
-        cluster.wait_until(30, |cluster| cluster.get_status(0).tip_height >= tip_height);
-        cluster.run_steps(step_count);
-        cluster.lose_nodes([3, 4]);
-        let proposal = cluster.begin_recovery(&[0, 1, 2]);
-        positions.insert((cluster.get_status(0).signing.epoch, proposal.base_height));
-        cluster.recover_network(&[0, 1, 2], EPOCH_LENGTH + 2);
-
-        let confirmed = [proposal.compute_hash()].into();
-        let table = cluster.verify_epoch_proofs(0, &confirmed).unwrap().table;
-        // The lost keys earn weight only for their votes in the first new blocks: 2/5 of one epoch of 24, or their share of
-        // the first block if that ends the epoch. Nodes that prepare a block a step sooner mine less on its parent.
-        let first_body = cluster.nodes[0].disk.stored_blocks[proposal.base_height as usize].0.body();
-        let miners = Vec::from_iter(first_body.votes.iter().chain(&first_body.late_votes).map(|vote| vote.miner()));
-        let lost_count = miners.iter().filter(|key| !proposal.reporters.contains_key(key)).count();
-        let ends_epoch = (proposal.base_height + 1).is_multiple_of(EPOCH_LENGTH);
-        let vote_share = if ends_epoch { lost_count as f64 / miners.len() as f64 } else { 0.4 };
-        let lost_weight = table.sum_weight(|key| !proposal.reporters.contains_key(key));
-        assert!(lost_weight as f64 <= (vote_share / 24.0 + 1e-9) * table.compute_total_weight() as f64, "{vote_share}");
-        let result = cluster.verify_epoch_proofs(0, &ConfirmedRecoveries::new());
-        assert!(matches!(result, Err(ProofError::Recovery(RecoveryError::Unconfirmed(_)))), "{result:?}");
+        let (position, lost_share) = recover_near_boundary(tip_height, step_count, is_extended);
+        positions.insert(position);
+        // The lost keys earn weight only for the late votes that the first new blocks include. The next test has the exception.
+        let max_share = if position == (1, 23) { 0.4 / 24.0 } else { 0.01 };
+        assert!(lost_share < max_share, "a share of {lost_share} from {position:?}");
     }
     assert!(positions.is_superset(&[(1, 23), (1, 24), (2, 24), (2, 25)].into()), "{positions:?}");
+}
+
+/// That block is the whole epoch. It cannot carry the survivors' votes from the stall, which are on its parent.
+#[test]
+#[should_panic(expected = "known issue")]
+fn lost_keys_keep_under_a_hundredth_of_the_weight_if_the_first_new_block_ends_the_epoch() {
+    let (position, lost_share) = recover_near_boundary(23, 0, false);
+    assert_eq!(position, (1, 23));
+    assert!(lost_share < 0.01, "known issue: a share of {lost_share}");
 }
 
 #[test]

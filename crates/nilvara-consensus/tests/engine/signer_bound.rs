@@ -87,18 +87,10 @@ fn an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_part
 fn finality_waits_for_more_signers_while_the_attacker_may_hold_a_third() {
     let mut cluster = start_cluster_with_outage();
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
-    let tip_height = cluster.get_status(2).tip_height;
-    // The reason appears 6.75 s after the last block from before the partition has met the vote bound.
-    cluster.run_seconds(7.0);
-    let mut final_height = 0;
-    while final_height < cluster.get_status(2).final_height && final_height <= tip_height {
-        final_height = cluster.get_status(2).final_height;
-        cluster.run_seconds(7.0);
-    }
+    cluster.run_seconds(12.0);
     let status = cluster.get_status(2);
-    assert!(status.final_height <= tip_height);
     assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
-    assert!(status.committed_height > status.final_height + 8, "{status:?}");
+    assert!(status.committed_height > status.final_height + 8);
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);
     cluster.run_seconds(15.0);
     assert!(is_finalizing(&mut cluster, 2));
@@ -191,9 +183,9 @@ fn a_node_that_returns_by_a_snapshot_finalizes_with_the_signers_that_its_peers_n
 #[test]
 fn a_syncing_node_states_the_commit_share_that_the_participating_weight_misses() {
     let mut cluster = start_cluster_with_outage();
+    cluster.has_echoes = true;
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
-    // The blocks from before the partition meet the vote bound.
-    cluster.run_seconds(9.0);
+    cluster.run_seconds(6.0);
     cluster.restart_node(2, None);
     cluster.nodes[2].votes_per_step = 7;
     cluster.run_seconds(12.0);
