@@ -27,3 +27,15 @@ The node switches keys by itself at the boundary, because a restart at that mome
 the signing state under the old key and named the new one in the configuration. The later restart with only the new key would then have
 found no signing state: two of four would have been untrusted, and below the 60% of rule R2. So the store moves the state and its trust to
 the new key at the first start, and retires the old key's record.
+
+## A signature in heartbeats
+
+With [re-election](re-election.md) only an eighth of the heights is drawn, so a key with 1/800 of the weight led 0.6 blocks per epoch, and one with 1/10,000 waited about 20 epochs (computed).
+Heartbeats by now give the third option its gossip, its pool of one entry per signer, and its rate limit. So a heartbeat carries the signed handover, and any leader includes it as a chain operation.
+
+| Against a replay after a revocation | Verdict |
+|---|---|
+| A sequence number per key in the chain state | Changes the snapshots, and a restarted node must learn its last number |
+| **The signature names the signer's tip, and lasts for the heights of `6Δ` in that epoch** | Chosen. A node repeats its revocation while the chain says otherwise, so a replay wins only within 12 s of a boundary, and only for a key that the operator had named |
+
+The field in the key's own block remains, because blocks of version 3 have it. A signer with 1/901 of the weight that led no block was recorded within 15 s in the engine's test.

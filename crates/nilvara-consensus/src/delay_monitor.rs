@@ -324,7 +324,7 @@ mod tests {
             is_lagging: false,
             has_waiver: false,
             nonces: Vec::new(),
-            approval: None,
+            operation_parts: None,
             signature: Signature([0; 64]),
         }
     }

@@ -114,7 +114,7 @@ fn main() {
                 is_lagging: false,
                 has_waiver: false,
                 nonces,
-                approval: None,
+                operation_parts: None,
                 signature,
             };
             broadcast_message(signer, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));

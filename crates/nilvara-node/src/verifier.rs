@@ -345,16 +345,15 @@ fn verify_submissions(network_id: &NetworkId, submissions: &[Submission]) {
 }
 
 fn verify_payload_batch(context: &Context, PayloadBatch { transactions, check }: PayloadBatch) {
-    let Some(check) = check else {
-        if verify_transactions(&context.network_id, &transactions) {
-            context.ledger.prefetch_records(&transactions);
-        }
-        return;
-    };
-    if !check.has_failed.load(Ordering::Relaxed) && !verify_transactions(&context.network_id, &transactions) {
-        check.has_failed.store(true, Ordering::Relaxed);
+    let has_failed = check.as_ref().is_some_and(|check| check.has_failed.load(Ordering::Relaxed));
+    let is_valid = !has_failed && verify_transactions(&context.network_id, &transactions);
+    if is_valid {
+        context.ledger.prefetch_records(&transactions);
     }
-    release_check(context, check);
+    if let Some(check) = check {
+        check.has_failed.fetch_or(!is_valid, Ordering::Relaxed);
+        release_check(context, check);
+    }
 }
 
 /// Runs one verifier thread.

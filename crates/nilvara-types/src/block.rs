@@ -113,8 +113,8 @@ pub struct BlockBody {
     pub operations: Vec<ChainOperation>,
 }
 
-/// Gives the signer weight of `previous_key`, the block's leader, to `next_key` from the next epoch on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Gives the signer weight of `previous_key` to `next_key` from the next epoch on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct KeyHandover {
     pub previous_key: PublicKey,
     pub next_key: PublicKey,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Hash, HashRate, NetworkId, ParameterCertificate, Signature, SignerIndex, Work};
+use crate::{Domain, Hash, HashRate, KeyHandover, NetworkId, ParameterCertificate, Signature, SignerIndex, Work};
 
 /// The limit on the operations of one block.
 pub const MAX_CHAIN_OPERATION_COUNT: usize = 8;
@@ -16,6 +16,7 @@ pub enum ChainOperation {
     Recovery(crate::RecoveryCertificate),
     /// Exactly in a child of a block of version 3.
     UpgradeHistory(UpgradeHistory),
+    Handover(SignedHandover),
 }
 
 impl ChainOperation {
@@ -35,7 +36,24 @@ impl ChainOperation {
             Self::Parameters(certificate) => certificate.approvals.len(),
             Self::Recovery(certificate) => certificate.approvals.len(),
             Self::UpgradeHistory(_) => 0,
+            Self::Handover(_) => 1,
         }
+    }
+}
+
+/// A handover that its `previous_key` has signed, so that any leader can include it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+pub struct SignedHandover {
+    pub handover: KeyHandover,
+    /// The signer's tip, which limits the blocks that can include this.
+    pub height: u64,
+    pub signature: Signature,
+}
+
+impl SignedHandover {
+    pub fn to_signature_claim(&self, network_id: &NetworkId) -> crate::SignatureClaim {
+        let message = Hash::compute(Domain::KeyHandover, &(network_id, self.handover, self.height));
+        crate::SignatureClaim { key: self.handover.previous_key, message, signature: self.signature }
     }
 }
 

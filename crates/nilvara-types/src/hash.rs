@@ -75,6 +75,7 @@ pub enum Domain {
     /// What the signers of a payment file compare.
     FileDraft = 69,
     WindowKey = 90,
+    KeyHandover = 37,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

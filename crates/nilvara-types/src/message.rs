@@ -64,9 +64,17 @@ pub struct Heartbeat {
     pub has_waiver: bool,
     /// Of the [`ReportRequest`]s since the previous heartbeat. Usually empty.
     pub nonces: Vec<EchoedNonce>,
+    /// Usually absent.
+    pub operation_parts: Option<OperationParts>,
+    pub signature: Signature,
+}
+
+/// What a signer asks the leaders to record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct OperationParts {
     /// The proposal that the signer's operator has approved.
     pub approval: Option<(ParameterProposal, ParameterApproval)>,
-    pub signature: Signature,
+    pub handover: Option<crate::SignedHandover>,
 }
 
 impl Heartbeat {

@@ -31,6 +31,12 @@ pub enum BlockError {
     ExtensionPayload(u32),
     #[error("the handover's previous_key is not the block's leader")]
     HandoverKey,
+    #[error(
+        "a handover was signed at height {signed_height}, which is not shortly before the parent's {parent_height} in its epoch"
+    )]
+    HandoverHeight { signed_height: u64, parent_height: u64 },
+    #[error("a handover's previous_key is no signer")]
+    HandoverSigner,
     #[error("the leader's signature is invalid")]
     LeaderSignature,
 

@@ -3,6 +3,7 @@
 mod assembly;
 mod boundary_log;
 mod error;
+mod handovers;
 mod leader_draw;
 mod ledger_time;
 mod lost_work;

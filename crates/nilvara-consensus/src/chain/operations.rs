@@ -27,6 +27,7 @@ pub fn list_operation_claims(
     for operation in &block.body().operations {
         match operation {
             ChainOperation::UpgradeHistory(_) => {}
+            ChainOperation::Handover(signed) => claims.push(signed.to_signature_claim(network_id)),
             ChainOperation::Recovery(certificate) => claims.extend(certificate.list_claims()),
             ChainOperation::ClockProof(proof) => {
                 for (index, reading) in &proof.readings {

@@ -378,6 +378,12 @@ impl ChainState {
         state.work_estimates.add_estimate(state.retarget.add_votes(parameters, quorum_height, &groups));
         let first_vote_height = (epoch * parameters.epoch_length).saturating_sub(self.height() - quorum_height);
         groups.iter().for_each(|group| state.weights.add_votes(first_vote_height, group));
+        for operation in &body.operations {
+            if let ChainOperation::Handover(signed) = operation {
+                self.check_handover(genesis, signed)?;
+                state.weights.add_handover(signed.handover);
+            }
+        }
         // Ignoring keys without weight bounds the number of handovers.
         if let Some(handover) = body.handover.filter(|handover| self.table.find_index(&handover.previous_key).is_some())
         {
@@ -417,7 +423,7 @@ impl ChainState {
         }
         for operation in &body.operations {
             match operation {
-                ChainOperation::Recovery(_) | ChainOperation::UpgradeHistory(_) => {}
+                ChainOperation::Recovery(_) | ChainOperation::UpgradeHistory(_) | ChainOperation::Handover(_) => {}
                 ChainOperation::ClockProof(proof) => {
                     // `check_format` refuses a pruned block, so a commit certificate has validated this one.
                     if body.pruned_signatures_hash.is_none() {

@@ -1,7 +1,7 @@
 //! Replaces a signer's key without a gap. The node mines with the new key at once, and signs with the previous one until a
 //! table gives the new one more weight. One signing state covers both. See `journal/key-handover.md`.
 
-use nilvara_types::KeyHandover;
+use nilvara_types::{KeyHandover, Signature, SignedHandover};
 
 use super::Consensus;
 use crate::chain::ChainState;
@@ -30,6 +30,16 @@ impl Consensus {
         let ancestors = self.chain.tree.list_ancestors(self.chain.tree.tip().hash());
         let blocks = ancestors.take_while(|block| block.height() > self.chain.tree.stored().height());
         blocks.chain([self.chain.tree.stored()]).any(|block| self.needs_handover(&block.state))
+    }
+
+    /// Returns the handover for this node's heartbeat. A small signer would wait many epochs for a block of its own.
+    pub(super) fn sign_handover(&self) -> Option<SignedHandover> {
+        let tip = self.chain.tree.tip();
+        let handover = self.find_handover(&tip.state).filter(|_| self.can_sign())?;
+        let unsigned = SignedHandover { handover, height: tip.height(), signature: Signature::ZERO };
+        let message = unsigned.to_signature_claim(&self.chain.pool.checkpoint().network_id).message;
+        (tip.state.get_next_key(self.key) != self.miner)
+            .then(|| SignedHandover { signature: self.keyring.sign(&message), ..unsigned })
     }
 
     /// Returns the handover that a child of `parent` needs. One from the key to itself revokes an earlier one.

@@ -2,8 +2,9 @@
 
 use foldhash::HashMap;
 use nilvara_types::{
-    BLOCK_VERSION, Block, ChainOperation, ClockProof, ClockReading, Heartbeat, ParameterApproval, ParameterCertificate,
-    ParameterChange, ParameterProposal, PublicKey, SignatureClaim, SignerTable,
+    BLOCK_VERSION, Block, ChainOperation, ClockProof, ClockReading, Domain, Hash, Heartbeat, MAX_CHAIN_OPERATION_COUNT,
+    OperationParts, ParameterApproval, ParameterCertificate, ParameterChange, ParameterProposal, PublicKey,
+    SignatureClaim, SignedHandover, SignerTable,
 };
 
 use super::Consensus;
@@ -21,12 +22,14 @@ const APPROVAL_EPOCH_COUNT: u64 = 24;
 pub(super) struct OperationPool {
     readings: HashMap<PublicKey, ClockReading>,
     approvals: HashMap<PublicKey, (ParameterProposal, ParameterApproval)>,
+    handovers: HashMap<PublicKey, SignedHandover>,
 }
 
 impl OperationPool {
     pub fn retain_signers(&mut self, table: &SignerTable) {
         self.readings.retain(|key, _| table.find_index(key).is_some());
         self.approvals.retain(|key, _| table.find_index(key).is_some());
+        self.handovers.retain(|key, _| table.find_index(key).is_some());
     }
 }
 
@@ -60,7 +63,13 @@ impl Consensus {
             previous == Some(*entry)
                 || self.keyring.verify_claims(&[SignatureClaim { key, message, signature: approval.signature }])
         };
-        pool.approvals.extend(heartbeat.approval.filter(is_valid).map(|entry| (key, entry)));
+        let OperationParts { approval, handover } = heartbeat.operation_parts.unwrap_or_default();
+        pool.approvals.extend(approval.filter(is_valid).map(|entry| (key, entry)));
+        let is_valid = |signed: &SignedHandover| {
+            signed.handover.previous_key == key && self.keyring.verify_claims(&[signed.to_signature_claim(&network_id)])
+        };
+        pool.handovers.remove(&key);
+        pool.handovers.extend(handover.filter(is_valid).map(|signed| (key, signed)));
         self.mark_stale_blocks(heartbeat.timestamp_ms);
     }
 
@@ -77,8 +86,27 @@ impl Consensus {
         self.persist_evidence(None);
     }
 
+    pub(super) fn sign_operation_parts(&self) -> Option<OperationParts> {
+        let parts = OperationParts { approval: self.sign_approval(), handover: self.sign_handover() };
+        (parts != OperationParts::default()).then_some(parts)
+    }
+
+    /// Returns the handovers that would change the state after `parent`. Each parent has another order, so the keys of an
+    /// attacker cannot keep one out.
+    fn list_handovers(&self, parent: &ChainState) -> Vec<SignedHandover> {
+        let is_due = |signed: &SignedHandover| {
+            parent.get_next_key(signed.handover.previous_key) != signed.handover.next_key
+                && parent.check_handover(&self.genesis, signed).is_ok()
+        };
+        let mut handovers = Vec::from_iter(self.operation_pool.handovers.values().copied().filter(is_due));
+        handovers.sort_by_cached_key(|signed| {
+            Hash::compute(Domain::LeaderDraw, &(parent.block_hash(), signed.handover.previous_key))
+        });
+        handovers
+    }
+
     /// Returns the operator's approval, until it expires or the chain has committed a proposal with its sequence number.
-    pub(super) fn sign_approval(&self) -> Option<(ParameterProposal, ParameterApproval)> {
+    fn sign_approval(&self) -> Option<(ParameterProposal, ParameterApproval)> {
         let (proposal, last_epoch) = self.finality.basis.approval?;
         let is_open =
             self.epoch() <= last_epoch && proposal.sequence >= self.chain.tree.committed().state.get_proposal_count();
@@ -129,13 +157,15 @@ impl Consensus {
             .map(|(proposal, _)| self.collect_approvals(&parent, proposal))
             .filter(|certificate| parent.check_parameter_certificate(&self.genesis, certificate).is_ok());
         let recoveries = recoveries.into_iter().cloned().map(ChainOperation::Recovery);
-        Some(
+        let mut operations = Vec::from_iter(
             recoveries
                 .chain(history.map(ChainOperation::UpgradeHistory))
                 .chain(proof.map(ChainOperation::ClockProof))
-                .chain(certificate.map(ChainOperation::Parameters))
-                .collect(),
-        )
+                .chain(certificate.map(ChainOperation::Parameters)),
+        );
+        let free_count = MAX_CHAIN_OPERATION_COUNT.saturating_sub(operations.len());
+        operations.extend(self.list_handovers(&parent).into_iter().take(free_count).map(ChainOperation::Handover));
+        Some(operations)
     }
 
     /// Verifies what a commit certificate vouches for: the signatures and the upgrade history of `block`, whose parent the tree holds.

@@ -50,7 +50,7 @@ impl Consensus {
             is_lagging,
             has_waiver,
             nonces,
-            approval: self.sign_approval(),
+            operation_parts: self.sign_operation_parts(),
             signature: Signature([0; 64]),
         };
         heartbeat.signature =

@@ -1,6 +1,6 @@
 //! Key replacement.
 
-use nilvara_types::SecretKey;
+use nilvara_types::{Parameters, Profile, SecretKey};
 
 use crate::cluster::Cluster;
 
@@ -28,4 +28,21 @@ fn a_handover_to_an_abandoned_key_is_revoked() {
         cluster.run_seconds(1.0);
     }
     assert!(cluster.get_status(0).signing.own_weight_share > 0.24);
+}
+
+#[test]
+fn a_signer_that_never_leads_hands_its_weight_over_within_seconds() {
+    let parameters = Parameters { initial_vote_work: 1, epoch_length: 64, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_weights(&[1, 300, 300, 300], parameters);
+    let (old_key, new_key) = (cluster.nodes[0].key.clone(), SecretKey::derive_insecure("handover", 0));
+    (cluster.nodes[0].key, cluster.nodes[0].disk.previous_key) = (new_key.clone(), Some(old_key.clone()));
+    cluster.restart_node(0, None);
+    cluster.nodes[0].votes_per_step = 0;
+    cluster.wait_until(15, |cluster| {
+        cluster.nodes[1].engine.tree().stored().state.get_next_key(old_key.public_key()) == new_key.public_key()
+    });
+    assert!(cluster.nodes[1].disk.stored_blocks.iter().all(|(block, _)| block.header().leader != old_key.public_key()));
+    cluster.wait_until(60, |cluster| !cluster.get_status(0).signing.is_handover_pending);
+    assert!(cluster.get_status(0).signing.own_weight_share > 0.001);
+    cluster.assert_progress();
 }

@@ -139,7 +139,7 @@ impl Workload {
             is_lagging: false,
             has_waiver: false,
             nonces,
-            approval: None,
+            operation_parts: None,
             signature,
         };
         self.chain.broadcast_message(now, node_index, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));

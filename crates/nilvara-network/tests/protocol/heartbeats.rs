@@ -20,7 +20,7 @@ fn broadcast_heartbeat(simulation: &mut Simulation) {
         is_lagging: false,
         has_waiver: false,
         nonces: Default::default(),
-        approval: None,
+        operation_parts: None,
         signature: Signature([simulation.now.as_secs() as u8; 64]),
     };
     broadcast_message(simulation, 0, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));

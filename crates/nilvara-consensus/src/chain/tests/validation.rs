@@ -197,6 +197,31 @@ fn a_leader_hands_its_own_weight_over_at_the_next_boundary() {
 }
 
 #[test]
+fn any_leader_includes_a_signed_handover_only_soon_after_its_height_and_in_its_epoch() {
+    let parameters = Parameters { initial_vote_work: 1, epoch_length: 100, ..Profile::Fast.to_parameters() };
+    let first_tip = Tip::new(parameters).extend_chain(0, 60);
+    let second_tip = first_tip.extend_chain(0, 41);
+    let next_key = create_key(2);
+    let cases =
+        [(60, 0, true), (11, 0, true), (10, 0, false), (61, 0, false), (60, 9, false)].map(|case| (&first_tip, case));
+    for (tip, (height, key_index, expected)) in
+        cases.into_iter().chain([(&second_tip, (100, 0, true)), (&second_tip, (99, 0, false))])
+    {
+        let handover = KeyHandover { previous_key: create_key(key_index), next_key };
+        let signed = nilvara_types::SignedHandover { handover, height, signature: nilvara_types::Signature::ZERO };
+        let mut body = tip.assemble_child(1, &[]).body().clone();
+        body.operations.push(nilvara_types::ChainOperation::Handover(signed));
+        let draft = BlockDraft::from_body(&tip.genesis, &tip.state, body);
+        assert_eq!(draft.is_ok(), expected, "key {key_index} has signed at height {height}");
+        let Ok(draft) = draft else { continue };
+        let block = draft.sign_block(&InsecureKeyring(create_key(1)), PayloadCommitment::default());
+        let claims = crate::chain::list_operation_claims(&Hash::ZERO, tip.state.table(), &block).unwrap();
+        assert_eq!(claims.last().map(|claim| claim.key), Some(handover.previous_key));
+        assert_eq!(tip.apply_block(block).unwrap().state.get_next_key(handover.previous_key), next_key);
+    }
+}
+
+#[test]
 fn a_snapshot_restores_the_state_and_is_authenticated() {
     for Tip { genesis, block, state } in [25, 30].map(create_tip) {
         let mut snapshot =

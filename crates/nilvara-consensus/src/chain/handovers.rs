@@ -1,0 +1,26 @@
+//! When a block may carry the key handover of another signer. See `journal/key-handover.md`.
+
+use nilvara_types::{Genesis, SignedHandover};
+
+use super::{
+    ChainState,
+    error::{BlockError, ensure},
+};
+
+/// A signed handover lasts for the heights of this many delay bounds, which are three heartbeats, and [`EXTRA_HEIGHT_COUNT`].
+const LIFETIME_DELAY_BOUNDS: u64 = 6;
+const EXTRA_HEIGHT_COUNT: u64 = 2;
+
+impl ChainState {
+    /// Checks all of a child's `signed` handover but its signature. The short lifetime limits a replay after a revocation.
+    pub fn check_handover(&self, genesis: &Genesis, signed: &SignedHandover) -> Result<(), BlockError> {
+        let parameters = self.get_latest_parameters(genesis);
+        let lifetime = (LIFETIME_DELAY_BOUNDS * parameters.delay_bound_ms).div_ceil(parameters.block_interval_ms)
+            + EXTRA_HEIGHT_COUNT;
+        let is_current = self.height().checked_sub(signed.height).is_some_and(|age| age < lifetime)
+            && signed.height / parameters.epoch_length == self.height() / parameters.epoch_length;
+        ensure!(is_current, BlockError::HandoverHeight { signed_height: signed.height, parent_height: self.height() });
+        ensure!(self.table().find_index(&signed.handover.previous_key).is_some(), BlockError::HandoverSigner);
+        Ok(())
+    }
+}
