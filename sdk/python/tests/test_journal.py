@@ -193,7 +193,7 @@ def test_entry_of_another_network_blocks_only_identical_payments(devnet: Devnet,
 
 def test_call_that_ends_after_removing_its_entry_pays_once(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
     sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
-    monkeypatch.setattr(wallet, "_require_final", interrupt_call)
+    monkeypatch.setattr(wallet, "_require_success", interrupt_call)
     with pytest.raises(KeyboardInterrupt):
         sender.send_transfer(transfer)
     with pytest.raises(AmbiguousRetryError):

@@ -20,6 +20,7 @@ from .errors import (
 from .exchange import Offer
 from .follower import EventFollower
 from .genesis import Amount, Currency, Genesis
+from .instruction import Instruction, InstructionPage, NetPosition
 from .keys import SecretKey
 from .policy import SigningPolicy
 from .prices import PoolUsage, Prices
@@ -43,8 +44,11 @@ __all__ = [
     "EventFollower",
     "Freshness",
     "Genesis",
+    "Instruction",
+    "InstructionPage",
     "InvalidInputError",
     "Leg",
+    "NetPosition",
     "NilvaraError",
     "Offer",
     "PaymentConflictError",

@@ -3,6 +3,7 @@
 import re
 import secrets
 from collections.abc import Sequence
+from datetime import datetime
 from typing import NamedTuple, Self
 
 from ._address import format_address
@@ -14,6 +15,10 @@ from .policy import SigningPolicy
 
 BATCH_PREFIX = b"\4"
 EXCHANGE_TAG, SET_POLICY_TAG, CANCEL, CLOSE, RETAIN_TAG = b"\1", b"\2", b"\3", b"\4", b"\5"
+QUEUE_TAG, DECIDE_TAG, RESOLVE_TAG = b"\6", b"\7", b"\x08"
+# The tag of an instruction's terms follows the action tag and `not_before_ms`.
+TERMS_OFFSET, HOLD_TAG = 9, b"\2"
+SETTLED_RESULT, POSTED_RESULT, LAST_RESULT = 0, 1, 4
 PAYMENT_ID_LENGTH = 16
 DEADLINE_FLAG, SECONDARY_ID_FLAG = 1, 2
 # A batch that is not long-lived is valid for this many heights after its `checked_height`.
@@ -60,12 +65,51 @@ def encode_retention(account: bytes, payment_id: bytes, duration_seconds: int) -
     return RETAIN_TAG + account + payment_id + duration_seconds.to_bytes(4, "little")
 
 
+def encode_instruction(terms: bytes, not_before_ms: int) -> bytes:
+    """`terms` is the action of a transfer or an exchange, or the fields of a transfer after `HOLD_TAG`."""
+    return QUEUE_TAG + not_before_ms.to_bytes(8, "little") + terms
+
+
+def encode_decision(sender: bytes, payment_id: bytes, posted_amount: int) -> bytes:
+    return DECIDE_TAG + sender + payment_id + posted_amount.to_bytes(8, "little")
+
+
+def get_not_before_ms(action: bytes) -> int | None:
+    """Returns None unless `action` queues an instruction."""
+    return int.from_bytes(action[1:TERMS_OFFSET], "little") if action.startswith(QUEUE_TAG) else None
+
+
+def convert_time(name: str, time: datetime) -> int:
+    """Returns milliseconds since the Unix epoch, at least 0."""
+    if not isinstance(time, datetime) or time.utcoffset() is None:
+        raise InvalidInputError(f"{name} is {time!r}, expected a datetime with a time zone")
+    return max(0, int(time.timestamp() * 1000))
+
+
+def _read_instruction_legs(reader: Reader, genesis: Genesis, sender: str, index: int) -> list[Json]:
+    reader.read_integer(8)
+    if (tag := reader.read_bytes(1)) == EXCHANGE_TAG:
+        return read_exchange_legs(reader, genesis, sender, index)
+    verify_condition(tag in (TRANSFER_TAG, HOLD_TAG), f"terms tag is {tag[0]}, expected 0 to 2")
+    return [read_transfer_leg(reader, genesis, sender, index)]
+
+
+def _read_resolution_legs(reader: Reader, genesis: Genesis, sender: str, index: int) -> list[Json]:
+    """Returns the legs that have moved funds."""
+    reader.read_integer(8)
+    legs, result = _read_instruction_legs(reader, genesis, sender, index), reader.read_integer(1)
+    verify_condition(result <= LAST_RESULT, f"result tag is {result}, expected 0 to {LAST_RESULT}")
+    if result == POSTED_RESULT:
+        return [legs[0] | {"amount": str(reader.read_integer(8))}]
+    return legs if result == SETTLED_RESULT else []
+
+
 def is_batch_id(transaction_id: str) -> bool:
     return transaction_id[-64:].startswith(transaction_id[:32])
 
 
 class Payment(NamedTuple):
-    """`action` is encoded. `legs` and `new_policy` are set by decoding."""
+    """`action` is encoded. `legs` and `new_policy` are set by decoding. An instruction only requests its legs."""
 
     id: bytes
     deadline_ms: int | None
@@ -89,8 +133,14 @@ class Payment(NamedTuple):
             policy = SigningPolicy.from_reader(reader)
         elif tag == RETAIN_TAG:
             reader.read_bytes(32 + PAYMENT_ID_LENGTH + 4)
+        elif tag == QUEUE_TAG:
+            legs = _read_instruction_legs(reader, genesis, format_address(sender), index)
+        elif tag == DECIDE_TAG:
+            reader.read_bytes(32 + PAYMENT_ID_LENGTH + 8)
+        elif tag == RESOLVE_TAG:
+            legs = _read_resolution_legs(reader, genesis, format_address(sender), index)
         else:
-            verify_condition(tag in (CANCEL, CLOSE), f"action tag is {tag[0]}, expected 0 to 5")
+            verify_condition(tag in (CANCEL, CLOSE), f"action tag is {tag[0]}, expected 0 to 8")
         views = tuple(leg | {"payment_id": id.hex()} for leg in legs)
         return cls(id, deadline_ms, reader.get_bytes_since(start_offset), views, policy, secondary_id)
 
@@ -133,7 +183,19 @@ class Batch(NamedTuple):
 
     @property
     def is_exchange(self) -> bool:
-        return self.payments[0].action.startswith(EXCHANGE_TAG)
+        """Also true for a trade."""
+        action = self.payments[0].action
+        return action.startswith(EXCHANGE_TAG, TERMS_OFFSET if action.startswith(QUEUE_TAG) else 0)
+
+    @property
+    def is_resolution(self) -> bool:
+        """Whether the ledger has ended instructions with this batch, which nobody signs."""
+        return all(payment.action.startswith(RESOLVE_TAG) for payment in self.payments)
+
+    def compute_resolution_witness_hash(self) -> bytes:
+        prefix = compute_hash(Domain.BATCH, self.to_bytes()) + self.sender + self.checked_height.to_bytes(8, "little")
+        numbers = encode_list([payment.action[1:9] for payment in self.payments])
+        return compute_hash(Domain.RESOLUTION_WITNESS, prefix + numbers)
 
     def list_legs(self) -> list[Json]:
         return [leg for payment in self.payments for leg in payment.legs]

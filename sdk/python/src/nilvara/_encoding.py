@@ -42,6 +42,7 @@ class Domain(IntEnum):
     BATCH_TAKER = 66
     RECOVERY_PROPOSAL = 71
     RECOVERED_BOUNDARY = 72
+    RESOLUTION_WITNESS = 80
 
 
 def compute_hash(domain: Domain, data: bytes) -> bytes:

@@ -13,10 +13,11 @@ from ._batch import (
     create_batch,
     encode_retention,
     generate_payment_id,
+    get_not_before_ms,
 )
 from ._encoding import Reader
 from ._nodes import NodePool
-from ._payment_call import Attempt, LedgerHead, PaymentCall
+from ._payment_call import Attempt, LedgerHead, PaymentCall, ResolutionCall
 from ._payment_engine import PaymentEngine, PaymentRun, look_up_payments
 from ._settlement import DEFAULT_TIMEOUT
 from .errors import (
@@ -41,6 +42,8 @@ def check_open_payment(
         raise AlreadyPaidError(status) if is_same_payment else PaymentConflictError(status)
     if status.is_permanent and payment.action != CANCEL:
         raise RejectedError(status)
+    if status.is_queued and (payment.action, status.action) != (CANCEL, "queued_transfer"):
+        raise InvalidInputError(f"nothing was signed, because payment {status.payment_id} is queued")
     return head
 
 
@@ -51,7 +54,8 @@ def retain_payment(
     if not 0 < validity <= MAX_RETENTION_SECONDS:
         raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds up to 366 days")
     head = check_open_payment(pool, sender, payment, from_height)
-    deadline_ms = max(head.ledger_time_ms, time.time_ns() // 1_000_000) + math.ceil(validity * 1000)
+    start_ms = max(head.ledger_time_ms, time.time_ns() // 1_000_000, get_not_before_ms(payment.action) or 0)
+    deadline_ms = start_ms + math.ceil(validity * 1000)
     duration_seconds = min(math.ceil((deadline_ms - head.ledger_time_ms) / 1000), MAX_RETENTION_SECONDS)
     call = PaymentCall(generate_payment_id(), encode_retention(sender, payment.id, duration_seconds), DEFAULT_TIMEOUT)
     call.from_height = head.checked_height
@@ -88,8 +92,8 @@ class PresignedCall(PaymentCall):
         return status.is_permanent or self._is_above_attempt(status)
 
     def _report_outcome(self, status: PaymentStatus, meets_max_risk: bool) -> None:
-        # Only an offer's own transaction makes its taker pay.
-        is_own = status.transaction_id in self._own_ids
+        # Only an offer's own transaction, or the resolution of the same trade, makes its taker pay.
+        is_own = status.transaction_id in self._own_ids or self._is_same_instruction(status)
         if not is_own and ((self._batch.is_exchange and status.is_final) or not status.is_permanent):
             status = status._replace(status="rejected", reason="duplicate")
         super()._report_outcome(status, meets_max_risk)
@@ -122,4 +126,16 @@ def settle_long_lived_batch(
     call.from_height = from_height and min(from_height, batch.checked_height + 1)
     call.on_status = on_status
     PaymentRun(pool, format_address(batch.sender), [call], None).complete_calls()
+    return call.get_outcome()
+
+
+def wait_for_resolution(
+    pool: NodePool, sender: str, status: PaymentStatus, timeout: float, max_risk: float
+) -> PaymentStatus:
+    """Returns `status` itself unless it is `queued`."""
+    if not status.is_queued:
+        return status
+    call = ResolutionCall(status, timeout, max_risk)
+    call.from_height = call.get_after_height()
+    PaymentRun(pool, sender, [call], None).complete_calls()
     return call.get_outcome()

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from ._batch import CANCEL, CLOSE, WINDOW_HEIGHTS, Payment, compute_content_hash
+from ._batch import CANCEL, CLOSE, QUEUE_TAG, WINDOW_HEIGHTS, Payment, compute_content_hash, get_not_before_ms
 from ._encoding import Json
 from ._http import MIN_CALL_DURATION, Node, check_timeout
 from ._settlement import TIMEOUT_MARGIN, check_max_risk
@@ -45,7 +45,7 @@ class Attempt:
 class PaymentCall:
     """One call for one payment id. `on_result` receives its outcome or its error, once.
 
-    The payment's deadline is `deadline_ms`, or else `validity` seconds after the first look-up.
+    The payment's deadline is `deadline_ms`, or else `validity` seconds after the first look-up or `not_before_ms`.
     """
 
     def __init__(self, id: bytes, action: bytes, timeout: float, max_risk: float = 1.0) -> None:
@@ -80,6 +80,10 @@ class PaymentCall:
     def get_request_deadline(self) -> float:
         return max(self.get_end_time(), self.timeout_time + TIMEOUT_MARGIN)
 
+    def get_after_height(self) -> int | None:
+        """Returns the height above which the call awaits an outcome."""
+        return self.attempt.checked_height if self.attempt else None
+
     def handle_lookup(self, view: Json, head: LedgerHead) -> Payment | None:
         """Returns the payment to sign at `head`, if the call needs a new attempt. `view` must not be `unknown`."""
         status, is_late = PaymentStatus.from_json(view), time.monotonic() > self.get_end_time()
@@ -88,7 +92,11 @@ class PaymentCall:
             self._report_outcome(status, bool(view.get("meets_max_risk")))
             return None
         # The node can lag behind one that has answered before.
-        if self.status.is_outcome:
+        if self.status.is_outcome or self.status.is_queued:
+            return None
+        if status.is_queued and self.action == CANCEL and status.action != "queued_transfer":
+            self.update_status(status)
+            self.fail("an open hold or trade cannot be cancelled; its recipient, or both of its parties, can void it")
             return None
         if self.attempt:
             self.update_status(status if status.status == "pending" else self._create_unknown_status())
@@ -98,7 +106,18 @@ class PaymentCall:
 
     def _is_result(self, status: PaymentStatus) -> bool:
         """Another attempt's rejection is no result, because a later attempt of that caller may settle."""
-        return status.is_permanent or (status.transaction_id in self._own_ids and self._is_above_attempt(status))
+        if status.is_queued:
+            return self.action != CANCEL
+        is_own = status.transaction_id in self._own_ids or self._is_same_instruction(status)
+        return status.is_permanent or (is_own and self._is_above_attempt(status)) or self._is_above_queueing(status)
+
+    def _is_same_instruction(self, status: PaymentStatus) -> bool:
+        """A resolution is a transaction of its own."""
+        return self.action.startswith(QUEUE_TAG) and status.content_hash == self._content_hash
+
+    def _is_above_queueing(self, status: PaymentStatus) -> bool:
+        queued_position = self.status.position if self.status.is_queued else None
+        return bool(queued_position and status.position and status.position.height > queued_position.height)
 
     def _is_above_attempt(self, status: PaymentStatus) -> bool:
         return bool(self.attempt and status.position and status.position.height > self.attempt.checked_height)
@@ -107,7 +126,7 @@ class PaymentCall:
         return self.action != CANCEL and status.content_hash not in {self._content_hash, *NEUTRAL_CONTENT_HASHES}
 
     def _report_outcome(self, status: PaymentStatus, meets_max_risk: bool) -> None:
-        if status.is_final and self._has_other_content(status):
+        if (status.is_final or status.is_queued) and self._has_other_content(status):
             self.finish(PaymentConflictError(status))
             return
         self.update_status(status)
@@ -125,7 +144,7 @@ class PaymentCall:
             and head.operation_fee <= attempt.operation_fee
         )
         if self.deadline_ms is None and self.validity is not None:
-            self.deadline_ms = now_ms + round(self.validity * 1000)
+            self.deadline_ms = max(now_ms, get_not_before_ms(self.action) or 0) + round(self.validity * 1000)
         is_overdue = self.deadline_ms is not None and now_ms > self.deadline_ms
         if is_attempt_valid and (self._is_closing or not is_overdue):
             return None
@@ -143,7 +162,7 @@ class PaymentCall:
 
     def needs_submission(self) -> bool:
         """Returns whether the node of the last look-up may lack the attempt."""
-        if self.is_done or not self.attempt or self.status.is_outcome:
+        if self.is_done or not self.attempt or self.status.is_outcome or self.status.is_queued:
             return False
         return (self.status.status, self.status.transaction_id) != ("pending", self.attempt.transaction_id)
 
@@ -178,3 +197,24 @@ class PaymentCall:
         )
         error.__cause__ = source
         self.finish(error)
+
+
+class ResolutionCall(PaymentCall):
+    """Waits for the end of the instruction that `status` reports as queued, and sends nothing."""
+
+    def __init__(self, status: PaymentStatus, timeout: float, max_risk: float) -> None:
+        super().__init__(bytes.fromhex(status.payment_id), QUEUE_TAG, timeout, max_risk)
+        self.status, self._content_hash = status, status.content_hash or ""
+        self._queued_height = status.position.height if status.position else 0
+
+    def get_after_height(self) -> int:
+        return self._queued_height
+
+    def _is_result(self, status: PaymentStatus) -> bool:
+        """The same instruction can be queued again after an expiry that no look-up has shown."""
+        if not status.position or status.position.height <= self._queued_height:
+            return False
+        if status.is_queued and self._is_same_instruction(status):
+            self._queued_height = status.position.height
+            return False
+        return True

@@ -142,7 +142,9 @@ class PaymentRun:
         wait = max(0.0, min(POLL_WAIT, remaining_time)) if node is self._current_node else 0.0
         body = {
             "ids": ids,
-            "after_height": min((call.attempt.checked_height for call in calls if call.attempt), default=None),
+            "after_height": min(
+                (height for call in calls if (height := call.get_after_height()) is not None), default=None
+            ),
             "from_height": calls[0].from_height,
         }
         query = {"wait": f"{wait * 1000:.0f}ms", "max_risk": calls[0].max_risk}

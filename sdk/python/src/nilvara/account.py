@@ -2,13 +2,23 @@
 
 import secrets
 from collections.abc import Iterable, Sequence
+from datetime import datetime
 from decimal import Decimal
 from itertools import chain, islice, takewhile
 from typing import NamedTuple
 
 from . import _batch
 from ._address import parse_address
-from ._batch import CANCEL, Batch, Payment, derive_payment_id, generate_payment_id, is_batch_id, select_payment_id
+from ._batch import (
+    CANCEL,
+    Batch,
+    Payment,
+    convert_time,
+    derive_payment_id,
+    generate_payment_id,
+    is_batch_id,
+    select_payment_id,
+)
 from ._encoding import MAX_U64, Reader
 from ._http import limit_call
 from ._lanes import compute_expiry_height, fetch_account, get_lane_state, select_draft_lane, select_policy_slot
@@ -104,9 +114,14 @@ class Account:
         reference: str = "",
         validity: float = DEFAULT_OFFER_VALIDITY,
         idempotency_key: str | None = None,
+        is_binding: bool = False,
+        not_before: datetime | None = None,
     ) -> Draft:
         """Like `Wallet.sign_offer`. `Draft.to_offer` returns the signed offer."""
-        action = encode_trade(self._genesis, (self.address, *pay), (taker, *receive), reference)
+        if not_before and not is_binding:
+            raise InvalidInputError("not_before needs is_binding")
+        not_before_ms = convert_time("not_before", not_before) if not_before else 0 if is_binding else None
+        action = encode_trade(self._genesis, (self.address, *pay), (taker, *receive), reference, not_before_ms)
         payment_id = None if idempotency_key is None else derive_payment_id(idempotency_key)
         return self._prepare_payment(payment_id, action, validity, parse_address(taker))
 
@@ -138,7 +153,7 @@ class Account:
     ) -> PaymentStatus | TransactionStatus:
         """Returns once `draft` has taken effect, or raises `RejectedError` or `UnresolvedError`. It is safe to repeat.
 
-        The cancellation of a payment that has settled raises `AlreadyPaidError`.
+        The cancellation of a payment that has settled raises `AlreadyPaidError`. A trade can return `queued`.
         """
         self._genesis.verify_network_id(draft.genesis.network_id.hex())
         transaction = draft.to_transaction()
@@ -149,7 +164,7 @@ class Account:
                 raise AlreadyPaidError(outcome)
         else:
             [outcome] = self._settle_transactions([transaction], timeout, max_risk)
-        if outcome.status != ("cancelled" if draft.is_cancellation else "final"):
+        if outcome.status not in (["cancelled"] if draft.is_cancellation else ["final", "queued"]):
             raise (RejectedError if outcome.position else PermanentRefusalError)(outcome)
         return outcome
 

@@ -3,13 +3,14 @@
 import re
 import time
 from collections.abc import Sequence
+from datetime import datetime
 
 from ._address import parse_address
-from ._batch import DEFAULT_MAX_FEE_FACTOR, MAX_BASE_FEE_FACTOR, select_payment_id
+from ._batch import DEFAULT_MAX_FEE_FACTOR, MAX_BASE_FEE_FACTOR, convert_time, select_payment_id
 from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
 from ._history import format_cursor, search_history
 from ._lanes import fetch_account
-from ._long_lived import settle_long_lived_batch
+from ._long_lived import settle_long_lived_batch, wait_for_resolution
 from ._nodes import SYNC_POLL_INTERVAL, NodePool
 from ._payment_engine import look_up_payments
 from ._proofs import FinalityProof
@@ -20,6 +21,7 @@ from .errors import InvalidInputError, RequestError, UnresolvedError, verify_con
 from .exchange import Offer
 from .follower import EventFollower
 from .genesis import Genesis
+from .instruction import InstructionPage
 from .prices import Prices
 from .receipt import TrustAnchor, build_receipt, select_states
 from .status import Balances, Event, Freshness, PaymentStatus, PaymentTransactionId, ReferenceMatches, TransactionStatus
@@ -94,7 +96,28 @@ class Client:
     ) -> PaymentStatus:
         """Returns once `offer` is final or never will be, as after its withdrawal or its deadline."""
         self.genesis.verify_network_id(offer.genesis.network_id.hex())
-        return settle_long_lived_batch(self.pool, offer.to_batch(), None, from_height, timeout, max_risk)
+        end_time = time.monotonic() + timeout
+        status = settle_long_lived_batch(self.pool, offer.to_batch(), None, from_height, timeout, max_risk)
+        return wait_for_resolution(
+            self.pool, offer.maker.address, status, max(0.001, end_time - time.monotonic()), max_risk
+        )
+
+    def wait_for_resolution(
+        self, sender: str, status: PaymentStatus, *, timeout: float = DEFAULT_TIMEOUT, max_risk: float = 1.0
+    ) -> PaymentStatus:
+        """Returns the outcome of the instruction that `status` reports as `queued`: check `is_final`."""
+        parse_address(sender)
+        return wait_for_resolution(self.pool, sender, status, timeout, max_risk)
+
+    def list_instructions(
+        self, address: str, *, deadline: datetime | None = None, from_number: int = 0, limit: int = 1000
+    ) -> InstructionPage:
+        """Returns what `address` must pay in, and a page of its open instructions. Ignores those after `deadline`."""
+        parse_address(address)
+        query = {"from_number": from_number, "limit": limit}
+        query |= {"deadline_ms": convert_time("deadline", deadline)} if deadline else {}
+        views = self.pool.fetch_from_all(f"accounts/{address}/instructions", query)
+        return InstructionPage.from_json(max(views, key=lambda view: view["height"]), self.genesis)
 
     def get_transaction(self, transaction_id: str) -> TransactionStatus:
         """Returns the most advanced status that any node reports, without waiting. `halted` overrides an outcome."""

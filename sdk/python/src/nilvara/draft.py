@@ -6,7 +6,7 @@ from decimal import Decimal
 from typing import Literal, Self
 
 from ._address import format_address
-from ._batch import CANCEL, Batch
+from ._batch import CANCEL, QUEUE_TAG, RESOLVE_TAG, Batch, get_not_before_ms
 from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
 from ._long_lived import check_open_payment
 from .client import Client
@@ -34,8 +34,8 @@ DraftKind = Literal["transaction", "offer", "acceptance"]
 class Draft:
     """The content of a file of `nilvara draft`. `Account` prepares one.
 
-    `transfers`, `new_policy`, `payment_id`, `is_cancellation`, `deadline` and `fee` come from the signed bytes: check
-    them before signing.
+    `transfers`, `new_policy`, `payment_id`, `is_cancellation`, `not_before_ms`, `deadline` and `fee` come from the
+    signed bytes: check them before signing.
     """
 
     genesis: Genesis = field(repr=False, compare=False)
@@ -99,6 +99,11 @@ class Draft:
         return isinstance(self.body, Batch) and self.body.payments[0].action == CANCEL
 
     @property
+    def not_before_ms(self) -> int | None:
+        """Set for a trade, which binds both parties until `deadline`."""
+        return get_not_before_ms(self.body.payments[0].action) if isinstance(self.body, Batch) else None
+
+    @property
     def deadline(self) -> datetime | None:
         deadline_ms = self.body.payments[0].deadline_ms if isinstance(self.body, Batch) else None
         return None if deadline_ms is None else datetime.fromtimestamp(deadline_ms / 1000, UTC)
@@ -149,7 +154,7 @@ class Draft:
         maker, taker = (OfferLeg(leg.sender, leg.asset, leg.amount) for leg in self.transfers)
         terms = (self.transfers[0].reference, batch.payments[0].id.hex(), batch.payments[0].deadline_ms or 0)
         fields = (batch.checked_height, batch.nonce, batch.fee)
-        return Offer(self.genesis, maker, taker, *terms, *fields, self._select_signatures())
+        return Offer(self.genesis, maker, taker, *terms, *fields, self._select_signatures(), self.not_before_ms)
 
     def _select_signatures(self) -> Approvals:
         """The fee covers exactly `threshold` signatures."""
@@ -183,9 +188,9 @@ def _list_kinds(body: Body | Batch) -> list[DraftKind]:
     if isinstance(body, Body):
         return ["transaction"]
     payment, is_complete = body.payments[0], len(body.payments) == 1 and body.is_long_lived and not body.is_atomic
-    if not is_complete or payment.deadline_ms is None:
+    if not is_complete or payment.deadline_ms is None or payment.action.startswith(RESOLVE_TAG):
         return []
     if body.is_exchange:
         return ["offer", "acceptance"]
     is_visible = payment.legs or payment.new_policy or payment.action == CANCEL
-    return ["transaction"] if is_visible and not body.fee_payer else []
+    return ["transaction"] if is_visible and not body.fee_payer and not payment.action.startswith(QUEUE_TAG) else []

@@ -33,7 +33,7 @@ class RequestError(NilvaraError):
 
 
 class PaymentConflictError(InvalidInputError):
-    """The idempotency key belongs to a final payment with other content, which `status` shows."""
+    """The idempotency key belongs to a final or queued payment with other content, which `status` shows."""
 
     def __init__(self, status: PaymentStatus) -> None:
         super().__init__(

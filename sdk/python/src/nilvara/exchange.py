@@ -6,7 +6,7 @@ from decimal import Decimal
 from typing import NamedTuple, Self
 
 from ._address import format_address, parse_address, parse_recipient
-from ._batch import EXCHANGE_TAG, Batch, Payment, select_payment_id
+from ._batch import EXCHANGE_TAG, Batch, Payment, encode_instruction, select_payment_id
 from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
 from ._operations import EXCHANGE_SLOT_LAYOUT, Exchange, encode_funds, encode_reference
 from .errors import InvalidInputError, UnresolvedError, VerificationError, verify_condition
@@ -15,7 +15,7 @@ from .policy import Approvals, encode_approvals, read_approvals, verify_approval
 from .status import TransactionStatus
 from .transaction import encode_body, hash_body
 
-OFFER_VERSION = 2
+OFFER_VERSION, TRADE_VERSION = 2, 3
 NUMBER_FIELDS = ("deadline_ms", "checked_height", "nonce", "fee")
 # An address, and the currency and amount that it pays.
 Party = tuple[str, str, Amount]
@@ -38,13 +38,17 @@ class OfferLeg(NamedTuple):
         return {"address": self.address, "pays_asset": self.asset, "pays_amount": str(minor_units)}
 
 
-def encode_trade(genesis: Genesis, maker: Party, taker: Party, reference: str) -> bytes:
+def encode_trade(
+    genesis: Genesis, maker: Party, taker: Party, reference: str, not_before_ms: int | None = None
+) -> bytes:
+    """With `not_before_ms`, returns a trade instead of an exchange."""
     if parse_recipient(maker[0]) == parse_recipient(taker[0]):
         raise InvalidInputError(f"taker is the maker {maker[0]}, expected another account")
     # The maker is the batch's sender, so the action omits its address.
-    return (
+    action = (
         EXCHANGE_TAG + encode_funds(genesis, *maker)[32:] + encode_funds(genesis, *taker) + encode_reference(reference)
     )
+    return action if not_before_ms is None else encode_instruction(action, not_before_ms)
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,12 +67,14 @@ class Offer:
     # In minor units of the native currency. The taker pays it.
     fee: int
     maker_approvals: Approvals = field(repr=False, hash=False)
+    # Set for a trade, whose acceptance binds both parties. It settles from this time on, once it is funded.
+    not_before_ms: int | None = None
 
     @classmethod
     def from_json(cls, text: str | bytes, genesis: Genesis) -> Self:
         """Reads an offer file, and verifies the maker's signatures."""
         with convert_errors("offer", VerificationError):
-            document = parse_versioned_json(text, (FORMAT_VERSION, OFFER_VERSION))
+            document = parse_versioned_json(text, (FORMAT_VERSION, OFFER_VERSION, TRADE_VERSION))
             genesis.verify_network_id(document["network_id"])
             maker, taker = (OfferLeg.from_json(document[party], genesis) for party in ("maker", "taker"))
             if document["version"] == FORMAT_VERSION:
@@ -76,7 +82,8 @@ class Offer:
             deadline_ms, checked_height, nonce, fee = (int(document[name]) for name in NUMBER_FIELDS)
             approvals = decode_hex(document["maker_approvals"], read_approvals)
             terms = (document["reference"], select_payment_id(None, document["payment_id"]).hex(), deadline_ms)
-            offer = cls(genesis, maker, taker, *terms, checked_height, nonce, fee, approvals)
+            not_before_ms = int(document["not_before_ms"]) if document["version"] == TRADE_VERSION else None
+            offer = cls(genesis, maker, taker, *terms, checked_height, nonce, fee, approvals, not_before_ms)
             verify_approvals(approvals, offer.to_batch().compute_signing_hashes(genesis)[0], "maker")
             verify_condition(is_same_json(document, offer._build_document()), "a field is unknown or not canonical")
             return offer
@@ -84,6 +91,10 @@ class Offer:
     @property
     def deadline(self) -> datetime:
         return datetime.fromtimestamp(self.deadline_ms / 1000, UTC)
+
+    @property
+    def is_binding(self) -> bool:
+        return self.not_before_ms is not None
 
     def to_json(self) -> str:
         return format_json(self._build_document())
@@ -96,20 +107,21 @@ class Offer:
         return self.to_batch().compute_id()
 
     def to_batch(self) -> Batch:
-        action = encode_trade(self.genesis, self.maker, self.taker, self.reference)
+        action = encode_trade(self.genesis, self.maker, self.taker, self.reference, self.not_before_ms)
         maker, taker = parse_address(self.maker.address), parse_address(self.taker.address)
         payment = Payment(bytes.fromhex(self.payment_id), self.deadline_ms, action)
         return Batch(maker, taker, self.checked_height, self.fee, self.nonce, False, True, [payment])
 
     def _build_document(self) -> Json:
         return {
-            "version": OFFER_VERSION,
+            "version": TRADE_VERSION if self.is_binding else OFFER_VERSION,
             "network_id": self.genesis.network_id.hex(),
             "maker": self.maker.to_json(self.genesis),
             "taker": self.taker.to_json(self.genesis),
             "reference": self.reference,
             "payment_id": self.payment_id,
             **{name: str(getattr(self, name)) for name in NUMBER_FIELDS},
+            **({"not_before_ms": str(self.not_before_ms)} if self.is_binding else {}),
             "maker_approvals": encode_approvals(self.maker_approvals).hex(),
         }
 

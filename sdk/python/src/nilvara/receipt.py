@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Self
 
-from ._batch import Batch
+from ._batch import QUEUE_TAG, Batch
 from ._encoding import (
     FORMAT_VERSION,
     Domain,
@@ -31,7 +31,7 @@ from ._proofs import Checkpoint, FinalityProof, StateProof, is_valid_merkle_path
 from ._window_work import WindowWork
 from .errors import VerificationError, verify_condition
 from .genesis import Genesis
-from .transaction import Leg, Transaction, read_transaction
+from .transaction import Leg, read_transaction
 
 # Version 1 states the `risk_bound` of the genesis file. This version exists only for blocks under another bound.
 UPGRADED_VERSION = 2
@@ -216,14 +216,18 @@ def build_receipt(
     transaction, transfers = decode_hex(proof["transaction"], lambda reader: read_transaction(reader, genesis))
     index, siblings = int(proof["transaction_index"]), list(proof["merkle_path"])
     path = [decode_hex(sibling, lambda reader: reader.read_bytes(32)) for sibling in siblings]
-    is_in_block = is_valid_merkle_path(header, transaction.compute_witness_hash(), index, path)
+    batch = Batch.from_reader(Reader(transaction.get_body()), genesis) if transaction.is_batch else None
+    witness_hash = (
+        batch.compute_resolution_witness_hash() if batch and batch.is_resolution else transaction.compute_witness_hash()
+    )
+    is_in_block = is_valid_merkle_path(header, witness_hash, index, path)
     verify_condition(is_in_block, "the Merkle path does not lead to the block's transactions_root")
     rejections = decode_hex(proof["rejections"], lambda reader: reader.read_records(REJECTION_LAYOUT))
     rejections_hash = compute_hash(Domain.REJECTIONS, bytes.fromhex(proof["rejections"]))
     verify_condition(rejections_hash == header.rejections_hash, "the rejections do not match the block")
     result_key = index
-    if transaction.is_batch:
-        payment_index, transfers = _select_payment(transaction, transfers, payment_index, genesis)
+    if batch:
+        payment_index, transfers = _select_payment(batch, payment_index)
         result_key |= payment_index << 24
     is_settled = all(rejected_key != result_key for rejected_key, _ in rejections)
     verify_condition(is_settled, "the transaction or its payment was rejected or skipped, and moved no funds")
@@ -252,15 +256,15 @@ def build_receipt(
     return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], ambiguous_rate) else 1.0
 
 
-def _select_payment(
-    transaction: Transaction, legs: list[Json], index: int | None, genesis: Genesis
-) -> tuple[int, list[Json]]:
+def _select_payment(batch: Batch, index: int | None) -> tuple[int, list[Json]]:
     if index is None:
-        count = len(Batch.from_reader(Reader(transaction.get_body()), genesis).payments)
+        count = len(batch.payments)
         verify_condition(count == 1, f"the transaction has {count} payments; pass the outcome of one instead of the id")
         index = 0
-    selected_legs = [leg for leg in legs if leg["operation_index"] == index]
-    verify_condition(bool(selected_legs), f"payment {index} of the transaction moves no funds")
+    selected_legs = [leg for leg in batch.list_legs() if leg["operation_index"] == index]
+    # Only its resolution moves the funds of an instruction.
+    is_settlement = bool(selected_legs) and not batch.payments[index].action.startswith(QUEUE_TAG)
+    verify_condition(is_settlement, f"payment {index} of the transaction moves no funds")
     return index, selected_legs
 
 

@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple, Self
 
 from ._encoding import Json
 from .genesis import Genesis
+from .instruction import Instruction
 from .transaction import Leg
 
 
@@ -103,10 +104,11 @@ class PaymentStatus(NamedTuple):
     """The state of one payment id. An outcome has a `position` and a `risk`.
 
     `final` and `cancelled` are permanent. After `rejected` or `expired`, a call with the same key is a new attempt.
+    `queued` is an open instruction, which the ledger later settles, cancels or expires.
     """
 
     payment_id: str
-    status: Literal["unknown", "not_found", "pending", "final", "cancelled", "rejected", "expired"]
+    status: Literal["unknown", "not_found", "pending", "queued", "final", "cancelled", "rejected", "expired"]
     reason: str | None = None
     # The batch of the outcome or of the pending attempt. Its other payments have outcomes of their own.
     transaction_id: str | None = None
@@ -114,6 +116,8 @@ class PaymentStatus(NamedTuple):
     risk: Risk | None = None
     payment_index: int | None = None
     content_hash: str | None = None
+    # The kind of the action in that batch, such as `transfer`, `queued_transfer`, `trade` or `hold`.
+    action: str | None = None
 
     @classmethod
     def from_json(cls, view: Json) -> Self:
@@ -121,7 +125,7 @@ class PaymentStatus(NamedTuple):
         if view["position"] is None:
             return cls(*fields, content_hash=view["content_hash"])
         position, risk = Position.from_json(view["position"]), Risk.from_json(view)
-        return cls(*fields, position, risk, view["payment_index"], view["content_hash"])
+        return cls(*fields, position, risk, view["payment_index"], view["content_hash"], view.get("action"))
 
     @property
     def id(self) -> str:
@@ -133,6 +137,10 @@ class PaymentStatus(NamedTuple):
     @property
     def is_final(self) -> bool:
         return self.status == "final"
+
+    @property
+    def is_queued(self) -> bool:
+        return self.status == "queued"
 
     @property
     def is_permanent(self) -> bool:
@@ -164,6 +172,8 @@ class Event(NamedTuple):
     timestamp_ms: int
     transfers: list[Leg]
     payments: list[PaymentStatus]
+    # Those that the transaction has queued, failed to queue, or resolved.
+    instructions: list[Instruction]
 
     @classmethod
     def from_json(cls, view: Json, genesis: Genesis) -> Self:
@@ -174,7 +184,8 @@ class Event(NamedTuple):
             PaymentStatus(entry["payment_id"], entry["status"], entry["reason"], *block, entry["payment_index"])
             for entry in view.get("payments", [])
         ]
-        return cls(view["cursor"], outcome, view["timestamp_ms"], transfers, payments)
+        instructions = [Instruction.from_json(entry, genesis) for entry in view.get("instructions", [])]
+        return cls(view["cursor"], outcome, view["timestamp_ms"], transfers, payments, instructions)
 
 
 class Freshness(NamedTuple):

@@ -232,7 +232,10 @@ def _read_batch_transaction(reader: Reader, genesis: Genesis) -> tuple[Transacti
     batch = Batch.from_reader(reader, genesis)
     approvals, payer_approvals = read_approvals(reader), read_approvals(reader)
     sender_message, payer_message = batch.compute_signing_hashes(genesis)
-    verify_approvals(approvals, sender_message, "sender")
+    if batch.is_resolution:
+        verify_condition(not approvals, "a resolution has approvals")
+    else:
+        verify_approvals(approvals, sender_message, "sender")
     verify_condition(bool(batch.fee_payer) or not payer_approvals, "a batch without a fee payer has its approvals")
     if batch.fee_payer:
         verify_approvals(payer_approvals, payer_message, "fee payer")

@@ -6,7 +6,19 @@ from contextlib import ExitStack, suppress
 from datetime import datetime
 from pathlib import Path
 
-from ._batch import CANCEL, SET_POLICY_TAG, compute_content_hash, derive_payment_id, select_payment_id
+from ._address import parse_address
+from ._batch import (
+    CANCEL,
+    HOLD_TAG,
+    SET_POLICY_TAG,
+    compute_content_hash,
+    convert_time,
+    derive_payment_id,
+    encode_decision,
+    encode_instruction,
+    generate_payment_id,
+    select_payment_id,
+)
 from ._http import limit_call
 from ._journal import JournalEntry, PaymentJournal
 from ._lane_signer import LaneSigner
@@ -93,7 +105,7 @@ class Wallet:
         payment_id = b"" if idempotency_key is None else derive_payment_id(idempotency_key)
         call = self._create_call(payment_id, transfer.to_operation(self._genesis), deadline, timeout, max_risk)
         if payment_id:
-            return _require_final(self._engine.run_call(call, on_status))
+            return _require_success(self._engine.run_call(call, on_status))
         with ExitStack() as locks:
             with limit_call(timeout):
                 entry = self._claim_entry(call, is_retry, locks)
@@ -102,7 +114,7 @@ class Wallet:
             else:
                 outcome = self._run_entry(call, entry, is_retry, on_status)
             _remove_entry(entry.path)
-        return _require_final(outcome)
+        return _require_success(outcome)
 
     def start_transfer(
         self,
@@ -149,6 +161,94 @@ class Wallet:
                 raise UnresolvedError(message, [call.status for call in calls], []) from result
         return outcomes
 
+    def queue_transfer(
+        self,
+        transfer: Transfer,
+        duration: float,
+        *,
+        idempotency_key: str,
+        not_before: datetime | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+        max_risk: float = 1.0,
+    ) -> PaymentStatus:
+        """Like `send_transfer`, but waits on the ledger for funds, `duration` seconds from `not_before` or now.
+
+        Returns `final` or `queued`. See `Client.wait_for_resolution`.
+        """
+        not_before_ms = convert_time("not_before", not_before) if not_before else 0
+        action = encode_instruction(transfer.to_operation(self._genesis), not_before_ms)
+        return self._queue_instruction(
+            PaymentCall(derive_payment_id(idempotency_key), action, timeout, max_risk), duration
+        )
+
+    def create_hold(
+        self,
+        transfer: Transfer,
+        duration: float,
+        *,
+        idempotency_key: str,
+        timeout: float = DEFAULT_TIMEOUT,
+        max_risk: float = 1.0,
+    ) -> PaymentStatus:
+        """Locks the amount for `duration` seconds, once per key. Returns `queued`, or `final` once it is posted."""
+        action = encode_instruction(HOLD_TAG + transfer.to_operation(self._genesis)[1:], 0)
+        currency = self._genesis.get_currency(transfer.asset)
+        if currency == self._genesis.currencies[0] or currency.code.endswith(f":{self.address}"):
+            raise InvalidInputError(
+                f"asset is {currency.code}, but a hold excludes the native and the sender's own currency"
+            )
+        return self._queue_instruction(
+            PaymentCall(derive_payment_id(idempotency_key), action, timeout, max_risk), duration
+        )
+
+    def post_hold(
+        self,
+        sender: str,
+        idempotency_key: str | None = None,
+        *,
+        funds: tuple[str, Amount],
+        payment_id: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+        max_risk: float = 1.0,
+    ) -> PaymentStatus:
+        """Pays `funds`, a currency code and an amount, of a hold of `sender` to its recipient, and releases the rest.
+
+        The recipient can post any part, and the sender only the whole. Ends like a keyed `send_transfer`.
+        """
+        hold_id, currency = select_payment_id(idempotency_key, payment_id), self._genesis.get_currency(funds[0])
+        action = encode_decision(parse_address(sender), hold_id, currency.to_minor_units(funds[1]))
+        # A decision states minor units and no currency.
+        query = {"sender": sender, "payment_id": hold_id.hex()}
+        for page in self._pool.fetch_from_all(f"accounts/{self.address}/instructions", query):
+            if (views := page["instructions"]) and (code := views[0]["legs"][0]["asset"]) != currency.code:
+                raise InvalidInputError(f"the hold's currency is {code}, not {currency.code}")
+        # A posted hold settles its id for good, so no later hold needs the same decision.
+        call = self._create_call(bytes.fromhex(compute_content_hash(action)), action, None, timeout, max_risk)
+        return _require_success(self._engine.run_call(call))
+
+    def void_instruction(
+        self,
+        sender: str,
+        idempotency_key: str | None = None,
+        *,
+        payment_id: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> PaymentStatus:
+        """Voids a hold as its recipient, or consents to voiding a trade. Otherwise raises `RejectedError`.
+
+        Returns the status of the instruction, which is `queued` until the other party of a trade consents too.
+        """
+        instruction_id = select_payment_id(idempotency_key, payment_id)
+        # A consent to an expired trade says nothing about a later one with its id, so each call decides anew.
+        call = PaymentCall(generate_payment_id(), encode_decision(parse_address(sender), instruction_id, 0), timeout)
+        call.from_height = self._pool.get_recent_height()
+        decision = self._engine.run_call(call)
+        height = decision.position.height if decision.position else 0
+        _, [status] = look_up_payments(self._pool, sender, [instruction_id], self._from_height, height)
+        if not (status.is_outcome or decision.is_final):
+            raise RejectedError(decision)
+        return status
+
     def get_payment(self, idempotency_key: str | None = None, *, payment_id: str | None = None) -> PaymentStatus:
         """Like `Client.get_payment`, for this account."""
         return self._client.get_payment(
@@ -169,7 +269,7 @@ class Wallet:
     ) -> PaymentStatus:
         """Replaces the keys that control the account, at most once per key, and ends like `send_transfer`."""
         payment_id, action = derive_payment_id(idempotency_key), SET_POLICY_TAG + policy.to_bytes()
-        return _require_final(self._engine.run_call(self._create_call(payment_id, action, None, timeout, max_risk)))
+        return _require_success(self._engine.run_call(self._create_call(payment_id, action, None, timeout, max_risk)))
 
     def sign_offer(
         self,
@@ -180,14 +280,25 @@ class Wallet:
         reference: str = "",
         validity: float = DEFAULT_OFFER_VALIDITY,
         idempotency_key: str | None = None,
+        is_binding: bool = False,
+        not_before: datetime | None = None,
     ) -> Offer:
         """Offers to swap `pay` for `receive`, each a currency code and an amount. Reserves no funds.
 
         Waits for a transaction that makes the ledger remember the offer's id. Offers with one `idempotency_key` settle
         at most once in total. Once one has, the call raises `AlreadyPaidError`.
+
+        With `is_binding` it is a trade, which waits on the ledger for `validity` seconds from `not_before` or now.
         """
         draft = self._account.prepare_offer(
-            taker, pay=pay, receive=receive, reference=reference, validity=validity, idempotency_key=idempotency_key
+            taker,
+            pay=pay,
+            receive=receive,
+            reference=reference,
+            validity=validity,
+            idempotency_key=idempotency_key,
+            is_binding=is_binding,
+            not_before=not_before,
         )
         return draft.add_signature(self._key).to_offer()
 
@@ -195,17 +306,23 @@ class Wallet:
         self,
         offer: Offer,
         *,
+        is_binding: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
         max_risk: float = 1.0,
         on_status: PaymentStatusCallback | None = None,
     ) -> PaymentStatus:
-        """Settles both legs or neither, and ends like `send_transfer`. Accepting again returns the same outcome."""
+        """Settles both legs or neither, and ends like `send_transfer`. Accepting again returns the same outcome.
+
+        A trade needs `is_binding`, and returns `queued` until it is funded. See `Client.wait_for_offer`.
+        """
         offer = Offer.from_json(offer.to_json(), self._genesis)
+        if is_binding != offer.is_binding:
+            raise InvalidInputError(f"is_binding is {is_binding}, but that of the offer is {offer.is_binding}")
         verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
         batch = offer.to_batch()
         signature = self._key.sign_message(batch.compute_signing_hashes(self._genesis)[1])
         transaction = attach_batch_approvals(batch, offer.maker_approvals, {self._key.public_key: signature})
-        return _require_final(
+        return _require_success(
             settle_long_lived_batch(self._pool, batch, transaction, self._from_height, timeout, max_risk, on_status)
         )
 
@@ -250,10 +367,13 @@ class Wallet:
         call = PaymentCall(payment_id, action, timeout, max_risk)
         call.validity, call.from_height = self._validity, self._from_height
         if deadline is not None:
-            if not isinstance(deadline, datetime) or deadline.utcoffset() is None:
-                raise InvalidInputError(f"deadline is {deadline!r}, expected a datetime with a time zone")
-            call.deadline_ms = max(0, int(deadline.timestamp() * 1000))
+            call.deadline_ms = convert_time("deadline", deadline)
         return call
+
+    def _queue_instruction(self, call: PaymentCall, duration: float) -> PaymentStatus:
+        check_validity(duration)
+        call.validity, call.from_height = duration, self._from_height
+        return _require_success(self._engine.run_call(call))
 
     def _claim_entry(self, call: PaymentCall, is_retry: bool, locks: ExitStack) -> JournalEntry | OldEntry:
         """Returns the locked entry of a new payment, or with `is_retry` that of an abandoned one."""
@@ -318,7 +438,7 @@ def _remove_entry(path: Path) -> None:
         path.unlink()
 
 
-def _require_final(outcome: PaymentStatus) -> PaymentStatus:
-    if not outcome.is_final:
+def _require_success(outcome: PaymentStatus) -> PaymentStatus:
+    if not (outcome.is_final or outcome.is_queued):
         raise (RejectedError if outcome.position else PermanentRefusalError)(outcome)
     return outcome
