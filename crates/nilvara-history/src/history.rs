@@ -5,7 +5,7 @@ use std::ops::Range;
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 
-use crate::record::{Fault, Guard, Header, LoadCounts, Policy, Request, RiskFigures};
+use crate::record::{Fault, Guard, Header, LoadCounts, Policy, Request, ResolutionResult, RiskFigures, Terms};
 
 /// An interned address, hash, asset, reason or error code.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
@@ -163,6 +163,19 @@ pub enum Action {
         key: PaymentKey,
         duration_seconds: u32,
     },
+    /// With the requested legs.
+    Queue(Terms, Range<usize>),
+    Decide {
+        key: PaymentKey,
+        posted_amount: u64,
+    },
+    Resolve {
+        number: u64,
+        terms: Terms,
+        result: ResolutionResult,
+        /// Those that have moved funds.
+        legs: Range<usize>,
+    },
 }
 
 /// What a node said about one payment id.
@@ -184,6 +197,11 @@ impl Transaction {
 
     pub fn as_batch(&self) -> Option<&Batch> {
         if let TransactionKind::Batch(batch) = &self.kind { Some(batch) } else { None }
+    }
+
+    pub fn is_resolution(&self) -> bool {
+        self.as_batch()
+            .is_some_and(|batch| batch.payments.iter().any(|payment| matches!(payment.action, Action::Resolve { .. })))
     }
 
     pub fn get_details(&self) -> &TransactionDetails {
@@ -216,6 +234,7 @@ pub static NO_DETAILS: TransactionDetails = TransactionDetails {
     guard: None,
 };
 
+#[derive(Clone, Copy, PartialEq)]
 pub struct Transfer {
     pub sender: Symbol,
     pub recipient: Symbol,
@@ -236,6 +255,8 @@ pub enum ExecutionResult {
     OfferConsumed,
     GuardConflict,
     StateFull,
+    InstructionUnavailable,
+    KeysChanged,
     /// A skipped payment of a batch.
     Duplicate,
 }

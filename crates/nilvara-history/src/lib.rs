@@ -20,6 +20,7 @@ mod replay {
     pub mod base_fee;
     pub mod batches;
     pub mod execution;
+    pub mod instructions;
     pub mod state;
 }
 mod report;

@@ -10,8 +10,8 @@ use crate::history::{
     Transaction, TransactionDetails, TransactionIndex, TransactionKind, Transfer,
 };
 use crate::record::{
-    ActionRecord, Balances, BatchRecord, BlockStatus, Policy, Record, Request, StatusAnswer, TransactionRecord,
-    WithdrawalRecord,
+    ActionRecord, Balances, BatchRecord, BlockStatus, InstructionKind, Policy, Record, Request, StatusAnswer,
+    TransactionRecord, WithdrawalRecord,
 };
 
 const FORMAT_VERSION: u32 = 3;
@@ -67,6 +67,8 @@ fn parse_result(id: &str, status: &str, reason: Option<&str>) -> Result<Executio
         ("rejected", Some("offer_consumed")) => ExecutionResult::OfferConsumed,
         ("rejected", Some("guard_conflict")) => ExecutionResult::GuardConflict,
         ("rejected", Some("state_full")) => ExecutionResult::StateFull,
+        ("rejected", Some("instruction_unavailable")) => ExecutionResult::InstructionUnavailable,
+        ("rejected", Some("keys_changed")) => ExecutionResult::KeysChanged,
         ("rejected", Some("duplicate")) => ExecutionResult::Duplicate,
         _ => bail!("transaction {id} has invalid status {status:?} with reason {reason:?}"),
     })
@@ -238,12 +240,22 @@ impl History {
         let (mut payments, mut leg_count) = (Vec::with_capacity(record.payments.len()), 0);
         let mut take_legs = |count| {
             leg_count += count;
-            Action::Legs(leg_count - count..leg_count)
+            leg_count - count..leg_count
         };
         for payment in record.payments {
             let action = match payment.action {
-                ActionRecord::Transfer => take_legs(1),
-                ActionRecord::Exchange => take_legs(2),
+                ActionRecord::Transfer => Action::Legs(take_legs(1)),
+                ActionRecord::Exchange => Action::Legs(take_legs(2)),
+                ActionRecord::Queue(terms) => {
+                    Action::Queue(terms, take_legs(1 + usize::from(terms.kind == InstructionKind::Trade)))
+                }
+                ActionRecord::Decide { sender, id, posted_amount } => {
+                    let key = (self.symbols.intern_text(sender), parse_payment_id(id)?);
+                    Action::Decide { key, posted_amount: parse_amount(posted_amount)? }
+                }
+                ActionRecord::Resolve { number, terms, result, leg_count } => {
+                    Action::Resolve { number, terms, result, legs: take_legs(leg_count.into()) }
+                }
                 ActionRecord::SetPolicy(policy) => Action::SetPolicy(self.intern_policy(&policy)),
                 ActionRecord::Cancel => Action::Cancel,
                 ActionRecord::Close => Action::Close,

@@ -209,6 +209,32 @@ pub enum ActionRecord<'a> {
     Cancel,
     Close,
     Retain { account: &'a str, id: &'a str, duration_seconds: u32 },
+    Queue(Terms),
+    Decide { sender: &'a str, id: &'a str, posted_amount: &'a str },
+    Resolve { number: u64, terms: Terms, result: ResolutionResult, leg_count: u8 },
+}
+
+#[derive(Clone, Copy, Deserialize, PartialEq)]
+pub struct Terms {
+    pub kind: InstructionKind,
+    pub not_before_ms: u64,
+}
+
+#[derive(Clone, Copy, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub enum InstructionKind {
+    Transfer,
+    Trade,
+    Hold,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub enum ResolutionResult {
+    Settled,
+    Cancelled,
+    Expired,
+    KeysChanged,
 }
 
 #[derive(Deserialize)]

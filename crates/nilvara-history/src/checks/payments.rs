@@ -4,6 +4,7 @@ use foldhash::HashMap;
 
 use crate::checks::chain::Chain;
 use crate::history::{Action, ExecutionResult, History, PaymentAnswer, PaymentKey, TransactionIndex};
+use crate::record::ResolutionResult;
 use crate::report::Check;
 
 /// What a block has recorded for a payment id.
@@ -32,13 +33,22 @@ pub fn check_payments(history: &History, chain: &Chain) -> [Check; 2] {
                         uniqueness.add_evidence("skipped_payments", 1);
                         continue;
                     }
-                    (ExecutionResult::Settled, Action::Cancel) => "cancelled",
+                    (
+                        ExecutionResult::Settled,
+                        Action::Cancel | Action::Resolve { result: ResolutionResult::Cancelled, .. },
+                    ) => "cancelled",
+                    (ExecutionResult::Settled, Action::Queue(..)) => "queued",
                     (ExecutionResult::Settled, _) => "final",
                     (ExecutionResult::Expired, _) => "expired",
                     _ => "rejected",
                 };
                 let earlier_records = records.entry((entry.sender, payment.id)).or_default();
-                if let Some(first) = earlier_records.iter().find(|record| record.is_terminal()) {
+                // The resolution of a cancelled transfer repeats its outcome.
+                let is_repetition =
+                    |first: &Record| entry.is_resolution() && (first.status, status) == ("cancelled", "cancelled");
+                if let Some(first) =
+                    earlier_records.iter().find(|record| record.is_terminal() && !is_repetition(record))
+                {
                     uniqueness.add_violation(format!(
                         "line {}: payment {:032x} is {status} in {}, after it was {} at height {}",
                         block.line,
@@ -75,7 +85,7 @@ fn check_answer(history: &History, answer: &PaymentAnswer, records: &[Record], c
     let is_consistent = match (status, expected) {
         ("unknown", _) => return,
         ("not_found" | "pending", None) => true,
-        ("pending", Some(record)) => !record.is_terminal(),
+        ("pending", Some(record)) => !record.is_terminal() && record.status != "queued",
         (_, Some(record)) => {
             let id = answer.transaction_id.as_deref();
             (status, answer.height, id)

@@ -17,12 +17,13 @@ struct Comparison<'a> {
     authorization: Check,
     reserves: Check,
     supplies: Check,
+    instructions: Check,
 }
 
 /// Every outcome in a block, and every balance, policy, reserve and supply that a node reported, equals the replay's.
 pub fn check_replay(history: &History, chain: &Chain) -> Vec<Check> {
-    let [mut balances, authorization, reserves, supplies] =
-        ["balance_replay", "authorization", "reserve_replay", "currency_supply"].map(Check::new);
+    let [mut balances, authorization, reserves, supplies, instructions] =
+        ["balance_replay", "authorization", "reserve_replay", "currency_supply", "settlement_sets"].map(Check::new);
     if chain.is_pruned() {
         balances.add_warning("the `block` records start above height 1, so balances cannot be replayed".into());
         return vec![balances];
@@ -32,7 +33,7 @@ pub fn check_replay(history: &History, chain: &Chain) -> Vec<Check> {
     history.supply_reads.iter().for_each(|read| reads_by_height.entry(read.height).or_default().1.push(read));
     balances.add_evidence("compared_accounts", 0);
     let mut comparison =
-        Comparison { history, replay: Replay::new(history), balances, authorization, reserves, supplies };
+        Comparison { history, replay: Replay::new(history), balances, authorization, reserves, supplies, instructions };
     for height in 0.. {
         let (balance_reads, supply_reads) = reads_by_height.remove(&height).unwrap_or_default();
         balance_reads.into_iter().for_each(|read| comparison.compare_account(read));
@@ -40,14 +41,17 @@ pub fn check_replay(history: &History, chain: &Chain) -> Vec<Check> {
         let Some(block) = chain.blocks.get(&(height + 1)) else { break };
         comparison.compare_block(block);
     }
-    let Comparison { mut balances, authorization, reserves, supplies, .. } = comparison;
+    let Comparison { mut balances, authorization, reserves, supplies, instructions, .. } = comparison;
     for (height, (balance_reads, supply_reads)) in reads_by_height {
         let count = balance_reads.len() + supply_reads.len();
         balances.add_warning(format!(
             "{count} `balance` or `supply` records at height {height} are above the replayed blocks"
         ));
     }
-    if history.has_account_details() { vec![balances, authorization, reserves, supplies] } else { vec![balances] }
+    let mut checks = vec![balances];
+    checks.extend([authorization, reserves, supplies].into_iter().filter(|_| history.has_account_details()));
+    checks.extend(history.has_payment_ids().then_some(instructions));
+    checks
 }
 
 fn compare_values<T: Debug + PartialEq>(check: &mut Check, subject: &str, reported: T, expected: T) {
@@ -78,7 +82,11 @@ impl Comparison<'_> {
             let subject = format!("line {}: the base_fee", block.line);
             compare_values(&mut self.balances, &subject, base_fee, self.replay.base_fee);
         }
-        for (&(index, result), payment_results) in block.entries.iter().zip(&block.payment_results) {
+        let entries = block.entries.iter().zip(&block.payment_results);
+        let set = entries.clone().map(|(&(index, _), results)| (&self.history.transactions[index], &results[..]));
+        let mut set = Vec::from_iter(set.rev().take_while(|(transaction, _)| transaction.is_resolution()));
+        set.reverse();
+        for (&(index, result), payment_results) in entries.take(block.entries.len() - set.len()) {
             let (line, id, transaction) = (block.line, self.history.get_id(index), &self.history.transactions[index]);
             let details = transaction.get_details();
             let fee_payer = transaction.as_batch().and_then(|batch| Some((batch.fee_payer?, &batch.fee_payer_signers)));
@@ -103,6 +111,7 @@ impl Comparison<'_> {
                 }
             }
         }
+        self.replay.apply_set(block.line, &set, &mut self.instructions);
         self.balances.add_evidence("replayed_transactions", block.entries.len());
         let rejections = block.entries.iter().filter(|(_, result)| *result != ExecutionResult::Settled);
         self.balances.add_evidence("replayed_rejections", rejections.count());

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 
 use super::execution::{InclusionError, Replay};
-use crate::history::{Action, Batch, ExecutionResult, Payment, PaymentKey, Symbol, Transaction};
+use crate::history::{Action, Batch, ExecutionResult, Payment, PaymentKey, Transaction};
 
 const WINDOW_HEIGHTS: u64 = 256;
 
@@ -22,6 +22,12 @@ struct Retention {
     end_ms: u64,
 }
 
+impl PaymentMemory {
+    pub fn record_outcome(&mut self, key: PaymentKey, height: u64) {
+        self.last_outcome_heights.insert(key, height);
+    }
+}
+
 impl<'a> Replay<'a> {
     /// Returns the result of each payment.
     pub fn execute_batch(
@@ -35,6 +41,7 @@ impl<'a> Replay<'a> {
         }
         let is_duplicate = |payment: &Payment| {
             self.payments.last_outcome_heights.get(&(sender, payment.id)) > Some(&batch.checked_height)
+                || self.book.excludes_action((sender, payment.id), &payment.action)
         };
         let duplicates = Vec::from_iter(batch.payments.iter().map(is_duplicate));
         if !duplicates.contains(&false) || (batch.is_atomic && duplicates.contains(&true)) {
@@ -47,7 +54,7 @@ impl<'a> Replay<'a> {
             let result = if duplicates[0] {
                 ExecutionResult::Duplicate
             } else {
-                self.execute_payments(transaction, group, payer)
+                self.execute_payments(transaction, batch, group)
             };
             results.extend(group.iter().map(|_| result));
         }
@@ -69,28 +76,41 @@ impl<'a> Replay<'a> {
     fn execute_payments(
         &mut self,
         transaction: &'a Transaction,
+        batch: &Batch,
         group: &'a [Payment],
-        payer: Symbol,
     ) -> ExecutionResult {
-        let keys = group.iter().map(|payment| ((transaction.sender, payment.id), self.height));
-        self.payments.last_outcome_heights.extend(keys);
-        let result = group.iter().try_for_each(|payment| self.execute_action(transaction, payment));
-        let result = self.conclude_operations(result, payer);
+        group.iter().for_each(|payment| self.payments.record_outcome((transaction.sender, payment.id), self.height));
+        let result = group.iter().try_for_each(|payment| self.execute_action(transaction, batch, payment));
+        let result = self.conclude_operations(result, batch.fee_payer.unwrap_or(transaction.sender));
         if let (ExecutionResult::Settled, Action::SetPolicy(policy)) = (result, &group[0].action) {
-            self.policies.insert(transaction.sender, policy);
+            self.replace_policy(transaction.sender, policy);
         }
         result
     }
 
-    fn execute_action(&mut self, transaction: &Transaction, payment: &Payment) -> Result<(), ExecutionResult> {
+    fn execute_action(
+        &mut self,
+        transaction: &'a Transaction,
+        batch: &Batch,
+        payment: &Payment,
+    ) -> Result<(), ExecutionResult> {
+        let sender = transaction.sender;
         match &payment.action {
-            Action::Cancel => {}
+            Action::Cancel => self.book.cancel_instruction((sender, payment.id)),
             Action::Close => return Err(ExecutionResult::Expired),
             _ if payment.deadline_ms.is_some_and(|deadline_ms| self.time_ms > deadline_ms) => {
                 return Err(ExecutionResult::Expired);
             }
             Action::Legs(range) => return self.move_funds(&transaction.transfers[range.clone()]),
             Action::SetPolicy(policy) => self.create_policy_cells(transaction.sender, policy),
+            Action::Queue(terms, range) => {
+                let (legs, payer) = (&transaction.transfers[range.clone()], batch.fee_payer.unwrap_or(sender));
+                return self.queue_instruction((sender, payment.id), payment, *terms, legs, payer);
+            }
+            &Action::Decide { key, posted_amount } => {
+                return self.decide_instruction(sender, batch.checked_height, key, posted_amount);
+            }
+            Action::Resolve { .. } => unreachable!("execute_transaction refuses a resolution"),
             &Action::Retain { key, duration_seconds } => {
                 let new = Retention { first_checked_height: self.height.saturating_sub(WINDOW_HEIGHTS), end_ms: 0 };
                 let mut retention = self.find_retention(key).unwrap_or(new);
@@ -107,7 +127,7 @@ fn count_fee_units(transaction: &Transaction, batch: &Batch) -> u64 {
     let mut unit_count = signature_count as u64 - 1;
     for payment in &batch.payments {
         unit_count += match &payment.action {
-            Action::Legs(range) if range.len() > 1 => return 1,
+            Action::Legs(range) | Action::Queue(_, range) if range.len() > 1 => return 1,
             Action::Retain { duration_seconds, .. } => 100 * u64::from(duration_seconds.div_ceil(86_400)),
             _ => 1,
         };

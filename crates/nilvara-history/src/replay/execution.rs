@@ -5,6 +5,7 @@ use foldhash::HashMap;
 use super::{
     base_fee::Demand,
     batches::PaymentMemory,
+    instructions::Book,
     state::{Cell, Counts, Pool, State},
 };
 use crate::history::{Block, ExecutionResult, History, Slot, Symbol, Transaction, TransactionKind, Transfer};
@@ -23,17 +24,20 @@ pub enum InclusionError {
     BlockVersion,
     OutsideWindow,
     DuplicatePayments,
+    /// A resolution before a signed transaction.
+    EarlyResolution,
 }
 
 pub struct Replay<'a> {
-    history: &'a History,
+    pub(super) history: &'a History,
     pub state: State,
-    pub(super) policies: HashMap<Symbol, &'a Policy<Symbol>>,
+    pub(super) book: Book<'a>,
+    policies: HashMap<Symbol, &'a Policy<Symbol>>,
     pub(super) payments: PaymentMemory,
     pub(super) height: u64,
     pub version: u8,
     pub time_ms: u64,
-    operation_fee: u64,
+    pub(super) operation_fee: u64,
     pub base_fee: u64,
     demand: Demand,
     pending_fee_change: Option<crate::record::FeeChange>,
@@ -55,6 +59,7 @@ impl<'a> Replay<'a> {
         Self {
             history,
             state,
+            book: Book::default(),
             policies: HashMap::default(),
             payments: PaymentMemory::default(),
             height: 0,
@@ -85,7 +90,8 @@ impl<'a> Replay<'a> {
         if block.version < 4 {
             self.payments.upgrade_height = block.height;
         } else {
-            self.demand.add_block(block, block.entries.iter().map(|&(index, _)| &self.history.transactions[index]));
+            let transactions = block.entries.iter().map(|&(index, _)| &self.history.transactions[index]);
+            self.demand.add_block(block, transactions.filter(|transaction| !transaction.is_resolution()));
         }
         let parent_account_count = self.state.counts[Pool::Accounts as usize];
         for &(miner, vote_count) in &block.rewards {
@@ -109,6 +115,11 @@ impl<'a> Replay<'a> {
             .map_or_else(|| Policy { threshold: 1, keys: vec![address] }, |&policy| policy.clone())
     }
 
+    pub(super) fn replace_policy(&mut self, address: Symbol, policy: &'a Policy<Symbol>) {
+        self.policies.insert(address, policy);
+        self.book.record_policy_change(address);
+    }
+
     /// Without `signers`, the key of `address` has signed.
     pub fn is_authorized(&self, address: Symbol, signers: &[Symbol]) -> bool {
         let (Policy { threshold, keys }, signers) =
@@ -123,6 +134,7 @@ impl<'a> Replay<'a> {
     ) -> Result<Vec<ExecutionResult>, InclusionError> {
         let (details, has_batches) = (transaction.get_details(), self.version >= 4);
         let (slot, expiry_height) = match &transaction.kind {
+            _ if transaction.is_resolution() => return Err(InclusionError::EarlyResolution),
             TransactionKind::Batch(batch) if has_batches => return self.execute_batch(transaction, batch),
             &TransactionKind::Plain { slot, expiry_height }
                 if !has_batches || (details.guard.is_none() && !(31_744..32_768).contains(&slot.lane)) =>
@@ -140,7 +152,7 @@ impl<'a> Replay<'a> {
         };
         let result = self.conclude_operations(result, slot.sender);
         if let (ExecutionResult::Settled, Some(policy)) = (result, &details.policy) {
-            self.policies.insert(slot.sender, policy);
+            self.replace_policy(slot.sender, policy);
         }
         Ok(vec![result])
     }
@@ -171,10 +183,7 @@ impl<'a> Replay<'a> {
         }
         let compute_charge = |price: u64| transaction.as_batch().map_or(transaction.fee, |_| price * fee_unit_count);
         let (fee, operation_fee) = (compute_charge(self.base_fee), self.operation_fee);
-        self.state.depositor = self
-            .parent_counts
-            .filter(|_| self.version >= 4)
-            .map(|counts| (payer, self.compute_price(Pool::Balances, counts)));
+        self.set_depositor(payer);
         let balance = Cell::Balance(self.state.native_asset);
         // A fee of 0 creates no balance.
         if fee > 0 {
@@ -194,6 +203,11 @@ impl<'a> Replay<'a> {
             ExecutionResult::StateFull => InclusionError::LaneBeyondCapacity,
             _ => InclusionError::UncoveredReserve,
         })
+    }
+
+    pub(super) fn set_depositor(&mut self, payer: Symbol) {
+        let counts = self.parent_counts.filter(|_| self.version >= 4);
+        self.state.depositor = counts.map(|counts| (payer, self.compute_price(Pool::Balances, counts)));
     }
 
     pub(super) fn create_policy_cells(&mut self, sender: Symbol, policy: &Policy<Symbol>) {
@@ -239,7 +253,7 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    fn is_issuer(&self, address: Symbol, asset: Symbol) -> bool {
+    pub(super) fn is_issuer(&self, address: Symbol, asset: Symbol) -> bool {
         self.history.find_issuer(asset) == Some(address)
     }
 
@@ -253,6 +267,7 @@ impl<'a> Replay<'a> {
         }
         self.state
             .add_value(sender, Cell::Balance(asset), -i128::from(amount))
+            .filter(|()| self.state.get_value(sender, Cell::Balance(asset)) >= self.book.get_held_amount(sender, asset))
             .ok_or(ExecutionResult::InsufficientFunds)?;
         if asset == self.state.native_asset { self.check_reserve(sender) } else { Ok(()) }
     }
@@ -277,7 +292,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Charges `byte_reserve` and the rows that are not committed yet.
-    fn charge_reserve(&mut self, sender: Symbol, byte_reserve: u64) -> Result<(), ExecutionResult> {
+    pub(super) fn charge_reserve(&mut self, sender: Symbol, byte_reserve: u64) -> Result<(), ExecutionResult> {
         let (counts, old_counts) = (self.state.counts, self.state.committed_counts);
         let Some(parent_counts) = self.parent_counts.filter(|_| counts != old_counts || byte_reserve > 0) else {
             return Ok(());

@@ -16,8 +16,8 @@ use nilvara_api::{
     list_legs,
 };
 use nilvara_types::{
-    Action, Asset, Content, Domain, ExchangeTerms, ExecutedBlock, Hash, Link, Operation, Payment, PlainTransaction,
-    PublicKey, Retention, SignedBatch, Transaction, TransactionId,
+    Action, Asset, Content, Decision, Domain, ExchangeTerms, ExecutedBlock, Hash, Instruction, InstructionResult, Link,
+    Operation, Payment, PlainTransaction, PublicKey, Retention, SignedBatch, Terms, Transaction, TransactionId,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -284,11 +284,28 @@ impl History {
 }
 
 fn add_batch_fields(record: &mut Value, SignedBatch { batch, sender_approvals, fee_payer_approvals }: &SignedBatch) {
-    let describe_payment = |payment: &Payment| {
+    let mut leg_counts = vec![0; batch.payments.len()];
+    list_legs(batch).for_each(|leg| leg_counts[leg.operation_index] += 1);
+    let describe_payment = |(payment, leg_count): (&Payment, usize)| {
         let action = match &payment.action {
             Action::SetPolicy(policy) => json!({"set_policy": policy}),
             Action::Retain(Retention { account, id, duration_seconds }) => {
                 json!({"retain": {"account": account, "id": id, "duration_seconds": duration_seconds}})
+            }
+            Action::Queue(instruction) => json!({"queue": describe_terms(instruction)}),
+            Action::Decide(decision) => {
+                let Decision { sender, payment_id, posted_amount } = *decision;
+                json!({"decide": {"sender": sender, "id": payment_id, "posted_amount": posted_amount.to_string()}})
+            }
+            Action::Resolve(resolution) => {
+                let result = match resolution.result {
+                    InstructionResult::Settled | InstructionResult::Posted(_) => "settled",
+                    InstructionResult::Cancelled => "cancelled",
+                    InstructionResult::Expired => "expired",
+                    InstructionResult::KeysChanged => "keys_changed",
+                };
+                let (number, terms) = (resolution.number, describe_terms(&resolution.instruction));
+                json!({"resolve": {"number": number, "terms": terms, "result": result, "leg_count": leg_count}})
             }
             action => json!(ActionKind::from(action)),
         };
@@ -304,8 +321,17 @@ fn add_batch_fields(record: &mut Value, SignedBatch { batch, sender_approvals, f
         "fee_payer_signers": fee_payer_approvals.list_keys(),
         "is_atomic": batch.is_atomic,
         "is_long_lived": batch.is_long_lived,
-        "payments": Vec::from_iter(batch.payments.iter().map(describe_payment)),
+        "payments": Vec::from_iter(batch.payments.iter().zip(leg_counts).map(describe_payment)),
     });
+}
+
+fn describe_terms(instruction: &Instruction) -> Value {
+    let kind = match instruction.terms {
+        Terms::Transfer(_) => "transfer",
+        Terms::Trade(_) => "trade",
+        Terms::Hold(_) => "hold",
+    };
+    json!({"kind": kind, "not_before_ms": instruction.not_before_ms})
 }
 
 fn add_plain_fields(record: &mut Value, plain: &PlainTransaction, id: &TransactionId) {

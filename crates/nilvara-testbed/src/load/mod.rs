@@ -9,6 +9,7 @@ mod chain_workload;
 mod file_workload;
 mod generated_workload;
 mod history;
+mod instruction_workload;
 mod metrics;
 mod node_tasks;
 mod options;
@@ -136,6 +137,7 @@ pub async fn run_load(options: &LoadOptions, interruption: impl Future<Output = 
         for worker_index in 0..options.account_worker_count {
             account_tasks.spawn(account_workload::run_worker(run.clone(), worker_index, lane));
             account_tasks.spawn(payment_workload::run_worker(run.clone(), worker_index));
+            account_tasks.spawn(instruction_workload::run_worker(run.clone(), worker_index, lane));
         }
     }
     let mut metrics = MetricsCollector::new(run.clients.len());

@@ -88,7 +88,8 @@ pub struct LoadOptions {
     /// Records requests and answers for `check-history`.
     #[arg(long = "history", value_name = "FILE")]
     pub history_file: Option<PathBuf>,
-    /// Adds N clients to the history, which issue currencies, replace keys, and repeat and cancel payments and offers.
+    /// Adds N clients to the history, which issue currencies, replace keys, repeat and cancel payments and offers, and queue
+    /// transfers, trades and holds.
     #[arg(long = "account-workers", value_name = "N", default_value_t = 0, requires = "history_file")]
     pub account_worker_count: usize,
     /// Starts only once the network has a final block, which excludes a new devnet's start-up from the latency.

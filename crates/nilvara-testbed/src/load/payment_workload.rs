@@ -29,26 +29,26 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LOOKUPS_PER_ATTEMPT: usize = 8;
 const OFFER_SECONDS: u32 = 3_600;
 
-struct Worker {
-    run: Arc<Run>,
-    key: SecretKey,
+pub(super) struct Worker {
+    pub run: Arc<Run>,
+    pub key: SecretKey,
     /// The recipient, fee payer and taker.
-    partner_key: SecretKey,
+    pub partner_key: SecretKey,
 }
 
 /// One client's request.
-struct Call {
-    payments: Vec<Payment>,
+pub(super) struct Call {
+    pub payments: Vec<Payment>,
     /// The role in which the partner signs too.
-    partner_role: Option<Role>,
+    pub partner_role: Option<Role>,
 }
 
 impl Call {
-    fn new(payments: &[&Payment]) -> Self {
+    pub fn new(payments: &[&Payment]) -> Self {
         Self { payments: payments.iter().copied().cloned().collect(), partner_role: None }
     }
 
-    fn from_action(id: PaymentId, action: Action) -> Self {
+    pub fn from_action(id: PaymentId, action: Action) -> Self {
         Self::new(&[&Payment::new(id, None, action)])
     }
 }
@@ -65,9 +65,9 @@ pub(super) async fn run_worker(run: Arc<Run>, worker_index: usize) {
             return;
         }
         let calls = worker.create_calls();
-        run.account_workload.pending_count.fetch_add(calls.len() as u64, Relaxed);
         let nodes = worker_index + round_index..;
-        join_all(calls.into_iter().zip(nodes).map(|(call, node_index)| worker.complete_call(call, node_index))).await;
+        join_all(calls.into_iter().zip(nodes).map(|(call, node_index)| worker.complete_call(call, node_index, 0)))
+            .await;
     }
 }
 
@@ -107,17 +107,23 @@ impl Worker {
         calls
     }
 
-    /// Returns once each id is settled or cancelled, or has an outcome of one of this call's attempts.
-    async fn complete_call(&self, mut call: Call, first_node_index: usize) {
-        let (mut attempts, mut lookup_count) = (Vec::<Transaction>::new(), 0);
+    /// Returns once each id is settled, cancelled or queued, or has an outcome of one of this call's attempts. Ignores nodes below
+    /// `min_height`, and returns a height with all of these outcomes.
+    pub async fn complete_call(&self, mut call: Call, first_node_index: usize, min_height: u64) -> u64 {
+        let (mut attempts, mut lookup_count, mut height) = (Vec::<Transaction>::new(), 0, min_height);
+        self.run.account_workload.pending_count.fetch_add(1, Relaxed);
         for node_index in first_node_index.. {
             let after_height = attempts.first().and_then(Transaction::as_batch).map(|batch| batch.checked_height);
-            if let Some(list) = self.look_up_payments(&call.payments, after_height, node_index).await {
+            if let Some(list) = self.look_up_payments(&call.payments, after_height, node_index).await
+                && list.checked_height >= min_height
+            {
+                height = height.max(list.checked_height);
                 let mut results = list.results.iter();
-                call.payments.retain(|_| {
+                call.payments.retain(|payment| {
                     let result = results.next().expect("a look-up has one result per id");
                     let is_own = attempts.iter().any(|attempt| Some(*attempt.id()) == result.transaction_id);
                     !(matches!(result.status, PaymentState::Final | PaymentState::Cancelled)
+                        || result.status == PaymentState::Queued && payment.action != Action::Cancel
                         || is_own && result.position.is_some())
                 });
                 if call.payments.is_empty() {
@@ -132,6 +138,20 @@ impl Worker {
             sleep(POLL_INTERVAL).await;
         }
         self.run.account_workload.pending_count.fetch_sub(1, Relaxed);
+        height
+    }
+
+    /// Returns once a node at or above `min_height` reports none of `payments` as queued.
+    pub async fn wait_for_resolutions(&self, payments: &[Payment], first_node_index: usize, min_height: u64) {
+        for node_index in first_node_index.. {
+            if let Some(list) = self.look_up_payments(payments, None, node_index).await
+                && list.checked_height >= min_height
+                && list.results.iter().all(|result| result.status != PaymentState::Queued)
+            {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Returns `None` unless the node knows every id's state.

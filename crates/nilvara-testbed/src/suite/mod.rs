@@ -37,7 +37,11 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUIRED_EVIDENCE: [&str; 5] =
     ["decided_double_spends", "replayed_rejections", "compared_accounts", "outcomes_from_several_nodes", "resends"];
 /// The same for a load with account workers.
-const REQUIRED_ACCOUNT_EVIDENCE: [&str; 8] = [
+const REQUIRED_ACCOUNT_EVIDENCE: [&str; 12] = [
+    "netted_legs",
+    "settled_trades",
+    "posted_holds",
+    "voided_instructions",
     "expired_payments",
     "decided_lookups",
     "multiple_signatures",

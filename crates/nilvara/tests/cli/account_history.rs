@@ -27,6 +27,11 @@ async fn history_with_account_workers_replays() {
         "expired_payments",
         "decided_lookups",
         "undecided_lookups",
+        "netted_legs",
+        "settled_trades",
+        "posted_holds",
+        "voided_instructions",
+        "instructions_of_replaced_keys",
     ] {
         assert!(checks.iter().any(|check| check["evidence"][kind].as_u64() > Some(0)), "no {kind} in {report}");
     }
