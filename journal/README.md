@@ -90,6 +90,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Balances at a past height](past-balances.md)
 - [Statements in bounded memory](statement-streaming.md)
 - [The price of state](state-reserve.md)
+- [Queues and netting in the ledger](netting.md)
 - [The settlement solver](settlement-solver.md)
 
 ## Storage and sync

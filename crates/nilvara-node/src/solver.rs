@@ -16,8 +16,8 @@ pub fn run_solver(ledger: &LedgerReader) -> ! {
     let mut finder = SetFinder::new(ledger.clone());
     loop {
         let start_time = Instant::now();
-        if let Some(instruction_count) = finder.update_proposal().filter(|&count| count > 0) {
-            tracing::debug!(instruction_count, duration = ?start_time.elapsed(), "found a settlement set");
+        if let Some(instruction_count) = finder.update_proposal() {
+            tracing::debug!(instruction_count, duration = ?start_time.elapsed(), "searched for a settlement set");
         }
         thread::sleep(start_time.elapsed().clamp(POLL_INTERVAL, MAX_PAUSE));
     }

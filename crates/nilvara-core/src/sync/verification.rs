@@ -86,3 +86,36 @@ pub fn verify_snapshot_metadata(
     let importer = SnapshotImporter::new(header, borsh::from_slice(&metadata.ledger_manifest)?)?;
     Ok((metadata, importer))
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::*;
+
+    use super::*;
+
+    #[test]
+    fn a_block_with_the_outline_of_a_resolution_is_refused() {
+        let key = SecretKey::derive_insecure("verification", 0);
+        let transfer =
+            Transfer { recipient: key.public_key(), asset: Asset::NATIVE, amount: 1, reference: String::new() };
+        let instruction = Instruction { not_before_ms: 0, terms: Terms::Transfer(transfer) };
+        let action = Action::Resolve(Resolution { number: 0, instruction, result: InstructionResult::Settled }.into());
+        let batch =
+            Batch::from_resolutions(key.public_key(), 1, vec![Payment::new(PaymentId([0; 16]), Some(1), action)]);
+        let (full, rejections) =
+            (Arc::new(vec![Transaction::from_batch(batch.into()).unwrap()]), Rejections::default());
+        let payload = PayloadCommitment {
+            transaction_count: 1,
+            transactions_root: compute_transactions_root(&full),
+            rejections_hash: rejections.compute_hash(),
+            ..PayloadCommitment::default()
+        };
+        let (leader, body_hash) = (key.public_key(), BlockBody::default().compute_hash());
+        let header =
+            BlockHeader { version: BLOCK_VERSION, height: 1, leader, body_hash, payload, ..BlockHeader::default() };
+        let block = Block::new(header.clone(), BlockBody::default(), key.sign(&header.compute_signing_hash())).unwrap();
+        let is_accepted =
+            |payload: Payload| verify_block(&key, &header, &encode(&(&block, payload, &rejections))).is_ok();
+        assert_eq!([build_outlined_payload(&full), full].map(is_accepted), [false, true]);
+    }
+}

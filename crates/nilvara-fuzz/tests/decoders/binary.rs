@@ -52,8 +52,11 @@ fn sign_batch_samples() -> Vec<Transaction> {
     let trade =
         Trade { maker_asset, maker_amount: 7, taker: second, taker_asset, taker_amount: 9, reference: String::new() };
     let retention = Retention { account: first, id: PaymentId([3; 16]), duration_seconds: 60 };
+    let decision = Action::Decide(Decision { sender: second, payment_id: PaymentId([4; 16]), posted_amount: 1 });
+    let queued_trade = Action::Queue(Instruction { not_before_ms: 5, terms: Terms::Trade(trade.clone()) }.into());
     let samples = [
-        (0, None, vec![transfer.clone(), Action::Cancel, Action::Close, Action::Retain(retention)]),
+        (0, None, vec![transfer.clone(), Action::Cancel, Action::Close, Action::Retain(retention), decision]),
+        (0, Some(Role::Taker), vec![queued_trade]),
         (1, Some(Role::FeePayer), vec![transfer.clone(), transfer]),
         (0, Some(Role::Taker), vec![Action::Exchange(trade.into())]),
         (1, None, vec![Action::SetPolicy(SigningPolicy::new(1, vec![first, second]).unwrap())]),

@@ -14,7 +14,9 @@ use crate::{
     PayloadError, Selection, SetError,
     account::Field,
     cells::CellKey,
-    instructions::{InstructionReader, NetPositions, OpenInstruction, Proposal, ResultFinder, find_set},
+    instructions::{
+        InstructionReader, NetPositions, OpenInstruction, Proposal, ResultFinder, SHORT_SET_LENGTH, find_set,
+    },
     records::{INSTRUCTION_GROUP_LENGTH, StateReader, create_instruction_key},
 };
 
@@ -113,26 +115,37 @@ impl Executor<'_> {
                 break;
             }
             let numbers = Vec::from_iter(numbers.iter().copied().filter(|&number| seen_numbers.insert(number)));
-            let (due, mut entries): (Vec<_>, Vec<_>) = self
+            let (due, ended): (Vec<_>, Vec<_>) = self
                 .read_entries(&numbers)
                 .into_iter()
                 .flatten()
                 .partition(|entry| entry.1 == InstructionResult::Settled);
-            entries.truncate(free_count);
-            if !due.is_empty() {
-                let mut positions = NetPositions::default();
-                selected.iter().chain(&entries).for_each(|(open, result)| positions.add_result(open, *result));
-                let get_balance = |account, asset| {
-                    Amount::try_from(positions.compute_remainder(&self.writer, account, asset)).unwrap_or(Amount::MAX)
-                };
-                let indexes = find_set(due.iter().map(|entry| &*entry.0), get_balance, free_count - entries.len());
-                let mut indexes = indexes.into_iter().peekable();
-                entries.extend((0..).zip(due).filter_map(|(index, entry)| indexes.next_if_eq(&index).map(|_| entry)));
-            }
-            selected.append(&mut entries);
+            selected.extend(ended.into_iter().take(free_count));
+            // A tentative block has settled an earlier set. The solver's thread finds the rest once that is final.
+            let is_superseded = due.len() > SHORT_SET_LENGTH && numbers.len() - due.len() > SHORT_SET_LENGTH;
+            let mut indexes = self.select_funded(&selected, &due, max_count, is_superseded).into_iter().peekable();
+            selected.extend((0..).zip(due).filter_map(|(index, entry)| indexes.next_if_eq(&index).map(|_| entry)));
         }
         selected.sort_by_cached_key(|(open, _)| (open.sender, open.number));
         selected
+    }
+
+    /// Returns the ascending indexes of those of `due` that can settle with `selected`, up to `max_count` with them.
+    fn select_funded(&self, selected: &[Entry], due: &[Entry], max_count: usize, is_all_or_none: bool) -> Vec<usize> {
+        let free_count = max_count - selected.len();
+        if due.is_empty()
+            || (due.len() <= free_count && sum_entries(selected.iter().chain(due)).check_funds(&self.writer).is_ok())
+        {
+            return (0..due.len()).collect();
+        }
+        if is_all_or_none {
+            return Vec::new();
+        }
+        let positions = sum_entries(selected);
+        let get_balance = |account, asset| {
+            Amount::try_from(positions.compute_remainder(&self.writer, account, asset)).unwrap_or(Amount::MAX)
+        };
+        find_set(due.iter().map(|entry| &*entry.0), get_balance, free_count)
     }
 
     fn read_entries(&mut self, numbers: &[InstructionNumber]) -> Vec<Result<Entry, SetError>> {
@@ -157,9 +170,8 @@ impl Executor<'_> {
 
     /// Resolves `entries` as one set, in batches of `lengths`, each of one sender. After an error the state is unchanged.
     fn apply_entries(&mut self, entries: Vec<Entry>, lengths: &[usize]) -> Result<Vec<Transaction>, SetError> {
-        let (mut positions, mut deposits) = (NetPositions::default(), IndexMap::<_, Amount, RandomState>::default());
-        for (open, result) in &entries {
-            positions.add_result(open, *result);
+        let (positions, mut deposits) = (sum_entries(&entries), IndexMap::<_, Amount, RandomState>::default());
+        for (open, _) in &entries {
             let deposit = deposits.entry(&open.depositor).or_default();
             *deposit = deposit.saturating_add(open.deposit);
         }
@@ -192,6 +204,12 @@ impl Executor<'_> {
         self.transaction_count += 1;
         transaction
     }
+}
+
+fn sum_entries<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> NetPositions<'a> {
+    let mut positions = NetPositions::default();
+    entries.into_iter().for_each(|(open, result)| positions.add_result(open, *result));
+    positions
 }
 
 fn has_same_sender(left: &Entry, right: &Entry) -> bool {

@@ -15,7 +15,7 @@ use nilvara_types::{
     Action, Amount, Asset, Instruction, InstructionLeg, InstructionNumber, InstructionResult, Payment, PaymentId,
     PublicKey,
 };
-pub use proposal::{Proposal, SetFinder};
+pub use proposal::{Proposal, SHORT_SET_LENGTH, SetFinder};
 pub use removal::ResolvedGroup;
 pub use set::{NetPositions, SetError, find_set};
 

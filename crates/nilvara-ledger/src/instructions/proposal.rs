@@ -11,7 +11,7 @@ use crate::LedgerReader;
 /// The limit on a proposal's instructions that end without a settlement, which bounds the work of expiry in a block.
 const MAX_ENDED_COUNT: usize = 8_192;
 /// The limit on a client's set, and the lowest limit on the solver's. Checking a set costs a leader time even if it fails.
-const MAX_OFFERED_COUNT: usize = 16_384;
+pub const SHORT_SET_LENGTH: usize = 16_384;
 /// A longer set must have mostly settled this many blocks after it was found, or the limit falls.
 const SETTLEMENT_TIMEOUT_HEIGHTS: u64 = 16;
 /// The limit then doubles once in this many blocks.
@@ -65,11 +65,11 @@ impl SetLimit {
             if 2 * numbers.iter().filter(|number| book.instructions.contains_key(number)).count() > numbers.len() {
                 self.failure_height = Some(book.height);
             }
-        } else if found_numbers.len() > MAX_OFFERED_COUNT {
+        } else if found_numbers.len() > SHORT_SET_LENGTH {
             self.observed_set.get_or_insert_with(|| (found_numbers.clone(), book.height));
         }
         let doubling_count = self.failure_height.map_or(u64::MAX, |height| (book.height - height) / RECOVERY_HEIGHTS);
-        MAX_OFFERED_COUNT << doubling_count.min((MAX_SET_LENGTH / MAX_OFFERED_COUNT).ilog2().into())
+        SHORT_SET_LENGTH << doubling_count.min((MAX_SET_LENGTH / SHORT_SET_LENGTH).ilog2().into())
     }
 }
 
@@ -150,8 +150,8 @@ fn select_ended(ended: Vec<&OpenInstruction>) -> Vec<InstructionNumber> {
 
 /// Returns the final height at which all of `numbers` can settle together.
 fn check_set(ledger: &LedgerReader, numbers: &[InstructionNumber]) -> Result<u64, SetError> {
-    if !(1..=MAX_OFFERED_COUNT).contains(&numbers.len()) {
-        return Err(SetError::Length { length: numbers.len(), limit: MAX_OFFERED_COUNT });
+    if !(1..=SHORT_SET_LENGTH).contains(&numbers.len()) {
+        return Err(SetError::Length { length: numbers.len(), limit: SHORT_SET_LENGTH });
     }
     let (book, tables) = (ledger.read_book(), ledger.tables.read().clone());
     let (mut finder, mut seen_numbers, mut positions) =

@@ -5,6 +5,7 @@ mod approvals;
 mod batches;
 mod blocks;
 mod finality_proofs;
+mod instructions;
 mod merkle;
 mod signatures;
 mod transactions;
