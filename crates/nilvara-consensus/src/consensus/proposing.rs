@@ -251,10 +251,13 @@ impl Consensus {
         };
         let is_eligible = |block: &&TreeBlock| {
             self.chain.tree.is_descendant(block.hash(), self.chain.tree.committed())
-                && !is_delayed(block)
                 && !(block.has_transactions() && self.count_uncommitted_heights() > 2 * MAX_UNCOMMITTED_HEIGHTS)
         };
-        let blocks = Vec::from_iter(self.list_round_blocks(leader).filter(is_eligible));
+        let mut blocks = Vec::from_iter(self.list_round_blocks(leader).filter(is_eligible));
+        // A delayed block disqualifies its leader too. Otherwise this node would keep to a twin that the others refuse.
+        if !has_twin_blocks(&blocks) {
+            blocks.retain(|block| !is_delayed(block));
+        }
         let hashes = Vec::from_iter(blocks.iter().map(|block| block.hash()));
         let latest_block =
             blocks.iter().min_by_key(|block| block.has_transactions()).filter(|_| !has_twin_blocks(&blocks));

@@ -30,6 +30,8 @@ const QUEUED_BYTES: f64 = 5e3;
 const JITTER_PER_PATH_FACTOR: Duration = Duration::from_millis(20);
 /// Unacknowledged bytes are marked again after this time, in case the mark was dropped.
 const MARK_INTERVAL: Duration = Duration::from_millis(500);
+/// After this time without a sample the path may be longer, which the next load would take for a queue.
+const BASE_DELAY_LIFETIME: Duration = Duration::from_secs(10);
 /// An acknowledgement waits for a flush of votes, but not for longer than this.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 const MAX_UNACKNOWLEDGED_BYTES: u64 = 32 << 10;
@@ -59,6 +61,9 @@ impl DelayEstimator {
     }
 
     fn record_sample(&mut self, now: Duration, delay_ms: i32) {
+        if now > self.sample_time + BASE_DELAY_LIFETIME {
+            *self = Self { jitter_allowance: self.jitter_allowance, ..Self::default() };
+        }
         let delay_ms = delay_ms.wrapping_sub(*self.first_delay_ms.get_or_insert(delay_ms));
         let sample = self
             .base_delay
@@ -231,6 +236,16 @@ impl MarkReceiver {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_longer_delay_is_a_queue_unless_the_link_was_idle_meanwhile() {
+        for (idle_seconds, expected_ms) in [(1, 1_800), (11, 0)] {
+            let (mut estimator, now) = (DelayEstimator::default(), Duration::from_secs(idle_seconds));
+            estimator.record_sample(Duration::ZERO, 0);
+            (0..2).for_each(|_| estimator.record_sample(now, 1_800));
+            assert!(estimator.get_queueing_delay(now).as_millis().abs_diff(expected_ms) < 20, "after {idle_seconds} s");
+        }
+    }
 
     #[test]
     fn a_clock_offset_at_the_end_of_its_range_is_no_queue() {

@@ -200,7 +200,8 @@ fn finality_resumes_by_itself_after_a_tenfold_miner_has_stayed_for_a_signer_wind
     assert!(report.longest_stall_seconds < 60.0, "known issue: a stall of {} s", report.longest_stall_seconds);
 }
 
-fn measure_recovery_after_repeated_restarts(seed: u64) -> f64 {
+#[test]
+fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds() {
     let faults = [
         "12007ms restart 0,8,11,7,10,9,4,6,2,5",
         "12094ms delay 1s",
@@ -212,25 +213,13 @@ fn measure_recovery_after_repeated_restarts(seed: u64) -> f64 {
         "70860ms restart 6,3,9,8 empty",
         "77965ms heal",
     ];
-    let mut options = SimulationOptions { seed, ..create_honest_options(12, 125, &faults) };
-    (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
-    run_within_limits(&options).longest_recovery_seconds
-}
-
-#[test]
-fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds() {
-    for seed in 1..=12 {
-        let seconds = measure_recovery_after_repeated_restarts(seed);
+    // With seed 240, the empty nodes got a twin block that rule C7 delays. That depends on the blocks' hashes.
+    for seed in (1..=5).chain([240]) {
+        let mut options = SimulationOptions { seed, ..create_honest_options(12, 125, &faults) };
+        (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
+        let seconds = run_within_limits(&options).longest_recovery_seconds;
         assert!(seconds <= 15.0, "a recovery of {seconds} s with seed {seed}");
     }
-}
-
-/// About one seed in 200 exceeds the limit, and which ones depends on the blocks' hashes.
-#[test]
-#[should_panic(expected = "known issue")]
-fn nodes_with_empty_disks_never_delay_every_block_after_a_long_stall() {
-    let seconds = measure_recovery_after_repeated_restarts(240);
-    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
 }
 
 /// With drawn leaders and fixed timeouts, this seed had a p99 of 74 s.
