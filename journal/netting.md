@@ -53,6 +53,8 @@ so the gain of the bitmap alone was not measured. The last row trades 2 s of set
 While one account queued 1,003,520 unfunded transfers at 18,600/s, the ordinary p99 was at most 2.56 s in any 5 s, and a node's peak memory was 1.4 GB. They expired at about 3,000/s,
 because a proposal renews only after its block is final. With all of them open, the 200,000 funded trades settled in 6.7 s, the ordinary p99 stayed at most 2.56 s, and a search took 0.8 s longer.
 
+One further run archived every block at once, and then wiped a node. It rejoined, and gave the same 32 open instructions, opening balances and statement of 137,196 lines for a large broker as a node that read its archive.
+
 ## Failures and wrong guesses
 
 A model-run review found the first six before or soon after they were built.
