@@ -4,14 +4,16 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashMap;
 use nilvara_types::{
-    Attestation, Certificate, CertificateError, Checkpoint, Hash, Phase, PublicKey, RecoveryProposal, Signature,
-    SignerIndex, Statement, is_quorum,
+    Attestation, Certificate, CertificateError, Checkpoint, Hash, MAX_ECHO_DIGESTS, Phase, PublicKey, RecoveryProposal,
+    Signature, SignerIndex, Statement, is_quorum,
 };
 
 use crate::Keyring;
 
 /// Attestations count within this many heights of the highest certificate.
 const TALLY_HEIGHTS: u64 = 6;
+/// Prepares count this many heights below the highest certificate, so that every node gets those that an echo names.
+const LATE_PREPARE_HEIGHTS: u64 = MAX_ECHO_DIGESTS as u64 + 1;
 /// The limit on one signer's attestations of one height on blocks that this node has not requested.
 const MAX_UNKNOWN_ATTESTATIONS: u8 = 4;
 /// Two certificates prove a contest or a conflict, so further ones of their height and phase are not relayed.
@@ -211,7 +213,7 @@ impl CertificatePool {
     pub(crate) fn is_useful_attestation(&self, attestation: &Attestation, is_requested: bool) -> bool {
         let Attestation { statement, signer_index, .. } = attestation;
         let is_open = match statement.phase {
-            Phase::Prepare => statement.height >= self.highest_height,
+            Phase::Prepare => statement.height + LATE_PREPARE_HEIGHTS >= self.highest_height,
             Phase::Commit => {
                 !self.certificates.contains_key(statement)
                     || self.tallies.get(statement).map_or(0, |tally| tally.weight) < self.relayed_commit_weight
@@ -277,14 +279,24 @@ impl CertificatePool {
         signatures.map(move |(&signer_index, &signature)| Attestation { statement, signer_index, signature })
     }
 
+    /// Returns every signature over `statement` that the pool holds, by ascending signer.
+    pub(crate) fn list_signatures(&self, statement: Statement) -> Vec<(SignerIndex, Signature)> {
+        let mut signatures =
+            Vec::from_iter(self.list_attestations(statement).map(|entry| (entry.signer_index, entry.signature)));
+        signatures
+            .extend(self.certificates.get(&statement).iter().flat_map(|certificate| certificate.signatures.iter()));
+        // A stable sort merges the two runs.
+        signatures.sort_by_key(|entry| entry.0);
+        signatures.dedup_by_key(|entry| entry.0);
+        signatures
+    }
+
     /// Returns the certificate over `statement` with every signature that the pool holds.
     pub fn build_full_certificate(&self, statement: Statement) -> Option<Certificate> {
-        let mut signatures: BTreeMap<_, _> = self.certificates.get(&statement)?.signatures.iter().copied().collect();
         // The certificate of a recovery's base is valid only without signatures.
-        if !signatures.is_empty() {
-            signatures.extend(self.list_attestations(statement).map(|entry| (entry.signer_index, entry.signature)));
-        }
-        Some(Certificate { statement, signatures: Arc::new(Vec::from_iter(signatures)) })
+        let is_unsigned = self.certificates.get(&statement)?.signatures.is_empty();
+        let signatures = if is_unsigned { Vec::new() } else { self.list_signatures(statement) };
+        Some(Certificate { statement, signatures: Arc::new(signatures) })
     }
 
     /// Removes the closed tallies, the epochs that end below `lowest_height`, and the certificates below it or at

@@ -248,7 +248,7 @@ pub struct MiningJob {
     pub work: Work,
     /// Whether the node must find one vote soon, whatever its configured hash rate: as an anchor, or for a report request.
     pub needs_anchor: bool,
-    /// The hash of the [`PrepareDigest`](nilvara_types::PrepareDigest) to which the nonces commit.
+    /// The hash of the [`PrepareDigest`](nilvara_types::PrepareDigest)s to which the nonces commit.
     pub digest_hash: Option<Hash>,
 }
 

@@ -43,7 +43,9 @@ fn count_items(message: &ConsensusMessage) -> usize {
                 signature_count + body.operations.iter().map(ChainOperation::count_signatures).sum::<usize>();
             body.votes.len() + body.late_votes.len() + body.uncle_headers.len() + signature_count
         }
-        ConsensusMessage::Echo(_, echo) => echo.prepares.signers.len() / 64,
+        ConsensusMessage::Echo(_, echo) => {
+            echo.digests.iter().map(|digest| 32 + digest.signers.count_bytes()).sum::<usize>() / 64
+        }
         ConsensusMessage::Recovery(message) => message.count_signatures(),
         _ => 0,
     }

@@ -7,38 +7,77 @@ use crate::{Domain, Hash, PublicKey, Signature, SignerIndex, Statement, Vote};
 /// The number of nonces that one salt yields. They differ in their lowest byte, and the other seven are the *tag*.
 pub const NONCES_PER_SALT: u64 = 256;
 
+/// An echo covers prepares on the vote's block, its parent and its grandparent.
+pub const MAX_ECHO_DIGESTS: usize = 3;
+
+/// Signer indexes, in the shorter of two encodings.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SignerSet {
+    /// Bit `i % 8` of byte `i / 8` is set for signer `i`.
+    Bitmap(Vec<u8>),
+    List(Vec<SignerIndex>),
+}
+
+impl SignerSet {
+    /// `indexes` must ascend.
+    fn new(indexes: Vec<SignerIndex>) -> Self {
+        let byte_count = indexes.last().map_or(0, |index| usize::from(index / 8) + 1);
+        if size_of_val(indexes.as_slice()) < byte_count {
+            return Self::List(indexes);
+        }
+        let mut bytes = vec![0; byte_count];
+        indexes.iter().for_each(|index| bytes[usize::from(index / 8)] |= 1 << (index % 8));
+        Self::Bitmap(bytes)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Bitmap(bytes) => bytes.len(),
+            Self::List(indexes) => size_of_val(indexes.as_slice()),
+        }
+    }
+
+    pub fn has_signer(&self, index: SignerIndex) -> bool {
+        match self {
+            Self::Bitmap(bytes) => bytes.get(usize::from(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1),
+            Self::List(indexes) => indexes.contains(&index),
+        }
+    }
+
+    pub fn count_signers(&self) -> usize {
+        match self {
+            Self::Bitmap(bytes) => bytes.iter().map(|byte| byte.count_ones() as usize).sum(),
+            Self::List(indexes) => indexes.len(),
+        }
+    }
+}
+
 /// A commitment to some of the prepares on one block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PrepareDigest {
-    /// Bit `i % 8` of byte `i / 8` is set if the digest covers the prepare of signer `i`.
-    pub signers: Vec<u8>,
+    pub signers: SignerSet,
     pub digest: [u8; 16],
 }
 
 impl PrepareDigest {
     /// `prepares` must be in ascending order of their signers.
-    pub fn new<'a>(prepares: impl IntoIterator<Item = (SignerIndex, &'a Signature)>) -> Self {
-        let (mut signers, mut nonces) = (Vec::new(), Vec::new());
+    pub fn new<'a>(prepares: impl IntoIterator<Item = &'a (SignerIndex, Signature)>) -> Self {
+        let (mut indexes, mut nonces) = (Vec::new(), Vec::new());
         for (signer_index, signature) in prepares {
-            signers.resize(usize::from(signer_index / 8) + 1, 0);
-            signers[usize::from(signer_index / 8)] |= 1 << (signer_index % 8);
+            indexes.push(*signer_index);
             // A signature starts with its random nonce.
             nonces.extend_from_slice(&signature.0[..16]);
         }
         let digest = *Hash::compute_raw(Domain::PrepareNonces, &nonces).0.first_chunk().expect("a hash has 32 bytes");
-        Self { signers, digest }
-    }
-
-    pub fn has_signer(&self, signer_index: SignerIndex) -> bool {
-        self.signers.get(usize::from(signer_index / 8)).is_some_and(|byte| byte >> (signer_index % 8) & 1 == 1)
-    }
-
-    pub fn compute_hash(&self) -> Hash {
-        Hash::compute(Domain::PrepareDigest, self)
+        Self { signers: SignerSet::new(indexes), digest }
     }
 }
 
-/// Returns the lowest of the [`NONCES_PER_SALT`] nonces that commit to the [`PrepareDigest`] with `digest_hash`.
+pub fn compute_digest_hash(digests: &[PrepareDigest]) -> Hash {
+    Hash::compute(Domain::PrepareDigest, &digests)
+}
+
+/// Returns the lowest of the [`NONCES_PER_SALT`] nonces that commit to `digest_hash`, from [`compute_digest_hash`].
 pub fn derive_first_nonce(digest_hash: &Hash, salt: u64) -> u64 {
     Hash::compute(Domain::EchoTag, &(digest_hash, salt)).get_prefix() / NONCES_PER_SALT * NONCES_PER_SALT
 }
@@ -51,13 +90,14 @@ pub struct VoteEcho {
     pub salt: u64,
     /// The lowest byte of the nonce.
     pub counter: u8,
-    pub prepares: PrepareDigest,
+    /// Of the prepares on the vote's block, and then of late ones on each next ancestor. At most [`MAX_ECHO_DIGESTS`].
+    pub digests: Vec<PrepareDigest>,
 }
 
 impl VoteEcho {
-    /// `statement` is that of the prepares, and `miner` the key at `miner_index` in its signer table.
+    /// `statement` is that of the prepares on the vote's block, and `miner` the key at `miner_index` in its signer table.
     pub fn to_vote(&self, statement: &Statement, miner: PublicKey) -> Vote {
-        let nonce = derive_first_nonce(&self.prepares.compute_hash(), self.salt) + u64::from(self.counter);
+        let nonce = derive_first_nonce(&compute_digest_hash(&self.digests), self.salt) + u64::from(self.counter);
         Vote::new(statement.block, miner, self.timestamp_ms, nonce)
     }
 }

@@ -7,7 +7,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashSet;
-use nilvara_types::{NONCES_PER_SALT, PrepareDigest, Signature, SignerIndex, Statement, Vote, VoteEcho};
+use nilvara_types::{
+    MAX_ECHO_DIGESTS, NONCES_PER_SALT, PrepareDigest, Signature, SignerIndex, Statement, Vote, VoteEcho,
+};
 
 /// Echoes on a block count while the attacker cannot have made more attempts than this on it.
 pub(crate) const MAX_HOARD_ATTEMPTS: f64 = (1_u64 << 46) as f64;
@@ -16,8 +18,9 @@ pub(crate) const ECHO_RATE_FACTOR: f64 = 1.001;
 #[derive(Default)]
 struct BlockEchoes {
     tags: HashSet<u64>,
-    /// Those of other miners that name this node's prepare, until the node has every prepare that they name.
-    unverified: Vec<Arc<VoteEcho>>,
+    /// Those of other miners that name this node's prepare, until the node has every prepare of that digest. By the index of
+    /// the first digest that names it, which is the *depth* of the prepared block below the vote's.
+    unverified: [Vec<Arc<VoteEcho>>; MAX_ECHO_DIGESTS],
 }
 
 /// By the statement of the prepares.
@@ -25,7 +28,7 @@ struct BlockEchoes {
 pub(crate) struct EchoPool(BTreeMap<Statement, BlockEchoes>);
 
 impl EchoPool {
-    /// Adds the echo of the verified `vote`, and returns whether its tag is new and the block has under `max_count`.
+    /// Adds the echo of the verified `vote`, with at most [`MAX_ECHO_DIGESTS`], and returns whether its tag is new and the block has under `max_count`.
     pub fn insert_echo(
         &mut self,
         statement: Statement,
@@ -35,34 +38,40 @@ impl EchoPool {
     ) -> bool {
         let echoes = self.0.entry(statement).or_default();
         let is_new = echoes.tags.len() < max_count && echoes.tags.insert(vote.nonce() / NONCES_PER_SALT);
-        if is_new && own_index.is_some_and(|index| index != echo.miner_index && echo.prepares.has_signer(index)) {
-            echoes.unverified.push(echo.clone());
+        if let Some(index) = own_index.filter(|index| is_new && *index != echo.miner_index)
+            && let Some(depth) = echo.digests.iter().position(|digest| digest.signers.has_signer(index))
+        {
+            echoes.unverified[depth].push(echo.clone());
         }
         is_new
     }
 
-    pub fn list_unverified_statements(&self) -> Vec<Statement> {
-        self.0.iter().filter(|(_, echoes)| !echoes.unverified.is_empty()).map(|(statement, _)| *statement).collect()
+    /// Returns each statement and depth that has unverified echoes.
+    pub fn list_unverified(&self) -> Vec<(Statement, usize)> {
+        let entries = self.0.iter().flat_map(|(statement, echoes)| {
+            (0..MAX_ECHO_DIGESTS).filter(|depth| !echoes.unverified[*depth].is_empty()).map(|depth| (*statement, depth))
+        });
+        entries.collect()
     }
 
-    /// Removes the unverified echoes that name only signers of `prepares`, and returns how many have the right digest.
-    pub fn verify_echoes(&mut self, statement: &Statement, prepares: &[(SignerIndex, Signature)]) -> u32 {
+    /// Removes the unverified echoes whose digest at `depth` names only signers of `prepares`, and returns how many of those
+    /// digests are right.
+    pub fn verify_echoes(&mut self, statement: &Statement, depth: usize, prepares: &[(SignerIndex, Signature)]) -> u32 {
         let Some(echoes) = self.0.get_mut(statement) else { return 0 };
-        let held_signers = PrepareDigest::new(prepares.iter().map(|(index, signature)| (*index, signature))).signers;
-        let is_complete = |echo: &mut Arc<VoteEcho>| {
-            let held_bytes = held_signers.iter().chain(std::iter::repeat(&0));
-            echo.prepares.signers.iter().zip(held_bytes).all(|(named, held)| named & !held == 0)
-        };
-        let is_valid = |echo: &Arc<VoteEcho>| {
-            let named = prepares.iter().filter(|(index, _)| echo.prepares.has_signer(*index));
-            PrepareDigest::new(named.map(|(index, signature)| (*index, signature))) == echo.prepares
-        };
-        echoes.unverified.extract_if(.., is_complete).filter(is_valid).count() as u32
+        let mut valid_count = 0;
+        echoes.unverified[depth].retain(|echo| {
+            let digest = &echo.digests[depth];
+            let named = prepares.iter().filter(|(index, _)| digest.signers.has_signer(*index));
+            let is_complete = named.clone().count() == digest.signers.count_signers();
+            valid_count += u32::from(is_complete && PrepareDigest::new(named) == *digest);
+            !is_complete
+        });
+        valid_count
     }
 
     /// Drops the unverified echoes on a block that no longer needs them.
     pub fn discard_unverified(&mut self, statement: &Statement) {
-        self.0.get_mut(statement).into_iter().for_each(|echoes| echoes.unverified.clear());
+        self.0.get_mut(statement).into_iter().for_each(|echoes| echoes.unverified = Default::default());
     }
 
     pub fn prune_heights(&mut self, lowest_height: u64) {
@@ -85,8 +94,7 @@ mod tests {
     }
 
     fn create_echo(salt: u64, prepares: &[(SignerIndex, Signature)]) -> VoteEcho {
-        let prepares = PrepareDigest::new(prepares.iter().map(|(index, signature)| (*index, signature)));
-        VoteEcho { miner_index: 0, timestamp_ms: 0, salt, counter: 0, prepares }
+        VoteEcho { miner_index: 0, timestamp_ms: 0, salt, counter: 0, digests: vec![PrepareDigest::new(prepares)] }
     }
 
     fn insert_echo(pool: &mut EchoPool, echo: VoteEcho) -> bool {
@@ -99,9 +107,9 @@ mod tests {
         let (mut pool, prepares) = (EchoPool::default(), create_prepares(&[0, OWN_INDEX, 17]));
         assert!(insert_echo(&mut pool, create_echo(1, &prepares)));
         assert!(!insert_echo(&mut pool, VoteEcho { counter: 1, ..create_echo(1, &prepares) }));
-        assert_eq!(pool.verify_echoes(&STATEMENT, &prepares[..2]), 0);
-        assert_eq!(pool.verify_echoes(&STATEMENT, &create_prepares(&[0, 3, OWN_INDEX, 17])), 1);
-        assert_eq!(pool.verify_echoes(&STATEMENT, &prepares), 0);
+        assert_eq!(pool.verify_echoes(&STATEMENT, 0, &prepares[..2]), 0);
+        assert_eq!(pool.verify_echoes(&STATEMENT, 0, &create_prepares(&[0, 3, OWN_INDEX, 17])), 1);
+        assert_eq!(pool.verify_echoes(&STATEMENT, 0, &prepares), 0);
     }
 
     #[test]
@@ -112,7 +120,18 @@ mod tests {
         for echo in [create_echo(1, &prepares[..1]), create_echo(2, &guessed_prepares), own_echo] {
             assert!(insert_echo(&mut pool, echo));
         }
-        assert_eq!(pool.verify_echoes(&STATEMENT, &prepares), 0);
-        assert!(pool.list_unverified_statements().is_empty());
+        assert_eq!(pool.verify_echoes(&STATEMENT, 0, &prepares), 0);
+        assert!(pool.list_unverified().is_empty());
+    }
+
+    #[test]
+    fn an_echo_counts_only_at_the_first_digest_that_names_the_own_prepare() {
+        // The first digest is a bitmap, and the others are lists.
+        let (mut pool, late_prepares) = (EchoPool::default(), create_prepares(&[OWN_INDEX, 700]));
+        let digests = [&create_prepares(&[0, 1]), &late_prepares, &late_prepares].map(PrepareDigest::new).to_vec();
+        assert_eq!(Vec::from_iter(digests.iter().map(|digest| digest.signers.count_bytes())), [1, 4, 4]);
+        assert!(insert_echo(&mut pool, VoteEcho { digests, ..create_echo(1, &[]) }));
+        assert_eq!(pool.verify_echoes(&STATEMENT, 1, &late_prepares[..1]), 0);
+        assert_eq!([0, 1, 2].map(|depth| pool.verify_echoes(&STATEMENT, depth, &late_prepares)), [0, 1, 0]);
     }
 }

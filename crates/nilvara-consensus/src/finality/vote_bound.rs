@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use nilvara_risk::{MAX_WAITING_SHARE, MIN_VOTE_RISK};
-use nilvara_types::{Block, Hash, Parameters, PublicKey, Signature, SignerIndex, Work};
+use nilvara_types::{Block, Hash, MAX_ECHO_DIGESTS, Parameters, PublicKey, Signature, SignerIndex, Work};
 
 use crate::{
     BlockTree, TreeBlock,
@@ -51,8 +51,9 @@ pub(crate) struct BlockBound {
     /// The newest anchor that the block commits to, itself or through an ancestor.
     anchor: Option<Anchor>,
     pub other_vote_count: u32,
-    /// This engine's prepare on the block, and the number of other keys' votes whose echoes commit to it.
-    echoed_votes: Option<(Anchor, u32)>,
+    /// This engine's prepares on the block and its next ancestors, each with the number of other keys' votes on the block
+    /// whose echoes commit to it. No vote is in two of these counts.
+    echoed_votes: [Option<(Anchor, u32)>; MAX_ECHO_DIGESTS],
     /// The smallest bound so far, once it is at most `risk_bound`.
     pub vote_risk: Option<f64>,
     /// The strongest attacker against which the bound has been at most `risk_bound`.
@@ -66,10 +67,9 @@ impl BlockBound {
 
     /// Returns the number of other keys' votes on the block that cannot have been mined before `time`.
     fn count_votes_since(&self, time: Duration) -> u32 {
-        match (self.anchor, self.echoed_votes) {
-            (Some(anchor), _) if anchor.time >= time => self.other_vote_count,
-            (_, Some((anchor, vote_count))) if anchor.time >= time => vote_count,
-            _ => 0,
+        match self.anchor {
+            Some(anchor) if anchor.time >= time => self.other_vote_count,
+            _ => self.echoed_votes.iter().flatten().filter(|entry| entry.0.time >= time).map(|entry| entry.1).sum(),
         }
     }
 }
@@ -128,11 +128,11 @@ impl VoteRiskTracker {
         self.anchors.insert(value, (height, Anchor { time: now, unit }));
     }
 
-    /// Adds votes whose echoes commit to the prepare with `nonce`, if this engine has made that prepare.
-    pub fn record_echoed_votes(&self, bound: &mut BlockBound, nonce: &Hash, vote_count: u32) {
+    /// Adds votes whose echoes commit at `depth` to the prepare with `nonce`, if this engine has made that prepare.
+    pub fn record_echoed_votes(&self, bound: &mut BlockBound, depth: usize, nonce: &Hash, vote_count: u32) {
         if let Some((_, anchor)) = self.anchors.get(nonce) {
             // The node may have prepared the block twice, and the count belongs to one anchor.
-            let (first_anchor, total_count) = bound.echoed_votes.get_or_insert((*anchor, 0));
+            let (first_anchor, total_count) = bound.echoed_votes[depth].get_or_insert((*anchor, 0));
             *total_count += if anchor.time >= first_anchor.time { vote_count } else { 0 };
         }
     }
@@ -195,12 +195,17 @@ impl VoteRiskTracker {
                 apply_votes(anchor, vote_sum, reference_hash_rate);
                 // No vote on the block precedes its anchor, which therefore bounds the attacker's hoard.
                 let hoard_attempts = reference_hash_rate * (now - anchor.time).as_secs_f64();
-                if let Some((prepare, _)) = block.bound.echoed_votes
-                    && block.bound.vote_risk.is_none()
+                if block.bound.vote_risk.is_none()
                     && hoard_attempts * parameters.attacker_share / (1.0 - parameters.attacker_share)
                         <= MAX_HOARD_ATTEMPTS
                 {
-                    apply_votes(prepare, sum_votes(&chain[..=index], prepare), ECHO_RATE_FACTOR * reference_hash_rate);
+                    for (prepare, _) in block.bound.echoed_votes.into_iter().flatten() {
+                        apply_votes(
+                            prepare,
+                            sum_votes(&chain[..=index], prepare),
+                            ECHO_RATE_FACTOR * reference_hash_rate,
+                        );
+                    }
                 }
             }
             if met_requirement > block.bound.met_requirement {

@@ -77,8 +77,8 @@ fn assert_echo_spreads(is_overloaded: bool) {
     simulation.nodes.iter_mut().for_each(|node| node.protocol.set_overloaded(is_overloaded));
     exchange_signatures(&mut simulation, NETWORK_SIZE, 1, Phase::Prepare, SECOND);
     let Attestation { statement, signer_index, signature } = create_attestation(1, 0);
-    let prepares = PrepareDigest::new([(signer_index, &signature)]);
-    let echo = VoteEcho { miner_index: signer_index, timestamp_ms: 1, salt: 2, counter: 3, prepares };
+    let digests = vec![PrepareDigest::new(&[(signer_index, signature)])];
+    let echo = VoteEcho { miner_index: signer_index, timestamp_ms: 1, salt: 2, counter: 3, digests };
     let message = ConsensusMessage::Echo(statement, Arc::new(echo));
     broadcast_message(&mut simulation, 0, message.clone());
     let trace = trace_run(&mut simulation, SECOND);
