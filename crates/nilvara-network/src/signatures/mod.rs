@@ -34,9 +34,9 @@ const COMMIT_DEFERRAL: Duration = Duration::from_millis(120);
 const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 /// The shortest time between two filters for one peer.
 const FILTER_INTERVAL: Duration = Duration::from_millis(250);
-/// Keeps a frame below the limit of its stream.
+/// These keep a frame below the limit of its stream.
 const MAX_BATCH_SIGNATURES: usize = 4096;
-const MAX_BATCH_ECHOES: usize = 128;
+const MAX_BATCH_ECHOES: usize = 48;
 
 #[derive(Default)]
 struct PeerState {
@@ -281,7 +281,8 @@ impl SignatureGossip {
     fn send_batch(&mut self, context: &mut Context, slot: Slot, table: TableId, mut unsent: UnsentBatch) {
         let Some(table) = self.tables.by_id.get(&table) else { return };
         unsent.signatures.sort_unstable_by_key(|&(signer, _)| signer);
-        for _ in 0..unsent.signatures.len().div_ceil(MAX_BATCH_SIGNATURES).max(1) {
+        let batch_count = unsent.signatures.len().div_ceil(MAX_BATCH_SIGNATURES);
+        for _ in 0..batch_count.max(unsent.echoes.len().div_ceil(MAX_BATCH_ECHOES)).max(1) {
             let batch = SignatureBatch {
                 statement: self.peers[slot].statements.encode_value(table.statement),
                 signatures: unsent.signatures.split_off(unsent.signatures.len().saturating_sub(MAX_BATCH_SIGNATURES)),
