@@ -67,6 +67,10 @@ impl Wallet {
         &self.client
     }
 
+    pub fn key(&self) -> &AccountKey {
+        &self.signer.key
+    }
+
     pub fn address(&self) -> PublicKey {
         self.signer.key.address()
     }

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use nilvara_api::{PaymentList, PaymentState};
 use nilvara_client::{Client, RequestError, Wallet};
+use nilvara_types::PaymentId;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
@@ -21,6 +23,8 @@ const MAX_READ_COUNT: usize = 4_096;
 /// Further reads wait, so that they leave the nodes' connections to payments.
 const MAX_ACTIVE_READ_COUNT: usize = 64;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_TRADE_COUNT: usize = 1_024;
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Refuses work at once instead of queueing it.
@@ -50,6 +54,7 @@ pub struct Context {
     pub metrics: Metrics,
     pub body_bytes: Limit,
     pub reads: Limit,
+    pub trades: Limit,
     pub shutdown: CancellationToken,
     active_reads: Semaphore,
 }
@@ -63,6 +68,7 @@ impl Context {
             metrics: Metrics::new(),
             body_bytes: Limit::new(MAX_BUFFERED_BODY_BYTES, "bytes of request bodies"),
             reads: Limit::new(MAX_READ_COUNT, "concurrent reads"),
+            trades: Limit::new(MAX_TRADE_COUNT, "concurrent offers and acceptances"),
             shutdown: CancellationToken::new(),
             active_reads: Semaphore::new(MAX_ACTIVE_READ_COUNT),
         }
@@ -72,7 +78,7 @@ impl Context {
         self.wallet.client()
     }
 
-    /// The caller holds a permit of `reads`.
+    /// The caller holds a permit of `reads` or `trades`.
     pub async fn query_nodes<T>(&self, query: impl Future<Output = std::result::Result<T, RequestError>>) -> Result<T> {
         let run_query = Box::pin(async {
             let _permit = self.active_reads.acquire().await;
@@ -81,6 +87,22 @@ impl Context {
         let create_error =
             |_| ErrorCode::Unavailable.with_message(format!("no node has answered within {READ_TIMEOUT:?}"));
         Ok(timeout(READ_TIMEOUT, run_query).await.map_err(create_error)??)
+    }
+
+    /// Returns the status of `id` at `min_height` or later, or its earlier settlement or cancellation.
+    pub async fn look_up_payment(&self, id: PaymentId, min_height: u64) -> Result<PaymentList> {
+        self.query_nodes(async {
+            loop {
+                let list = self.client().look_up_payments(&self.wallet.address(), &[id], None).await?;
+                if list.checked_height >= min_height
+                    || matches!(list.results[0].status, PaymentState::Final | PaymentState::Cancelled)
+                {
+                    return Ok(list);
+                }
+                sleep(LOOKUP_INTERVAL).await;
+            }
+        })
+        .await
     }
 
     /// Also moves the client away from a silent node, before a payment has to wait for it.

@@ -29,7 +29,7 @@ use crate::{
 
 const JOB_TIMEOUT: Duration = nilvara_api::MAX_WAIT;
 /// A request with a shorter `wait` waits this long for the first answer of a node.
-const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `None` until a node has answered. The channel closes when the job ends.
 type Answer = Option<Box<Result<PaymentView>>>;

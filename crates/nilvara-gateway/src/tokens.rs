@@ -21,6 +21,7 @@ pub enum Scope {
     Pay,
     Cancel,
     Decide,
+    Trade,
     Read,
     Metrics,
 }

@@ -4,6 +4,7 @@ mod account;
 mod instructions;
 mod monitoring;
 mod payments;
+mod trades;
 
 use std::sync::Arc;
 
@@ -45,6 +46,8 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(payments::cancel_payment))
         .routes(routes!(instructions::list_instructions))
         .routes(routes!(instructions::create_decision))
+        .routes(routes!(trades::create_offer))
+        .routes(routes!(trades::accept_offer))
         .routes(routes!(account::get_balances))
         .routes(routes!(account::list_events))
         .routes(routes!(monitoring::check_readiness))

@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State};
 use nilvara_api::PaymentState;
-use nilvara_client::{add_duration, get_clock_ms};
-use nilvara_types::{Action, Amount, Instruction, Payment, PublicKey, Terms, Transfer};
+use nilvara_client::{WaitOptions, create_instruction};
+use nilvara_types::{Action, Amount, Payment, PublicKey, Terms, Transfer};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
 use super::{EmptyQuery, SharedContext};
@@ -18,13 +18,12 @@ use crate::{
     extract::{
         Caller, IdempotencyKey, JsonBody, Path, Query, deserialize_duration, deserialize_max_risk, deserialize_wait,
     },
-    jobs::start_job,
+    jobs::{FIRST_REPORT_TIMEOUT, start_job},
     payment_view::{PaymentView, Status},
     tokens::{Scope, Token},
 };
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
-const LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_LIST_LENGTH: usize = 1_000;
 
 #[derive(Deserialize, IntoParams)]
@@ -44,6 +43,10 @@ impl WaitQuery {
     /// Makes `payment`, and returns its outcome or its state after the wait.
     pub async fn run_job(&self, context: &Arc<Context>, payment: Payment) -> Result<PaymentView> {
         start_job(context, payment, self.max_risk)?.wait_for_answer(context, Instant::now(), self.get_wait()).await
+    }
+
+    pub fn to_options(&self) -> WaitOptions {
+        WaitOptions { timeout: self.get_wait().max(FIRST_REPORT_TIMEOUT), max_risk: self.max_risk }
     }
 
     fn get_wait(&self) -> Duration {
@@ -87,15 +90,12 @@ impl PaymentRequest {
         let asset = context.client().genesis().parse_asset(&asset).map_err(create_malformed_error)?;
         token.check_debit(&recipient, &asset, amount)?;
         let transfer = Transfer { recipient, asset, amount, reference };
-        let create_instruction = |terms, duration| {
-            let not_before_ms = not_before_ms.unwrap_or(0);
-            let deadline_ms = add_duration(get_clock_ms().max(not_before_ms), duration);
-            Payment::new(id, Some(deadline_ms), Action::Queue(Instruction { not_before_ms, terms }.into()))
-        };
         let payment = match (deadline_ms, queue, hold, not_before_ms) {
             (_, None, None, None) => Payment::new(id, deadline_ms, Action::Transfer(transfer)),
-            (None, Some(duration), None, _) => create_instruction(Terms::Transfer(transfer), duration),
-            (None, None, Some(duration), None) => create_instruction(Terms::Hold(transfer), duration),
+            (None, Some(duration), None, _) => {
+                create_instruction(id, Terms::Transfer(transfer), not_before_ms.unwrap_or(0), duration)
+            }
+            (None, None, Some(duration), None) => create_instruction(id, Terms::Hold(transfer), 0, duration),
             _ => {
                 let cause = "expected at most one of deadline_ms, queue and hold, and not_before_ms only with queue";
                 return Err(create_malformed_error(cause));
@@ -209,22 +209,12 @@ pub async fn get_payment(
     Path(key): Path,
     _: Query<EmptyQuery>,
 ) -> Result<PaymentView> {
-    token.check_scope(&[Scope::Read, Scope::Pay, Scope::Cancel, Scope::Decide])?;
+    token.check_scope(&[Scope::Read, Scope::Pay, Scope::Cancel, Scope::Decide, Scope::Trade])?;
     let (id, _permit) = (token.derive_payment_id(&key)?, context.reads.acquire_permit(1)?);
     let had_job = context.jobs.has_job(&id);
     let create_unknown = |detail| Ok(PaymentView::without_outcome(id, Status::Unknown, Some(detail)));
-    let (address, known_height) = (context.wallet.address(), context.metrics.final_height.get() as u64);
     // A node that lags behind the others would miss an outcome that another gateway has reported.
-    let look_up_payment = async {
-        loop {
-            let list = context.client().look_up_payments(&address, &[id], None).await?;
-            if list.checked_height >= known_height || list.results[0].transaction_id.is_some() {
-                return Ok(list);
-            }
-            sleep(LOOKUP_INTERVAL).await;
-        }
-    };
-    let mut list = match context.query_nodes(look_up_payment).await {
+    let mut list = match context.look_up_payment(id, context.metrics.final_height.get() as u64).await {
         Ok(list) => list,
         Err(response) => return create_unknown(response.error.message),
     };

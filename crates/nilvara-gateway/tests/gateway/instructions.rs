@@ -10,7 +10,7 @@ fn create_instruction_body(amount: u64, field: &str) -> Value {
     body
 }
 
-async fn post_decision(node: &TestNode, gateway: &TestGateway, key: &str, body: Value) -> String {
+pub async fn post_decision(node: &TestNode, gateway: &TestGateway, key: &str, body: Value) -> String {
     let request = gateway.build_request(Method::POST, "/v1/decisions?wait=120s").header("Idempotency-Key", key);
     describe_response(node.finalize_until(send_request(request.json(&body))).await)
 }

@@ -54,7 +54,8 @@ async fn an_oversized_body_is_refused_before_it_arrives() {
 #[tokio::test]
 async fn a_shutdown_answers_waiting_requests() {
     let node = start_node();
-    let (other_gateway, gateway) = (TestGateway::start(&node).await, bind_gateway(&node, TOKEN, &[]).await.unwrap());
+    let (other_gateway, gateway) =
+        (TestGateway::start(&node).await, bind_gateway(create_wallet(&node, 0), TOKEN, &[]).await.unwrap());
     let (sender, receiver) = oneshot::channel::<()>();
     let client = TestGateway { url: format!("http://{}", gateway.get_local_address()).into(), ..other_gateway.clone() };
     let stop_gateway = async {

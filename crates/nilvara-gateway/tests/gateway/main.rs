@@ -5,6 +5,7 @@ mod instructions;
 mod listener;
 mod payments;
 mod tokens;
+mod trades;
 mod webhooks;
 
 use std::{fs, sync::Arc, time::Duration};
@@ -31,19 +32,21 @@ fn create_wallet(node: &TestNode, account_index: u64) -> Wallet {
     Wallet::new(Client::new([node.url()], node.genesis().clone()).unwrap(), derive_account_key(account_index))
 }
 
-/// Returns a gateway of account 0.
-async fn bind_gateway(node: &TestNode, tokens: &str, arguments: &[&str]) -> anyhow::Result<Gateway> {
+async fn bind_gateway(wallet: Wallet, tokens: &str, arguments: &[&str]) -> anyhow::Result<Gateway> {
     let token_file = tempfile::NamedTempFile::new()?;
     fs::write(&token_file, tokens)?;
     let mut all_arguments = vec!["gateway", "--token-file", token_file.path().to_str().unwrap()];
     if !arguments.contains(&"--listen") {
         all_arguments.extend(["--listen", "127.0.0.1:0"]);
     }
-    Gateway::bind(create_wallet(node, 0), GatewayOptions::try_parse_from(all_arguments.iter().chain(arguments))?).await
+    Gateway::bind(wallet, GatewayOptions::try_parse_from(all_arguments.iter().chain(arguments))?).await
 }
 
 async fn get_startup_error(node: &TestNode, tokens: &str, arguments: &[&str]) -> String {
-    format!("{:#}", bind_gateway(node, tokens, arguments).await.err().expect("the gateway must not start"))
+    format!(
+        "{:#}",
+        bind_gateway(create_wallet(node, 0), tokens, arguments).await.err().expect("the gateway must not start")
+    )
 }
 
 /// Stops once its last clone is dropped.
@@ -60,8 +63,12 @@ impl TestGateway {
         Self::start_with(node, TOKEN, &[]).await
     }
 
+    /// Serves account 0.
     async fn start_with(node: &TestNode, tokens: &str, arguments: &[&str]) -> Self {
-        let gateway = bind_gateway(node, tokens, arguments).await.unwrap();
+        Self::from_gateway(bind_gateway(create_wallet(node, 0), tokens, arguments).await.unwrap())
+    }
+
+    fn from_gateway(gateway: Gateway) -> Self {
         let (http, url) = create_http_client(&format!("http://{}", gateway.get_local_address())).unwrap();
         Self { http, url, token: TOKEN, _task: JoinSet::from_iter([gateway.run(std::future::pending())]).into() }
     }

@@ -1,0 +1,160 @@
+//! Offers and acceptances of exchanges and trades.
+
+use std::time::Duration;
+
+use axum::{Json, extract::State};
+use nilvara_api::PaymentState;
+use nilvara_client::{Error, Offer, OfferRequest, WaitOptions};
+use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey};
+use serde::Deserialize;
+use serde_with::{DisplayFromStr, serde_as};
+use tokio::time::timeout;
+use utoipa::ToSchema;
+
+use super::{
+    EmptyQuery, SharedContext,
+    payments::{PaymentResponses, WaitQuery},
+};
+use crate::{
+    context::Context,
+    error::{ErrorCode, ErrorResponse, Result, create_malformed_error},
+    extract::{Caller, IdempotencyKey, JsonBody, Query},
+    payment_view::{PaymentView, Status},
+    tokens::Scope,
+};
+
+/// A long validity needs a retention record, which takes a round of finality.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[serde_as]
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Leg {
+    asset: String,
+    /// In minor units.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    amount: Amount,
+}
+
+fn parse_leg(genesis: &Genesis, asset: &str, amount: Amount) -> Result<(Asset, Amount)> {
+    Ok((genesis.parse_asset(asset).map_err(create_malformed_error)?, amount))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OfferTerms {
+    #[schema(value_type = String)]
+    taker: PublicKey,
+    maker_pays: Leg,
+    taker_pays: Leg,
+    #[serde(default)]
+    reference: String,
+    /// How long it can be accepted and settle, such as `1h`.
+    #[serde(deserialize_with = "nilvara_types::deserialize_duration")]
+    #[schema(value_type = String)]
+    validity: Duration,
+    /// Offers a binding trade, which settles from this time on, once it is funded. May be 0. Without it, the exchange settles
+    /// or fails at its acceptance.
+    not_before_ms: Option<u64>,
+}
+
+/// Signs an offer, for its taker to accept. All offers with one key settle at most once in total, and the key looks them up and
+/// cancels them. Scope: `trade`.
+#[utoipa::path(
+    post,
+    path = "/v1/offers",
+    params(("Idempotency-Key" = String, Header)),
+    request_body = OfferTerms,
+    responses(
+        (status = OK, description = "The offer, as in an offer file", body = HashMap<String, Value>),
+        (status = "default", description = "Error", body = ErrorResponse),
+    )
+)]
+pub async fn create_offer(
+    State(context): SharedContext,
+    Caller(token): Caller,
+    IdempotencyKey(key): IdempotencyKey,
+    _: Query<EmptyQuery>,
+    JsonBody(terms): JsonBody<OfferTerms>,
+) -> Result<Json<Offer>> {
+    token.check_scope(&[Scope::Trade])?;
+    let OfferTerms { taker, maker_pays, taker_pays, reference, validity, not_before_ms } = terms;
+    let (id, genesis) = (token.derive_payment_id(&key)?, context.client().genesis());
+    let maker_pays = parse_leg(genesis, &maker_pays.asset, maker_pays.amount)?;
+    let taker_pays = parse_leg(genesis, &taker_pays.asset, taker_pays.amount)?;
+    token.check_debit(&taker, &maker_pays.0, maker_pays.1)?;
+    let _permit = context.trades.acquire_permit(1)?;
+    let request = OfferRequest { taker, maker_pays, taker_pays, reference, validity };
+    let options = WaitOptions { timeout: OFFER_TIMEOUT, max_risk: None };
+    let offer = context.wallet.sign_terms(Some(id), request, not_before_ms, options).await.map_err(convert_error)?;
+    // The SDK also signs after a rejection, which would give the key a second outcome.
+    match context.look_up_payment(id, offer.checked_height).await?.results[0].status {
+        PaymentState::NotFound => Ok(Json(offer)),
+        PaymentState::Pending => {
+            Err(ErrorCode::KeyInUse.with_message("an attempt with this idempotency key is pending"))
+        }
+        state => Err(create_closed_error(id, state)),
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Acceptance {
+    /// Unchanged from its maker. Check its terms first.
+    #[schema(value_type = HashMap<String, Value>)]
+    offer: Offer,
+    /// Must be true exactly for a trade, which binds the account until its deadline unless both parties void it.
+    #[serde(default)]
+    is_binding: bool,
+}
+
+/// Accepts an offer as its taker. It needs no key, because an offer settles at most once. Scope: `trade`.
+#[utoipa::path(post, path = "/v1/acceptances", params(WaitQuery), request_body = Acceptance, responses(PaymentResponses))]
+pub async fn accept_offer(
+    State(context): SharedContext,
+    Caller(token): Caller,
+    Query(query): Query<WaitQuery>,
+    JsonBody(Acceptance { offer, is_binding }): JsonBody<Acceptance>,
+) -> Result<PaymentView> {
+    token.check_scope(&[Scope::Trade])?;
+    if is_binding != offer.not_before_ms.is_some() {
+        return Err(create_malformed_error(format!(
+            "is_binding is {is_binding}, expected {} for this offer",
+            !is_binding
+        )));
+    }
+    let (asset, amount) = parse_leg(context.client().genesis(), &offer.taker.pays_asset, offer.taker.pays_amount)?;
+    token.check_debit(&offer.maker.address, &asset, amount)?;
+    let (_permit, options) = (context.trades.acquire_permit(1)?, query.to_options());
+    let detail = match timeout(options.timeout, settle_offer(&context, &offer, options)).await {
+        Ok(Err(Error::Payment(error))) => Some(error.to_string()),
+        Ok(result) => return result.map_err(convert_error),
+        Err(_) => None,
+    };
+    Ok(PaymentView::without_outcome(offer.payment_id, Status::Unknown, detail))
+}
+
+async fn settle_offer(
+    context: &Context,
+    offer: &Offer,
+    options: WaitOptions,
+) -> std::result::Result<PaymentView, Error> {
+    let acceptance = context.client().sign_acceptance(context.wallet.key().clone(), offer).await?;
+    Ok(PaymentView::from_outcome(offer.payment_id, context.client().queue_trade(&acceptance, options).await?))
+}
+
+fn create_closed_error(id: PaymentId, state: PaymentState) -> ErrorResponse {
+    ErrorCode::KeyClosed.with_message(format!("payment {id} is {state}; another offer needs another idempotency key"))
+}
+
+fn convert_error(error: Error) -> ErrorResponse {
+    match error {
+        Error::Request(error) => error.into(),
+        Error::ClosedPayment(id, state) => create_closed_error(id, state),
+        Error::Offer(_) | Error::Parse(_) | Error::Format(_) | Error::InvalidAddress(_) => {
+            create_malformed_error(error)
+        }
+        _ => ErrorCode::Unavailable.with_message(error),
+    }
+}
