@@ -29,7 +29,7 @@ fn open_key_in_child_process() -> Option<AccountKey> {
     let directory = tempfile::tempdir().unwrap();
     create_token(directory.path(), &[derive_key()]);
     let mut command = Command::new(env::current_exe().unwrap());
-    command.args(["--exact", std::thread::current().name().unwrap()]).current_dir(&directory);
+    command.args(["--ignored", "--exact", std::thread::current().name().unwrap()]).current_dir(&directory);
     let output = command.env(CHILD_VARIABLE, "1").env("SOFTHSM2_CONF", CONFIG_FILE_NAME).output().unwrap();
     let stdout = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && stdout.contains("1 passed"), "{}: {stdout}", output.status);
