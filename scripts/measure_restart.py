@@ -69,21 +69,17 @@ def measure_restart(options: argparse.Namespace) -> dict[str, Any]:
     load_command += ["--broker-skew=0", "--sender-skew=0", f"--seed={time.time_ns() % 2**32}"]
     quiet: dict[str, Any] = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 
-    def count_transactions() -> float:
-        lines = read_url(f"{url}/metrics").splitlines()
-        return next(float(line.split()[1]) for line in lines if line.startswith("nilvara_transactions_distinct_total"))
-
     with run_process(command, **quiet) as process:
         wait_until(lambda: read_url(f"{url}/v1/ready"), process)
         with run_process(load_command, **quiet) as load:
-            wait_until(count_transactions, load)
+            wait_until(lambda: json.loads(read_url(f"{url}/v1/consensus"))["pending_transaction_count"], load)
             snapshot_height = (read_final_height(url) // SNAPSHOT_INTERVAL + 1) * SNAPSHOT_INTERVAL
             samples = []
             for height in (snapshot_height, snapshot_height + KILL_HEIGHT):
                 while read_final_height(url) < height:
                     evict_files(data_directory / "state")
                     time.sleep(1)
-                samples.append((count_transactions(), read_cpu_seconds(process.pid)))
+                samples.append((time.monotonic() * options.rate, read_cpu_seconds(process.pid)))
             status = Path(f"/proc/{process.pid}/status").read_text()
             process.kill()
             load.kill()
@@ -99,7 +95,7 @@ def measure_restart(options: argparse.Namespace) -> dict[str, Any]:
         wait_until(lambda: read_final_height(url) > snapshot_height + 1.85 * SNAPSHOT_INTERVAL, process)
     payment_count, cpu_seconds = (last - first for first, last in zip(*samples, strict=True))
     return {
-        "payments_since_snapshot": int(payment_count),
+        "offered_since_snapshot": int(payment_count),
         "microseconds_per_payment": round(1e6 * cpu_seconds / payment_count, 1),
         "peak_resident_megabytes": int(status.partition("VmHWM:")[2].split()[0]) * 1024 // 10**6,
         "answer_seconds": round(answer_seconds, 1),

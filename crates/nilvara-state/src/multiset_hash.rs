@@ -1,9 +1,14 @@
-//! LtHash16: the lane-wise sum, modulo 2^16, of 2,048 bytes of BLAKE3 output for each element of a set.
+//! LtHash16: the lane-wise sum, modulo 2^16, of 2,048 pseudorandom bytes for each element of a set.
 //!
 //! Adding or removing an element reads no other. 65,536 copies of an element sum to zero, so a verifier must check that the
 //! elements are distinct.
 
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
+
+use aes::{
+    Aes256Enc,
+    cipher::{BlockCipherEncrypt, KeyInit},
+};
 
 use crate::Record;
 
@@ -27,9 +32,15 @@ impl Default for MultisetHash {
     }
 }
 
+/// The little-endian integers from 0, in 128 bits each.
+static COUNTERS: LazyLock<[aes::Block; SUM_BYTES / 16]> =
+    LazyLock::new(|| std::array::from_fn(|index| (index as u128).to_le_bytes().into()));
+
+/// AES-256 in counter mode, with the record's hash as the key. Without AVX-512, BLAKE3's own output takes several times as long.
 fn expand_record(record: &Record) -> Lanes {
-    let mut lanes = [[0; 2]; SUM_BYTES / 2];
-    blake3::Hasher::new_keyed(ELEMENT_KEY).update(record.as_bytes()).finalize_xof().fill(lanes.as_flattened_mut());
+    let (key, mut lanes) = (blake3::keyed_hash(ELEMENT_KEY, record.as_bytes()), [[0; 2]; SUM_BYTES / 2]);
+    let blocks = aes::Block::slice_as_chunks_mut(lanes.as_flattened_mut()).0;
+    Aes256Enc::new(key.as_bytes().into()).encrypt_blocks_b2b(&*COUNTERS, blocks).expect("each block has a counter");
     lanes
 }
 
@@ -70,5 +81,20 @@ impl MultisetHash {
         for (lane, other) in self.lanes.iter_mut().zip(other) {
             *lane = combine(u16::from_le_bytes(*lane), u16::from_le_bytes(*other)).to_le_bytes();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Key;
+
+    /// OpenSSL has computed the expected blocks from the record's hash, which starts with `e8c92bdd`.
+    #[test]
+    fn a_record_expands_to_the_encrypted_counters() {
+        let lanes = expand_record(&Record::new(&Key::new(1, &[2; 32], 0), &[3; 60]));
+        let blocks = lanes.as_flattened().as_chunks().0;
+        let expected = [0xc5aecbb4b67a53301b4f6c33046de34c, 0x833e659a4ff0938dc18a0d2f535602ff];
+        assert_eq!([blocks[0], blocks[127]].map(u128::from_be_bytes), expected);
     }
 }
