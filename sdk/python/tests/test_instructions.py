@@ -85,6 +85,7 @@ def check_trade(devnet: Devnet, tmp_path: Path, maker: Wallet, taker: Wallet) ->
     with pytest.raises(InvalidInputError, match="is_binding"):
         taker.accept_offer(offer)
     queued = taker.accept_offer(offer, is_binding=True)
+    wait_for_all_nodes(devnet, queued)
     assert queued.status == "queued"
     with pytest.raises(UnresolvedError, match="void"):
         maker.cancel_payment(payment_id=offer.payment_id)
@@ -96,7 +97,7 @@ def check_trade(devnet: Devnet, tmp_path: Path, maker: Wallet, taker: Wallet) ->
 
     terms = {"pay": ("USD", 1), "receive": ("EUR", 1), "is_binding": True, "not_before": FUTURE_TIME}
     offer = maker.sign_offer(taker.address, **terms, idempotency_key="forward")
-    taker.accept_offer(offer, is_binding=True)
+    wait_for_all_nodes(devnet, taker.accept_offer(offer, is_binding=True))
     statuses = [wallet.void_instruction(maker.address, "forward").status for wallet in (taker, maker)]
     assert (statuses[0], client.wait_for_offer(offer).status) == ("queued", "cancelled")
 

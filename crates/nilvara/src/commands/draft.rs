@@ -11,10 +11,14 @@ use nilvara_api::PaymentState;
 use nilvara_backoffice::FileDraft;
 use nilvara_client::{Cancellation, Client, Draft, DraftBody, VersionedFile, WaitOptions, Wallet};
 use nilvara_config::parse_written_amount;
-use nilvara_types::{Action, Operation, PaymentId, PublicKey, SigningPolicy, TransactionId, Transfer};
+use nilvara_types::{
+    Action, Decision, Instruction, Operation, PaymentId, PublicKey, SigningPolicy, Terms, TransactionId, Transfer,
+};
 
 use crate::{
-    client_arguments::{HistoryArguments, NodeArguments, PaymentArguments, WaitArguments, parse_validity},
+    client_arguments::{
+        HistoryArguments, NodeArguments, PaymentArguments, QueueArguments, WaitArguments, parse_validity,
+    },
     commands::{cancel::report_cancellation, exchange::TermsArguments},
     draft_output::print_draft,
     file_draft_output::{is_file_draft, print_file_draft},
@@ -116,6 +120,8 @@ enum PrepareCommand {
         #[command(flatten)]
         expiry: ExpiryArguments,
         #[command(flatten)]
+        queue: QueueArguments,
+        #[command(flatten)]
         key: KeyArguments,
         #[command(flatten)]
         common: PrepareArguments,
@@ -148,6 +154,27 @@ enum PrepareCommand {
         /// The sender's address.
         #[arg(long, value_name = "ADDRESS")]
         account: PublicKey,
+        #[command(flatten)]
+        common: PrepareArguments,
+    },
+    /// Prepares the post or the void of a hold, or the consent to voiding a trade.
+    Decide {
+        /// The deciding account's address.
+        #[arg(long, value_name = "ADDRESS")]
+        account: PublicKey,
+        /// The instruction's sender, which is the maker of a trade.
+        #[arg(long, value_name = "ADDRESS")]
+        sender: PublicKey,
+        /// The instruction's id, as `instruction list` prints it.
+        #[arg(long, value_name = "ID")]
+        payment_id: PaymentId,
+        /// The part of a hold that its recipient gets. 0 voids.
+        #[arg(long, value_name = "AMOUNT")]
+        posted_minor_units: u64,
+        #[command(flatten)]
+        expiry: ExpiryArguments,
+        #[command(flatten)]
+        key: KeyArguments,
         #[command(flatten)]
         common: PrepareArguments,
     },
@@ -243,6 +270,7 @@ impl PrepareCommand {
         let (Self::Transfer { common, .. }
         | Self::SetPolicy { common, .. }
         | Self::Cancel { common, .. }
+        | Self::Decide { common, .. }
         | Self::Offer { common, .. }
         | Self::Accept { common, .. }
         | Self::Withdraw { common, .. }) = self;
@@ -251,9 +279,13 @@ impl PrepareCommand {
 
     async fn prepare_draft(&self, client: &Client) -> Result<Draft> {
         let draft = match self {
-            Self::Transfer { account, recipient, amount, asset, reference, expiry, key, .. } => {
+            Self::Transfer { account, recipient, amount, asset, reference, expiry, queue, key, .. } => {
                 let (asset, amount) = parse_written_amount(client.genesis(), asset, amount)?;
                 let transfer = Transfer { recipient: *recipient, asset, amount, reference: reference.clone() };
+                if let Some((not_before_ms, validity)) = queue.get_not_before_ms().zip(queue.queue) {
+                    let action = Action::Queue(Instruction { not_before_ms, terms: Terms::Transfer(transfer) }.into());
+                    return key.prepare_payment(client, *account, action, validity).await;
+                }
                 if key.idempotency_key.is_some() {
                     return key.prepare_payment(client, *account, Action::Transfer(transfer), expiry.expires_in).await;
                 }
@@ -269,6 +301,10 @@ impl PrepareCommand {
             Self::Cancel { id: Some(id), account, .. } => client.prepare_cancellation(*account, id).await,
             Self::Cancel { payment, account, .. } => {
                 client.prepare_payment(*account, payment.get_id(), Action::Cancel, None).await
+            }
+            &Self::Decide { account, sender, payment_id, posted_minor_units, ref expiry, ref key, .. } => {
+                let action = Action::Decide(Decision { sender, payment_id, posted_amount: posted_minor_units });
+                return key.prepare_payment(client, account, action, expiry.expires_in).await;
             }
             Self::Offer { account, terms, key, .. } => {
                 let request = terms.to_request(client.genesis())?;

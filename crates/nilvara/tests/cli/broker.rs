@@ -7,7 +7,7 @@ use nilvara_api::{Cursor, Reason, Status};
 use nilvara_client::{Client, WaitOptions, Wallet};
 use nilvara_config::write_key_file;
 use nilvara_testbed::{AccountSet, Devnet, DevnetOptions};
-use nilvara_types::{PublicKey, SecretKey, Transfer};
+use nilvara_types::{PaymentId, PublicKey, SecretKey, Transfer};
 use serde_json::json;
 
 use crate::{CommandOutput, process::start_devnet, run_command};
@@ -160,8 +160,18 @@ async fn check_trade(fixture: &Fixture<'_>) {
     );
     let void = format!("instruction void --sender {maker} --idempotency-key t");
     assert_eq!(run_command(&format!("{void} --key 10.key"), 3).await["status"], "queued");
-    run_command(&format!("{void} --key 11.key"), 0).await;
-    assert_eq!(fixture.get_balance(taker, "USD").await, OPENING_BALANCE + 1_000);
+    let id = PaymentId::from_idempotency_key("t").unwrap();
+    let decision = format!("decide --sender {maker} --payment-id {id} --posted-minor-units 0");
+    let transfer = format!("transfer --to {maker} --amount 1 --asset USD --queue 1h");
+    for (index, terms) in [decision, transfer].into_iter().enumerate() {
+        let file = format!("draft-{index}.json");
+        run_command(&format!("draft {terms} --account {taker} --retention-payer 11.key --output {file}"), 0).await;
+        run_command(&format!("draft sign {file} --key 11.key"), 0).await;
+        assert_eq!(run_command(&format!("draft submit {file}"), 0).await["status"], "final");
+    }
+    while fixture.run_command(&format!("{void} --key 11.key")).await.exit_code == 3 {}
+    assert_eq!(run_command(&format!("{void} --key 11.key"), 0).await["status"], "cancelled");
+    assert_eq!(fixture.get_balance(taker, "USD").await, OPENING_BALANCE + 900);
 }
 
 async fn check_exchange(fixture: &Fixture<'_>) {

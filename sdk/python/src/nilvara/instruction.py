@@ -38,6 +38,7 @@ class NetPosition(NamedTuple):
     # `outgoing` - `incoming` - `available`, at least 0.
     pay_in: Decimal
     outgoing: Decimal
+    # Only in trades.
     incoming: Decimal
     # The balance without holds and the reserve.
     available: Decimal
