@@ -2,6 +2,7 @@
 
 mod assumptions;
 mod cluster;
+mod echoes;
 mod finality;
 mod handover;
 mod lagging;
