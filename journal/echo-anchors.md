@@ -30,6 +30,8 @@ A digest of 16 bytes in each vote would change the block format, and add about 2
 A flooded vote has 12 bytes and arrives about ten times. With 800 signers an echo has 139 bytes, which would add 5.7 Mbit/s (computed). It is therefore a separate message that follows the pushes of its
 miner's prepares, in about two copies and without repair: 1.1 Mbit/s (computed). It proves itself by its work, so a relay can drop it but not alter it, and needs none of the prepares.
 
+Later changes deliver echoes under load, and [extend them to late prepares](vote-bound-latency.md).
+
 ## Not built
 
 A faulty signer can give miners different valid prepares, or give one to only some. Others then cannot recompute the digests, and fall back to the old anchor. Excluding such signers was reviewed and dropped: a restarted

@@ -3,3 +3,77 @@
 ## Problem
 
 On 800 real nodes, the vote bound was met 1.8 s after a block's proposal, and 3.3 to 4.0 s after it with a region down. That is later than the age of 2 s, so it [decided the default level](time-breakdown.md) in the worst minute.
+
+## The floor
+
+Let `g` be the time from an anchor to the arrival of the first vote that commits to it, `h` the honest share of the reference rate, and `r` the vote rate. The bound is met at the anchor's age
+
+    w = (h·g + ln(2k/ε) / (θ·r)) / (h - 0.367·(exp(θ) - 1)/θ)
+
+`g` is at least a round trip, `2d`. With a prepare as the anchor it is `d` plus the signer's wait for the quorum. At 512 votes/s and the better `θ` (formula):
+
+| | `w` | `g` = 0.34 s, a round trip on 800 nodes | `g` = 0.62 s, as measured with a region down |
+|---|---|---|---|
+| All miners | `1.82·g + 0.23 s` | 0.85 s | 1.36 s |
+| A quarter is away | `2.51·g + 0.43 s` | 1.28 s | 1.98 s |
+| The same at any vote rate | Over `1.96·g` | 0.67 s | 1.21 s |
+
+So 10 ms of message delay cost 50 ms. Before that age, an attacker with a third of the reference rate could have mined the same votes.
+
+## Where the rest went
+
+The suspects were the evaluation every 250 ms, and a wait for descendants. Both were wrong: a node evaluates the bound at every poll once it is the last condition, and counts loose votes.
+
+I replayed the logs of the 800 nodes through the formula, with each node's times of signing and of moving to a block, and 0.17 s per message. The model ignores a node's own votes as anchors, and ends at 8 s.
+Under load, the measurement matched the model *without* echoes. From the second in which the load ended, it matched the model with them. Seconds since the proposal, over 150 nodes per block, as p50 / p99:
+
+| Each row adds to the one above | Steady, 28 blocks | A burst, 8 blocks | A region down, 9 blocks | Later than the age |
+|---|---|---|---|---|
+| *Measured, `7831c0f`* | *1.84 / 3.20* | *2.71 / 5.34* | *3.81 / 5.39* | *5%, 42%, 100%* |
+| Model: no echoes | 1.96 / over 8 | 2.58 / over 8 | 3.76 / 4.94 | 5%, 19%, 100% |
+| 1. Every echo arrives | 1.50 / 7.62 | 1.86 / over 8 | 2.56 / 3.27 | 2%, 3%, 9% |
+| 2. Two values of `θ` | 1.38 / 6.50 | 1.74 / over 8 | 2.48 / 3.29 | 2%, 2%, 9% |
+| 3. Late prepares on the parent | 1.38 / 1.70 | 1.74 / 4.97 | 2.48 / 3.24 | 0.1%, 0.8%, 9% |
+| **And on the grandparent** | **1.38 / 1.64** | **1.72 / 2.76** | **2.48 / 3.24** | 0%, 0.1%, 9% |
+| Not adopted: 1,024 votes/s, on row 3 | 1.26 / 1.56 | 1.60 / 4.08 | 2.20 / 2.88 | 0.1%, 0.5%, 0.4% |
+| Not built: `g` = `2d` for all, on row 3 | 1.30 / 1.38 | 1.57 / 1.84 | 1.98 / 2.22 | 0% |
+
+## Changes
+
+1. **Echoes continue under load.** A relay dropped them for 10 s after any backlog of transactions, even one of CPU time, and on any link with 35 ms of queue. The rule was meant for slow links, and nobody had measured it.
+   The simulator's message model has no such rule, so it showed a gain that real nodes never had. Now only a starved link carries none.
+2. **Two values of `θ`.** 0.2 was tuned for an anchor 3 s old. An echo's is half that, where 0.4 is faster, but needs 45% of the reference rate instead of 41%. Testing both, each with half of the risk, costs 3.5 votes and needs no new genesis.
+   It gains nothing once `g` exceeds about 0.8 s.
+3. **Late prepares.** A signer that executes later than the quorum is in no certificate, and its prepare reaches the miners when they are leaving that block. So 2% of the nodes could count almost no vote, and their clients are the p99.
+   An echo now also covers each signer's prepare on the two blocks before, unless it has a newer one or a block carries it. Each block has its own digest, so a fast signer needs no straggler's prepare.
+   Nodes also used to drop prepares once the next height had a certificate, which left echoes that named them unverifiable. They now accept them for four more heights.
+   With 800 signers, an echo grows from 139 to an estimated 250 bytes, or from 1.1 to 2 Mbit/s per node. Sparse sets travel as lists.
+
+Simulator, level `vote_bound`, 17 nodes with the delays of 800, one seed. Submission to final, p50 / p99 in seconds:
+
+| Each row adds to the one above | All nodes | 4 of 17 crashed | One node executes 0.9 s late |
+|---|---|---|---|
+| No echoes, as real nodes under load | 2.85 / 3.43 | 3.93 / 4.75 | |
+| 1 | 2.45 / 3.08 | 3.18 / 4.03 | |
+| 2 | 2.33 / 2.98 | 3.05 / 4.00 | 2.45 / 3.80 |
+| **3** | 2.30 / 2.95 | 3.05 / 4.00 | 2.45 / 3.35 |
+| `k` = 256 and `θ` = 0.15 | 2.18 / 2.78 | 2.75 / 3.65 | |
+
+    nilvara simulate --nodes 17 --relays 783 --delays ordinary --duration 120s --blocks 100000 --seed 1 --rate 0 --fault '31s load 500' --fault '20s crash 0,1,2,3' --finality-level vote_bound
+
+Each of 17 nodes has 47 times the own votes of one among 800, which hides most of change 3.
+
+## Not adopted
+
+| Option | Gain with a region down | Why not |
+|---|---|---|
+| 1,024 votes/s | 0.3 s at `vote_bound` (simulator), and about nothing at the default level | Votes and echoes add about 2.6 Mbit/s to an estimated 12.5, against a limit of 15, and archives store twice the votes. A smaller network can choose it with `votes_per_block` |
+| Commits as anchors | 0.25 s, and 0.55 s for the earliest signers (formula) | A further bitmap per echo, and all commits must spread instead of two thirds |
+| Prepares on the child before it has a certificate | None (formula) | They are later by as much as they are fresher |
+| A hash chain among peers: each flush carries a hash of the peers' latest values, a vote commits to its miner's, and each relay adds a Merkle path | 0.5 s, and 1 s at the p99 (model) | It gives every node `g` = `2d`, even without weight, and no faulty signer can spoil it. It replaces echoes in the engine, the gossip and the simulator, and gains little at the default level. It is the next step for `vote_bound` |
+| Half of the risk for each height's first prepare, instead of `1/k` | 0.07 s (formula) | It changes what `vote_risk` states |
+
+## What remains
+
+With a region down, `vote_bound` cannot reach 2.5 s on 800 nodes: the bound alone needs 2.0 s after the proposal with the freshest possible anchor, and a transfer needs 0.6 s or more to be proposed.
+The rest of the gap is the wait for a quorum that needs 89% of the remaining signers, which counts 2.5 times for the earliest of them.
