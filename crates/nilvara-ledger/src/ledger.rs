@@ -5,12 +5,17 @@ mod fees;
 mod omissions;
 mod rewards;
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use nilvara_state::{Backend, MemoryBackend};
 use nilvara_types::{
-    Block, BlockHeader, FeeChange, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment,
-    Priority, PublicKey, Transaction, TransactionId, compute_transactions_root,
+    Block, BlockHeader, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment, Priority,
+    PublicKey, Transaction, TransactionId, compute_transactions_root,
 };
 use parking_lot::RwLock;
 
@@ -27,7 +32,7 @@ use crate::{
     records::StateReader,
     selection::{Candidates, SelectionLimits, select_transactions},
     snapshot::StateSummary,
-    state::{InitialState, State},
+    state::{Delta, InitialState, State},
     tables::Tables,
 };
 
@@ -44,17 +49,22 @@ pub struct BuiltPayload {
     rewarded_miners: Vec<PublicKey>,
     /// The ledger times with which the block has the same results, apart from the demand.
     equivalent_times: RangeInclusive<u64>,
-    fee_change: FeeChange,
-    time_ms: u64,
+    context: BlockContext,
     use_unit_count: u64,
-    block: TentativeBlock,
+    payload: ExecutedPayload,
+    summary: Option<StateSummary>,
+    /// Set before the ledger's next call.
+    delta: Arc<OnceLock<Arc<Delta>>>,
 }
 
 impl BuiltPayload {
     fn fits_context(&self, context: BlockContext) -> bool {
-        (context.parent, context.height, context.version) == (self.block.parent, self.block.height, self.block.version)
-            && context.fee_change == self.fee_change
+        BlockContext { timestamp_ms: self.context.timestamp_ms, ..context } == self.context
             && self.equivalent_times.contains(&context.timestamp_ms)
+    }
+
+    fn get_delta(&self) -> &Arc<Delta> {
+        self.delta.get().expect("the ledger has finished building the payload")
     }
 
     pub fn commitment(&self) -> PayloadCommitment {
@@ -62,11 +72,11 @@ impl BuiltPayload {
     }
 
     pub fn payload(&self) -> &ExecutedPayload {
-        &self.block.payload
+        &self.payload
     }
 
     pub fn transactions(&self) -> &Payload {
-        &self.block.payload.transactions
+        &self.payload.transactions
     }
 }
 
@@ -309,9 +319,22 @@ impl Ledger {
         rewarded_miners: &[PublicKey],
         selection: Selection,
     ) -> Result<BuiltPayload, PayloadError> {
-        let BlockContext { parent, height, version, timestamp_ms, fee_change } = context;
+        let mut result = None;
+        self.build_and_report_payload(context, rewarded_miners, selection, |built| result = Some(built))?;
+        Ok(result.expect("a build without an error reports its payload"))
+    }
+
+    /// Like [`Self::build_payload`], but calls `report_payload` as soon as the commitment is known, so that the proposal does not
+    /// wait for the update of the tip.
+    pub fn build_and_report_payload(
+        &mut self,
+        context: BlockContext,
+        rewarded_miners: &[PublicKey],
+        selection: Selection,
+        report_payload: impl FnOnce(BuiltPayload),
+    ) -> Result<(), PayloadError> {
         let parent_version = self.tree.check_context(context)?;
-        self.tree.activate_branch(&mut self.state, &parent)?;
+        self.tree.activate_branch(&mut self.state, &context.parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let mempool = self.mempool.read();
         let candidates = match selection {
@@ -326,29 +349,42 @@ impl Ledger {
         let mut transactions = select_transactions(&mut executor, &candidates, limits);
         executor.append_resolutions(&mut transactions, &proposal, selection);
         let ExecutionResults { rejections, equivalent_times, base_fee, use_unit_count } = executor.take_results();
-        let delta = Arc::new(executor.into_delta());
         drop(candidates);
         drop(mempool);
-        let summary = self.build_summary_if_due(height);
-        self.tree.unbound_delta = Some(delta.clone());
         let commitment = PayloadCommitment {
             transaction_count: transactions.len() as u32,
             transactions_root: compute_transactions_root(&transactions),
             rejections_hash: rejections.compute_hash(),
-            state_root: summary.as_ref().map(StateSummary::compute_root),
+            state_root: None,
             base_fee,
         };
-        let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
-        let block = TentativeBlock { hash: Hash::ZERO, parent, height, version, timestamp_ms, payload, delta, summary };
-        Ok(BuiltPayload {
+        let delta = Arc::new(OnceLock::new());
+        let built = BuiltPayload {
             commitment,
             rewarded_miners: rewarded_miners.to_vec(),
             equivalent_times,
-            fee_change,
-            time_ms: context.timestamp_ms,
+            context,
             use_unit_count,
-            block,
-        })
+            payload: ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) },
+            summary: None,
+            delta: delta.clone(),
+        };
+        let update_tip = || self.tree.unbound_delta = Some(delta.get_or_init(|| executor.into_delta().into()).clone());
+        if self.genesis.parameters.is_snapshot_height(context.height) {
+            update_tip();
+            report_payload(self.add_summary(built));
+        } else {
+            report_payload(built);
+            update_tip();
+        }
+        Ok(())
+    }
+
+    /// The delta of `built` must be applied.
+    fn add_summary(&mut self, mut built: BuiltPayload) -> BuiltPayload {
+        built.summary = self.build_summary_if_due(built.context.height);
+        built.commitment.state_root = built.summary.as_ref().map(StateSummary::compute_root);
+        built
     }
 
     /// Records `built` as the payload of `block`, whose votes must be those that it rewarded, in the same order.
@@ -359,8 +395,7 @@ impl Ledger {
         now: Duration,
     ) -> Result<ExecutedPayload, PayloadError> {
         let context = BlockContext::from_block(block);
-        if !built.fits_context(context)
-            || built.time_ms != context.timestamp_ms
+        if built.context != context
             || block.header().payload != built.commitment
             || block.body().list_rewarded_miners() != built.rewarded_miners
         {
@@ -370,7 +405,10 @@ impl Ledger {
             return Ok(payload);
         }
         self.tree.check_context(context)?;
-        let tentative = TentativeBlock { hash: block.hash(), timestamp_ms: context.timestamp_ms, ..built.block };
+        let (BlockContext { parent, height, version, timestamp_ms, .. }, delta) = (context, built.get_delta().clone());
+        let BuiltPayload { payload, summary, .. } = built;
+        let tentative =
+            TentativeBlock { hash: block.hash(), parent, height, version, timestamp_ms, payload, delta, summary };
         let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
         self.tree.insert_block(tentative, first_arrival);
         self.prepare_summary(context.height);

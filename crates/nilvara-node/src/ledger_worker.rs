@@ -216,11 +216,11 @@ impl LedgerWorker {
         drop(status);
         let block_context =
             BlockContext { version, ..BlockContext::new(parent, height, self.context.read_clocks().wall_ms) };
-        if self.context.ledger.get_executable_payload_bytes() >= min_bytes
-            && let Some(built) = self.build_payload(block_context, &[], &content)
-        {
+        if self.context.ledger.get_executable_payload_bytes() >= min_bytes {
+            let mut result = None;
+            self.build_payload(block_context, &[], &content, |built| result = Some(built));
             let expiry_time = self.get_time() + MAX_EARLY_PAYLOAD_AGE;
-            self.early_payload = Some(EarlyPayload { content, built, expiry_time });
+            self.early_payload = result.map(|built| EarlyPayload { content, built, expiry_time });
         }
     }
 
@@ -231,10 +231,14 @@ impl LedgerWorker {
         let built = (self.early_payload.take())
             .filter(|early| early.content == content && self.get_time() < early.expiry_time)
             .and_then(|early| self.ledger.add_rewards(early.built, block_context, &rewarded_miners))
-            .inspect(|_| tracing::debug!(height, "completed early payload"))
-            .or_else(|| self.build_payload(block_context, &rewarded_miners, &content));
-        if let Some(built) = built {
-            self.context.send_to_consensus(ConsensusTask::PayloadBuilt { request_id, built: built.into() });
+            .inspect(|_| tracing::debug!(height, "completed early payload"));
+        let context = self.context.clone();
+        let send_payload = |built: BuiltPayload| {
+            context.send_to_consensus(ConsensusTask::PayloadBuilt { request_id, built: built.into() });
+        };
+        match built {
+            Some(built) => send_payload(built),
+            None => self.build_payload(block_context, &rewarded_miners, &content, send_payload),
         }
     }
 
@@ -243,7 +247,8 @@ impl LedgerWorker {
         block_context: BlockContext,
         rewarded_miners: &[PublicKey],
         content: &PayloadContent,
-    ) -> Option<BuiltPayload> {
+        report_payload: impl FnOnce(BuiltPayload),
+    ) {
         let selection = match content {
             PayloadContent::Given(transactions) => Selection::Given(transactions),
             &PayloadContent::Mempool { max_bytes, extra_age } => Selection::Mempool {
@@ -259,15 +264,14 @@ impl LedgerWorker {
             |backlog: Duration| (!backlog.is_zero()).then(|| now.saturating_sub(backlog + BACKLOG_MARGIN));
         self.ledger.exclude_unsent(self.network.get_backlogs().map(compute_unsent_time));
         let start_time = Instant::now();
-        let result = self.ledger.build_payload(block_context, rewarded_miners, selection);
-        match &result {
-            Ok(built) => {
-                let (height, transaction_count) = (block_context.height, built.transactions().len());
-                tracing::debug!(height, transaction_count, duration = ?start_time.elapsed(), "built payload");
-            }
-            Err(error) => tracing::debug!(%error, "sync has overtaken a payload request"),
+        let result = self.ledger.build_and_report_payload(block_context, rewarded_miners, selection, |built| {
+            let (height, transaction_count) = (block_context.height, built.transactions().len());
+            tracing::debug!(height, transaction_count, duration = ?start_time.elapsed(), "built payload");
+            report_payload(built);
+        });
+        if let Err(error) = result {
+            tracing::debug!(%error, "sync has overtaken a payload request");
         }
-        result.ok()
     }
 
     fn start_check(&mut self, block: Arc<Block>) {

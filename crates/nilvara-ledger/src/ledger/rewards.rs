@@ -3,13 +3,13 @@
 //! A block pays its rewards first. Paying them last gives the same state if they create no row and change no result. A
 //! higher balance never changes the effect of a transaction that settles, so only a rejection can depend on a reward.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
 use nilvara_types::PublicKey;
 
 use super::{BuiltPayload, Ledger};
-use crate::{BlockContext, ExecutedPayload, execution::list_authorizers, snapshot::StateSummary};
+use crate::{BlockContext, ExecutedPayload, execution::list_authorizers};
 
 impl Ledger {
     /// Returns `built`, which has no rewards, as the payload of a block with `context` and `rewarded_miners`. Returns `None` if
@@ -26,18 +26,15 @@ impl Ledger {
         {
             return None;
         }
-        self.tree.unbound_delta.take_if(|delta| Arc::ptr_eq(delta, &built.block.delta))?;
-        let delta = Arc::get_mut(&mut built.block.delta).expect("only the tree shares the delta of a built payload");
+        self.tree.unbound_delta.take_if(|delta| Arc::ptr_eq(delta, built.get_delta()))?;
+        let delta = Arc::get_mut(&mut built.delta).and_then(OnceLock::get_mut).and_then(Arc::get_mut);
+        let delta = delta.expect("only the tree shares the delta of a built payload");
         let demand =
             delta.parent_globals.compute_next_demand(&self.genesis, built.use_unit_count, context.timestamp_ms);
         let is_rewarded = self.state.append_rewards(delta, rewarded_miners, self.genesis.vote_reward, demand);
-        self.tree.unbound_delta = Some(built.block.delta.clone());
-        if !is_rewarded {
-            return None;
-        }
-        built.block.summary = self.build_summary_if_due(built.block.height);
-        built.commitment.state_root = built.block.summary.as_ref().map(StateSummary::compute_root);
-        Some(BuiltPayload { rewarded_miners: rewarded_miners.to_vec(), time_ms: context.timestamp_ms, ..built })
+        self.tree.unbound_delta = Some(built.get_delta().clone());
+        is_rewarded
+            .then(|| self.add_summary(BuiltPayload { rewarded_miners: rewarded_miners.to_vec(), context, ..built }))
     }
 }
 

@@ -16,6 +16,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::logging::LogArguments;
 
 const RESTART_FREE_BYTES: u64 = 32 << 20;
+/// The allocator keeps freed memory for four times this long, so a burst reuses that of the last one instead of faulting it in.
+const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,6 +35,9 @@ pub fn run(
     action_hook: Option<ActionHook>,
 ) -> anyhow::Result<()> {
     nilvara_http::check_descriptor_limit()?;
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    }
     let (mut writer, flush_guard) = arguments.log.start_logging();
     ignore_hangup()?;
     let config = edit_config(NodeConfig::read(&arguments.config)?);
