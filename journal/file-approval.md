@@ -28,3 +28,16 @@ A long-lived batch has no secondary ids. The submitting run repeats the search b
 ## Sending
 
 The client resent one signed batch per group, with one connection each, which would be 782 connections for 200,000 rows. A group now takes 16 batches, and 50 groups run at once.
+
+## Measurements
+
+Real processes of a release build, 4 nodes, on 32 cores that other work kept at a load average of 20 to 73.
+
+One run of `scripts/time_pay.py --mode draft`, with 200,000 rows and 2 of 3 keys, took 58 s to prepare, 1 s for each signature and 9.9 s to pay. Blocks admit 4,000 new retention records per second, so preparing cannot take under 50 s (formula).
+
+That first version put all retentions into the mempool at once, where they preceded everyone's payments to new accounts. It now keeps 16,384 pending, each chunk with its own timeout. With 100,000 rows, alternately:
+
+| Version | Preparing | Its CPU time | Another account's transfer to a new account, 10 s after the start |
+|---|---|---|---|
+| All at once | 32.8, 32.2, 32.8 s | 6.0, 5.6, 5.2 s | 22.3, 21.6, 22.3 s |
+| Sliding window | 32.3, 32.1, 31.7 s | 3.1, 2.7, 2.8 s | 3.8, 3.8, 3.7 s |

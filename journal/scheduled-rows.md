@@ -29,3 +29,8 @@ An instruction cannot have a secondary id. Two simultaneous runs that give one f
 | **Kinds of its own** | Chosen. The settlement is an ordinary row, so existing readers stay right |
 
 camt.053 has only booked entries, so it omits them.
+
+## Measurements
+
+In [the same runs](iso-20022.md#measurements), queueing 200,000 rows took 10.1, 16.4 and 31.5 s, with 0, 200,000 and 400,000 of the account's instructions already open. The client's CPU time rose only from 6.3 to 8.8 s.
+The likely cause, not profiled, is the list of instructions: a node computes the account's positions for every page. A look-up by reference that covers open instructions would replace the list.
