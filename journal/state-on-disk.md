@@ -103,5 +103,5 @@ So that thread needs half as much time again. A record is two dependent cache mi
 - Both snapshots share most files, so one damaged block loses both. Fetching only the damaged chunk from a peer would repair it in a second.
 - A restart replays up to a snapshot interval with a cold cache. A durable checkpoint every few seconds would bound that.
 - An empty node loads the genesis before it asks for a snapshot, on one thread.
-- The window and the overlay have no prefetch, and a batch's ids are hashed three times.
-- Without AVX-512, BLAKE3 expands one block at a time. That was not measured.
+
+Later entries replace [the readers](cold-reads.md), and [the expansion and the hashing on the critical path](ledger-cpu.md).

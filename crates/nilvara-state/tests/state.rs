@@ -106,6 +106,8 @@ fn the_manifest_depends_only_on_the_records_through_growth_forks_restarts_and_im
         }
         assert_records(&records, &model);
 
+        overlay.apply_changes(&rival);
+        records.prepare_manifest(&overlay);
         let checkpoint = records.create_checkpoint("test");
         apply_changes(&mut records, &rival);
         let mut chunks = Vec::from_iter(read_chunks(&manifest, &*checkpoint).into_iter().enumerate());

@@ -16,7 +16,11 @@ fn get_error(chain: &mut Chain, transactions: &[Transaction], edit: fn(&mut Payl
     };
     edit(&mut commitment);
     let block = create_child(&chain.final_block, &[derive_key(8)], commitment);
-    let error = chain.ledger.check_payload(&block, Arc::new(transactions.to_vec()), START).unwrap_err();
+    let report_validity = |_: &ExecutedPayload| panic!("an invalid block is reported as valid");
+    let error = chain
+        .ledger
+        .check_and_report_payload(&block, Arc::new(transactions.to_vec()), START, report_validity)
+        .unwrap_err();
     assert!(error.is_invalid_block());
     assert_eq!(chain.ledger.apply_final(&block, Arc::new(transactions.to_vec())), Err(error.clone()));
     assert_eq!(chain.ledger.get_executed(&block.hash()), None);

@@ -1,4 +1,4 @@
-//! Reads single keys from the tables of a tree, at a quarter of the cost of the library's read. See `journal/cold-reads.md`.
+//! Reads single keys from the tables of a tree, at a third of the cost of the library's read. See `journal/cold-reads.md`.
 //!
 //! Keys start with a hash, so the first 8 bytes of each block's last key are enough of an index, and it fits in memory. The kernel
 //! is told of all blocks of a batch before the first is read, so the disk serves them concurrently without further threads.
