@@ -55,6 +55,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 
 ## Payments and clients
 
+- [A gateway without state](gateway.md)
 - [Cancellation](cancellation.md)
 - [Known limits of the clients, judged by three rules](client-outcomes.md)
 - [Client retries, gaps and failover](client-retries.md)
