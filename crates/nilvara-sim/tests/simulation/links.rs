@@ -36,9 +36,12 @@ fn a_seed_replays_exactly_and_every_transfer_crosses_the_links() {
 
 #[test]
 fn loss_and_low_bandwidth_cost_time_until_they_end() {
-    let normal_p99 = run_links(30, &[]).latencies.compute_quantile(0.99);
+    // Transfers from before the first final block take 5 s, and would be the p99 of a run without a fault.
+    let run_after_startup =
+        |seconds, faults: &[&str]| run_links(seconds, &[&["0s load 0", "7s load 1000"], faults].concat());
+    let normal_p99 = run_after_startup(30, &[]).latencies.compute_quantile(0.99);
     for fault in ["10s bandwidth 1Mbit", "10s loss 40%"] {
-        let report = run_links(50, &[fault, "30s heal"]);
+        let report = run_after_startup(50, &[fault, "30s heal"]);
         let p99 = report.latencies.compute_quantile(0.99);
         assert!(
             p99 > normal_p99 + 1.0 && p99.is_finite() && report.longest_recovery_seconds < 15.0,
