@@ -107,7 +107,9 @@ impl Token {
                 _ if value.is_empty() => bail!("expected NAME=VALUE after the token"),
                 "scopes" => token.scopes.replace(items.map(parse_scope).collect::<anyhow::Result<_>>()?).is_some(),
                 "max_amount" => {
-                    token.max_amounts.replace(items.map(parse_limit).collect::<anyhow::Result<_>>()?).is_some()
+                    let limits: HashMap<_, _> = items.clone().map(parse_limit).collect::<anyhow::Result<_>>()?;
+                    ensure!(limits.len() == items.count(), "max_amount names an asset twice");
+                    token.max_amounts.replace(limits).is_some()
                 }
                 "recipients" => {
                     token.recipients.replace(items.map(str::parse).collect::<std::result::Result<_, _>>()?).is_some()

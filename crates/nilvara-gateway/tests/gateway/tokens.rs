@@ -68,6 +68,7 @@ async fn a_mistake_in_the_token_file_prevents_the_start() {
         ("hunter2 scopes=", "NAME=VALUE"),
         ("hunter2 scopes=read scopes=pay", "twice"),
         ("hunter2 max_amount=USD:10.00", "minor units"),
+        ("hunter2 max_amount=USD:5,USD:900", "an asset twice"),
         ("hunter2 max_amount=100", "ASSET:MINOR_UNITS"),
         ("hunter2 scopes=read\nhunter2", "same token"),
         ("hunter2 key_prefix=shop\nother key_prefix=shop2", "also permits"),
