@@ -42,6 +42,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [When a restarted signer may sign](restart-rule.md)
 - [Re-election of approved leaders](re-election.md)
 - [View timeouts from the measured delay](view-timeouts.md)
+- [A region is lost in a burst](lost-region.md)
 - [Retargeting against false timestamps](retargeting.md)
 - [Rollbacks, unstored conflicts and old keys](rollbacks.md)
 - [Signing without the vote margin](sign-without-margin.md)

@@ -69,7 +69,7 @@ median time to a prepare certificate from 4.1 to 2.1 s.
 | Send window | Keys, chunks and transactions wait for a window per peer, which shrinks above 100 ms of queueing delay, and for excess transactions above 35 ms. Consensus frames bypass it |
 | Order | Chunks and keys, then normal transactions, then excess ones. Requested ones precede relayed ones, and those the node's own |
 | Closed window | A transaction is announced instead of pushed. 16 KiB beyond the window, it reaches that peer from others or with its block |
-| Duplicates | For 10 s after congestion, a node pushes fewer keys, tries no second parent, and waits 450 ms for a push |
+| Duplicates | For 10 s after congestion with [standing queues](lost-region.md), a node pushes fewer keys, tries no second parent, and waits 450 ms for a push |
 | Starvation | A node whose full downlink delays a payload for a second, while most peers keep up, pauses its transaction gossip, and downloads the lowest heights first. For a minute, its links carry no echoes, and blocks only on request |
 | Leaders | A node whose transactions arrive late while most of its links have a queue says so in its heartbeat, and [does not lead](lagging-leaders.md) |
 | Origin | If most windows are closed, each local transaction goes to one peer, which spreads it. The rest waits in a queue per priority |

@@ -35,3 +35,12 @@ An independent, model-run check compared the names of all removed client tests w
 
 The promise check's other changes follow the new rules, and two are stricter: identical transfers on two machines must both pay, and a cancellation is compared with the number of payments.
 Its broker now cancels a key instead of a plain transaction. No replacement was written for a follower beside a retired node, or for `pay` at raised prices below a full ledger.
+
+## Consensus tests after pipelined votes
+
+| Test | Had become | Verdict |
+|---|---|---|
+| `finality_waits_for_more_signers…` | No limit instead of 12 s | Restored. Old blocks that still became final postponed the reason. It now counts from when the final block was prepared, if the blocks above it lack commits |
+| `a_syncing_node_states_the_commit_share…` | 9 s instead of 6 | Restored. The test's miners made no echoes, unlike real ones, and now do in this test |
+| `the_survivors_recover…` | Up to 4.2% for the lost keys instead of 1% | Restored for eight offsets. If the first new block ends the epoch they get 1.6%, which is an expected failure, and has a limit of 1.7% |
+| `a_joiner_of_an_old_network…` | Epochs of 36 heights instead of 20, and a lower accepted rate | Both lengths run. The old demand to keep the checkpoint's rate was wrong: the others mine 51% of it, so the joiner meets the full bound, and section V lets it accept less |

@@ -91,3 +91,19 @@ almost a full mesh, but not quite. Of 15 devnets of `9d47542`, one had a node wi
 the weight was two hops, and so over 2 s, away. Its status was right.
 
 Now up to 13 nodes form a full mesh, which has no more links than the mean node of a large network. A larger network with 1 s on every link really exceeds the delay bound.
+
+## The first seconds of a load on slow links
+
+A trace of real nodes showed the remaining cause. The send window had learned its base delay before the links became slow, and an idle link has no samples. So the first marks of the load showed a queue of 1.6 s,
+every window closed, and the nodes counted as congested. A link without a sample for 10 s now forgets its base. Marks on idle links would do too, but failed the test of a starved node.
+
+Twelve real nodes on four cores, side by side at `42cae46a`, on a VM without AVX-512 IFMA. Every history passed its check.
+
+    scripts/measure_latency.py BINARY slow-links --seconds 45 --interval-seconds 15
+
+| Version | p50 (s) | p99 (s) | p99 of the first 15 s |
+|---|---|---|---|
+| Before | 16.2, 15.0, 19.0 | 33.0, 23.8, 27.8 | 34.2, 24.3, 28.7 |
+| After | 14.8, 13.8, 13.8 | 22.8, 16.5, 16.4 | 23.3, 16.3, 16.1 |
+
+The first run's stall of 10.9 s is not traced. The target of 15 s is missed. A transfer needs 1.8 s to reach the leader and up to 3.8 s until its proposal, and the vote bound is met 9 to 10.6 s after that.

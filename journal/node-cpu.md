@@ -76,3 +76,19 @@ Real nodes, 20 in four regions on one busy 32-core VM, 8,000 payments/s from 200
 
 The profile is flat: no function has 4%. On the ledger's thread, the record cache and the overlay take 16%, reads of `lsm-tree` tables about 16% although the state fits in the cache (probably first uses and absent keys),
 and B-tree searches 7%. The verifier does the same work in smaller batches. Not tried: prefetching records in batches, as the former tables did; reusing the selection for the check of omissions; a cycle that grows with the load.
+
+## The cycle of transactions
+
+With the faster ledger, 12 real nodes in four regions at 4,000/s. The first two rows ran side by side once, on a busy VM with IFMA and without link-time optimization. The last two alternated six times on a VM without IFMA.
+
+| Version | Cores per node | Network | Ledger | API | Verifier | p50 (s) |
+|---|---|---|---|---|---|---|
+| Cycles of 20 ms | 0.227 | 0.090 | 0.038 | 0.029 | 0.025 | 2.44 |
+| `network.transaction_flush_interval` of 40 ms | 0.187 | 0.081 | 0.032 | 0.016 | 0.018 | 2.48 |
+| Cycles of 20 ms, at `42cae46a` | 0.263 to 0.273 | | | | | 2.55 to 2.65 |
+| Under 128 transactions are delivered only once per 40 ms | 0.251 to 0.258 | | | | | 2.57 to 2.69 |
+
+The last row saves 5%, and broke two tests on full links, so it was not kept. The setting saves more for 40 ms on one hop, and stays an option because latency is the goal.
+`9d47542` took 0.113 beside a build of `dbbc2fc` with 0.333, and its network thread 0.052.
+
+The network thread's cost follows its writes, 700 per second against 355, and votes need the same cycle. Its profile is flat: the kernel has a quarter, QUIC 18% and the allocator 11%.
