@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_api::PaymentState;
+use nilvara_api::{ActionKind, PaymentState};
 use nilvara_types::{
     Action, Amount, Decision, Domain, Hash, Instruction, Payment, PaymentId, PublicKey, Terms, Transaction,
     TransactionFormatError, Transfer,
@@ -49,7 +49,7 @@ impl Wallet {
     }
 
     /// Pays `posted_amount` of a hold to its recipient, and releases the rest. The recipient can post any part, and the sender
-    /// only the whole. Returns the outcome of the decision, which is `final` also for a repeated call.
+    /// only the whole. Returns the outcome of the decision, or that of the hold if another decision has posted the same amount.
     pub async fn post_hold(
         &self,
         sender: PublicKey,
@@ -63,7 +63,20 @@ impl Wallet {
         // A posted hold settles its id for good, so no later hold needs the same decision.
         let action = Action::Decide(Decision { sender, payment_id, posted_amount });
         let id = Hash::compute(Domain::PaymentContent, &action).into();
-        Ok(self.send_payment(Payment::new(id, None, action), options.into()).await?)
+        let (client, decision) =
+            (&self.client, self.send_payment(Payment::new(id, None, action), options.into()).await?);
+        let Some(position) = decision.position.filter(|_| decision.status != PaymentState::Final) else {
+            return Ok(decision);
+        };
+        let status = client.look_up_at_height(&sender, &[payment_id], position.height).await?.remove(0);
+        let is_posted = (status.status, status.action) == (PaymentState::Final, Some(ActionKind::Hold));
+        let Some(id) = &status.transaction_id.filter(|_| is_posted) else { return Ok(decision) };
+        let content = client.call_with_retries(|node| async move { node.get_transaction_content(id).await }).await?;
+        let is_same_post = content.transfers.iter().any(|leg| {
+            (leg.payment_id, leg.amount) == (Some(payment_id), posted_amount)
+                && [leg.sender, leg.recipient].contains(&self.address())
+        });
+        Ok(if is_same_post { PaymentOutcome::new(status, *id, true) } else { decision })
     }
 
     /// Voids a hold as its recipient or a queued transfer as its sender, or consents to voiding a trade. Returns the outcome of

@@ -115,3 +115,6 @@ def check_hold(devnet: Devnet, _: Path, sender: Wallet, recipient: Wallet) -> No
     assert len({recipient.post_hold(sender.address, "1", funds=("USD", "30.5")).id for _ in range(2)}) == 1
     receipt = client.get_receipt(client.wait_for_resolution(sender.address, hold))
     assert verify_receipt(receipt, client.genesis).transfers[0].amount == Decimal("30.5")
+    assert sender.post_hold(sender.address, "1", funds=("USD", "30.5")).is_final
+    with pytest.raises(RejectedError, match="instruction_unavailable"):
+        recipient.post_hold(sender.address, "1", funds=("USD", 31))

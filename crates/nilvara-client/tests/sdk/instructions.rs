@@ -218,6 +218,9 @@ async fn a_hold_is_posted_once_or_voided_by_its_recipient() {
     assert_eq!(post_hold(&recipient, 40).await, "rejected (instruction_unavailable)");
     assert_eq!(create_hold(KEY).await, PaymentState::Final);
 
+    assert_eq!(post_hold(&sender, 60).await, "final");
+    assert_eq!(post_hold(&open_wallet(&node, 2), 60).await, "rejected (instruction_unavailable)");
+
     assert_eq!(create_hold("other").await, PaymentState::Queued);
     let id = PaymentId::from_idempotency_key("other").unwrap();
     let outcome = node.finalize_until(recipient.void_instruction(address, id, WAIT)).await.unwrap();

@@ -44,7 +44,9 @@ enum Command {
         nodes: NodeArguments,
     },
     /// Pays a hold to its recipient, and releases the rest. The recipient can post any part, and the sender only the whole.
-    #[command(after_help = "Exit codes: 0 this amount is posted, 1 it is not, 3 not known (repeat the command).")]
+    #[command(
+        after_help = "Exit codes: 0 this amount is posted, 1 this run has not posted it, 3 not known (repeat the command)."
+    )]
     Post {
         #[command(flatten)]
         target: TargetArguments,
@@ -125,7 +127,16 @@ async fn post_hold(target: &TargetArguments, amount: &str, code: &str, output: O
         let cause = format!("the hold's currency is {}, not {code}", leg.asset);
         ensure!(genesis.parse_asset(&leg.asset)? == asset, Rejection(cause));
     }
-    report_outcome(output, wallet.post_hold(sender, id, amount, target.wait.to_options()).await)
+    match wallet.post_hold(sender, id, amount, target.wait.to_options()).await {
+        Ok(outcome) if outcome.status != PaymentState::Final => {
+            print_outcome(output, &outcome);
+            let advice = format!(
+                "`nilvara find {sender} --payment-id {id}` shows whether the hold is open, void or posted otherwise"
+            );
+            bail!(Rejection(format!("the post is {}; {advice}", outcome.describe_state())))
+        }
+        result => report_outcome(output, result),
+    }
 }
 
 fn list_page_fields(genesis: &Genesis, page: &InstructionPage) -> Result<Fields> {

@@ -224,7 +224,19 @@ class Wallet:
                 raise InvalidInputError(f"the hold's currency is {code}, not {currency.code}")
         # A posted hold settles its id for good, so no later hold needs the same decision.
         call = self._create_call(bytes.fromhex(compute_content_hash(action)), action, None, timeout, max_risk)
-        return _require_success(self._engine.run_call(call))
+        if (decision := self._engine.run_call(call)).is_final or not decision.position:
+            return _require_success(decision)
+        # Another decision may have posted the same funds.
+        _, [hold] = look_up_payments(self._pool, sender, [hold_id], self._from_height, decision.position.height)
+        if hold.is_final and hold.action == "hold":
+            expected = (hold.payment_id, currency.code, str(currency.to_minor_units(funds[1])))
+            for leg in self._pool.fetch_with_retries(f"transactions/{hold.id}/content", {})["transfers"]:
+                if (leg["payment_id"], leg["asset"], leg["amount"]) == expected and self.address in (
+                    leg["sender"],
+                    leg["recipient"],
+                ):
+                    return hold
+        raise RejectedError(decision)
 
     def void_instruction(
         self,
