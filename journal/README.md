@@ -93,6 +93,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Statements in bounded memory](statement-streaming.md)
 - [The price of state](state-reserve.md)
 - [Queues and netting in the ledger](netting.md)
+- [Instructions in the clients and the history checker](instruction-clients.md)
 - [The settlement solver](settlement-solver.md)
 
 ## Storage and sync
