@@ -40,10 +40,10 @@ Under load, the measurement matched the model *without* echoes. From the second 
 
 ## Changes
 
-1. **Echoes continue under load.** A relay dropped them for 10 s after any backlog of transactions, even one of CPU time, and on any link with 35 ms of queue. The rule was meant for slow links, and nobody had measured it.
+1. **Echoes continue under load.** A relay dropped them for 10 s after any backlog of transactions, even one of CPU time, and on any link with 35 ms of queue. The rule was meant for slow links, and has no recorded measurement.
    The simulator's message model has no such rule, so it showed a gain that real nodes never had. Now only a starved link carries none.
 2. **Two values of `θ`.** 0.2 was tuned for an anchor 3 s old. An echo's is half that, where 0.4 is faster, but needs 45% of the reference rate instead of 41%. Testing both, each with half of the risk, costs 3.5 votes and needs no new genesis.
-   It gains nothing once `g` exceeds about 0.8 s.
+   It gains nothing once `g` exceeds about 1 s.
 3. **Late prepares.** A signer that executes later than the quorum is in no certificate, and its prepare reaches the miners when they are leaving that block. So 2% of the nodes could count almost no vote, and their clients are the p99.
    An echo now also covers each signer's prepare on the two blocks before, unless it has a newer one or a block carries it. Each block has its own digest, so a fast signer needs no straggler's prepare.
    Nodes also used to drop prepares once the next height had a certificate, which left echoes that named them unverifiable. They now accept them for four more heights.
@@ -62,6 +62,26 @@ Simulator, level `vote_bound`, 17 nodes with the delays of 800, one seed. Submis
     nilvara simulate --nodes 17 --relays 783 --delays ordinary --duration 120s --blocks 100000 --seed 1 --rate 0 --fault '31s load 500' --fault '20s crash 0,1,2,3' --finality-level vote_bound
 
 Each of 17 nodes has 47 times the own votes of one among 800, which hides most of change 3.
+
+### Real nodes
+
+`measure_latency.py BINARY region-killed --nodes 8 --finality-level vote_bound --seconds 45 --interval-seconds 5`, with 200,000 accounts and no history, three alternating runs on a shared 32-core machine. In seconds:
+
+| Build | Median p99 of the steady intervals | p99 of the run | Load average |
+|---|---|---|---|
+| Before | 1.61, 1.60, 1.82 | 7.0, 2.6, 15.4 | 39, 43, 193 |
+| Change 1 | 1.66, 1.59, 1.63 | 3.1, 12.6, 10.9 | 60, 42, 224 |
+| Changes 1 and 2 | 1.41, 3.78 | 2.3, 6.6 | 24, 60 |
+
+**These runs establish no gain with a killed region.** Stalls on the saturated machine set that p99, and eight nodes wait only for the reduced bound. Change 3 was not measured here.
+
+On 32 VMs with all three changes, in the 10 s in which a region fails in a burst, the median node met the bound 1.50 and 1.62 s after its prepare quorum (two runs), and so before the age. It had been 1.89 s in the rehearsal of `7831c0f`.
+Other changes lie between the two, and at the default level these times include up to 250 ms until the next evaluation.
+
+### Slow links
+
+Simulator with `--network links`, 32 nodes at 4,000/s, one seed, before and after change 1. At 25 Mbit/s, p99 stayed 2.98 s. With 40 s at 5 Mbit/s it went from 45.0 to 43.8 s, and the longest stall from 10.1 to 11.4 s.
+The echoes of 800 signers are several times larger, and were not tried on slow links.
 
 ## Not adopted
 
