@@ -73,10 +73,17 @@ Each of 17 nodes has 47 times the own votes of one among 800, which hides most o
 | Change 1 | 1.66, 1.59, 1.63 | 3.1, 12.6, 10.9 | 60, 42, 224 |
 | Changes 1 and 2 | 1.41, 3.78 | 2.3, 6.6 | 24, 60 |
 
-**These runs establish no gain with a killed region.** Stalls on the saturated machine set that p99, and eight nodes wait only for the reduced bound. Change 3 was not measured here.
+**These runs establish no gain.** Stalls on the saturated machine set the p99, and eight nodes wait only for the reduced bound. Change 3 was not measured here. The last build's third run was lost.
 
-On 32 VMs with all three changes, in the 10 s in which a region fails in a burst, the median node met the bound 1.50 and 1.62 s after its prepare quorum (two runs), and so before the age. It had been 1.89 s in the rehearsal of `7831c0f`.
-Other changes lie between the two, and at the default level these times include up to 250 ms until the next evaluation.
+On 32 VMs, in the 10 s in which a region fails in a burst, the median node met the bound this long after its prepare quorum, at the default level:
+
+| Build | Seconds |
+|---|---|
+| `7831c0f` | 1.89 |
+| `adc50ceb`, which no longer takes a backlog of CPU time for a full link | 1.58, 1.62 |
+| With all three changes, and others | 1.50, 1.62 |
+
+So on 32 nodes these changes show little or no further gain. The formula expects 0.14 s from change 2, and gives 1.5 s, with the mean wait of 125 ms for the next evaluation. The bound now precedes the age at the median node, but not for the worst block.
 
 ### Slow links
 
