@@ -43,6 +43,10 @@ With one core per node or more, on the same VM and commit. The machine's other c
 
 Eight nodes at `delay_bound` had a p99 of 3.18 s in one run on a shared machine with IFMA. These figures include the gains of the ledger and of the echoes.
 
+A later trace at `3f25f009`, of eight nodes on five cores of that machine, had a p99 of 4.6 s and one build per height. Its longest heights were the two after the kill, of under 0.9 s, and the next, of 0.93 s.
+
+With the skip and the decoys, the [attackers against re-election](re-election-attackers.md) got 1.1, 25.3 and 25.1% of the weight, and censored for at most 10.3 s (simulator, chosen delays, 6 minutes each).
+
 ## What stands in the way
 
 A transfer waits for a proposal, and then for that block's height, so p99 is `Δ` plus the gossip plus two of the longest heights. The target of 3.2 s allows heights of 0.5 s.
@@ -52,6 +56,7 @@ A leader that dies within two heights of its turn still costs one timeout.
 ## Not adopted, and wrong guesses
 
 - **Building during the prepare quorum from 1 MiB on**, instead of 12 MiB: p99 was 4.8, 4.7 and 3.9 s against 4.6, 4.4 and 3.6 on the 16 nodes. In a traced overload about half of the early payloads were built again, probably because a final block was applied in between.
+- **A `ledger.min_transaction_age` of 100 ms**, so that payloads need no fetch: on 32 VMs p99 was 6.1 and 4.9 s against 4.3 and 5.9, with as many copies.
 - **Detecting dead peers sooner than after 8 s.** I expected broken trees to matter. In the protocol's simulation, a lost region raised the p99 of a transaction's spread for a second from 250 to 410 ms on 32 nodes, and from 260 to 340 ms on 200, and left p90 unchanged.
 - **Flushing transactions ahead of a block** removed no fetch in one run, and failed the test of a starved node.
 - **Rescans of the cache for each segment of keys** were the suspect for an overloaded network thread. They take under 8% of it. The thread had waited for a core.
