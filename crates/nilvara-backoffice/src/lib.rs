@@ -29,7 +29,7 @@ pub use payment_file::*;
 pub use payment_results::*;
 pub use payment_run::*;
 pub use reconciliation::RowErrors;
-pub use returns::{ReturnReason, prepare_return};
+pub use returns::{ReturnReason, prepare_return, return_payment};
 pub use row_identity::compute_row_id;
 pub use statement::*;
 pub use statement_camt::*;

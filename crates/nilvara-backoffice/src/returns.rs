@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{Cursor, ErrorCode, Event, PaymentState, PaymentStatus, TransferKind, TransferView};
-use nilvara_client::{Client, RequestError};
+use nilvara_client::{Client, PaymentError, PaymentFailure, PaymentResult, RequestError, WaitOptions, Wallet};
 use nilvara_types::{Action, Domain, Hash, Payment, PaymentId, PublicKey, Transfer};
 
 const REFERENCE_PREFIX: &str = "RETURN ";
@@ -68,6 +68,24 @@ pub async fn prepare_return(
         reference: format!("{REFERENCE_PREFIX}{payment_id} {}", earlier_reason.as_ref().unwrap_or(reason).0),
     };
     Ok(Payment::new(id, None, Action::Transfer(transfer)))
+}
+
+/// Sends the result of [`prepare_return`]. If a concurrent call has returned the payment with another reason, reports that outcome.
+pub async fn return_payment(
+    wallet: &Wallet,
+    sender: &PublicKey,
+    payment_id: PaymentId,
+    reason: &ReturnReason,
+    options: WaitOptions,
+) -> Result<PaymentResult> {
+    let send_return = async || {
+        let payment = prepare_return(wallet.client(), &wallet.address(), sender, payment_id, reason).await?;
+        Ok(wallet.send_payment(payment, options.into()).await)
+    };
+    match send_return().await? {
+        Err(PaymentError { cause: PaymentFailure::KeyReuse(_), .. }) => send_return().await,
+        result => Ok(result),
+    }
 }
 
 /// Returns the settled payment `payment_id` of `sender`, if it is a transfer to `recipient`.

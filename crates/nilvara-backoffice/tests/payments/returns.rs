@@ -1,6 +1,6 @@
 //! Returns of received payments.
 
-use nilvara_backoffice::{IsoNames, prepare_return};
+use nilvara_backoffice::{IsoNames, prepare_return, return_payment};
 use nilvara_client::Wallet;
 use nilvara_types::{Domain, Hash};
 
@@ -57,6 +57,19 @@ async fn payment_is_returned_once_and_linked_in_both_statements() {
     assert_eq!(list_texts(&statement, "RtrInf"), [format!("<Rsn><Cd>AC04</Cd></Rsn><AddtlInf>{id}</AddtlInf>")]);
     assert_eq!(list_texts(&statement, "SubFmlyCd"), ["BOOK", "RRTN"]);
     assert_eq!(list_texts(&statement, "EndToEndId"), ["order-2"; 2]);
+}
+
+#[tokio::test]
+async fn concurrent_returns_with_different_reasons_report_one_transfer() {
+    let (node, id) = (start_node(), PaymentId([1; 16]));
+    finalize_payment(&node, id).await;
+    let send_return = async |reason: &str| {
+        let (wallet, reason) = (Wallet::new(create_client(&[&node]), derive_account_key(1)), reason.parse().unwrap());
+        return_payment(&wallet, &derive_address(0), id, &reason, WaitOptions::default()).await.unwrap().unwrap()
+    };
+    let (first, second) = node.finalize_until(futures::future::join(send_return("AC04"), send_return("AM05"))).await;
+    assert_eq!((first.status, first.id), (nilvara_api::PaymentState::Final, second.id));
+    assert_eq!(list_kinds(&node, 0).await, ["outgoing -5.00".into(), format!("return_incoming 5.00 {id}")]);
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! `nilvara return`.
 
 use anyhow::Result;
-use nilvara_backoffice::{ReturnReason, prepare_return};
+use nilvara_backoffice::{ReturnReason, return_payment};
 use nilvara_client::Wallet;
 use nilvara_types::{PaymentId, PublicKey};
 
@@ -40,8 +40,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { sender, payment_id, reason, .. } = &arguments;
     let key = arguments.key_source.load_key()?;
-    let client = arguments.nodes.connect_client().await?;
-    let payment = prepare_return(&client, &key.address(), sender, *payment_id, reason).await?;
-    let result = Wallet::new(client, key).send_payment(payment, arguments.wait.to_options().into()).await;
+    let wallet = Wallet::new(arguments.nodes.connect_client().await?, key);
+    let result = return_payment(&wallet, sender, *payment_id, reason, arguments.wait.to_options()).await?;
     report_outcome(arguments.output, result.map_err(Into::into))
 }
