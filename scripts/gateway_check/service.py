@@ -110,9 +110,12 @@ class Service:
         return response.status, response.json()
 
     def _fetch_json(self, gateway: int, route: str) -> Json:
-        while (response := self._send_request(gateway, route))[0] != 200:
+        for _ in range(60):
+            status, body = self._send_request(gateway, route)
+            if status == 200:
+                return body
             time.sleep(1)
-        return response[1]
+        raise TimeoutError(f"gateway {gateway} answers {route} with HTTP {status}: {body}")
 
     def _call_gateway(self, gateway: int, verb: str, key: str, body: Json | None = None, token: str = "all") -> bool:
         """Records one request, and returns whether the manual lets the client stop repeating it."""
@@ -191,6 +194,9 @@ class Service:
             self._network.set_link_fault("heal")
         if not self._network.wait_for_new_final_block():
             raise TimeoutError(f"finality has not resumed after `{fault}`")
+        # A gateway exits at its start if no node answers.
+        for index in [index for index, process in self._processes.items() if process.poll() == 1]:
+            self._start_process(index)
 
     def run(self, duration: float) -> None:
         opening, intent_indexes, stop_event = self._fetch_json(0, "balances"), count(), threading.Event()
