@@ -15,7 +15,12 @@ use crate::{FileDraft, PaymentFile, RowErrors, RowStatus};
 const MAX_PENDING_CHUNK_COUNT: usize = 4;
 
 impl PaymentFile {
-    /// Makes the ledger remember the id of each unpaid row of `sender` for `validity`, at the cost of `payer`. The timeout
+    /// Yields the id and any secondary id of each unpaid row.
+    pub(crate) fn list_unpaid_ids(&self) -> impl Iterator<Item = PaymentId> {
+        self.list_rows(RowStatus::Unpaid).flat_map(|row| std::iter::once(row.id).chain(row.secondary_id))
+    }
+
+    /// Makes the ledger remember the ids of each unpaid row of `sender` for `validity`, at the cost of `payer`. The timeout
     /// applies to each chunk, because a large file takes minutes.
     pub(crate) async fn retain_ids(
         &self,
@@ -27,8 +32,8 @@ impl PaymentFile {
         mut report_progress: impl FnMut(usize),
     ) -> Result<()> {
         let duration_seconds = validity.as_millis().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
-        let payments = Vec::from_iter(self.list_rows(RowStatus::Unpaid).map(|row| {
-            let retention = Retention { account: sender, id: row.id, duration_seconds };
+        let payments = Vec::from_iter(self.list_unpaid_ids().map(|id| {
+            let retention = Retention { account: sender, id, duration_seconds };
             Payment::new(PaymentId(rand::random()), None, Action::Retain(retention))
         }));
         payments[0].action.check_format()?;
@@ -47,13 +52,15 @@ impl PaymentFile {
         );
         let options =
             PaymentOptions { from_height: Some(account.height + 1), ..WaitOptions { max_risk: None, ..wait }.into() };
-        let wallet = Wallet::new(client.clone(), payer);
+        let (wallet, row_count) = (Wallet::new(client.clone(), payer), self.count_rows(RowStatus::Unpaid));
         let chunks = stream::iter(payments.chunks(MAX_BATCH_LENGTH));
         let results = chunks.map(|chunk| wallet.send_payments(chunk.to_vec(), options));
         let mut results = results.flatten_unordered(MAX_PENDING_CHUNK_COUNT).enumerate();
         while let Some((index, (_, result))) = results.next().await {
             match result {
-                Ok(outcome) if outcome.status == PaymentState::Final => report_progress(index + 1),
+                Ok(outcome) if outcome.status == PaymentState::Final => {
+                    report_progress((index + 1) * row_count / payments.len())
+                }
                 Ok(outcome) => bail!("the retention of an id is {}", outcome.describe_state()),
                 Err(error) => bail!("the retention of an id has failed: {}", error.cause),
             }
@@ -73,11 +80,9 @@ impl PaymentFile {
         let (policy, rows) = (&sender.signing_policy, Vec::from_iter(self.list_rows(RowStatus::Unpaid)));
         let operation_fee = sender.operation_fee.unwrap_or(client.genesis().operation_fee);
         let batches = rows.chunks(MAX_OPERATIONS).map(|rows| {
-            // A retention record cannot remember a secondary id.
-            let payments = rows.iter().map(|row| {
-                let Payment { id, deadline_ms: queue_deadline_ms, action, .. } = row.to_payment();
-                Payment::new(id, queue_deadline_ms.or(Some(deadline_ms)), action)
-            });
+            let payments = rows
+                .iter()
+                .map(|row| Payment { deadline_ms: row.queue_deadline_ms.or(Some(deadline_ms)), ..row.to_payment() });
             let (sender, nonce, payments) = (sender.address, rand::random(), payments.collect());
             let batch = Batch {
                 sender,

@@ -97,11 +97,8 @@ impl FileDraft {
                 let currency =
                     find_draft_transfer(payment).and_then(|(transfer, _)| self.genesis.find_currency(&transfer.asset));
                 ensure!(
-                    currency.is_some()
-                        && payment.deadline_ms.is_some()
-                        && payment.secondary_id.is_none()
-                        && ids.insert(payment.id),
-                    "payment {} of the draft is repeated, or is no transfer of a defined asset with one id and a deadline",
+                    currency.is_some() && payment.deadline_ms.is_some() && ids.insert(payment.id),
+                    "payment {} of the draft is repeated, or is no transfer of a defined asset with a deadline",
                     payment.id
                 );
             }

@@ -13,13 +13,21 @@ const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// The prices and allowances of `docs/ledger.md`.
 const BYTES_PER_FEE: usize = 96;
 const PREPAID_CELL_COUNT: usize = 8;
-/// A payment's id, its flags, the tag of its action, and either a secondary id or two times.
+/// A payment's id, its flags, the tag of its action, and its secondary id.
 const PAYMENT_OVERHEAD_BYTES: usize = 2 * size_of::<PaymentId>() + 2;
+const DEADLINE_BYTES: usize = size_of::<u64>();
+/// An instruction's deadline, its earliest time, and the tag of its terms.
+const INSTRUCTION_OVERHEAD_BYTES: usize = 2 * DEADLINE_BYTES + 1;
 /// The reserve of an open instruction in operation fees, with fewer than a million of them.
 const INSTRUCTION_RESERVE_UNITS: usize = 400;
 
 /// A row that is queued needs its amount only on its value date.
-pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&PaymentRow]) -> Result<()> {
+pub(crate) async fn check_funds(
+    client: &Client,
+    account: &Account,
+    rows: &[&PaymentRow],
+    is_draft: bool,
+) -> Result<()> {
     let (genesis, mut totals) =
         (client.genesis(), sum_amounts(rows.iter().copied().filter(|row| row.queue_deadline_ms.is_none())));
     let get_balance =
@@ -42,7 +50,7 @@ pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&Pay
 
     let (currency, balance) = (genesis.get_currency(&Asset::NATIVE), get_balance(&Asset::NATIVE));
     let available = (i128::from(balance) - committed).max(0);
-    let reserve = estimate_reserve(client, account, rows, available).await?;
+    let reserve = estimate_reserve(client, account, rows, is_draft, available).await?;
     ensure!(
         reserve <= available,
         "insufficient funds: the unpaid rows, fees and reserves need up to {} {}, but the balance is {}",
@@ -54,12 +62,22 @@ pub(crate) async fn check_funds(client: &Client, account: &Account, rows: &[&Pay
 }
 
 /// Returns an upper bound in minor units. Looks up the recipients only if the result would otherwise exceed `available`.
-async fn estimate_reserve(client: &Client, sender: &Account, rows: &[&PaymentRow], available: i128) -> Result<i128> {
+async fn estimate_reserve(
+    client: &Client,
+    sender: &Account,
+    rows: &[&PaymentRow],
+    is_draft: bool,
+    available: i128,
+) -> Result<i128> {
     let prices = client.call_with_retries(|node| async move { node.get_prices().await }).await?;
     let compute_price = |pool: PoolUsage, count: usize| i128::from(pool.reserve.unwrap_or_default()) * count as i128;
     let count_reserve_units = |row: &&PaymentRow| {
-        let instruction_units = row.queue_deadline_ms.map_or(0, |_| INSTRUCTION_RESERVE_UNITS);
-        (encode(&row.transfer).len() + PAYMENT_OVERHEAD_BYTES).div_ceil(BYTES_PER_FEE) - 1 + instruction_units
+        let (time_bytes, instruction_units) = match row.queue_deadline_ms {
+            Some(_) => (INSTRUCTION_OVERHEAD_BYTES, INSTRUCTION_RESERVE_UNITS),
+            None => (if is_draft { DEADLINE_BYTES } else { 0 }, 0),
+        };
+        (encode(&row.transfer).len() + PAYMENT_OVERHEAD_BYTES + time_bytes).div_ceil(BYTES_PER_FEE) - 1
+            + instruction_units
     };
     let (mut recipients, mut new_currencies) = (HashMap::<PublicKey, HashSet<&Asset>>::default(), HashSet::default());
     for PaymentRow { transfer, .. } in rows {

@@ -97,14 +97,8 @@ impl PaymentRow {
     }
 
     pub(crate) fn to_payment(&self) -> Payment {
-        let (deadline_ms, is_queued) = (self.queue_deadline_ms, self.queue_deadline_ms.is_some());
-        // The ledger allows no secondary id in an instruction.
-        Payment {
-            id: self.id,
-            secondary_id: self.secondary_id.filter(|_| !is_queued),
-            deadline_ms,
-            action: self.to_action(is_queued),
-        }
+        let Self { id, secondary_id, queue_deadline_ms: deadline_ms, .. } = *self;
+        Payment { id, secondary_id, deadline_ms, action: self.to_action(deadline_ms.is_some()) }
     }
 }
 

@@ -101,13 +101,14 @@ impl PaymentRun {
                     draft.check_ids(&run.client, options.from_height).await?;
                 }
             }
-            check_funds(&run.client, &run.account, &Vec::from_iter(run.file.list_rows(RowStatus::Unpaid))).await?;
+            let rows = Vec::from_iter(run.file.list_rows(RowStatus::Unpaid));
+            check_funds(&run.client, &run.account, &rows, !matches!(run.payer, Payer::Key(_))).await?;
         }
         Ok(run)
     }
 
     /// Returns the unpaid rows as a draft that can settle for `validity`. Without a `retention_payer`, it also ends after 256
-    /// heights. `report_progress` receives the number of retained ids.
+    /// heights. `report_progress` receives the number of rows whose ids are retained.
     pub async fn create_draft(
         &mut self,
         retention_payer: Option<AccountKey>,
@@ -118,11 +119,16 @@ impl PaymentRun {
         let (deadline_ms, is_long_lived) = (add_duration(self.ledger_time_ms, validity), retention_payer.is_some());
         if let Some(payer) = retention_payer.filter(|_| self.file.count_rows(RowStatus::Unpaid) > 0) {
             let (sender, wait) = (self.account.address, self.options.wait);
+            let retained_ids = HashSet::from_iter(self.file.list_unpaid_ids());
             self.file.retain_ids(&self.client, sender, payer, validity, wait, report_progress).await?;
             self.start_time = Instant::now();
             // A retention covers only a checked height from 256 below its own.
             let min_height = self.client.get_account(&sender).await?.height;
             self.check_rows_at(min_height).await?;
+            ensure!(
+                self.file.list_unpaid_ids().all(|id| retained_ids.contains(&id)),
+                "a concurrent run has paid one of several equal rows; repeat the command"
+            );
         }
         ensure!(self.file.count_rows(RowStatus::Unpaid) > 0, "no row is unpaid, so there is nothing to approve");
         Ok(self.file.to_draft(&self.client, &self.account, self.checked_height, deadline_ms, is_long_lived))
@@ -210,6 +216,11 @@ impl PaymentRun {
                     errors.0.entry(row.number).or_insert(cause);
                 }
             }
+            for row in self.file.list_ambiguous_rows() {
+                let cause = "another row has the same recipient, asset, amount and reference; to queue it, change its \
+                             reference or pass --allow-repeated-references";
+                errors.0.entry(row.number).or_insert(cause.into());
+            }
             ensure!(errors.0.is_empty(), self.file.label_errors(errors));
             (self.checked_height, self.ledger_time_ms) = (reconciliation.checked_height, reconciliation.ledger_time_ms);
             return self.file.check_reused_ids(&self.client, &self.options).await;
@@ -289,8 +300,8 @@ impl PaymentRun {
         while let Some((payment_index, result)) = results.next().await {
             let row = &mut self.file.rows[indexes[payment_index]];
             match result {
-                // The next look-up shows the payment that has taken the secondary id.
-                Ok(outcome) if outcome.reason == Some(Reason::Conflict) => {}
+                // The next look-up shows the payment that has taken the secondary id. A draft cannot be signed again.
+                Ok(outcome) if outcome.reason == Some(Reason::Conflict) && matches!(self.payer, Payer::Key(_)) => {}
                 Ok(outcome) => {
                     (row.result, outcome_count) = (convert_outcome(&outcome), outcome_count + 1);
                     report_progress(outcome_count);

@@ -33,7 +33,7 @@ impl std::error::Error for RowErrors {}
 
 /// What the ledger says about the unpaid rows, besides the results that it has given them.
 pub(crate) struct Reconciliation {
-    /// No row that is still unpaid had settled at this height, under any id.
+    /// No row that is still unpaid had settled or was queued at this height, under any id.
     pub checked_height: u64,
     /// The final height of the look-up by reference.
     pub reference_height: u64,
@@ -111,7 +111,7 @@ impl PaymentFile {
         let references =
             client.look_up_references(sender, &queries, options.from_height).await.context(LOOKUP_CONTEXT)?;
         let (checked_height, withheld_reason) = (
-            payments.checked_height.min(references.checked_height),
+            payments.checked_height.min(references.checked_height).min(queued.heights.0),
             payments.withheld_reason.or(references.withheld_reason),
         );
         let from_height = options.from_height.unwrap_or_default();
@@ -184,6 +184,19 @@ impl PaymentFile {
             }
         }
         Ok(reconciliation)
+    }
+
+    /// Yields the unpaid rows that would be queued with a secondary id, although another row has the same content. No look-up shows
+    /// the secondary id of an instruction, so concurrent runs could not tell which ones such rows have used.
+    pub(crate) fn list_ambiguous_rows(&self) -> impl Iterator<Item = &PaymentRow> {
+        let get_content = |row: &PaymentRow| (row.keyless_id, row.transfer.amount);
+        let is_queued = |row: &&PaymentRow| row.queue_deadline_ms.is_some() && row.secondary_id.is_some();
+        let list_queued_rows = || self.list_rows(RowStatus::Unpaid).filter(is_queued);
+        let mut row_counts = HashMap::from_iter(list_queued_rows().map(|row| (get_content(row), 0)));
+        for row in &self.rows {
+            row_counts.entry(get_content(row)).and_modify(|row_count| *row_count += 1);
+        }
+        list_queued_rows().filter(move |row| row_counts[&get_content(row)] > 1)
     }
 
     /// Omits the transfers whose reference a row still has.

@@ -1,6 +1,6 @@
 //! The rule that lets each payment id settle at most once.
 
-use nilvara_types::{Batch, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, PublicKey};
+use nilvara_types::{Batch, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId};
 use smallvec::SmallVec;
 
 use crate::{
@@ -48,12 +48,16 @@ impl<R: StateReader> PaymentMemory<'_, R> {
             let open = self.state.find_instruction_by_id(&batch.sender, &payment.id);
             open.is_some_and(|open| open.height <= max_outcome_height && !open.is_cancelled_by(payment))
         };
+        let mut find_record = |id: PaymentId| {
+            let record = find_retention(self.state, &(batch.sender, id), &mut is_past);
+            record.filter(|record| record.min_checked_height <= checked_height).ok_or(outdated)
+        };
         let mut is_skipped = |payment @ Payment { id, .. }: &Payment| {
             let mut last_height =
                 self.window.find_last_height(&self.window.compute_key(&batch.sender, id), max_outcome_height);
             if needs_retention {
-                let record = find_retention(self.state, &(batch.sender, *id), &mut is_past);
-                let record = record.filter(|record| record.min_checked_height <= checked_height).ok_or(outdated)?;
+                let record = find_record(*id)?;
+                payment.secondary_id.map(&mut find_record).transpose()?;
                 last_height =
                     last_height.max(Some(record.last_outcome_height).filter(|&height| height <= max_outcome_height));
             }
@@ -105,9 +109,12 @@ impl DeltaWriter<'_> {
         PaymentMemory { state: self, window, globals, height, max_outcome_height: height }.list_skips(batch, is_past)
     }
 
-    /// `checked_height` must be within the window. An open instruction counts at any height.
-    pub fn has_outcome_above(&self, sender: &PublicKey, id: &PaymentId, checked_height: u64) -> bool {
+    /// Compares with the checked height of `batch`, which has passed [`Self::list_skips`]. An open instruction counts at any height.
+    pub fn has_outcome_above(&self, batch: &Batch, id: &PaymentId) -> bool {
+        let Batch { ref sender, checked_height, is_long_lived, .. } = *batch;
+        let record = is_long_lived.then(|| find_retention(self, &(*sender, *id), |_| false)).flatten();
         self.tip.window.find_last_height(&self.tip.window.compute_key(sender, id), u64::MAX) > Some(checked_height)
+            || record.is_some_and(|record| record.last_outcome_height > checked_height)
             || self.find_instruction_by_id(sender, id).is_some()
     }
 }

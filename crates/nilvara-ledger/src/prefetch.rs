@@ -67,9 +67,9 @@ pub fn append_other_keys(transaction: &Transaction, keys: &mut Vec<Key>) {
                         create_retention_key(&(retention.account, retention.id)),
                     ]);
                 }
-                keys.extend(
-                    signed.batch.is_long_lived.then(|| create_retention_key(&(signed.batch.sender, payment.id))),
-                );
+                if signed.batch.is_long_lived {
+                    keys.extend(payment.list_ids().map(|id| create_retention_key(&(signed.batch.sender, id))));
+                }
             }
         }
     }

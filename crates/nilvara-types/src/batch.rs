@@ -73,13 +73,9 @@ impl Batch {
                 action => action.check_format()?,
             }
         }
-        let secondary_ids = self.payments.iter().filter_map(|payment| payment.secondary_id);
-        let has_secondary_id = secondary_ids.clone().next().is_some();
-        if self.is_long_lived && has_secondary_id {
-            return Err(TransactionFormatError::LongLivedSecondaryId);
-        }
-        if self.payments.len() > 1 || has_secondary_id {
-            let mut ids = Vec::from_iter(self.payments.iter().map(|payment| payment.id).chain(secondary_ids));
+        let ids = self.payments.iter().flat_map(Payment::list_ids);
+        if ids.clone().nth(1).is_some() {
+            let mut ids = Vec::from_iter(ids);
             ids.sort_unstable();
             if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
                 return Err(TransactionFormatError::RepeatedPaymentId(pair[0]));

@@ -97,9 +97,6 @@ impl Instruction {
         if payment.deadline_ms.is_none_or(|deadline_ms| deadline_ms < self.not_before_ms) {
             return Err(TransactionFormatError::InstructionDeadline(self.not_before_ms));
         }
-        if payment.secondary_id.is_some() {
-            return Err(TransactionFormatError::InstructionSecondaryId);
-        }
         match &self.terms {
             // Fees are paid from the whole native balance, and an issuer has no balance.
             Terms::Hold(hold) if hold.asset == Asset::NATIVE || hold.asset.is_issued_by(sender) => {

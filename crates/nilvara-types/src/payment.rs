@@ -90,8 +90,8 @@ impl PaymentId {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payment {
     pub id: PaymentId,
-    /// Excludes concurrent payments with other ids: a settlement records it in the ledger's window, and the payment is rejected
-    /// as a conflict if the window has it above the batch's `checked_height`.
+    /// Excludes concurrent payments with other ids: a payment that takes effect records an outcome of it, and the payment is
+    /// rejected as a conflict if it has one above the batch's `checked_height`.
     pub secondary_id: Option<PaymentId>,
     /// A block with a later ledger time records `expired`, unless the action is [`Action::Cancel`].
     pub deadline_ms: Option<u64>,
@@ -104,6 +104,11 @@ const SECONDARY_ID_FLAG: u8 = 2;
 impl Payment {
     pub fn new(id: PaymentId, deadline_ms: Option<u64>, action: Action) -> Self {
         Self { id, secondary_id: None, deadline_ms, action }
+    }
+
+    /// Yields `id`, and then any `secondary_id`.
+    pub fn list_ids(&self) -> impl Iterator<Item = PaymentId> + Clone + use<> {
+        std::iter::once(self.id).chain(self.secondary_id)
     }
 }
 

@@ -73,12 +73,8 @@ pub enum TransactionFormatError {
     AtomicAction,
     #[error("every payment of a long-lived batch needs a deadline_ms")]
     MissingDeadline,
-    #[error("no payment of a long-lived batch can have a secondary_id")]
-    LongLivedSecondaryId,
     #[error("a queued transfer, a trade or a hold needs a deadline_ms of at least its not_before_ms of {0}")]
     InstructionDeadline(u64),
-    #[error("a queued transfer, a trade or a hold cannot have a secondary_id")]
-    InstructionSecondaryId,
     #[error("a hold cannot be in the native currency, or in one that its sender issues")]
     HoldAsset,
     #[error("not_before_ms of a hold is {0}, expected 0")]

@@ -91,6 +91,24 @@ async fn drafts_of_one_file_outlive_the_window_and_pay_each_row_once() {
 }
 
 #[tokio::test]
+async fn drafts_with_different_keys_pay_a_row_once_also_without_a_search() {
+    for has_retention in [false, true] {
+        let (node, rows) =
+            (start_node_with_policy().await, ["@,USD,1.00,INV-1,order-1\n", "@,USD,1.00,INV-1,order-2\n"]);
+        let draft = create_signed_draft(&node, rows[0], has_retention).await;
+        let other_draft = create_signed_draft(&node, rows[1], has_retention).await;
+        let mut other_run = prepare_submission(&node, rows[1], &other_draft).await.unwrap();
+        assert_eq!(submit_draft(&node, rows[0], &draft).await, [1, 0, 0]);
+        if has_retention {
+            finalize_window(&node);
+        }
+        assert_eq!(settle_run(&node, &mut other_run).await, [0, 0, 1], "has_retention {has_retention}");
+        assert_eq!(other_run.file().rows()[0].result.reason, Some(nilvara_api::Reason::Conflict));
+        assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 100);
+    }
+}
+
+#[tokio::test]
 async fn expired_draft_pays_nothing_and_a_new_one_pays() {
     let (node, rows) = (start_node_with_policy().await, format_rows(0..2));
     let (short_draft, long_draft) =

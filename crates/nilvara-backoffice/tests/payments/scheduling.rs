@@ -160,11 +160,33 @@ async fn cancelled_row_leaves_the_queue_for_good() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn concurrent_runs_with_different_keys_queue_a_row_once() {
     let node = start_node_in_2100();
     let mut concurrent_run = prepare_dated_rows(&node, "@,USD,1.00,INV-1,order-1,2100-01-02\n").await.unwrap();
     assert_eq!(schedule_rows(&node, "@,USD,1.00,INV-1,order-2,2100-01-02\n").await, [RowStatus::Queued]);
     let result = node.finalize_until(concurrent_run.settle_rows(|_| {})).await;
-    assert!(result.is_err(), "known issue: an instruction has no secondary id");
+    assert_refused(result.map(|()| concurrent_run), "is queued for this recipient");
+    advance_time(&node, DAY * 3 / 2);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 100);
+}
+
+#[tokio::test]
+async fn queued_row_excludes_a_concurrent_run_that_pays_it_at_once() {
+    let (node, rows) = (start_node_in_2100(), "@,USD,1.00,INV-1,order-1,\n");
+    let mut concurrent_run = prepare_dated_rows(&node, rows).await.unwrap();
+    assert_eq!(schedule_rows(&node, "@,USD,1.00,INV-1,order-2,2100-01-02\n").await, [RowStatus::Queued]);
+    let result = node.finalize_until(concurrent_run.settle_rows(|_| {})).await;
+    assert_refused(result.map(|()| concurrent_run), "is queued for this recipient");
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 0);
+}
+
+#[tokio::test]
+async fn equal_rows_are_queued_only_if_keys_alone_identify_them() {
+    let (node, rows) = (start_node_in_2100(), "@,USD,1.00,rent,rent-1,2100-01-02\n@,USD,1.00,rent,rent-2,2100-02-02\n");
+    assert_refused(prepare_dated_rows(&node, rows).await, "another row has the same recipient");
+    let file = read_file(&node, &format!("{DATED_HEADER}{rows}"), &FileOptions::default()).unwrap();
+    let options = RunOptions { queue_duration: Some(DAY), allows_repeated_references: true, ..create_options() };
+    let mut run = PaymentRun::prepare(create_client(&[&node]), derive_account_key(0), file, options).await.unwrap();
+    settle_run(&node, &mut run).await;
+    assert_eq!(list_statuses(&run), [RowStatus::Queued; 2]);
 }

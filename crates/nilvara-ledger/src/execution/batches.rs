@@ -100,7 +100,7 @@ impl Executor<'_> {
             return Ok(Some((RejectionReason::Expired, &open.batch.sender)));
         }
         let mut secondary_ids = payments.iter().filter_map(|payment| payment.secondary_id.as_ref());
-        if secondary_ids.any(|id| self.writer.has_outcome_above(&open.batch.sender, id, open.batch.checked_height)) {
+        if secondary_ids.any(|id| self.writer.has_outcome_above(open.batch, id)) {
             return Ok(Some((RejectionReason::Conflict, &open.batch.sender)));
         }
         let start = self.writer.create_savepoint();

@@ -175,6 +175,26 @@ fn a_retention_keeps_only_a_long_lived_batch_valid_until_it_expires() {
 }
 
 #[test]
+fn a_long_lived_batch_needs_a_retention_of_its_secondary_id_and_then_conflicts_beyond_the_window() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let convert_id = |id| create_payment(id, Action::Cancel).id;
+    let create_draft = |id, secondary_id| {
+        let payment = add_deadline(create_transfer_payment(id, 1, USD, 1), u64::MAX);
+        let payment = Payment { secondary_id: Some(convert_id(secondary_id)), ..payment };
+        approve_batch(Batch { is_long_lived: true, ..draft_batch(0, 0, &[payment]) }, &[0], &[])
+    };
+    let retentions = [1, 2, 3, 10, 11].map(|id| {
+        let retention = Retention { account: derive_key(0), id: convert_id(id), duration_seconds: 1_000 };
+        create_payment(100 + id, Action::Retain(retention))
+    });
+    chain.settle_all(&[create_batch(1, 0, &retentions), create_draft(1, 10)]);
+    chain.advance_to(W + 8);
+    assert_eq!(find_inclusion_error(&mut chain, &create_draft(3, 12)), create_outdated_error(0, 9));
+    assert_eq!(settle_batch(&mut chain, &create_draft(2, 10)), [Some(Rejected(Conflict))]);
+    assert_eq!(settle_batch(&mut chain, &create_draft(3, 11)), [Some(Settled)]);
+}
+
+#[test]
 fn a_batch_needs_version_4_and_a_checked_height_that_covers_the_earlier_versions() {
     let setup = Setup::with_two_accounts();
     let mut chain = Chain { version: 3, ..setup.create_chain() };

@@ -44,8 +44,8 @@ fn each_format_rule_refuses_its_violation() {
         (vec![queue_instruction(Some(1), create_hold(Asset::NATIVE, 0))], TransactionFormatError::HoldAsset),
         (vec![queue_instruction(Some(1), create_hold(own_currency.into(), 0))], TransactionFormatError::HoldAsset),
         (
-            vec![Payment { secondary_id: Some(PaymentId([8; 16])), ..hold.clone() }],
-            TransactionFormatError::InstructionSecondaryId,
+            vec![Payment { secondary_id: Some(hold.id), ..hold.clone() }],
+            TransactionFormatError::RepeatedPaymentId(hold.id),
         ),
         (vec![queue_instruction(Some(9), create_trade())], TransactionFormatError::ExchangeFeePayer(derive_address(1))),
         (vec![hold.clone(), resolve_trade(1)], TransactionFormatError::Resolution),

@@ -50,7 +50,7 @@ pub struct Arguments {
     /// Pays nothing, and creates this draft of the unpaid rows. Each key approves all of them with one `nilvara draft sign`.
     #[arg(long = "prepare-draft", value_name = "FILE", group = "unsent", conflicts_with_all = ["draft_files", "results_file"])]
     new_draft_file: Option<PathBuf>,
-    /// The key file or PKCS#11 URI of any funded account, which pays for keeping the draft valid beyond 256 heights: 100 fees for
+    /// The key file or PKCS#11 URI of any funded account, which pays for keeping the draft valid beyond 256 heights: 200 fees for
     /// each row and started day.
     #[arg(long, value_name = "KEY", requires = "new_draft_file")]
     retention_payer: Option<KeySource>,

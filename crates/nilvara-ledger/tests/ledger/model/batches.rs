@@ -19,12 +19,13 @@ impl ModelState {
 
     /// Returns whether the ids and the checked height of `batch` keep it out of the block at `height`, and of later ones.
     pub fn is_obsolete(&self, batch: &Batch, height: u64) -> bool {
-        let is_retained = |payment: &Payment| {
-            let retention = self.retentions.get(&(batch.sender, payment.id));
+        let mut ids = batch.payments.iter().flat_map(|payment| [Some(payment.id), payment.secondary_id]).flatten();
+        let is_retained = |id| {
+            let retention = self.retentions.get(&(batch.sender, id));
             retention.is_some_and(|&(retained_height, _)| retained_height <= batch.get_last_window_height())
         };
         let skip_count = batch.payments.iter().filter(|payment| self.is_skipped(batch, payment)).count();
-        (height > batch.get_last_window_height() && !(batch.is_long_lived && batch.payments.iter().all(is_retained)))
+        (height > batch.get_last_window_height() && !(batch.is_long_lived && ids.all(is_retained)))
             || Some(batch.checked_height) < self.last_legacy_height
             || skip_count >= if batch.is_atomic { 1 } else { batch.payments.len() }
     }
