@@ -61,7 +61,7 @@ cost much of the saving. The search remembers its progress instead.
 | `catalog/`, `served/` | The digests of the archive, and the history of served accounts | Rebuilt from the archive |
 | `epochs/*.proof` | The proof that closes each epoch | Fetched again |
 | `epochs/headers/` | The headers of 8 million [deleted](../docs/storage.md#pruning) blocks | Returning peers need another node |
-| `epochs/upgrade-3.record` | Signatures of the [upgrade](../docs/operations.md#upgrading-from-9b2e6f3) | Do not delete it |
+| `epochs/upgrade-3.record` | Signatures of the [upgrade](../CHANGELOG.md#upgrading-from-9b2e6f3) | Do not delete it |
 | `network/` | Peer addresses, and the token for the operator's commands | The node needs `bootstrap_addresses` |
 | `payment-index/` | The [payment index](../docs/storage.md#payment-index) | Rebuilt from the stored blocks. The outcomes in pruned blocks come from peers |
 | `snapshots/<height>.snapshot` | One of the two newest snapshots | The node needs the other one, or every block since genesis |

@@ -1,6 +1,6 @@
 # Liveness check
 
-A reviewer who did not write the engine read it for ways to stall finality, censor transfers or gain weight with a quarter
+An independent review, made by a model, searched the engine for ways to stall finality, censor transfers or gain weight with a quarter
 of the weight, and tried again after the fixes. The limits: p99 15 s with ordinary delays; 60 s for any stall, censorship,
 p99 or recovery with delays chosen up to `Δ`; 20 s for a tenfold miner; 27% of the weight.
 
@@ -68,7 +68,7 @@ Measured at d4955aa, the last two rows at 5b960d0.
 
 ## Second attempt
 
-Another reviewer started at cbaab48, which added rule C7 and mining on the candidate. `SHORT` stands for `--delays ordinary --rate 100`.
+A second review started at cbaab48, which added rule C7 and mining on the candidate. `SHORT` stands for `--delays ordinary --rate 100`.
 
 ### Fixed in this attempt
 

@@ -186,7 +186,7 @@ clients' idempotency, and then ran the checks. It wrote the first fix below, whi
 | A running `pay` signs the rows of a cancelled transaction again | Reading | Documented |
 
 The script now leaves five checks of the nodes to `check-history`, and adds issued currencies and cancellations. These are all of the
-reviewer's runs, with debug builds. The longest recovery was 8 s.
+check's runs, with debug builds. The longest recovery was 8 s.
 
 | Build | Options | Checks | Transactions |
 |---|---|---|---|
@@ -210,7 +210,7 @@ hand-written configurations, as in `docs/operations.md` but without systemd.
 The first network's history failed `balance_replay` with 888 violations. The cause was the script: `load` records the opening balances of its own
 accounts only, and the genesis had five more. With those five records added, the same history passes.
 
-Not checked by the reviewer: a really full disk, a corrupt index run or segment, a snapshot sync on a slow link, power loss and successors. On
+Not checked: a really full disk, a corrupt index run or segment, a snapshot sync on a slow link, power loss and successors. On
 eight nodes each has over a tenth of the weight, so none waits for `vote_risk` by itself.
 
 **Changed tests.** The 15 earlier scenarios of the fault suite keep their limits, timing and workloads. The history checker accepts three more
@@ -237,12 +237,12 @@ In one run, guards rejected 34 transactions of the raced transfers and files, 22
 
 | Finding | Result |
 |---|---|
-| `--retry` while the first command still ran [paid twice](idempotency-keys.md#the-default). Both SDKs had the same logic | Fixed by the reviewer; nobody else has reviewed the fix |
+| `--retry` while the first command still ran [paid twice](idempotency-keys.md#the-default). Both SDKs had the same logic | Fixed during the check; the fix has had no review |
 | The `pay` and `statement` of 9b2e6f3 fail on a new node, although the changelog implied that `pay` works. They send nothing | Documented |
 | `--retry` pays an unresolved `transfer` of 9b2e6f3 again, which had asked for `--transaction-file` | Documented |
 | With 0.2 NIL, `pay` settles 119 of 300 rows and exits with 3, because it does not predict reserves. A funded repeat pays each row once | Documented |
 
-These are all of the reviewer's runs, with release builds at a load average of 200 to 1,000.
+These are all of the check's runs, with release builds at a load average of 200 to 1,000.
 
 | Build | Options | Result |
 |---|---|---|
@@ -263,7 +263,7 @@ One-off scripts ran once each at 07d9b2d.
 | Four nodes of 9b2e6f3, upgraded and compacted | The old `transfer`, `balance`, receipts, Python wallet and follower work. Survivors 30 heights apart derive one successor, on which `pay` skips all 151 old payments |
 | Eight nodes with 32 KiB segments: 40 kills, 396 compactions | All block hashes agree, and 184 receipts verify |
 
-Not checked by the reviewer: a really full disk, power loss, a node that rebuilds a damaged index run (only the cluster tests assert that), guards in a
+Not checked: a really full disk, power loss, a node that rebuilds a damaged index run (only the cluster tests assert that), guards in a
 full pool of sender cells, look-ups in lanes of over 4,096 transactions, and the changes to consensus and gossip other than through these runs.
 
 **Changed tests**, from 84c1f93 to b7add70.
