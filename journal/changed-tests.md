@@ -44,3 +44,23 @@ Its broker now cancels a key instead of a plain transaction. No replacement was 
 | `a_syncing_node_states_the_commit_share…` | 9 s instead of 6 | Restored. The test's miners made no echoes, unlike real ones, and now do in this test |
 | `the_survivors_recover…` | Up to 4.2% for the lost keys instead of 1% | Restored for eight offsets. If the first new block ends the epoch they get 1.6%, which is an expected failure, and has a limit of 1.7% |
 | `a_joiner_of_an_old_network…` | Epochs of 36 heights instead of 20, and a lower accepted rate | Both lengths run. The old demand to keep the checkpoint's rate was wrong: the others mine 51% of it, so the joiner meets the full bound, and section V lets it accept less |
+
+## Tests changed since `dbbc2fc`
+
+An independent, model-run check read every removed line of a test, also in inline modules. No test was deleted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `finality_waits_for_more_signers_while_the_attacker_may_hold_a_third` | 61af78ca restored the limit of 12 s, but dropped the assertion that no block from after the partition is final | Weaker. Both are required now, and hold |
+| `nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds` | The expected failure became a requirement, but 42cae46a halved its 12 seeds | Narrower. They are restored. The seed that takes 15.8 s has no test, because each change of a block's hash moves it |
+| `loss_and_low_bandwidth_cost_time_until_they_end` | The load starts at 7 s, because 40% loss now gives a p99 of 5.6 s, and the startup 5.0 s. Without the startup, the baseline is 2.7 s | The baseline is right. The earlier workload runs again beside the new one. **The limit on the recovery had never applied**: the simulator counted neither loss nor bandwidth as a fault, and reported 0 s. It now reports 2.5 to 3.1 s |
+| `the_cache_is_bounded_and_a_payment_id_takes_at_most_40_bytes` | The baseline follows the first block | Stricter: the baseline falls from 10.1 to 5.3 MB, with the same limit |
+| `the_survivors_recover_at_every_offset_from_a_boundary` | Fixed shares instead of one from the block's votes | The limit falls from 1.7 to 1% at all positions but one, which has 1.7% and an expected failure |
+| `a_joiner_of_an_old_network_…` | Runs with epochs of 20 heights again, where a joiner with weight may accept the chain's rate | As strict: the case with 36 heights is unchanged, under a new name |
+| `a_syncing_node_states_the_commit_share_…` | Votes have echoes, and the wait is 6 s instead of 9 | The same assertions |
+| `the_vote_bound_of_fast_…`, and the throttle's growth | Values and states of the new rules | As strict. The four coefficients of the full bound were recomputed |
+| `policy_changes_conflict_even_if_only_one_reuses_a_lane` | No client reuses a lane | As strict for what remains |
+| `test_payment_index.py` | Renames the indexes, and waits until the nodes notice | The same assertions |
+| Exchanges with an unfunded taker | Expect `taker_insufficient_funds` | Stricter |
+
+The other changes follow renamed functions and types.

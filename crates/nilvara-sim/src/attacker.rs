@@ -34,6 +34,8 @@ pub struct Conditions {
     pub extra_delay: Duration,
     /// The network loses the signatures of this phase and the later one.
     pub first_dropped_phase: Option<Phase>,
+    /// A fault has set the bandwidth or the loss of a node.
+    pub has_link_fault: bool,
 }
 
 impl Conditions {
@@ -43,7 +45,10 @@ impl Conditions {
     }
 
     pub fn is_faulty(&self) -> bool {
-        !self.sides.is_empty() || !self.extra_delay.is_zero() || self.first_dropped_phase.is_some()
+        !self.sides.is_empty()
+            || !self.extra_delay.is_zero()
+            || self.first_dropped_phase.is_some()
+            || self.has_link_fault
     }
 }
 

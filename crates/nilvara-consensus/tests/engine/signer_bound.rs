@@ -87,10 +87,12 @@ fn an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_part
 fn finality_waits_for_more_signers_while_the_attacker_may_hold_a_third() {
     let mut cluster = start_cluster_with_outage();
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
+    let tip_height = cluster.get_status(2).tip_height;
     cluster.run_seconds(12.0);
     let status = cluster.get_status(2);
+    assert!(status.final_height <= tip_height, "the partition began at height {tip_height}: {status:?}");
     assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
-    assert!(status.committed_height > status.final_height + 8);
+    assert!(status.committed_height > status.final_height + 8, "{status:?}");
     cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);
     cluster.run_seconds(15.0);
     assert!(is_finalizing(&mut cluster, 2));

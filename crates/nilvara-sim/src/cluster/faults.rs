@@ -25,11 +25,18 @@ impl Cluster {
                 indexes.iter().for_each(|index| self.nodes[*index].payload_delay = *delay);
             }
             Fault::DropAttestations(phase) => self.conditions.first_dropped_phase = Some(*phase),
-            Fault::Bandwidth(indexes, bandwidth) => self.update_hosts(indexes, |host| host.bandwidth = *bandwidth),
-            Fault::Loss(indexes, loss) => self.update_hosts(indexes, |host| host.loss = *loss),
+            Fault::Bandwidth(indexes, bandwidth) => {
+                self.update_hosts(indexes, |host| host.bandwidth = *bandwidth);
+                self.conditions.has_link_fault = true;
+            }
+            Fault::Loss(indexes, loss) => {
+                self.update_hosts(indexes, |host| host.loss = *loss);
+                self.conditions.has_link_fault = true;
+            }
             Fault::Heal => {
                 let bandwidth = self.options.bandwidth;
                 self.update_hosts(&[], |host| (host.bandwidth, host.loss) = (bandwidth, 0.0));
+                self.conditions.has_link_fault = false;
                 self.conditions.first_dropped_phase = None;
                 self.conditions.extra_delay = Duration::ZERO;
                 self.set_sides(Vec::new());

@@ -41,12 +41,11 @@ fn loss_and_low_bandwidth_cost_time_until_they_end() {
         |seconds, faults: &[&str]| run_links(seconds, &[&["0s load 0", "7s load 1000"], faults].concat());
     let normal_p99 = run_after_startup(30, &[]).latencies.compute_quantile(0.99);
     for fault in ["10s bandwidth 1Mbit", "10s loss 40%"] {
-        let report = run_after_startup(50, &[fault, "30s heal"]);
-        let p99 = report.latencies.compute_quantile(0.99);
-        assert!(
-            p99 > normal_p99 + 1.0 && p99.is_finite() && report.longest_recovery_seconds < 15.0,
-            "{fault}: {report:?}"
-        );
+        for report in [run_links(50, &[fault, "30s heal"]), run_after_startup(50, &[fault, "30s heal"])] {
+            let (p99, recovery_seconds) = (report.latencies.compute_quantile(0.99), report.longest_recovery_seconds);
+            assert!(p99 > normal_p99 + 1.0 && p99.is_finite(), "{fault}: {report:?}");
+            assert!(0.0 < recovery_seconds && recovery_seconds < 15.0, "{fault}: {report:?}");
+        }
     }
 }
 

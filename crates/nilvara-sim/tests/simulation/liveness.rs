@@ -214,7 +214,7 @@ fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds()
         "77965ms heal",
     ];
     // With seed 240, the empty nodes got a twin block that rule C7 delays. That depends on the blocks' hashes.
-    for seed in (1..=5).chain([240]) {
+    for seed in (1..=12).chain([240]) {
         let mut options = SimulationOptions { seed, ..create_honest_options(12, 125, &faults) };
         (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
         let seconds = run_within_limits(&options).longest_recovery_seconds;
