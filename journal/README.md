@@ -149,6 +149,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Tests that were changed beside a fix](changed-tests.md)
 - [History checker and fault suite](fault-suite.md)
 - [Fuzzing the decoders](fuzzing.md)
+- [An independent check of the gateway, banking files and instructions](gateway-check.md)
 - [Replaying block version 3 in the history check](history-replay.md)
 - [Intermittent test failures](intermittent-failures.md)
 - [Liveness check](liveness-check.md)

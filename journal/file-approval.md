@@ -23,7 +23,7 @@ One command signs one message per 256 rows. It prints totals that it derives fro
 The first design left `draft check` optional, as for single drafts. A model-run review showed that a preparer, who needs no key, could then give a paid file a fresh checked height and have it approved again. Its rows would look
 right to a signer who knows the file. So `sign` checks by default, and `--offline` is off.
 
-A long-lived batch has no secondary ids. The submitting run repeats the search by reference, but two drafts that give one invoice different keys both pay if they are sent at once, or without `pay`.
+At first a long-lived batch had no secondary ids, so two drafts that gave one invoice different keys both paid if they were sent at once. [The fix](gateway-check.md#one-row-two-keys) doubles the retentions, and with them the costs and the times of preparing on this page.
 
 ## Sending
 

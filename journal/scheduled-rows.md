@@ -18,7 +18,7 @@ cannot move it, and `queued` would hide that the new date has no effect.
 The look-up by reference finds only settled and pending transfers. With that alone, a file with regenerated keys would queue every row a second time. So `pay` first lists the account's open instructions, and accepts the look-up by reference only at or above
 the height of that list, which leaves no gap for one that settles in between.
 
-An instruction cannot have a secondary id. Two simultaneous runs that give one future row different keys therefore both queue it.
+At first an instruction had no secondary id, so two simultaneous runs that gave one future row different keys both queued it. [That is fixed](gateway-check.md#one-row-two-keys).
 
 ## Statements
 
