@@ -11,16 +11,17 @@ use serde_json::Value;
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-/// The limit on operations allows this many of these transactions in a block.
-const BLOCK_LENGTH: usize = 512;
+/// The limit on operations allows 3,072 of these transactions in a block of version 3, and fewer in later ones.
+const BLOCK_LENGTH: usize = 3_000;
 
 #[tokio::test]
 async fn queries_of_the_largest_blocks_take_bounded_memory() {
     let edit_genesis = |genesis| Genesis { target_rate: Some(NonZeroU32::MAX), ..genesis };
     let node =
         TestNode::start_with_genesis("large", Default::default(), build_signer_table(0).signers, &[], edit_genesis);
+    node.set_block_version(3);
     let (account, mut ids) = (derive_address(0), Vec::new());
-    for transfers in create_unsigned_transfers(12 * BLOCK_LENGTH as u64).chunks(BLOCK_LENGTH) {
+    for transfers in create_unsigned_transfers(2 * BLOCK_LENGTH as u64).chunks(BLOCK_LENGTH) {
         let transactions = Vec::from_iter(transfers.iter().map(|transfer| {
             let (fee, operations) =
                 (transfer.as_plain().unwrap().body.fee * MAX_OPERATIONS as u64, vec![Operation::Noop; MAX_OPERATIONS]);
@@ -37,7 +38,7 @@ async fn queries_of_the_largest_blocks_take_bounded_memory() {
         response.error_for_status().unwrap().json::<Value>().await.unwrap()
     };
     // The store's index releases a payload at the latest when a look-up needs its entries.
-    for id in ids.iter().step_by(BLOCK_LENGTH) {
+    for id in [&ids[0], &ids[BLOCK_LENGTH]] {
         get_json(format!("/v1/transactions/{id}")).await;
     }
     ALLOCATOR.reset_peak_usage();
@@ -60,8 +61,5 @@ async fn queries_of_the_largest_blocks_take_bounded_memory() {
     get_json(format!("/v1/accounts/{account}/balances?height=1")).await;
 
     let query_bytes = ALLOCATOR.peak_usage() - initial_bytes;
-    assert!(
-        query_bytes < 60 << 20,
-        "the queries took {query_bytes} bytes, expected less than half of the decoded blocks"
-    );
+    assert!(query_bytes < 60 << 20, "the queries took {query_bytes} bytes, expected less than one decoded block");
 }

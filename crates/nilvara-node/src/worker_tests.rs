@@ -191,6 +191,18 @@ impl Node {
         self.context.send_to_storage(StorageTask::StoreBatch { batch, origin: BatchOrigin::Sync });
     }
 
+    /// Queues the snapshot at height 4, as sync does if it has started at the genesis block.
+    fn install_snapshot(&self) {
+        let (metadata, chunks) = self.history.snapshot.clone().unwrap();
+        let manifest = borsh::from_slice(&metadata.ledger_manifest).unwrap();
+        let mut importer = SnapshotImporter::new(metadata.block.header(), manifest).unwrap();
+        chunks.iter().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, chunk).unwrap());
+        let proof = self.history.proofs[&4].clone();
+        let (epoch_proofs, ancestor_hashes) = (Vec::new(), vec![self.context.genesis.build_block().hash()]);
+        let snapshot = VerifiedSnapshot { metadata, importer, risk: RISK, proof, epoch_proofs, ancestor_hashes };
+        self.context.send_to_storage(StorageTask::InstallSnapshot(snapshot.into()));
+    }
+
     /// Returns once every earlier effect is durable.
     fn persist_signature(&self, blocks: Vec<Arc<Block>>) {
         let messages = vec![ConsensusMessage::Certificate(self.history.proofs[&1].certificate.clone())];
@@ -414,20 +426,27 @@ fn a_finalization_that_contradicts_synced_blocks_is_a_conflict_and_is_not_report
     assert_eq!((node.context.store.get_stored_height(), node.context.finality.borrow().height), (2, 0));
 }
 
+#[test]
+fn snapshot_of_another_history_is_refused_and_changes_nothing() {
+    let (node, own_history) = (Node::start(), build_history(3, Some(1)));
+    node.store_synced_blocks(&own_history, &[1, 2]);
+    node.wait_for_committed_blocks(&[1, 2]);
+    node.install_snapshot();
+    node.persist_signature(Vec::new());
+    let store = &node.context.store;
+    assert!(store.get_stored_height() == 2 && store.get_latest_snapshot().is_none());
+    node.store_synced_blocks(&own_history, &[3]);
+    node.wait_for_committed_blocks(&[3]);
+    assert_eq!(node.context.ledger.get_account(&create_key().public_key()).final_height, 3);
+}
+
 #[tokio::test]
 async fn a_finalization_of_a_replaced_engine_reaches_the_new_one() {
     let node = Node::start();
     node.validate_blocks(5);
-    let (metadata, chunks) = node.history.snapshot.clone().unwrap();
-    let manifest = borsh::from_slice(&metadata.ledger_manifest).unwrap();
-    let mut importer = SnapshotImporter::new(metadata.block.header(), manifest).unwrap();
-    chunks.iter().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, chunk).unwrap());
-    let proof = node.history.proofs[&4].clone();
     {
         let _gate = node.ledger_gate.lock();
-        let (epoch_proofs, ancestor_hashes) = (Vec::new(), vec![node.context.genesis.build_block().hash()]);
-        let snapshot = VerifiedSnapshot { metadata, importer, risk: RISK, proof, epoch_proofs, ancestor_hashes };
-        node.context.send_to_storage(StorageTask::InstallSnapshot(snapshot.into()));
+        node.install_snapshot();
         node.finalize_block(5, true);
         node.persist_signature(Vec::new());
     }

@@ -83,6 +83,29 @@ fn installation_keeps_readers_and_unconsumed_transactions() {
     assert_eq!(lagging.ledger.list_local_waiting(START, 10), [create_noop(1, 0)]);
 }
 
+/// Records do not show their history. Sync refuses such a snapshot by the headers, before it reaches the ledger.
+#[test]
+fn snapshot_of_another_history_leaves_no_record_of_the_replaced_state() {
+    let setup = Setup::with_two_accounts();
+    // The first state differs in a cell key, and the second has more accounts than the snapshot.
+    for recipient_count in [1, 20] {
+        let [mut source, mut chain] = [(); 2].map(|()| setup.create_chain());
+        advance_to_snapshot(&mut source);
+        let transfers = Vec::from_iter((1..=recipient_count).map(|recipient| create_transfer(recipient, USD, 1)));
+        chain.settle_all(&[create_transaction(0, 7, 0, &transfers)]);
+        let payment = create_transaction(1, 0, 0, &[create_transfer(ACCOUNT_COUNT, EUR, 1)]);
+        chain.propose_block(Selection::Given(&[payment]));
+        chain.ledger.install_snapshot(source.copy_snapshot()).unwrap();
+        chain.final_block = source.final_block.clone();
+        for account in (0..=recipient_count).chain([ACCOUNT_COUNT]) {
+            assert_eq!(chain.get_account(account), source.get_account(account));
+        }
+        [&mut source, &mut chain].into_iter().for_each(advance_to_snapshot);
+        assert_eq!(chain.final_block, source.final_block);
+        assert_eq!(chain.ledger.export_snapshot().read_chunks(), source.ledger.export_snapshot().read_chunks());
+    }
+}
+
 #[test]
 fn an_incomplete_snapshot_is_refused_and_changes_nothing() {
     let setup = Setup::with_two_accounts();
