@@ -89,6 +89,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [HTTP API: streams without queues, and the cost of a status query](http-api.md)
 - [Final and tentative state](ledger-state.md)
 - [The state on disk](state-on-disk.md)
+- [The base state of a node without a snapshot](base-state.md)
 - [Balances at a past height](past-balances.md)
 - [Statements in bounded memory](statement-streaming.md)
 - [The price of state](state-reserve.md)

@@ -100,8 +100,8 @@ So that thread needs half as much time again. A record is two dependent cache mi
 
 ## Headroom
 
-- Both snapshots share most files, so one damaged block loses both. Fetching only the damaged chunk from a peer would repair it in a second.
+- Both snapshots share most files, so one damaged block loses both, and the node [fetches a whole snapshot](base-state.md). Fetching only the damaged chunk from a peer would repair it in a second.
 - A restart replays up to a snapshot interval with a cold cache. A durable checkpoint every few seconds would bound that.
-- An empty node loads the genesis before it asks for a snapshot, on one thread.
+- The genesis loads on one thread.
 
 Later entries replace [the readers](cold-reads.md), and [the expansion and the hashing on the critical path](ledger-cpu.md).

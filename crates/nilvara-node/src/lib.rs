@@ -23,6 +23,7 @@ mod run_token;
 mod runtime;
 mod snapshots;
 mod solver;
+mod state_fetching;
 mod state_loading;
 mod state_store;
 mod status_age;

@@ -9,7 +9,7 @@ use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_index::{IndexOptions, PaymentIndex};
 use nilvara_migration::{ServedItems, UpgradeWorker, apply_retirement, has_retired_log, open_store};
-use nilvara_network::{ActionHook, Event, NetworkSetup};
+use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
 use nilvara_storage::{Recovered, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use tokio::{
@@ -34,7 +34,8 @@ use crate::{
     ledger_worker::LedgerWorker,
     run_token::{RunToken, TOKEN_DIRECTORY},
     solver::run_solver,
-    state_loading::{UnreadableBlock, recover_state},
+    state_fetching::{fetch_state, should_fetch_state},
+    state_loading::{UnreadableBlock, open_latest_snapshot, recover_state},
     state_store::StateStore,
     storage_worker::{StorageTask, StorageWorker},
     store_options::build_store_options,
@@ -83,6 +84,21 @@ fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event
     true
 }
 
+pub(crate) fn start_network(
+    config: &NodeConfig,
+    genesis: &Genesis,
+    handle_event: impl FnMut(Event) -> bool + Send + 'static,
+) -> anyhow::Result<Network> {
+    let setup = NetworkSetup {
+        config: config.network.clone(),
+        network_id: genesis.compute_network_id(),
+        max_payload_bytes: genesis.parameters.max_payload_bytes,
+        address_file: Some(get_address_path(&config.data_directory)),
+    };
+    nilvara_network::start(setup, handle_event)
+        .with_context(|| format!("cannot listen for peers on {}", config.network.listen_address))
+}
+
 pub(crate) fn build_engine_setup(
     config: &NodeConfig,
     genesis: Arc<Genesis>,
@@ -122,9 +138,19 @@ pub(crate) fn build_engine_setup(
 /// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that
 /// hold no durable state.
 pub fn run_node(
+    config: NodeConfig,
+    create_engine: EngineFactory,
+    action_hook: Option<ActionHook>,
+) -> anyhow::Result<()> {
+    open_and_run_node(config, create_engine, action_hook, true)
+}
+
+/// Calls itself after it has repaired the data directory, with `may_fetch_state` unset.
+fn open_and_run_node(
     mut config: NodeConfig,
     create_engine: EngineFactory,
     action_hook: Option<ActionHook>,
+    may_fetch_state: bool,
 ) -> anyhow::Result<()> {
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
@@ -134,20 +160,40 @@ pub fn run_node(
     let (min_free_bytes, index_options) =
         (store_options.min_free_bytes, IndexOptions::new(&config.data_directory, &store_options));
     let key_state_directories = list_key_state_directories(&config)?;
-    let (store, recovered) = open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options)?;
+    let (mut store, recovered) =
+        open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options)?;
     let has_retired_log = has_retired_log(&store, &recovered);
     let state_store = StateStore::open(&config, lower_thread_priority)?;
-    let state = match recover_state(&config, &genesis, &store.create_reader(), &state_store, &recovered) {
+    let sync_setup = SyncSetup {
+        required_boundary: config.consensus.checkpoint,
+        replays_history: config.storage.replay_history,
+        is_halted: recovered.conflict.is_some(),
+        confirmed_recoveries: crate::recovery::read_confirmed_recoveries(&config)?,
+        state_backend: Arc::new(state_store.backend.clone()),
+        ..SyncSetup::new(genesis.clone(), Arc::new(key.clone()))
+    };
+    let base_state = open_latest_snapshot(&store.create_reader(), &state_store)?;
+    if base_state.is_none() && may_fetch_state && should_fetch_state(&config, &genesis, &recovered) {
+        let snapshot = fetch_state(&config, sync_setup.clone(), &store.create_reader(), &recovered)?;
+        if let Some(mut snapshot) = snapshot {
+            state_store.store_snapshot(&mut store, &mut snapshot)?;
+            tracing::info!(height = snapshot.metadata.block.height(), "fetched a snapshot");
+            drop((snapshot, store, state_store, recovered, sync_setup));
+            return open_and_run_node(config, create_engine, action_hook, false);
+        }
+        tracing::warn!("no peer has delivered a snapshot; rebuilding the state from the genesis");
+    }
+    let state = match recover_state(&config, &genesis, &store.create_reader(), &state_store, &recovered, base_state) {
         Err(error) if let Some(&UnreadableBlock(height)) = error.downcast_ref() => {
             tracing::warn!("{error:#}");
             store.roll_back_log(&genesis, height)?;
-            return run_node(config, create_engine, action_hook);
+            return open_and_run_node(config, create_engine, action_hook, false);
         }
         state => state?,
     };
     store.hold_lock_until_exit();
     let mut setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
-    setup.options.confirmed_recoveries = crate::recovery::read_confirmed_recoveries(&config)?;
+    setup.options.confirmed_recoveries = sync_setup.confirmed_recoveries.clone();
     if recovered.is_retired {
         config.hash_rate = 0.0;
     }
@@ -169,14 +215,6 @@ pub fn run_node(
     let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
     let (mut request_queue, request_receiver) = RequestQueue::new();
     let config = &context.config;
-    let sync_setup = SyncSetup {
-        required_boundary: config.consensus.checkpoint,
-        replays_history: config.storage.replay_history,
-        is_halted: recovered.conflict.is_some(),
-        confirmed_recoveries: setup.options.confirmed_recoveries.clone(),
-        state_backend: Arc::new(context.state_store.backend.clone()),
-        ..SyncSetup::new(genesis.clone(), setup.keyring.clone())
-    };
     let upgrade_items = ServedItems::default();
     let upgrade = (!has_current_rules(&genesis, state.chain_snapshot.as_ref()))
         .then(|| {
@@ -194,16 +232,8 @@ pub fn run_node(
         engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task));
     }
 
-    let network_setup = NetworkSetup {
-        config: config.network.clone(),
-        network_id: context.network_id,
-        max_payload_bytes: genesis.parameters.max_payload_bytes,
-        address_file: Some(get_address_path(&config.data_directory)),
-    };
     let event_context = context.clone();
-    let network =
-        nilvara_network::start(network_setup, move |event| route_event(&event_context, &mut request_queue, event))
-            .with_context(|| format!("cannot listen for peers on {}", config.network.listen_address))?;
+    let network = start_network(config, &genesis, move |event| route_event(&event_context, &mut request_queue, event))?;
     if let Some(hook) = action_hook {
         network.set_action_hook(hook);
     }

@@ -23,6 +23,9 @@ const MIN_PREFETCH_LENGTH: usize = 256;
 /// The checkpoints of snapshots that an earlier process has left, with their labels.
 type Checkpoints = [(String, Arc<DiskCheckpoint>)];
 
+/// A stored snapshot. The importer lacks no chunk.
+type BaseState = (SnapshotImporter, ChainSnapshot);
+
 /// The height of a block that the ledger needs and that the store has lost.
 #[derive(Debug)]
 pub struct UnreadableBlock(pub u64);
@@ -46,13 +49,8 @@ fn is_damage(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(StoreError::Damaged(_)))
 }
 
-fn load_base_state(
-    config: &NodeConfig,
-    genesis: &Arc<Genesis>,
-    store: &StoreReader,
-    state_store: &StateStore,
-) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
-    let limits = MempoolLimits { max_bytes: config.ledger.max_mempool_bytes, ..MempoolLimits::default() };
+/// Returns the newest intact snapshot, and deletes the damaged ones above it.
+pub fn open_latest_snapshot(store: &StoreReader, state_store: &StateStore) -> anyhow::Result<Option<BaseState>> {
     let mut checkpoints = state_store.backend.list_checkpoints()?;
     checkpoints.retain(|(label, checkpoint)| {
         !state_store.closing_states.insert_state(label, PastState::new(checkpoint.clone()))
@@ -69,24 +67,26 @@ fn load_base_state(
             result => base_state = Some(result?),
         }
     }
-    let (ledger, chain_snapshot) = match base_state {
-        Some((importer, chain_snapshot)) => {
-            (Ledger::from_snapshot(genesis.clone(), importer, limits)?, Some(chain_snapshot))
-        }
-        None => {
-            let balances = Arc::new(BalancesFile::new(&config.genesis_file));
-            let ledger = Ledger::load_genesis(genesis.clone(), balances, &state_store.backend, limits);
-            (
-                ledger.with_context(|| {
-                    format!("cannot load the opening balances of {}", config.genesis_file.display())
-                })?,
-                None,
-            )
-        }
-    };
     retain_checkpoints(store, &checkpoints, state_store);
     state_store.backend.clear_damage();
-    Ok((ledger, chain_snapshot))
+    Ok(base_state)
+}
+
+/// Starts from the genesis if `base_state` is `None`.
+fn create_ledger(
+    config: &NodeConfig,
+    genesis: &Arc<Genesis>,
+    state_store: &StateStore,
+    base_state: Option<BaseState>,
+) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
+    let limits = MempoolLimits { max_bytes: config.ledger.max_mempool_bytes, ..MempoolLimits::default() };
+    if let Some((importer, chain_snapshot)) = base_state {
+        return Ok((Ledger::from_snapshot(genesis.clone(), importer, limits)?, Some(chain_snapshot)));
+    }
+    let balances = Arc::new(BalancesFile::new(&config.genesis_file));
+    let ledger = Ledger::load_genesis(genesis.clone(), balances, &state_store.backend, limits)
+        .with_context(|| format!("cannot load the opening balances of {}", config.genesis_file.display()))?;
+    Ok((ledger, None))
 }
 
 fn find_checkpoint<'a>(snapshot: &Snapshot, checkpoints: &'a Checkpoints) -> Option<&'a Arc<DiskCheckpoint>> {
@@ -109,12 +109,11 @@ fn retain_checkpoints(store: &StoreReader, checkpoints: &Checkpoints, state_stor
     }
 }
 
-/// Returns an importer that lacks no chunk.
 fn import_snapshot(
     snapshot: &Snapshot,
     checkpoints: &Checkpoints,
     StateStore { backend, .. }: &StateStore,
-) -> anyhow::Result<(SnapshotImporter, ChainSnapshot)> {
+) -> anyhow::Result<BaseState> {
     let metadata = snapshot.read_metadata()?;
     let manifest: SnapshotManifest = borsh::from_slice(&metadata.ledger_manifest)?;
     let mut importer = SnapshotImporter::new(metadata.block.header(), manifest.clone())?;
@@ -144,15 +143,16 @@ fn prefetch_payload(reader: &LedgerReader, transactions: &[Transaction]) {
     });
 }
 
-/// Loads the latest snapshot and replays the blocks above it. Signatures were verified before they were stored.
+/// Replays the blocks above `base_state`, or above the genesis. Signatures were verified before they were stored.
 pub fn recover_state(
     config: &NodeConfig,
     genesis: &Arc<Genesis>,
     store: &StoreReader,
     state_store: &StateStore,
     recovered: &Recovered,
+    base_state: Option<BaseState>,
 ) -> anyhow::Result<RecoveredState> {
-    let (mut ledger, chain_snapshot) = load_base_state(config, genesis, store, state_store)?;
+    let (mut ledger, chain_snapshot) = create_ledger(config, genesis, state_store, base_state)?;
     let mut snapshots = SnapshotAssembler::default();
     let heights = ledger.final_height() + 1..=recovered.stored_height;
     // Decoding and reading the accounts take as long as execution, so they run one block ahead on their own thread.

@@ -3,14 +3,15 @@
 //! From block version 4, a snapshot's file has only its metadata. Its chunks are in a checkpoint, which is durable before that
 //! file is written, and is deleted after it.
 
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Instant};
 
 use lru::LruCache;
 use nilvara_config::NodeConfig;
+use nilvara_core::sync::VerifiedSnapshot;
 use nilvara_http::ClosingStates;
 use nilvara_ledger::SnapshotExport;
 use nilvara_state::{DiskBackend, DiskOptions, StoreError};
-use nilvara_storage::StoreReader;
+use nilvara_storage::{Store, StoreReader};
 use parking_lot::Mutex;
 
 const STATE_DIRECTORY: &str = "state";
@@ -58,6 +59,20 @@ impl StateStore {
         }
     }
 
+    /// Adds a downloaded snapshot to `store`, whose last block it must extend or precede. The log skips to a higher one.
+    pub fn store_snapshot(&self, store: &mut Store, snapshot: &mut VerifiedSnapshot) -> anyhow::Result<()> {
+        let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs, .. } = snapshot;
+        let (height, export) = (metadata.block.height(), importer.export_snapshot()?);
+        export.checkpoint().map(|checkpoint| checkpoint.wait_for_result()).transpose()?;
+        self.retain_snapshot(height, &export);
+        if height > store.create_reader().get_stored_height() {
+            store.install_snapshot(metadata, export.into_legacy_chunks(), *risk, proof, epoch_proofs)?;
+        } else {
+            store.write_snapshot(metadata.clone(), export.into_legacy_chunks())?;
+        }
+        Ok(())
+    }
+
     /// Deletes the checkpoints of the snapshots that `store` has deleted or skipped.
     pub fn release_unused_snapshots(&self, store: &StoreReader) {
         let latest_height = store.get_latest_snapshot().map_or(0, |snapshot| snapshot.height());
@@ -72,7 +87,7 @@ impl StateStore {
     /// Returns `None` if no checkpoint has that chunk.
     pub fn read_chunk(&self, store: &StoreReader, height: u64, index: u32) -> Option<Arc<[u8]>> {
         let export = self.snapshots.lock().get(&height)?.clone();
-        store.get_snapshot(height)?.renew_download_deadline();
+        store.get_snapshot(height)?.record_download(Instant::now());
         if let Some(chunk) = self.chunks.lock().get(&(height, index)) {
             return Some(chunk.clone());
         }

@@ -171,11 +171,7 @@ impl StorageWorker {
             self.context.send_to_sync(SyncInput::Applied);
             return Ok(());
         }
-        let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs, .. } = &mut *snapshot;
-        let export = importer.export_snapshot()?;
-        export.checkpoint().map(|checkpoint| checkpoint.wait_for_result()).transpose()?;
-        self.context.state_store.retain_snapshot(metadata.block.height(), &export);
-        self.store.install_snapshot(metadata, export.into_legacy_chunks(), *risk, proof, epoch_proofs)?;
+        self.context.state_store.store_snapshot(&mut self.store, &mut snapshot)?;
         self.held_ledger_tasks.push(LedgerTask::SnapshotStored(snapshot));
         Ok(())
     }

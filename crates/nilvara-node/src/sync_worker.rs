@@ -18,7 +18,7 @@ use crate::{
     stored_history::StoredHistory,
 };
 
-const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
+pub const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct SyncWorker {
     pub context: Arc<Context>,

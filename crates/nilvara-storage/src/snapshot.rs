@@ -22,11 +22,18 @@ const KEPT_SNAPSHOT_COUNT: usize = 2;
 /// A download on a slow link outlasts several snapshot intervals, so replaced snapshots stay open while peers read them.
 const MAX_REPLACED_COUNT: usize = 4;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// After its download, a peer has this multiple of the download's duration to fetch the blocks above the snapshot.
+const CATCH_UP_FACTOR: u32 = 2;
+/// No download delays pruning for longer than this from its start.
+const MAX_PRUNING_DELAY: Duration = Duration::from_secs(2 * 3_600);
 /// All nodes write a snapshot at the same height, so at full speed it would slow the same blocks on every node. The
 /// writer sleeps before each chunk in proportion to its length, for `MAX_TOTAL_DELAY` at most. See `journal/snapshot-pacing.md`.
 const MAX_CHUNK_DELAY: Duration = Duration::from_millis(100);
 const FULL_CHUNK_BYTES: usize = 1 << 20;
 const MAX_TOTAL_DELAY: Duration = Duration::from_secs(10);
+
+/// The times of the first and the last read by any peer.
+type DownloadPeriod = Arc<Mutex<Option<(Instant, Instant)>>>;
 
 /// A durable snapshot. It stays readable after newer snapshots have replaced it.
 pub struct Snapshot {
@@ -34,7 +41,7 @@ pub struct Snapshot {
     height: u64,
     metadata: Extent,
     chunks: Vec<Extent>,
-    download_deadline: Mutex<Instant>,
+    download_period: DownloadPeriod,
 }
 
 impl Snapshot {
@@ -46,13 +53,7 @@ impl Snapshot {
         while let (RecordKind::Value, chunk) = file.read_header(chunks.last().unwrap_or(&metadata).get_end_offset())? {
             chunks.push(chunk);
         }
-        Ok(Self {
-            height: file.decode_extent(height_extent)?,
-            file,
-            metadata,
-            chunks,
-            download_deadline: Instant::now().into(),
-        })
+        Ok(Self { height: file.decode_extent(height_extent)?, file, metadata, chunks, download_period: Arc::default() })
     }
 
     pub fn height(&self) -> u64 {
@@ -72,15 +73,16 @@ impl Snapshot {
         self.chunks.get(index).map(|chunk| self.file.read_extent(*chunk)).transpose()
     }
 
-    /// Keeps the snapshot available for [`DOWNLOAD_TIMEOUT`], even if newer ones replace it.
-    pub fn renew_download_deadline(&self) {
-        *self.download_deadline.lock() = Instant::now() + DOWNLOAD_TIMEOUT;
+    /// Keeps the snapshot available for [`DOWNLOAD_TIMEOUT`] after a peer's read at `time`, even if newer ones replace it.
+    /// Also delays the pruning of the blocks above it.
+    pub fn record_download(&self, time: Instant) {
+        self.download_period.lock().get_or_insert((time, time)).1 = time;
     }
 
     /// Returns the length of a chunk, or of the encoded metadata if `chunk_index` is `None`, and the part of `range` that
-    /// lies within it. Renews the download deadline.
+    /// lies within it. Counts as a download.
     pub fn read_range(&self, chunk_index: Option<u32>, range: Range<u64>) -> Result<Option<(u64, Vec<u8>)>> {
-        self.renew_download_deadline();
+        self.record_download(Instant::now());
         let extent = chunk_index.map_or(Some(&self.metadata), |index| self.chunks.get(index as usize));
         let Some(&extent) = extent else { return Ok(None) };
         let range = range.start.min(extent.length)..range.end.min(extent.length);
@@ -95,11 +97,18 @@ pub struct SnapshotSet {
     pub snapshots: RwLock<Vec<Arc<Snapshot>>>,
     /// Unlinked snapshots that peers are downloading.
     replaced_snapshots: Mutex<Vec<Arc<Snapshot>>>,
+    /// The heights of replaced snapshots. An entry outlives its snapshot.
+    download_periods: Mutex<Vec<(u64, DownloadPeriod)>>,
 }
 
 impl SnapshotSet {
     pub fn open(directory: PathBuf, stored_height: u64) -> Result<Self> {
-        let set = Self { directory, snapshots: RwLock::default(), replaced_snapshots: Mutex::default() };
+        let set = Self {
+            directory,
+            snapshots: RwLock::default(),
+            replaced_snapshots: Mutex::default(),
+            download_periods: Mutex::default(),
+        };
         for path in list_files(&set.directory, SNAPSHOT_EXTENSION)? {
             let snapshot = match Snapshot::open(&path) {
                 Err(error) if error.is_damage() => {
@@ -182,11 +191,26 @@ impl SnapshotSet {
     pub fn remove_oldest(&self, kept_count: usize) -> Result<()> {
         let mut snapshots = self.snapshots.write();
         let evicted = (snapshots.len() > kept_count).then(|| snapshots.remove(0));
+        self.download_periods
+            .lock()
+            .extend(evicted.iter().map(|evicted| (evicted.height, evicted.download_period.clone())));
         let mut replaced_snapshots = self.replaced_snapshots.lock();
         replaced_snapshots.extend(evicted.clone());
-        replaced_snapshots.retain(|snapshot| Instant::now() < *snapshot.download_deadline.lock());
+        replaced_snapshots.retain(|snapshot| {
+            snapshot.download_period.lock().is_some_and(|(_, last_time)| last_time.elapsed() < DOWNLOAD_TIMEOUT)
+        });
         replaced_snapshots.truncate(MAX_REPLACED_COUNT);
         drop((snapshots, replaced_snapshots));
         evicted.map_or(Ok(()), |snapshot| snapshot.file.remove_file())
+    }
+
+    /// Returns the height of the oldest replaced snapshot above which a peer may still need the blocks.
+    pub fn find_downloaded_height(&self) -> Option<u64> {
+        let is_needed = |(first_time, last_time): (Instant, Instant)| {
+            last_time.elapsed() < CATCH_UP_FACTOR * (last_time - first_time) && first_time.elapsed() < MAX_PRUNING_DELAY
+        };
+        let mut periods = self.download_periods.lock();
+        periods.retain(|(_, period)| period.lock().is_some_and(is_needed));
+        periods.iter().map(|(height, _)| *height).min()
     }
 }

@@ -550,6 +550,13 @@ impl Store {
     pub fn prune_history(&mut self) -> Result<()> {
         let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
         let pruning_limit = self.log.history.pruning_limit.read().unwrap_or(u64::MAX);
+        let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
+        // Any peer can start a download, so that must not fill the disk.
+        let required_bytes = options.reserved_bytes.saturating_add(*self.log.history.state_working_bytes.read());
+        let downloaded_height = snapshot_set
+            .find_downloaded_height()
+            .filter(|_| available_bytes >= options.min_free_bytes.saturating_add(required_bytes));
+        let pruning_limit = pruning_limit.min(downloaded_height.unwrap_or(u64::MAX));
         let mut height = match &self.reader.archive {
             Some(archive) => {
                 archive.max_height.store(self.get_max_archived_height(), Ordering::SeqCst);
@@ -557,7 +564,6 @@ impl Store {
             }
             None => options.get_retained_height(self.log.state.stored_height).min(pruning_limit),
         };
-        let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
         // History is not deleted for space that a merge returns. The merge itself ends before the disk is full.
         let merging_bytes: u64 = [&self.reader.index, &self.reader.fetched_index]
             .iter()

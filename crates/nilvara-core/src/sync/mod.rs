@@ -18,6 +18,7 @@ mod range_download;
 mod replay;
 mod server;
 mod snapshot;
+mod state_fetch;
 mod survey;
 mod synchronizer;
 #[cfg(any(test, feature = "test-history"))]
@@ -34,6 +35,7 @@ use nilvara_types::{Certificate, CommittedBatch, EpochProof, FinalityProof, Gene
 pub use protocol::{Item, Piece, Request};
 pub use server::{RunCache, answer_chunk_request, answer_request, answer_with_cache};
 pub use snapshot::VerifiedSnapshot;
+pub use state_fetch::StateFetch;
 pub use synchronizer::Synchronizer;
 pub use verification::verify_block;
 

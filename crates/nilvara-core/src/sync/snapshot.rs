@@ -206,7 +206,7 @@ impl SnapshotSelection {
 }
 
 /// A peer keeps serving a snapshot that a newer one has replaced.
-fn get_snapshot_priority(source: &Source, height: u64) -> Option<()> {
+pub fn get_snapshot_priority(source: &Source, height: u64) -> Option<()> {
     (source.status.snapshot_height >= height).then_some(())
 }
 

@@ -207,6 +207,31 @@ fn retention_keeps_the_blocks_from_the_pruning_limit_on() {
 }
 
 #[test]
+fn retention_keeps_the_blocks_above_a_downloaded_snapshot_unless_the_disk_is_short_of_space() {
+    let (now, second) = (std::time::Instant::now(), std::time::Duration::from_secs(1));
+    let (ongoing, ended) = ([now, now + 600 * second], [now - 4 * second, now - 3 * second]);
+    for (read_times, min_free_bytes, expected_heights) in
+        [(ongoing, 0, 20..=31), (ended, 0, 50..=61), (ongoing, u64::MAX / 2, 50..=71)]
+    {
+        let fixture = Fixture::new(80, 6, StoreOptions { retained_heights: Some(1), min_free_bytes, ..SMALL_FILES });
+        let (mut store, _) = fixture.open_store().unwrap();
+        let reader = store.create_reader();
+        fixture.commit_heights(&mut store, 1..=80).unwrap();
+        for height in [30, 60, 70] {
+            store.write_snapshot(fixture.create_metadata(height), create_chunks(height).into_iter()).unwrap();
+            wait_until(|| reader.get_snapshot(height).is_some());
+            if height == 30 {
+                read_times.iter().for_each(|time| reader.get_snapshot(height).unwrap().record_download(*time));
+            }
+        }
+        wait_until(|| fixture.list_files("snapshots", "snapshot").len() == 2);
+        (0..30).try_for_each(|_| store.prune_history()).unwrap();
+        let first_height = reader.get_first_contiguous_height();
+        assert!(expected_heights.contains(&first_height), "first height {first_height}, expected {expected_heights:?}");
+    }
+}
+
+#[test]
 fn a_full_disk_is_an_error_and_keeps_the_history_by_default() {
     let fixture = Fixture::new(41, 6, StoreOptions { reserved_bytes: u64::MAX / 2, ..SMALL_FILES });
     let (mut store, _) = fixture.open_store().unwrap();

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use nilvara_client::NodeClient;
 use nilvara_storage::StoreOptions;
 use nilvara_testbed::{Devnet, DevnetOptions, LoadOptions, run_load};
 use tempfile::TempDir;
@@ -129,6 +130,75 @@ async fn damaged_index_runs_and_then_a_damaged_old_segment_are_replaced() {
     damage_file(&fixture.list_files("log", "log")[0], 0);
     fixture.check_repair().await;
     fixture.wait_for_warning("a stored block is damaged").await;
+}
+
+/// Returns the files of the LSM trees' tables below `directory`.
+fn list_table_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let is_table = directory.ends_with("tables");
+    paths
+        .flat_map(|path| if path.is_dir() { list_table_files(&path) } else { Vec::from_iter(is_table.then_some(path)) })
+        .collect()
+}
+
+/// Restarts a node, which fails if it loads the genesis. The entry count of the opening balances stays intact.
+async fn restart_without_opening_balances(devnet: &mut Devnet, index: usize) {
+    let path = nilvara_config::get_balances_path(&devnet.manifest().genesis_file);
+    damage_file(&path, 8);
+    devnet.restart_node(index).await.unwrap();
+    // The second inversion restores the file, which statements read.
+    damage_file(&path, 8);
+}
+
+/// Damages both snapshots of node 0, and starts it once its peers are `lag` heights ahead.
+async fn check_state_fetch(lag: u64) {
+    let mut fixture = Fixture::create().await;
+    let recovered = open_store(&fixture.devnet.manifest().nodes[0].config_file, StoreOptions::default()).1;
+    let (final_height, final_hash) = recovered.final_block;
+    let table_files = list_table_files(&fixture.devnet.directory().join("nodes/0/data/state"));
+    assert!(!table_files.is_empty());
+    // Unlike an inversion, this does not cancel out among the links to one file.
+    for path in table_files {
+        fs::OpenOptions::new().write(true).open(path).unwrap().write_all_at(&[0xa5; 64], 0).unwrap();
+    }
+    let peer = fixture.devnet.create_client(1).unwrap();
+    let is_ahead = async || peer.get_status().await.unwrap().final_height >= final_height + lag;
+    wait_until("the peers are ahead", TIMEOUT, is_ahead).await;
+    restart_without_opening_balances(&mut fixture.devnet, 0).await;
+
+    let client = fixture.devnet.create_client(0).unwrap();
+    assert!(client.get_status().await.unwrap().final_height >= final_height);
+    fixture.check_repair().await;
+    assert_eq!(client.get_executed_block(final_height).await.unwrap().block.hash(), final_hash);
+    let log = fs::read_to_string(fixture.devnet.directory().join("nodes/0/node.log")).unwrap();
+    assert!(log.contains("fetched a snapshot") && !log.contains("does not match the marker"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_with_damage_in_both_snapshots_fetches_its_state_and_keeps_its_log_and_its_trust() {
+    check_state_fetch(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_with_damage_in_both_snapshots_fetches_a_newer_one_after_a_long_outage() {
+    check_state_fetch(24).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_node_fetches_a_snapshot_instead_of_loading_a_large_genesis() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = DevnetOptions { account_count: 140_000, ..DevnetOptions::new(directory.path(), 4) };
+    options.parameter_overrides = vec!["snapshot_interval=6".parse().unwrap()];
+    let mut devnet = start_devnet(&options).await;
+    let peer = devnet.create_client(0).unwrap();
+    let is_above = async |client: &NodeClient, height| client.get_status().await.unwrap().final_height > height;
+    wait_until("the peers have a snapshot", TIMEOUT, async || is_above(&peer, 12).await).await;
+    devnet.kill_node(3).unwrap();
+    fs::remove_dir_all(directory.path().join("nodes/3/data")).unwrap();
+    restart_without_opening_balances(&mut devnet, 3).await;
+
+    let (node, tip_height) = (devnet.create_client(3).unwrap(), peer.get_status().await.unwrap().tip_height);
+    wait_until("the node finalizes", TIMEOUT, async || is_above(&node, tip_height).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -2,6 +2,7 @@
 
 mod driver;
 mod faulty_peers;
+mod state_fetch;
 
 use std::time::Duration;
 
