@@ -54,6 +54,7 @@ its own group, and a small state starts with 256 leaves. A split runs without a 
 The block's own changes are divided among the cores by leaf.
 
 **The expansion.** On a Zen 3, about 8 of 35 µs belonged to no lasting thread, which leaves the hasher. Without AVX-512, `blake3` computes its extended output one block at a time. A record now expands by AES-256 in counter mode under its BLAKE3 hash, as Bitcoin's MuHash does with ChaCha20.
+LtHash needs a random oracle, which this is if AES is an ideal cipher. Nobody chooses a key, so related-key attacks do not apply.
 With AVX-512 that is slower: 0.50 against 0.39 µs per record.
 
 **Answering early.** A verdict and a proposal need only the results. Encoding the accounts and updating the overlay, about a third of the execution's profile, now follow the answer, except at a snapshot height. The thread's total is unchanged.
