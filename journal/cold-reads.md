@@ -30,3 +30,15 @@ The block cache now serves only scans, and has 16 MB instead of 341.
 | Own index, with `--cold` | 13.6 | 1 | 573 |
 
 One caller is thus slower than 16 threads on idle cores, for a third of their CPU time. Verifier threads read a payload's accounts in parallel before its execution, and a restart uses four threads.
+
+## Restart
+
+`scripts/measure_restart.py` at `3f25f00`: one real node on two cores of a quiet Zen 3 VM, 100 million accounts, 10,000 payments/s from uniform senders, and the state evicted from the page cache every second. The node is killed 120 heights after a snapshot.
+A third run failed in the script, which listed a deleted directory. The earlier version was not run on this VM.
+
+| Payments since the snapshot | Answers after, s | Ready after, s | CPU under load, µs per payment | Peak resident MB |
+|---|---|---|---|---|
+| 319,000; 300,000 | 6.4; 7.2 | 10.4; 11.2 | 72; 75 | 636; 561 |
+
+The loads lasted about a minute, so the cache was not full. A lone node's heights take 0.26 s. At a large network's 0.6 s, the replay has 720,000 payments, and the node would be ready after about 20 s (computed).
+A durable checkpoint between the snapshots would bound that.

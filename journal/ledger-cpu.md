@@ -76,6 +76,18 @@ Pinned to cores of a quiet 32-core Zen 3 VM without AVX-512, a million accounts,
 | 4, 2, 120,000 | Outcomes per second | 32,000, 40,000, 45,000 | 61,000, 66,000, 60,000 |
 | 3, 6, 250,000 | Outcomes per second | 47,000, 48,000, 46,000 | 100,000, 100,000, 103,000 |
 
+`3f25f00` also has AES, the early proposal, and other changes to the network and the consensus. On the same kind of VM, four 2-core nodes settled 75,000, 73,000 and 76,000 of an offered 120,000/s, at 27 to 29 µs each.
+Eight nodes at 10,000/s, with a region killed in a burst of 30,000/s (`scripts/measure_latency.py BINARY region-killed --nodes 8 --seconds 45 --interval-seconds 15 --no-history`), in three alternating runs:
+
+| Figure | `dbbc2fc` | `3f25f00` |
+|---|---|---|
+| p99, s | 4.11, 4.71, 5.70 | 3.08, 3.15, 3.37 |
+| p99 of the worst 15 s | 4.28, 4.83, 6.08 | 3.31, 3.27, 3.49 |
+| Longest stall, s | 1.3, 2.4, 3.4 | 0.5, 0.9, 0.8 |
+| Cores per node | 0.90, 0.82, 0.87 | 0.49, 0.48, 0.51 |
+
+The first step alone had a p99 of 3.15 s and a stall of 0.8 s, in one run on the shared VM.
+
 ## What stands in the way
 
 The aims of 4 µs on the thread, 120,000/s on two cores and 250,000/s on six are missed.

@@ -22,11 +22,11 @@ KILL_HEIGHT = 120
 
 
 def evict_files(directory: Path) -> None:
-    for path in directory.rglob("*"):
+    for path in (Path(parent, name) for parent, _, names in os.walk(directory) for name in names):
         try:
             with path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        except (FileNotFoundError, IsADirectoryError):
+        except FileNotFoundError:
             continue
 
 
@@ -107,7 +107,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, metavar="BINARY")
     parser.add_argument("directory", type=Path, metavar="DIRECTORY")
-    parser.add_argument("--account-count", type=int, default=100_000_000, help="the default takes 20 GB of disk")
+    parser.add_argument("--account-count", type=int, default=100_000_000, help="the default takes 16 GB of disk")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of a new node")
     parser.add_argument("--rate", type=int, default=10_000)
     parser.add_argument("--create-only", action="store_true")
