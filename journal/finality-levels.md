@@ -10,7 +10,7 @@ half of the median latency. An operator who accepts that risk could not trade th
 Each node sets `consensus.finality_level`, and its outcomes state it. All levels share one chain. [Section F](../docs/protocol.md#f-final) says what each gives up.
 
 Real processes at `e3b5178`: 8 nodes in four regions at 10,000 transfers/s, three runs of 45 s. After 28 s a region is killed in a burst of 30,000/s.
-[Performance](../docs/performance.md#a-region-is-killed) has the method. Times are in seconds, and a gain is the difference between the medians of the runs.
+[The measurement](earlier-performance.md#a-region-is-killed) has the method. Times are in seconds, and a gain is the difference between the medians of the runs.
 
 | Level | Omits | p50 | Gain | p99 of the first 15 s | Gain | p99 of the run |
 |---|---|---|---|---|---|---|

@@ -185,7 +185,7 @@ These differences are near the noise, and on the eight nodes the faster decay ga
 stayed congested for over half of the time, and some origins had a backlog of 79 s; with the faster one, 37 s.
 
 The last interval of three overload runs is left out. The load generator's outcomes fell there, once to zero, while blocks kept their size. It downloads each block
-from one node, over that node's full link. [Performance](../docs/performance.md#links) therefore counts final transfers at a node.
+from one node, over that node's full link. [The measurement](earlier-performance.md#links) therefore counts final transfers at a node.
 
 **Not kept**, simulated with 24 nodes against 3,790/s: leaders that take only transactions older than 0.6 s (3,550), a threefold lag threshold (3,360),
 no delegation (3,500), and releasing half during congestion (3,480).

@@ -200,7 +200,7 @@ Limits are computed from them.
 | Disk, at 1.7 GB/s of synced writes | About 240 bytes | 7,000,000 | `dd bs=8M oflag=dsync` |
 
 A node takes 1.4 times that sum. With AVX-512 IFMA a signature [costs about a third](throughput.md#signatures).
-[Performance](../docs/performance.md#larger-networks-and-loads) has eight such nodes on separate VMs.
+[An earlier measurement](earlier-performance.md#larger-networks-and-loads) has eight such nodes on separate VMs.
 
 The benchmarks are examples: `cargo run --release -p nilvara-types --example signature_benchmark`, and likewise with
 `nilvara-ledger`.

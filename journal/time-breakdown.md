@@ -8,8 +8,8 @@ A rehearsal on 32 VMs of 2 cores comes first, which also separates the cost of t
 
 ## Method
 
-Real processes: 800 nodes, four per 8-core VM (AMD EPYC with AVX-512 IFMA), and one VM for the load. Four regions have round trips of 30 ms within one, and 58 to 278 ms between two,
-with 0.5% loss each way and an MTU of 1,500. The VMs share hosts, and tunnels between them use their cores. Steal time was 9% at the median VM, 31% at the 90th percentile, and at most 63%.
+Real processes: 800 nodes, four per 8-core VM (AMD EPYC), and one VM for the load. Four regions have round trips of 30 ms within one, and 58 to 278 ms between two,
+with 0.5% loss each way and an MTU of 1,500. The VMs share hosts, and tunnels between them use their cores.
 **There are 4 million accounts, not 100 million:** `load` records no history above that, and four such states would not fit a VM's 8 GiB of data disk.
 
 The load lasts 125 s, with bursts from 27.5 and 87.5 s. Two to four seconds into the second burst, a region of 200 nodes is cut off and loses power. It restarts 20 s later.
@@ -28,9 +28,77 @@ which needs those of three regions. The default level then waits for the age of 
 
 Cores, links and disks add nothing to that. A burst needs half a core at the 17 µs per payment of `9d47542`, and an uncontended fsync takes under 1 ms on these disks.
 
+## The current table: `3f25f00`
+
+One run. **Its VMs differ from those of the first table below:** they lack AVX-512 IFMA, and steal time was only 2% at the median VM, 12% at the 90th percentile, and at most 39%.
+So the two tables do not separate the gain of the code from that of quieter hosts. The history of 1,452,931 transactions had no violation, and nothing stayed pending. Times are in milliseconds unless marked.
+
+| | Steady, 5 to 27 s | A burst, 27 to 42 s | The region is down, 89 to 107 s |
+|---|---|---|---|
+| Limit, s | 2.15 to 2.29 | The same | 2.31 |
+| **p99 of that minute, s** | | **5.26** | **8.50** |
+| *Payments, at the sender's node* | *Median / slowest 1%* | | |
+| Client to node, with failover | 13 / 39 | 29 / 249 | 36 / 1,645 |
+| Admission, with refusals | 16 / 27 | 45 / 292 | 44 / 125 |
+| Transaction spread to the leader, with resends | 191 / 215 | 356 / 799 | 405 / 3,334 |
+| Wait for a proposal | 218 / 530 | 362 / 1,003 | 407 / 519 |
+| Build | 16 / 16 | 58 / 135 | 43 / 172 |
+| Block spread: header | 125 / 145 | 166 / 269 | 177 / 148 |
+| Block spread: payload | 76 / 55 | 141 / 278 | 118 / 175 |
+| Execution, with its queue | 14 / 19 | 65 / 168 | 58 / 69 |
+| fsync of the prepare | 17 / 27 | 44 / 108 | 62 / 110 |
+| Prepare quorum | 217 / 236 | 255 / 165 | 340 / 451 |
+| fsync of the commit | 8 / 10 | 8 / 27 | 7 / 9 |
+| Commit quorum | 217 / 214 | 249 / 281 | 320 / 280 |
+| Votes | 650 / 685 | 769 / 856 | 1,257 / 1,442 |
+| Age wait | 1,121 / 1,093 | 955 / 832 | 400 / 268 |
+| fsync of the final block | 6 / 7 | 7 / 11 | 9 / 11 |
+| Applying it to the state | 13 / 16 | 47 / 268 | 59 / 109 |
+| Answer | 14 / 24 | 16 / 19 | 16 / 28 |
+| Submission to final | 2,973 / 3,359 | 3,772 / 5,784 | 3,962 / 8,898 |
+| *Nodes, since the median block's proposal* | *50% / 90% / last* | | |
+| Transaction spread, since its admission | 197 / 280 / 532 | 449 / 642 / 1,695 | 402 / 597 / 1,971 |
+| Header | 128 / 197 / 271 | 151 / 218 / 575 | 172 / 220 / 702 |
+| Payload | 208 / 315 / 664 | 274 / 384 / 1,053 | 255 / 377 / 1,014 |
+| Executed | 225 / 335 / 696 | 312 / 411 / 1,840 | 287 / 419 / 1,723 |
+| Prepare fsynced, if signed | 246 / 354 / 734 | 334 / 439 / 1,629 | 324 / 444 / 1,842 |
+| Prepare quorum | 450 / 487 / 706 | 532 / 581 / 1,843 | 653 / 697 / 1,724 |
+| Commit quorum | 681 / 721 / 944 | 761 / 811 / 1,843 | 967 / 1,024 / 1,743 |
+| Votes | 1,364 / 1,507 / 1,841 | 1,459 / 1,631 / 3,187 | 2,160 / 2,326 / 3,526 |
+| Age | 2,451 / 2,487 / 2,703 | 2,532 / 2,581 / 3,874 | 2,652 / 2,699 / 4,235 |
+| Final | 2,477 / 2,514 / 2,759 | 2,567 / 2,623 / 4,017 | 2,695 / 2,755 / 4,495 |
+| *Shares of the mean payment's time* | | | |
+| Computing, or queued for it | 2% | 7% | 6% |
+| Sending and spreading | 15% | 21% | 29% |
+| Disk | 1% | 2% | 2% |
+| Waiting for a proposal / quorums / votes / the age | 8 / 14 / 22 / 38% | 12 / 14 / 20 / 24% | 10 / 15 / 28 / 10% |
+| *Nodes by their time to the prepare quorum* | *First 90% / last 10%* | | |
+| Cores running | 0.80 / 0.78 | 1.07 / 1.07 | 1.00 / 1.13 |
+| Of which the verifier | 0.29 / 0.29 | 0.39 / 0.41 | 0.35 / 0.49 |
+| Of which the network thread | 0.22 / 0.19 | 0.29 / 0.25 | 0.27 / 0.33 |
+| Threads waiting for a core | 0.5 / 0.5 | 1.2 / 1.8 | 1.1 / 2.1 |
+| Their VM is idle | 39 / 38% | 27 / 21% | 31 / 21% |
+| Steal time | 3 / 6% | 2 / 9% | 2 / 5% |
+
+No height had a second proposal during the load, and the longest time without a new final block was 1.3 s. Under the steady load the last nodes have no more work or queueing, and get the header and the payload later.
+In a burst they are on VMs with more steal time and longer run queues.
+
+### What stands in the way
+
+The steady load is within 1.5 times the limit, a burst at 2.3 times, and the power loss at 3.7 times.
+
+1. **Failover.** All 60 sampled payments over 6 s had gone to a node of the lost region, or had waited over 1 s to reach a node. The others' p99 was 5.2 s. Clients declared their node unreachable 2 to 3 s after the cut, and their payments reached another after 3 to 4 s.
+   `load` gives a broker consecutive nodes, and then takes the next that answers, so one node received the backlog of the whole region. From there, those payments took another 0.5 to 1.7 s to reach half of the nodes.
+   Brokers with a node in another region, and clients that resend before they declare a node unreachable, should remove most of this. Neither is measured.
+2. **Heights of 1.0 to 1.2 s in a burst,** against 0.47 s. A payment waits for up to one, and then for its own block. Of such a height, the header takes 0.2 to 0.3 s, the payload another 0.2 to 0.3 s, execution and its fsync 0.2 s, and the quorum 0.3 to 0.4 s.
+3. **Gossip in a burst,** which takes 0.45 s to half of the nodes, against 0.14 s on the longest direct link.
+4. **The age,** which is 2 s of the limit itself. The vote bound is met before it again, by 0.4 s with a region down.
+
+After their restart, 130 of the 200 nodes warned that the hash rate is too far below the reference rate, although the others kept finalizing. We have not looked for the cause.
+
 ## The first table: `7831c0f`
 
-One run. The history of 1,452,931 transactions had no violation, and nothing stayed pending. Times are in milliseconds unless marked.
+One run, on VMs with AVX-512 IFMA. Steal time was 9% at the median VM, 31% at the 90th percentile, and at most 63%. The history of 1,452,931 transactions had no violation, and nothing stayed pending. Times are in milliseconds unless marked.
 
 | | Steady, 5 to 27 s | A burst, 27 to 42 s | The region is down, 89 to 107 s |
 |---|---|---|---|
@@ -106,3 +174,25 @@ A height took 0.36 s instead of 0.62 s. Constant loads of 20 s followed, from a 
 | Cores per node | 0.87 | 1.03 | 1.08 | 1.19 |
 
 The ledger thread breaks first, with the VMs still 16% idle. It builds, executes and applies each block in series, at 7 to 10 µs of wall time per payment each. A longer height makes a larger block, so the time per height diverges.
+
+## Between the two tables
+
+A region is killed in a burst, with a million accounts and loads of 45 s. Each cluster had other VMs, so these rows show a trend and no single change's gain. Only the first two histories were checked.
+
+| Build | Nodes | p99 (s) | CPU time per payment and node (µs) |
+|---|---|---|---|
+| `9d47542` | 32 | 6.2 | 17 |
+| `afa41c7`, with the first changes to the ledger | 32 | 11.2 † | 38 |
+| `adc50ce`, with [fixes for the four mechanisms](lost-region.md) | 32 | 4.7, 4.4 | 33, 32 |
+| The same, without IFMA | 192 | 5.0 | 59 |
+| The same, with huge pages and no purging in the allocator | 192 | 4.9 | 54 |
+
+† The devnet was stopped before the last 11 payments had an outcome.
+
+At `afa41c7` the ledger thread took 40% less CPU time at 10,000/s, but the capacity was the same: 30,000/s had a p99 of 4.6 s, and 45,000, 60,000 and 80,000/s all settled about 25,000/s. Later builds were not driven to saturation.
+
+[The manual](../docs/performance.md#32-nodes) has the comparison of `b85e65b` with `9d47542`. We also guessed that leaders include payments too early, which would explain the payload's fetch and the duplicates.
+With `min_transaction_age` at 100 ms, p99 was 4.0 and 4.1 s without a fault (default: 3.7 and 4.1), and 6.1 and 4.9 s with the kill (4.3 and 5.9). Copies per payment stayed at 1.2, so the default stays 0.
+
+Three runs on the third set of VMs were discarded. One VM was so slow that the load started late, and the measuring script stopped the devnet before the load had its outcomes. Their first minutes had a p99 of 6.3 s for `9d47542`,
+4.2 s for `b85e65b`, and 3.5 s with that age. The first two were repeated with more time.
