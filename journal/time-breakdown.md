@@ -194,5 +194,8 @@ At `afa41c7` the ledger thread took 40% less CPU time at 10,000/s, but the capac
 [The manual](../docs/performance.md#32-nodes) has the comparison of `b85e65b` with `9d47542`. We also guessed that leaders include payments too early, which would explain the payload's fetch and the duplicates.
 With `min_transaction_age` at 100 ms, p99 was 4.0 and 4.1 s without a fault (default: 3.7 and 4.1), and 6.1 and 4.9 s with the kill (4.3 and 5.9). Copies per payment stayed at 1.2, so the default stays 0.
 
+Beside `withhold`, the one run of `b85e65b` had a p99 of 9.5 s, against 7.6 s for `9d47542`. The attacker led two heights in a row at the end of the burst. It released an empty block after 1.8 and 1.9 s, when an honest rival had been executed,
+and each height then had two prepare certificates and hardly a commit. The slowest 1% waited 5.6 s for a proposal. Its history is unchecked, because we gave it to the earlier release's checker and had not kept it.
+
 Three runs on the third set of VMs were discarded. One VM was so slow that the load started late, and the measuring script stopped the devnet before the load had its outcomes. Their first minutes had a p99 of 6.3 s for `9d47542`,
 4.2 s for `b85e65b`, and 3.5 s with that age. The first two were repeated with more time.
