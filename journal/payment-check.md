@@ -3,7 +3,7 @@
 ## Problem
 
 Payment ids promise that a key pays at most once, and that every reported outcome matches the chain. The tests of each part were written
-by its author. This check is model-run, by a tester who had written none of the code, with real processes of the dev profile on a 32-core
+by its author. A model that had written none of the code ran this check, with real processes of the dev profile on a 32-core
 VM at load averages of 37 to 88.
 
 ## Method

@@ -1,6 +1,6 @@
 # An independent check of recovery, the upgrade and ledger time
 
-A model-run check by a tester who had written none of that code. It drove devnets of real processes with the operator's commands, on one shared
+A model that had written none of that code ran this check. It drove devnets of real processes with the operator's commands, on one shared
 32-core VM with a load average of 25 to 800, in the development build. Most runs had `load --history` at 50 to 200 transfers/s, with double spends and retries. A script also recorded every node's
 final hash four times a second, and compared about 60 of them per run with each node's blocks at the end. Each row is one or two runs. The script is not kept.
 
