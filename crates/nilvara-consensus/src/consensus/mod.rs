@@ -321,7 +321,7 @@ impl Consensus {
         if was_paused || was_cut_off {
             self.start_hold();
         }
-        self.finality.votes.update_hash_rate(now, self.timing.withheld_timeout, &self.parameters);
+        self.finality.votes.update_hash_rate(now, self.timing.withheld_timeout, self.is_syncing, &self.parameters);
         self.update_vote_risks();
         self.prune_state();
         self.request_reports();

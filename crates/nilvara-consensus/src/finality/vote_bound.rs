@@ -234,12 +234,15 @@ impl VoteRiskTracker {
     }
 
     /// Folds the recent votes into a moving average over about `window`, or a block interval for `own_vote_work`.
-    pub fn update_hash_rate(&mut self, now: Duration, window: Duration, parameters: &Parameters) {
+    /// The hash rates keep their values while `is_syncing`, because a vote is counted only if the tree holds its block.
+    pub fn update_hash_rate(&mut self, now: Duration, window: Duration, is_syncing: bool, parameters: &Parameters) {
         let elapsed = now - std::mem::replace(&mut self.rate_time, now);
         let work = std::mem::take(&mut self.recent_work);
         let own_work = std::mem::take(&mut self.recent_own_work);
-        for (rate, work) in [(&mut self.hash_rate, work), (&mut self.own_hash_rate, own_work)] {
-            *rate = (*rate * window.as_secs_f64() + work) / (window + elapsed).as_secs_f64();
+        if !is_syncing {
+            for (rate, work) in [(&mut self.hash_rate, work), (&mut self.own_hash_rate, own_work)] {
+                *rate = (*rate * window.as_secs_f64() + work) / (window + elapsed).as_secs_f64();
+            }
         }
         let interval_count = elapsed.div_duration_f64(Duration::from_millis(parameters.block_interval_ms));
         let added_vote_work = std::mem::take(&mut self.recent_mined_work) / f64::from(parameters.votes_per_block);

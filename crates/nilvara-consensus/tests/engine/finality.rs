@@ -146,6 +146,28 @@ fn finality_is_withheld_while_the_hash_rate_is_low() {
 }
 
 #[test]
+fn a_long_sync_does_not_lower_the_measured_hash_rate() {
+    let mut cluster = start_cluster(16);
+    cluster.nodes[0].is_paused = true;
+    cluster.run_seconds(5.0);
+    cluster.restart_node(0, None);
+    cluster.nodes[0].inputs.push(Input::Syncing(true));
+    cluster.run_seconds(13.0);
+    let Disk { stored_blocks, certificate, .. } = cluster.nodes[1].disk.clone();
+    let missing_blocks = &stored_blocks[cluster.nodes[0].disk.stored_blocks.len()..];
+    let blocks = missing_blocks.iter().map(|(block, _)| block.clone()).collect();
+    cluster.nodes[0].disk.stored_blocks.extend_from_slice(missing_blocks);
+    cluster.nodes[0].inputs.extend([Input::CommittedBlocks { blocks, certificate }, Input::Syncing(false)]);
+    for step in 0..64 {
+        cluster.run_steps(1);
+        let status = cluster.get_status(0);
+        let rate_share = status.measured_vote_rate / cluster.get_status(1).measured_vote_rate;
+        assert!(!status.is_hash_rate_low && rate_share > 0.5, "rate_share is {rate_share} at step {step}: {status:?}");
+    }
+    cluster.assert_progress();
+}
+
+#[test]
 fn a_sole_miner_finalizes_without_claiming_a_vote_risk() {
     let cluster = start_cluster(1);
     assert!(cluster.nodes[0].disk.stored_blocks.iter().all(|(_, risk)| risk.vote_risk.is_none()));
