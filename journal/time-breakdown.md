@@ -94,7 +94,24 @@ The steady load is within 1.5 times the limit, a burst at 2.3 times, and the pow
 3. **Gossip in a burst,** which takes 0.45 s to half of the nodes, against 0.14 s on the longest direct link.
 4. **The age,** which is 2 s of the limit itself. The vote bound is met before it again, by 0.4 s with a region down.
 
-After their restart, 130 of the 200 nodes warned that the hash rate is too far below the reference rate, although the others kept finalizing. We have not looked for the cause.
+### A false warning after the restart
+
+130 of the 200 restarted nodes warned that the hash rate is too far below the reference rate. The warning delayed nothing: no node logged `low_hash_rate` as its reason, and finality reads the votes, not the measured rate.
+All 200 did withhold finality as `syncing`, as after any restart. They first had to catch up on about 60 heights under load, and then held finality for `2Δ`.
+
+| Seconds: first / median / last | Warned (130) | Did not warn (70) |
+|---|---|---|
+| From the start to the first prepare | 9.5 / 13.4 / 17.1 (129 nodes) | 9.0 / 13.3 / 16.8 (63 nodes) |
+| From the start to the warning | 9.1 / 13.3 / 17.9 | |
+| From the first prepare to "finality advances", if the log covers 4.5 s of that | 2.3 / 3.9 / 4.3 (52 nodes) | 1.8 / 3.8 / 4.3 (31 nodes) |
+
+So a restart withheld finality for about 17 s. The logs end 12 to 19 s after the start, when 115 nodes had resumed. None of the other 85 had been signing for over 4.0 s.
+
+**Cause.** The measured rate is a moving average over 6.75 s, and a vote counts only if the tree holds its block. A syncing node lacks those blocks, so its average decayed, and fell below the threshold of 41% after 6 s.
+The warning is suppressed until the node may sign, and so appeared with the first prepare. Deferred votes of the last 8 s can still count then, which probably kept the other 70 above the threshold. The logs do not contain the rate.
+
+**Fix.** The average keeps its value while the node syncs. In the engine test `a_long_sync_does_not_lower_the_measured_hash_rate`, 13 s of sync had left 23% of a peer's rate, and the warning's condition held for 1.75 s.
+Now it never holds, and the first final block comes after 4 s in both cases. The fix has not run on real machines.
 
 ## The first table: `7831c0f`
 
@@ -194,8 +211,34 @@ At `afa41c7` the ledger thread took 40% less CPU time at 10,000/s, but the capac
 [The manual](../docs/performance.md#32-nodes) has the comparison of `b85e65b` with `9d47542`. We also guessed that leaders include payments too early, which would explain the payload's fetch and the duplicates.
 With `min_transaction_age` at 100 ms, p99 was 4.0 and 4.1 s without a fault (default: 3.7 and 4.1), and 6.1 and 4.9 s with the kill (4.3 and 5.9). Copies per payment stayed at 1.2, so the default stays 0.
 
-Beside `withhold`, the one run of `b85e65b` had a p99 of 9.5 s, against 7.6 s for `9d47542`. The attacker led two heights in a row at the end of the burst. It released an empty block after 1.8 and 1.9 s, when an honest rival had been executed,
-and each height then had two prepare certificates and hardly a commit. The slowest 1% waited 5.6 s for a proposal. Its history is unchecked, because we gave it to the earlier release's checker and had not kept it.
-
 Three runs on the third set of VMs were discarded. One VM was so slow that the load started late, and the measuring script stopped the devnet before the load had its outcomes. Their first minutes had a p99 of 6.3 s for `9d47542`,
 4.2 s for `b85e65b`, and 3.5 s with that age. The first two were repeated with more time.
+
+## The tail beside `withhold`
+
+On 32 nodes with a 25% attacker, the one run of `b85e65b` had a p99 of 9.5 s, against 7.6 s for `9d47542`. Its history is unchecked, because we gave it to the earlier release's checker and had not kept it.
+
+Heights 91 to 93, at the end of the burst, made the whole tail. All 114 sampled payments over 6 s were in the block of height 93, and the sampled payments of all other blocks had a p99 of 4.0 s.
+The attacker was the best leader at 91 and 92. It hides an empty block until a rival has prepares of a tenth of the weight. It lost its three other turns from the load's start on, and height 49 is typical of them.
+
+| Seconds since the height's start, at the median node | Height 49 | Height 91 | Height 92 |
+|---|---|---|---|
+| Payments in the honest rival | 7,684 | 48,079 | 68,602 |
+| Its leader starts to build | 0.32 | 1.01 | 1.04 |
+| The node signs its prepare of the rival | 0.56 | 1.54 | 1.75 |
+| It signs that of the attacker's block | Never | 1.90 | 2.09 |
+| The rival has a prepare certificate | 0.77 | 2.02 | 2.24 |
+| The attacker's block has one | Never | 2.04 | 2.17 |
+| Number of nodes that sign a commit | 31 | 2 | 3 |
+
+1. **The switch timeout is shorter than a large block's quorum.** After its first prepare, a signer refuses a better block for `2d` (`Round::get_switch_time`), which was 0.4 s. Without the attacker, a certificate needs 28 of the 31 honest nodes.
+   Their execution of a large payload ended up to 1 s apart, so the certificate came 0.5 s after the median prepare, against 0.2 s at height 49. The first signers switched at their timeout, and the slowest never prepared the rival. With the attacker's quarter they exceeded a third,
+   which makes a block due at once (rule L4) and overrides the timeout of the rest. At both heights, no signer but the rival's leader had its two prepares over 0.40 s apart.
+2. **The empty block then wins.** Both blocks have certificates, and a signer of both commits neither (rule S2). The tip is the one with more votes, and the attacker releases hidden votes with its block.
+3. **The attacker gets the time for a busy ledger** (rule L2). Rank 1 started 0.7 s later than at height 49, at both heights. The logs lack `ledger_time`, but that is the rule's effect after blocks of 20,000 to 30,000 payments.
+4. **The backlog slows the next height.** At 93 the best leader needed 1.6 s to build, and rank 1's block of 86,799 payments had its certificate after 1.85 s. That was 6 s after the certificate of the last block with payments.
+
+`9d47542` has neither the switch timeout nor the time for the ledger. The third item accounts for about 1.4 s of the difference of 1.9 s, but that release logs no phases, and one run each cannot separate a regression from the leader draws.
+
+Not tried: adding `ledger_time` to the switch timeout, which by these times would have just covered both certificates, and letting a third of the prepares override that timeout only if the first candidate has less.
+Both lengthen heights that honest rivals split, so they need the simulator's attacks, and real nodes for the execution times.
