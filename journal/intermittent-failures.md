@@ -53,3 +53,12 @@ With 48% of the weight and a partition, one side stalled or halted within 60 s i
 engine had halted. It does halt, but signing never depended on that. The attacker signed only in its own epoch. By reading, it could also miss
 prepares from before it connected, and reveal the fork through the candidate in its summaries and through its sync answers. All four were
 changed together.
+
+## Extracts of served accounts
+
+`the_history_of_served_accounts_needs_no_archive` failed in 14 of 60 runs, although it already waited for as many extracts as packs. That count is also reached while the last extract is missing and another is being replaced.
+It now waits for equal height ranges, and passed 120 of 120.
+
+## Deleted payment indexes
+
+A test deleted the index of four running nodes, and expected `history_unavailable`. A node notices that within 500 ms, so the first could fetch the right answer from a peer that had not yet. The test now waits until all have.

@@ -192,8 +192,13 @@ fn the_history_of_served_accounts_needs_no_archive() {
         serve_accounts(&mut fixture, numbers);
         let (store, _) = fixture.open_store().unwrap();
         wait_until(|| is_served_locally(&fixture, &store.create_reader(), added_number, expected));
-        let count_packs = |path: &std::path::Path| list_objects(path, "blocks").len();
-        wait_until(|| count_packs(&fixture.path().join("served")) == count_packs(&get_archive_path(&fixture)));
+        // The log still answers for the last pack, and an extract exists twice while it is replaced.
+        let list_height_ranges = |directory: &Path| {
+            let read_range = |path: &PathBuf| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
+            Vec::from_iter(list_objects(directory, "blocks").iter().map(read_range))
+        };
+        let expected_ranges = list_height_ranges(&get_archive_path(&fixture));
+        wait_until(|| list_height_ranges(&fixture.path().join("served")) == expected_ranges);
     }
     let extracts = list_objects(&fixture.path().join("served"), "blocks");
     assert_eq!(extracts.len(), list_objects(&get_archive_path(&fixture), "blocks").len());
