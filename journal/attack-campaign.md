@@ -117,6 +117,51 @@ The 45 runs of `chosen` and `hour` were repeated at `024e5fb`, and met every lim
 | `k51` | p50 (s) | 68.0 | 77.9 | 78.5 | 51.5 | 49.8 | 71.5 | 73.5 | 53.6 | 66.4 |
 | `k51` | p99 (s) | 110.5 | 151.4 | 142.5 | 122.9 | 75.1 | 144.2 | 261.4 | 129.4 | 229.3 |
 
+## The campaign with re-election
+
+At `3f25f009`, 147 simulated runs met every limit: two or three seeds of each scenario, and one of `hour`. `one-block` and `k51` did not run.
+Each strategy has a fifth of the earlier blocks, so the worst runs are less extreme for that reason too.
+
+| Attack | Final blocks | Conflicts | Reverted | Halts | Honest penalties | Weight (%) |
+| --- | --- | --- | --- | --- | --- | --- |
+| `silent` | 17,764 | 0 | 0 | 0 | 0 | 24.0 |
+| `private-fork` | 17,556 | 0 | 0 | 0 | 0 | 24.8 |
+| `withhold` | 17,179 | 0 | 0 | 0 | 0 | 25.0 |
+| `balance` | 23,709 | 0 | 0 | 0 | 0 | 25.6 |
+| `equivocate` | 18,814 | 0 | 0 | 0 | 0 | 25.9 |
+| `bounce` | 23,800 | 0 | 0 | 0 | 0 | 25.0 |
+| `censor` | 23,983 | 0 | 0 | 0 | 0 | 25.7 |
+| `cold-block` | 23,416 | 0 | 0 | 0 | 0 | 25.4 |
+| `combined` | 23,311 | 0 | 0 | 0 | 0 | 25.7 |
+
+| Scenario | Worst run | silent | private-fork | withhold | balance | equivocate | bounce | censor | cold-block | combined |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ordinary` | p50 (s) | 3.2 | 3.4 | 3.4 | 3.5 | 3.0 | 3.5 | 3.5 | 3.5 | 3.5 |
+| `ordinary` | p99 (s) | 4.0 | 5.0 | 5.8 | 7.1 | 3.8 | 6.0 | 5.9 | 6.5 | 6.8 |
+| `ordinary` | Stall (s) | 6.5 | 6.1 | 6.2 | 6.6 | 6.0 | 6.6 | 5.9 | 6.8 | 6.5 |
+| `chosen` | p50 (s) | 13.9 | 14.0 | 14.3 | 10.7 | 9.4 | 14.1 | 7.4 | 11.5 | 12.2 |
+| `chosen` | p99 (s) | 18.0 | 18.4 | 22.6 | 25.8 | 17.4 | 21.4 | 20.8 | 17.8 | 27.6 |
+| `chosen` | Stall (s) | 26.4 | 26.8 | 26.8 | 31.6 | 20.4 | 26.8 | 19.8 | 22.9 | 27.1 |
+| `chosen` | Censorship (s) | 4.5 | 5.0 | 8.7 | 21.1 | 7.8 | 9.2 | 28.8 | 7.0 | 24.9 |
+| `partition` | Recovery (s) | 5.1 | 6.2 | 7.8 | 6.8 | 6.8 | 6.0 | 6.0 | 7.0 | 6.2 |
+| `partition-chosen` | Recovery (s) | 24.6 | 25.2 | 23.7 | 37.1 | 23.9 | 25.4 | 25.1 | 39.3 | 34.9 |
+| `hour` | Recovery (s) | 4.3 | 4.6 | 5.7 | 4.3 | 4.3 | 4.7 | 4.7 | 4.5 | 4.5 |
+| `restart` | Recovery (s) | 5.9 | 6.4 | 6.4 | 8.1 | 6.0 | 7.4 | 6.0 | 6.5 | 6.8 |
+| `miner` | Stall (s) | 11.3 | 11.0 | 15.8 | 8.8 | 6.8 | 10.0 | 7.6 | 7.3 | 8.7 |
+
+Real processes at that commit: 8 honest nodes and the attacker, 500 transfers/s and account operations for 140 s, with partitions of 4 and 4 for 25 s, and of 2 and 6 for 20 s.
+One run each, on a shared machine with a load average over 100. Each history passed the checker, and no transfer stayed pending.
+
+| Attack | p50 (s) | p99 with the partitions (s) | Longest stall (s) |
+|---|---|---|---|
+| `equivocate` | 2.5 | 28.5 | 26.6 |
+| `withhold` | 2.7 | 30.1 | 29.1 |
+| `combined` | 2.7 | 28.7 | 25.3 |
+
+Of 300 runs of `stall_schedules.py` from seed 730,000, none had a conflict or a halt. Four without an attacker exceeded 15 s.
+Seeds 730,025, 730,131 and 730,199 take 23.3, 39.0 and 15.8 s, exactly as at `dbbc2fc`. In 730,131 the network finalizes after 8 s, but one node whose clock is 80 s ahead stays `syncing`, probably until its next report request.
+Seed 730,029 takes 16.5 s instead of 6.1. That looked like a regression, but with 12 other seeds its schedule takes 4.6 to 26 s across both builds. No fix was tried.
+
 ## The strategies' delays and counters
 
 | Attack | Strategy | With `--delays chosen`, holds for `Δ` | Counters |

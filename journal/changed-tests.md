@@ -61,6 +61,8 @@ An independent, model-run check read every removed line of a test, also in inlin
 | `the_vote_bound_of_fast_…`, and the throttle's growth | Values and states of the new rules | As strict. The four coefficients of the full bound were recomputed |
 | `policy_changes_conflict_even_if_only_one_reuses_a_lane` | No client reuses a lane | As strict for what remains |
 | `test_payment_index.py` | Renames the indexes, and waits until the nodes notice | The same assertions |
+| `queries_of_the_largest_blocks_take_bounded_memory` | Two blocks of version 3 with 3,000 transactions, instead of 12 with 512 | Stricter: the blocks and the limit are those of `9d47542` again |
+| The ledger's test of a snapshot of another history | In `9d47542` the ledger refused it. Now the storage worker does, and the ledger must keep no old record | As strict for a node. The ledger is no longer a second check |
 | Exchanges with an unfunded taker | Expect `taker_insufficient_funds` | Stricter |
 
 The other changes follow renamed functions and types.

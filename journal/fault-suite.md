@@ -300,3 +300,47 @@ Commit `fbfb535`, debug build, 8 real nodes at 1,000 transfers/s, seed 3, three 
 | `vote-rate` | 4.8, 6.6 | 3.8 | 3.5 |
 
 On 4 nodes, `recovery-refused` failed once: blocks from before the partition became final three seconds into it, so two nodes still reported that finality advances. A node now reports that only while its tip advances too.
+
+### With settlement sets, and view timeouts that follow the ledger
+
+Release builds, 8 real nodes at 1,000 transfers/s, seed 3, three or four scenarios at a time on a shared 32-core VM. Every run passed, and none was repeated.
+Each cell has the longest recovery, the longest stall and the p99, in seconds.
+
+| Scenario | `3f25f009`, load average 75 to 340 | `e3db3693`, load average about 60 |
+|---|---|---|
+| `account-operations` | 6.3 / 6.9 / 18.5 | 5.9 / 8.7 / 13.2 |
+| `bandwidth` | 2.7 / 3.8 / 3.1 | 2.5 / 3.9 / 3.3 |
+| `block-version` | 6.6 / 3.9 / 3.4 | 6.6 / 3.8 / 3.3 |
+| `catch-up` | 8.6 / 3.7 / 3.0 | 5.8 / 3.8 / 3.0 |
+| `clock-ahead` | 5.2 / 3.8 / 3.3 | 5.2 / 4.1 / 3.5 |
+| `clock-step` | 6.6 / 3.8 / 3.3 | 5.2 / 3.8 / 3.3 |
+| `delay` | 5.3 / 38.3 / 40.4 | 4.7 / 31.6 / 39.5 |
+| `empty-disk` | 7.2 / 3.9 / 3.5 | 6.6 / 3.8 / 3.5 |
+| `empty-disks-third` | 8.3 / 8.4 / 10.5 | 9.4 / 9.4 / 11.6 |
+| `full-disk` | 6.0 / 3.7 / 3.5 | 5.2 / 3.8 / 3.7 |
+| `isolated-pair` | 6.5 / 3.7 / 2.9 | 6.6 / 3.8 / 3.0 |
+| `kill` | 6.2 / 3.5 / 3.2 | 4.6 / 3.9 / 3.7 |
+| `kill-all` | 5.8 / 5.8 / 9.1 | 5.7 / 5.2 / 7.9 |
+| `loss` | 2.6 / 3.8 / 3.3 | 2.5 / 3.9 / 3.3 |
+| `old-disk` | 5.7 / 3.7 / 3.6 | 4.8 / 3.8 / 3.7 |
+| `old-disks-most` | 6.4 / 87.0 / 92.7 | 5.9 / 85.9 / 88.6 |
+| `old-disks-third` | 12.4 / 105.4 / 137.8 | 4.5 / 99.7 / 128.3 |
+| `parameter-change` | 6.7 / 3.9 / 3.4 | 6.7 / 3.9 / 3.5 |
+| `partition-flapping` | 2.6 / 18.5 / 24.3 | 2.6 / 12.6 / 16.0 |
+| `partition-half` | 6.4 / 37.1 / 41.3 | 4.5 / 33.7 / 39.1 |
+| `partition-minority` | 10.3 / 3.8 / 36.2 | 5.1 / 3.8 / 33.8 |
+| `partition-one-node` | 6.5 / 0.8 / 24.0 | 5.1 / 3.9 / 24.0 |
+| `partition-one-way` | 5.3 / 37.9 / 40.4 | 4.6 / 37.5 / 39.3 |
+| `pause` | 11.7 / 35.3 / 40.4 | 5.6 / 33.2 / 39.1 |
+| `pruning` | 8.7 / 0.9 / 2.8 | 6.6 / 3.8 / 2.5 |
+| `random` | 7.0 / 5.4 / 12.8 | 6.6 / 4.6 / 7.3 |
+| `recovery` | 5.0 / 6.4 / 14.1 | 5.0 / 10.1 / 14.4 |
+| `recovery-interrupted` | 6.8 / 19.2 / 30.4 | 6.9 / 19.4 / 31.4 |
+| `recovery-old-disks` | 5.6 / 11.5 / 14.2 | 5.1 / 13.2 / 16.0 |
+| `recovery-refused` | 5.5 / 12.0 / 17.3 | 5.6 / 14.1 / 17.8 |
+| `strong-miner` | 11.6 / 4.5 / 10.1 | 9.6 / 5.3 / 10.9 |
+| `upgrade` | 7.3 / 5.8 / 21.2 | 6.3 / 5.2 / 19.4 |
+| `vote-rate` | 6.7 / 3.9 / 3.5 | 6.7 / 3.8 / 3.5 |
+
+Under `nilvara-replay`, `random` with power losses passed 45 seeds from 101 at the first commit, and 22 from 201 at the second.
+`check_promises.py` and `check_payments.py` passed at the first, one run each.

@@ -117,3 +117,17 @@ finality resumed 5.5 to 7.9 s after the third node in eight runs (real processes
 | The original | Yes |
 | Copied, restored, or changed with `chown` or `chmod`, and not run by the old release since; or never run | Only once **every** signer waits for the upgrade, and it has caught up with all of them. The log names those that are missing. If one never returns, start the originals, or found a successor network with `9d47542` |
 | Any, after its key has upgraded with another directory | Never. It waits for upgraded peers. An aborted attempt does not count once the old release has stored a higher block. After one with `c5a38ba`, the directory then counts as a copy |
+
+## From each release to block version 4, with payments
+
+Four real nodes of each release ran 300 transfers/s for 40 s, a stored transaction and a file of 200 rows. `c5a38ba` and `9d47542` also issued and redeemed a currency, and paid keyed transfers and rows.
+All nodes were killed, and started with the new build. The pause runs from the kill until every node has a new final block. One run each, on a shared machine.
+
+| Release | Pause with `3f25f009` (s) | With `e3db3693` (s) |
+|---|---|---|
+| `9b2e6f3` | 8.6 | 7.9 |
+| `c5a38ba`, directly | 6.4 | 5.7 |
+| `9d47542` | 6.4 | 5.7 |
+
+Every node had every old block's hash. Balances were equal, and old and new receipts verified. Repeating all commands paid nothing, also without the client's state, and through a node that had joined with an empty disk.
+A binding trade then settled, in the issued currency where there was one. Statements had the same rows, except that the reference `R-1` now gets an apostrophe, because [a spreadsheet can rewrite it](row-identity.md).
