@@ -32,7 +32,7 @@ and no test had ever removed its token under load. The checker accepts such an a
 | Seeds 10 to 130 on 4 nodes | The two above |
 | 60 seeds from 200 on 5 nodes, with 8 account workers | 12, all after a change of the fee, which those workers do not follow |
 
-No history had a violation.
+No history had a violation. At `e3db369`, seeds 300 to 399 on 4 nodes all passed.
 
 ### Do the runs detect bugs?
 
