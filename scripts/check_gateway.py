@@ -20,6 +20,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=Path(__file__).parents[1] / "target/release/nilvara")
     parser.add_argument("--duration", type=float, default=180, help="the minimum seconds of faults")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--tls", action="store_true", help="the gateways serve HTTPS")
     parser.add_argument("--check-only", action="store_true", help="checks the existing record in output_directory")
     options = parser.parse_args()
     directory = options.output_directory.resolve()
@@ -29,7 +30,8 @@ def main() -> None:
         with record_file.open("w") as file, ExitStack() as exit_stack:
             recorder = Recorder(file)
             recorder.write_entry("header", version=RECORD_VERSION)
-            Service(exit_stack, options.binary.resolve(), directory, recorder, options.seed).run(options.duration)
+            service = Service(exit_stack, options.binary.resolve(), directory, recorder, options.seed, options.tls)
+            service.run(options.duration)
     violations = find_violations(read_record(record_file), should_print_counts=True)
     for name, falsify_record in FALSIFIERS.items():
         falsify_record(record := read_record(record_file))

@@ -25,7 +25,10 @@ WORKER_COUNT = 96
 RECEIVER = 3
 # The only node of gateway 1 in half of its starts, which a partition makes lag.
 LAGGING_NODE = 3
-HTTP_POOL = urllib3.PoolManager(maxsize=2 * WORKER_COUNT, retries=False, timeout=20)
+CERTIFICATE_COMMAND = (
+    "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -keyout tls.key -out tls.crt "
+    "-subj /CN=gateway -addext subjectAltName=IP:127.0.0.1"
+)
 SOFTHSM_URI = "pkcs11:token=broker;object=payments?module-path=/usr/lib/softhsm/libsofthsm2.so"
 
 
@@ -37,8 +40,13 @@ def find_free_port() -> int:
 
 
 class Service:
-    def __init__(self, exit_stack: ExitStack, binary: Path, directory: Path, recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self, exit_stack: ExitStack, binary: Path, directory: Path, recorder: Recorder, seed: int, uses_tls: bool
+    ) -> None:
         os.chdir(directory)
+        subprocess.run(CERTIFICATE_COMMAND.split(), check=True, capture_output=True)
+        self._http_pool = urllib3.PoolManager(maxsize=2 * WORKER_COUNT, retries=False, timeout=20, ca_certs="tls.crt")
+        self._scheme = "https" if uses_tls else "http"
         os.environ |= {"SOFTHSM2_CONF": str(directory / "softhsm.conf"), "NILVARA_PKCS11_PIN": "1234"}
         self._exit_stack, self._recorder, self._seed, self._random = exit_stack, recorder, seed, random.Random(seed)
         self._network = Network(exit_stack, binary, directory, None, seed, honest_node_count=4)
@@ -91,6 +99,8 @@ class Service:
             urls = [self._network.urls[LAGGING_NODE]]
         key = ["broker.key", f"{SOFTHSM_URI}&account={self._broker}", "devnet/account-keys/0.key"][index]
         arguments = f"--key {key} --token-file tokens --listen 127.0.0.1:{self._ports[index]} --node {','.join(urls)}"
+        if self._scheme == "https":
+            arguments += " --tls-certificate tls.crt --tls-key tls.key"
         if index < 2:
             arguments += f" --webhook-url http://127.0.0.1:{self._ports[RECEIVER]}/{index} --webhook-max-events 7"
             arguments += f" --webhook-secret-file secret --webhook-cursor-file cursor-{index}.json"
@@ -102,9 +112,11 @@ class Service:
     ) -> tuple[int, Json]:
         """Returns the HTTP status, which is 0 without a response, and the body."""
         headers = {"authorization": f"Bearer {token}"} | ({"idempotency-key": key} if key else {})
-        url, method = f"http://127.0.0.1:{self._ports[gateway]}/v1/{route}", "GET" if body is None else "POST"
+        url = f"{self._scheme}://127.0.0.1:{self._ports[gateway]}/v1/{route}"
         try:
-            response = HTTP_POOL.request(method, url, json=body or None, headers=headers)
+            response = self._http_pool.request(
+                "GET" if body is None else "POST", url, json=body or None, headers=headers
+            )
         except urllib3.exceptions.HTTPError:
             return 0, {}
         return response.status, response.json()

@@ -4,33 +4,25 @@ An intent is one intended payment. Its name is its reference, and its idempotenc
 """
 
 import csv
-import json
-import os
-import random
-import subprocess
-import sys
-import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
 
 from promise_check.network import Network
-from promise_check.record import Json, Recorder
+from promise_check.record import Recorder
 
-KILL_PROBABILITY = 0.5
-INTENT_TIMEOUT = 240.0
-MACHINE_COUNT = 3
+from .calls import MACHINE_COUNT, Caller, run_concurrently
+
 ROW_COUNT = 12
 OVERDRAFT_AMOUNT = 20_000_000_000_000
 
 
-class Brokers:
+class Brokers(Caller):
     """Account 0 pays account 1 in USD. Amounts are major units."""
 
     def __init__(self, network: Network, recorder: Recorder, binary: Path, seed: int) -> None:
-        self.network, self.recorder, self._binary, self._random = network, recorder, binary, random.Random(seed)
+        super().__init__(network, recorder, binary, seed)
         self._keyed_names: list[str] = []
         self.key_files = [network.devnet_directory / f"account-keys/{index}.key" for index in range(2)]
         self.sender, self.recipient = (network.run_command("key", "show", key).stdout.strip() for key in self.key_files)
@@ -53,22 +45,22 @@ class Brokers:
 
     def repeat_key(self, name: str) -> None:
         self._record_intent(name, "keyed")
-        _run_concurrently(*[lambda: self._send_keyed_transfer(name, 1)] * 2)
+        run_concurrently(*[lambda: self._send_keyed_transfer(name, 1)] * 2)
         self._keyed_names.append(name)
 
     def race_cancellation(self, name: str) -> None:
         self._record_intent(name, "cancellation")
         command = ["cancel", "--key", self.key_files[0], "--idempotency-key", name]
-        _run_concurrently(lambda: self._send_keyed_transfer(name, 1), lambda: self._repeat_call(name, command))
+        run_concurrently(lambda: self._send_keyed_transfer(name, 1), lambda: self.repeat_call(name, command))
         self._keyed_names.append(name)
 
     def race_amounts(self, name: str) -> None:
         self._record_intent(name, "amounts")
-        _run_concurrently(lambda: self._send_keyed_transfer(name, 1), lambda: self._send_keyed_transfer(name, 2))
+        run_concurrently(lambda: self._send_keyed_transfer(name, 1), lambda: self._send_keyed_transfer(name, 2))
 
     def race_overdraft(self, name: str) -> None:
         self._record_intent(name, "overdraft")
-        _run_concurrently(
+        run_concurrently(
             lambda: self._send_keyed_transfer(name, OVERDRAFT_AMOUNT), lambda: self._send_keyed_transfer(name, 1)
         )
 
@@ -80,15 +72,15 @@ class Brokers:
     def retry_without_key(self, name: str) -> None:
         self._record_intent(name, "keyless")
         command, machine = self._build_transfer(name, 1), self._random.randrange(MACHINE_COUNT)
-        while (call := self._run_call(name, command, machine))["exit_code"] != 0:
+        while (call := self.run_call(name, command, machine))["exit_code"] != 0:
             if call["exit_code"] == 1:
                 continue
             if call["outcome"] and call["outcome"]["status"] == "final":
                 return
-            if self._repeat_call(name, [*command, "--retry"], machine, (0, 1, 4))["exit_code"] != 4:
+            if self.repeat_call(name, [*command, "--retry"], machine, (0, 1, 4))["exit_code"] != 4:
                 return
             # Nothing was abandoned, so a killed call has either sent nothing or seen its outcome.
-            if self._repeat_call(name, ["find", self.sender, "--reference", name])["exit_code"] == 0:
+            if self.repeat_call(name, ["find", self.sender, "--reference", name])["exit_code"] == 0:
                 return
 
     def pay_file(self, name: str) -> None:
@@ -101,12 +93,12 @@ class Brokers:
 
         def repeat_file(run_index: int) -> None:
             results_file = path.with_suffix(f".results-{run_index}.csv")
-            self._repeat_call(name, ["pay", path, "--key", self.key_files[0], "--results", results_file], None, (0,))
+            self.repeat_call(name, ["pay", path, "--key", self.key_files[0], "--results", results_file], None, (0,))
             with results_file.open(encoding="utf-8-sig") as file:
                 for row in csv.DictReader(file):
                     self.recorder.write_entry("result_row", **row)
 
-        _run_concurrently(
+        run_concurrently(
             lambda: repeat_file(0), lambda: repeat_file(1), lambda: self._send_keyed_transfer(references[0], 1)
         )
 
@@ -118,18 +110,18 @@ class Brokers:
             command = ["exchange", "offer", "--key", self.key_files[0], "--taker", self.recipient, "--output", path]
             command += ["--pay", amount, "USD", "--receive", 1, "EUR", "--reference", name, "--idempotency-key", name]
             command += ["--expires-in", self._random.choice(["25s", "10m"])]
-            self._repeat_call(name, command, None, (0,))
+            self.repeat_call(name, command, None, (0,))
             acceptance = ["exchange", "accept", path, "--key", self.key_files[1]]
-            tasks.append(partial(self._repeat_call, name, acceptance, amount=amount))
+            tasks.append(partial(self.repeat_call, name, acceptance, amount=amount))
         if self._random.random() < 0.5:
-            tasks.append(lambda: self._repeat_call(name, ["exchange", "withdraw", path, "--key", self.key_files[0]]))
-        _run_concurrently(*tasks)
+            tasks.append(lambda: self.repeat_call(name, ["exchange", "withdraw", path, "--key", self.key_files[0]]))
+        run_concurrently(*tasks)
 
     def inject_double_payment(self, name: str) -> None:
         """Pays one intent under two keys, which the checks must report."""
         self._record_intent(name, "keyed")
         for key in (name, f"{name}-COPY"):
-            self._repeat_call(name, [*self._build_transfer(name, 1), "--idempotency-key", key])
+            self.repeat_call(name, [*self._build_transfer(name, 1), "--idempotency-key", key])
 
     def _record_intent(self, name: str, kind: str) -> None:
         self.recorder.write_entry("intent", name=name, kind=kind)
@@ -140,57 +132,4 @@ class Brokers:
 
     def _send_keyed_transfer(self, name: str, amount: int, *options: str) -> None:
         command = [*self._build_transfer(name, amount), "--idempotency-key", name, *options]
-        self._repeat_call(name, command, amount=amount)
-
-    def _repeat_call(
-        self,
-        name: str,
-        command: list[object],
-        machine: int | None = None,
-        exit_codes: tuple[int, ...] = (0, 1),
-        amount: int = 1,
-    ) -> Json:
-        deadline = time.monotonic() + INTENT_TIMEOUT
-        while (call := self._run_call(name, command, machine, amount))["exit_code"] not in exit_codes:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{name} has no outcome after {INTENT_TIMEOUT} s: {call}")
-        return call
-
-    def _run_call(self, name: str, command: list[object], machine: int | None, amount: int = 1) -> Json:
-        """Uses a random client, one or two random nodes, and a random state directory unless `machine` selects one."""
-        time.sleep(self._random.uniform(0, 0.5))
-        verb = command[1] if command[0] == "exchange" else command[0]
-        is_sdk = verb in ("transfer", "cancel") and self._random.random() < 0.4
-        program = [sys.executable, Path(__file__).with_name("sdk_call.py")] if is_sdk else [self._binary]
-        urls = self._random.sample(self.network.urls, self._random.randint(1, 2))
-        options = ["--json", "--node", ",".join(urls)]
-        if verb not in ("find", "offer"):
-            options += ["--timeout", f"{self._random.choice([1, 5, 20])}s"]
-        machine = self._random.randrange(MACHINE_COUNT) if machine is None else machine
-        environment = os.environ | {"NILVARA_STATE_DIRECTORY": str(self.network.directory / f"state-{machine}")}
-        kill_delay = self._random.uniform(0, 2) ** 2 if self._random.random() < KILL_PROBABILITY else 30
-        arguments, exit_code = list(map(str, [*program, *command, *options])), None
-        try:
-            process = subprocess.run(arguments, env=environment, capture_output=True, timeout=kill_delay)
-            exit_code, output, error_output = process.returncode, process.stdout, process.stderr
-        except subprocess.TimeoutExpired as error:
-            output, error_output = error.stdout or b"", error.stderr or b""
-        view = json.loads(output.splitlines()[-1]) if output.endswith(b"}\n") else {}
-        view = view.get("outcome") or view
-        outcome = None
-        if view.get("position"):
-            outcome = {"height": view["position"]["height"], "transaction_id": view["id"], "status": view["status"]}
-        call = {"name": name, "verb": verb, "is_sdk": is_sdk, "amount": amount, "exit_code": exit_code}
-        call |= {
-            "outcome": outcome,
-            "nodes": list(map(self.network.urls.index, urls)),
-            "is_retry": "--retry" in command,
-        }
-        self.recorder.write_entry("call", error_output=error_output.decode(errors="replace")[-500:], **call)
-        return call
-
-
-def _run_concurrently(*tasks: Callable[[], object]) -> None:
-    with ThreadPoolExecutor(len(tasks)) as executor:
-        for future in [executor.submit(task) for task in tasks]:
-            future.result()
+        self.repeat_call(name, command, amount=amount)

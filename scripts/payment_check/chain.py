@@ -8,7 +8,10 @@ from collections.abc import Iterator
 from promise_check.network import HTTP_POOL
 from promise_check.record import Json
 
-ACTIONS = ("transfer", "exchange", "set_policy", "cancel", "close", "retain")
+ACTIONS = ("transfer", "exchange", "set_policy", "cancel", "close", "retain", "queue", "decide", "resolve")
+INSTRUCTION_KINDS = ("transfer", "exchange", "hold")
+RESULT_STATUSES = ("final", "final", "cancelled", "expired", "rejected")
+POSTED_RESULT = 1
 REJECTION_STATUSES = {1: "expired", 10: "skipped"}
 APPROVAL_BYTES = 96
 
@@ -61,7 +64,7 @@ def _decode_batch(reader: Reader, height: int) -> Iterator[Json]:
     reader.read(32 * reader.read_integer(1))
     checked_height = reader.read(8)
     reader.read(8 + 8 + 2)
-    payments = [_decode_payment(reader) for _ in range(reader.read_integer(4))]
+    payments = [_decode_payment(reader, sender) for _ in range(reader.read_integer(4))]
     digest = hashlib.sha256(bytes([60]) + reader.getvalue()[start_offset : reader.tell()]).digest()
     for _ in range(2):
         reader.read(APPROVAL_BYTES * reader.read_integer(4))
@@ -70,18 +73,36 @@ def _decode_batch(reader: Reader, height: int) -> Iterator[Json]:
         yield payment | {"sender": sender, "height": height, "transaction_id": transaction_id}
 
 
-def _decode_payment(reader: Reader) -> Json:
+def _decode_payment(reader: Reader, sender: str) -> Json:
+    """`legs` lists the debited account, the credited account, the asset index and the amount. They move if final."""
     payment_id = reader.read(16).hex()
     reader.read(8 * reader.read_integer(1))
-    action, amount, reference = ACTIONS[reader.read_integer(1)], 0, None
+    action, status, legs, reference = ACTIONS[reader.read_integer(1)], "final", [], None
     if action in ("transfer", "exchange"):
-        reader.read(32 + 2 if action == "transfer" else 2)
-        amount = reader.read_integer(8)
-        reader.read(0 if action == "transfer" else 32 + 2 + 8)
-        reference = reader.read(reader.read_integer(4)).decode()
+        legs, reference = _decode_legs(reader, sender, action)
+    elif action in ("queue", "resolve"):
+        reader.read(8 if action == "queue" else 8 + 8)
+        legs, reference = _decode_legs(reader, sender, INSTRUCTION_KINDS[reader.read_integer(1)])
+        result = reader.read_integer(1) if action == "resolve" else None
+        status = "queued" if result is None else RESULT_STATUSES[result]
+        if result == POSTED_RESULT:
+            legs[0][-1] = reader.read_integer(8)
     elif action == "set_policy":
         raise ValueError("action is set_policy, which no broker sends")
     elif action == "retain":
         reader.read(32 + 16 + 4)
-    status = "cancelled" if action == "cancel" else "final"
-    return {"payment_id": payment_id, "action": action, "amount": amount, "reference": reference, "status": status}
+    elif action == "decide":
+        reader.read(32 + 16 + 8)
+    elif action == "cancel":
+        status = "cancelled"
+    payment = {"payment_id": payment_id, "action": action, "reference": reference, "status": status}
+    return payment | {"amount": legs[0][-1] if legs else 0, "legs": legs}
+
+
+def _decode_legs(reader: Reader, sender: str, kind: str) -> tuple[list[list[str | int]], str]:
+    if kind == "exchange":
+        asset, amount, taker = reader.read_integer(2), reader.read_integer(8), reader.read(32).hex()
+        legs = [[sender, taker, asset, amount], [taker, sender, reader.read_integer(2), reader.read_integer(8)]]
+    else:
+        legs = [[sender, reader.read(32).hex(), reader.read_integer(2), reader.read_integer(8)]]
+    return legs, reader.read(reader.read_integer(4)).decode()

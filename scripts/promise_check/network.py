@@ -46,12 +46,14 @@ class Network:
         seed: int,
         *devnet_options: str,
         honest_node_count: int = HONEST_NODE_COUNT,
+        has_short_epochs: bool = True,
     ) -> None:
         self._exit_stack, self._binary = exit_stack, binary
         self.directory, self.devnet_directory = directory, directory / "devnet"
         self.genesis_file = self.devnet_directory / "genesis.json"
         options: list[object] = ["--data-directory", self.devnet_directory, "--seed", seed, *devnet_options]
-        options += ["--parameter", "epoch_length=20", "--parameter", "snapshot_interval=10"]
+        if has_short_epochs:
+            options += ["--parameter", "epoch_length=20", "--parameter", "snapshot_interval=10"]
         if attack:
             options += ["--attacker-share", 0.25, "--attack", attack]
         self._devnet_command = ["devnet", "--nodes", honest_node_count + bool(attack), *options]

@@ -1,0 +1,1 @@
+"""The workload and the checks of `check_instructions.py`."""
