@@ -46,7 +46,7 @@ pub struct ReceiptSummary {
     pub timestamp_ms: u64,
     /// The network's bound per block. A node's own `vote_risk` is an observation that a receipt cannot prove.
     pub risk_bound: f64,
-    /// Of the signer table that certified the block. [`Receipt::verify`] returns 1 if that figure does not apply.
+    /// Of the signer table that certified the block. A file can state 1 for a table in which one key has a third of the weight.
     pub signer_risk: f64,
 }
 
@@ -119,6 +119,12 @@ pub enum ReceiptError {
     Rejected(Reason),
     #[error("the receipt's summary differs from what its proof shows")]
     SummaryMismatch,
+    /// The receipt is otherwise valid. The summary is what it states, with a `signer_risk` of 1.
+    #[error(
+        "the receipt's certificates have too little weight to exclude a rival block; verify it with your own checkpoint of \
+         epoch {epoch}, get it again from a node that has replayed the history, or look the transaction up on your own node"
+    )]
+    UnboundedRisk { epoch: u64, summary: Box<ReceiptSummary> },
 }
 
 impl TrustAnchor {
@@ -265,8 +271,7 @@ impl VerifiedChain {
 }
 
 impl Receipt {
-    /// Returns the summary if the proofs show exactly that. Needs no network. Its `signer_risk` is 1 if the certificates
-    /// have too little weight for the work that the chain may have lost.
+    /// Returns the summary if the proofs show exactly that, and exclude a rival block. Needs no network.
     pub fn verify(&self, anchor: &TrustAnchor) -> Result<ReceiptSummary, ReceiptError> {
         let (actual, expected) = (self.network_id, anchor.checkpoint().network_id);
         check_condition(actual == expected, ReceiptError::WrongNetwork { actual, expected })?;
@@ -284,10 +289,13 @@ impl Receipt {
             ReceiptError::Version(self.version),
         )?;
         check_condition(summary == self.summary, ReceiptError::SummaryMismatch)?;
+        let checkpoint = chain.anchor.checkpoint().apply_recoveries(&self.proof.finality.0)?;
         if !chain.excludes_rivals(&self.proof) {
-            summary.signer_risk = 1.0;
+            let summary = Box::new(ReceiptSummary { signer_risk: 1.0, ..summary });
+            return Err(ReceiptError::UnboundedRisk { epoch: checkpoint.epoch, summary });
         }
-        Ok(summary)
+        // The thresholds count a key with a third as the attacker's, so the table's figure applies, as in an outcome.
+        Ok(ReceiptSummary { signer_risk: checkpoint.table.signer_risk, ..summary })
     }
 
     /// Replaces `state_proofs` by those that lower the risk from `anchor`, or else from the checkpoint of the block's epoch.
@@ -399,8 +407,8 @@ fn check_condition(condition: bool, error: ReceiptError) -> Result<(), ReceiptEr
 }
 
 impl Client {
-    /// Builds a receipt that starts at `anchor`, and verifies it. Fails unless the transaction is final, and is plain or has
-    /// only one payment.
+    /// Builds a receipt that starts at `anchor`, and verifies its proofs. Fails unless the transaction is final, and is plain or
+    /// has only one payment. [`Receipt::verify`] can still return [`ReceiptError::UnboundedRisk`].
     pub async fn get_receipt(&self, id: &TransactionId, anchor: &TrustAnchor) -> Result<Receipt, Error> {
         self.get_payment_receipt(id, None, anchor).await
     }
@@ -435,7 +443,7 @@ impl Client {
             epoch_proofs,
             state_proofs: Vec::new(),
         };
-        if receipt.summary.signer_risk < 1.0 && !chain.excludes_rivals(&receipt.proof) {
+        if !chain.excludes_rivals(&receipt.proof) {
             receipt.select_states(anchor, |epoch| self.find_state_proof(epoch)).await?;
         }
         Ok(receipt)

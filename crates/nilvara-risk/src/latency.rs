@@ -2,7 +2,7 @@
 
 use nilvara_types::Parameters;
 
-use crate::{VoteBound, to_seconds};
+use crate::{VoteBound, to_seconds, vote_bound::ThetaBound};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct NetworkConditions {
@@ -22,9 +22,30 @@ impl NetworkConditions {
         (1.0 - self.silent_share) * parameters.get_vote_rate()
     }
 
-    /// Returns the seconds between two blocks: `k` votes, and one delay each for the block, its prepares and its votes.
-    pub fn compute_round_seconds(self, parameters: &Parameters) -> f64 {
-        f64::from(parameters.votes_per_block) / self.compute_vote_rate(parameters) + 3.0 * self.delay_seconds
+    fn compute_quorum_seconds(self, parameters: &Parameters) -> f64 {
+        f64::from(parameters.votes_per_block) / self.compute_vote_rate(parameters)
+    }
+
+    /// Returns the seconds from a block to the one that carries its `k` votes: those votes, and one delay each for the block,
+    /// its prepares and its votes.
+    fn compute_cycle_seconds(self, parameters: &Parameters) -> f64 {
+        self.compute_quorum_seconds(parameters) + 3.0 * self.delay_seconds
+    }
+
+    /// Returns the seconds between two blocks (rule C1).
+    fn compute_round_seconds(self, parameters: &Parameters) -> f64 {
+        let cycle_seconds = self.compute_cycle_seconds(parameters);
+        if !parameters.has_pipelined_votes() {
+            return cycle_seconds;
+        }
+        (cycle_seconds / 2.0).max(2.0 * self.delay_seconds).max(self.compute_quorum_seconds(parameters))
+    }
+
+    /// Returns the seconds of votes that meet `bound`, if the anchor is `anchor_age_seconds` old when the first one arrives.
+    fn compute_voting_seconds(self, parameters: &Parameters, bound: ThetaBound, anchor_age_seconds: f64) -> f64 {
+        let reference_rate = parameters.get_vote_rate();
+        bound.compute_required_support(parameters.risk_bound, anchor_age_seconds, reference_rate)
+            / (self.compute_vote_rate(parameters) - bound.get_min_rate_share() * reference_rate).max(0.0)
     }
 }
 
@@ -40,18 +61,18 @@ pub struct LatencyEstimate {
     pub longest_finality_seconds: f64,
 }
 
-/// Returns the expected latencies at a node whose anchor is its prepare of the block's parent, at `vote_theta`. Echoes and
-/// the bound's larger `θ` only shorten them. They are infinite if the vote rate is too low for `vote_theta`.
+/// Returns the expected latencies at a small node whose anchor is its prepare of the block, which the votes echo. They are infinite
+/// if the vote rate is too low for `vote_theta`.
 pub fn estimate_latency(parameters: &Parameters, conditions: NetworkConditions) -> LatencyEstimate {
-    let (bound, reference_rate) = (VoteBound::new(parameters).bounds[0], parameters.get_vote_rate());
     let (vote_rate, delay) = (conditions.compute_vote_rate(parameters), conditions.delay_seconds);
     let round_seconds = conditions.compute_round_seconds(parameters);
-    // The anchor precedes the parent's certificate by one delay, and the first vote follows the block's by another.
-    let initial_deficit =
-        bound.compute_required_support(parameters.risk_bound, round_seconds + 2.0 * delay, reference_rate);
-    let voting_seconds = initial_deficit / (vote_rate - bound.get_min_rate_share() * reference_rate).max(0.0);
-    // Commits leave once the next block is prepared.
-    let confirmation_seconds = (delay + voting_seconds.max(round_seconds)).max(to_seconds(parameters.delay_bound_ms));
+    // The anchor precedes the block's certificate by one delay, and the first vote follows that by another.
+    let [first, second] = VoteBound::new(parameters)
+        .bounds
+        .map(|bound| conditions.compute_voting_seconds(parameters, bound, 2.0 * delay));
+    let voting_seconds = first.min(second);
+    let confirmation_seconds = (delay + voting_seconds.max(conditions.compute_quorum_seconds(parameters)))
+        .max(to_seconds(parameters.delay_bound_ms));
     // The transaction, its block and the prepares each take one delay.
     let shortest_finality_seconds = confirmation_seconds + 3.0 * delay;
     LatencyEstimate {
@@ -64,12 +85,17 @@ pub fn estimate_latency(parameters: &Parameters, conditions: NetworkConditions) 
 
 /// Sets `vote_theta` to the multiple of 0.01 that minimizes the sum of the confirmation times without an attacker and
 /// with a silent one. Of equally fast values it takes the smallest, which tolerates the lowest hash rate.
+///
+/// The bound's doubled `θ` suits an echo. So this one is tuned for a node without echoes, whose anchor is a cycle older.
 pub fn tune_theta(parameters: &mut Parameters) {
     let compute_cost = |vote_theta: f64| {
         let candidate = Parameters { vote_theta, ..parameters.clone() };
         let estimate_seconds = |silent_share| {
             let conditions = NetworkConditions { silent_share, ..NetworkConditions::from_parameters(&candidate) };
-            estimate_latency(&candidate, conditions).confirmation_seconds
+            let (cycle_seconds, delay) = (conditions.compute_cycle_seconds(&candidate), conditions.delay_seconds);
+            let bound = VoteBound::new(&candidate).bounds[0];
+            let voting_seconds = conditions.compute_voting_seconds(&candidate, bound, cycle_seconds + 2.0 * delay);
+            (delay + voting_seconds.max(cycle_seconds)).max(to_seconds(candidate.delay_bound_ms))
         };
         estimate_seconds(0.0) + estimate_seconds(candidate.attacker_share)
     };

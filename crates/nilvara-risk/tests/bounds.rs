@@ -101,6 +101,15 @@ fn the_profiles_are_valid_and_their_thetas_are_as_fast_as_the_best() {
     }
 }
 
+/// A height takes two delays. The bound at `θ` = 0.4 needs `230.83·w + 65.67` votes, of which the first arrives at `w` = 0.7 s.
+#[test]
+fn the_latency_of_fast_counts_echoes_the_larger_theta_and_pipelined_votes() {
+    let estimate = estimate_latency(&Profile::Fast.to_parameters(), CONDITIONS);
+    assert_near(estimate.required_support, 512.0 * (230.83 * 0.7 + 65.67) / (512.0 - 230.83), 0.1);
+    assert_near(estimate.confirmation_seconds, 2.0, 1e-9);
+    assert_near(estimate.longest_finality_seconds, 2.0 + 5.0 * 0.35, 1e-9);
+}
+
 #[test]
 fn on_one_block_the_quorum_of_a_block_establishes_its_bound() {
     assert!(estimate_latency(&Profile::OneBlock.to_parameters(), CONDITIONS).required_support <= 1024.0);

@@ -3,11 +3,13 @@
 import json
 import struct
 from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
 import pytest
 
-from nilvara import Genesis, SecretKey, TrustAnchor, VerificationError, verify_receipt
+from devnet import run_command
+from nilvara import Genesis, SecretKey, TrustAnchor, UnboundedRiskError, VerificationError, verify_receipt
 from nilvara._encoding import Domain, compute_hash, decode_hex, encode_list
 from nilvara._proof_bound import EPOCH_WEIGHT, ProofHistory
 from nilvara._proofs import (
@@ -33,6 +35,18 @@ def certify_header(checkpoint: Checkpoint, header: bytes, signer_count: int) -> 
     message = compute_hash(Domain.STATEMENT, statement)
     signatures = [SIGNATURE_LAYOUT.pack(index, KEYS[index].sign_message(message)) for index in range(signer_count)]
     return encode_list([header]) + statement + encode_list(signatures)
+
+
+def verify_risk(text: str, anchor: TrustAnchor) -> float:
+    """Returns the `signer_risk` of an accepted receipt, and 1 for one that is refused because of its risk."""
+    try:
+        summary = verify_receipt(text, anchor)
+    except UnboundedRiskError as error:
+        assert (error.summary.signer_risk, error.summary.height) == (1, json.loads(text)["summary"]["height"])
+        assert error.summary.transfers and f"checkpoint of epoch {error.epoch}," in str(error)
+        return 1
+    assert summary.signer_risk < 1
+    return summary.signer_risk
 
 
 def encode_chain_state(epochs: list[tuple[int, int]]) -> bytes:
@@ -63,7 +77,7 @@ def encode_chain_state(epochs: list[tuple[int, int]]) -> bytes:
         ([(60, 100, 100, 7), (100, 100, 100, 8)], 7, TABLE_RISK),
     ],
 )
-def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
+def test_a_receipt_is_refused_unless_the_certificates_cover_the_lost_work(
     vectors: Any, genesis: Genesis, windows: list[tuple[int, int, int, int]], signer_count: int, expected_risk: float
 ) -> None:
     """Each of `windows` has percentages of the hash rate, height rate and votes per height, and a signer count."""
@@ -112,12 +126,12 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
     fetched_states = select_states(first_anchor, proof, epoch_proofs, dict(enumerate(state_proofs, 2)).get)
     text = json.dumps(build_receipt(first_anchor, proof, 1, epoch_proofs, fetched_states)[0])
     checkpoint_risk = TABLE_RISK if signer_count == 9 else expected_risk
-    assert verify_receipt(text, first_anchor).signer_risk == expected_risk
+    assert verify_risk(text, first_anchor) == expected_risk
     assert build_receipt(anchor, proof, anchor.checkpoint.epoch, [], fetched_states[-1:])[1] == checkpoint_risk
     assert bool(fetched_states) == (checkpoint_risk < 1)
     receipt = build_receipt(first_anchor, proof, 1, epoch_proofs, state_proofs)[0]
     assert receipt["summary"]["signer_risk"] == TABLE_RISK
-    assert verify_receipt(json.dumps(receipt), first_anchor).signer_risk == expected_risk
+    assert verify_risk(json.dumps(receipt), first_anchor) == expected_risk
     if all(window[-1] == len(KEYS) for window in windows):
         # A boundary that all signers have certified needs no state.
         assert build_receipt(first_anchor, proof, 1, epoch_proofs, state_proofs[-1:])[1] == expected_risk
@@ -128,33 +142,41 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
             verify_receipt(json.dumps(receipt | {"state_proofs": invalid_proofs}), first_anchor)
     # A checkpoint keeps the lost work, and is trusted whatever the weight of its boundaries was.
     receipt = build_receipt(anchor, proof, anchor.checkpoint.epoch, [], state_proofs[-1:])[0]
-    summary = verify_receipt(json.dumps(receipt), TrustAnchor.from_json(anchor.to_json()))
-    assert summary.signer_risk == checkpoint_risk
+    assert verify_risk(json.dumps(receipt), TrustAnchor.from_json(anchor.to_json())) == checkpoint_risk
     # A checkpoint file of version 1 has no history, so it hides no lost work.
-    assert verify_receipt(json.dumps(receipt), TrustAnchor(genesis, anchor.checkpoint)).signer_risk == 1
+    assert verify_risk(json.dumps(receipt), TrustAnchor(genesis, anchor.checkpoint)) == 1
 
 
 @pytest.mark.parametrize(
-    ("epochs", "expected_risk"),
+    ("epochs", "largest_weight", "expected_risk"),
     [
-        ([(100, 26, 64, 7), (100, 26, 64, 7)], TABLE_RISK),
-        ([(100, 26, 64, 7), (100, 42, 104, 7)], 1),
-        ([(100, 26, 64, 7), (100, 42, 104, 8)], TABLE_RISK),
-        ([(100, 42, 104, 7), (100, 42, 104, 10)], 1),
-        ([(100, 42, 104, 7), (100, 26, 64, 7)], TABLE_RISK),
-        ([(100, 42, 104, 8), (60, 26, 64, 7)], TABLE_RISK),
-        ([(100, 42, 104, 7), (60, 26, 64, 10), (60, 26, 64, 10)], 1),
+        ([(100, 26, 64, 7), (100, 26, 64, 7)], 1, TABLE_RISK),
+        ([(100, 26, 64, 7), (100, 42, 104, 7)], 1, 1),
+        ([(100, 26, 64, 7), (100, 42, 104, 8)], 1, TABLE_RISK),
+        ([(100, 42, 104, 7), (100, 42, 104, 10)], 1, 1),
+        ([(100, 42, 104, 7), (100, 26, 64, 7)], 1, TABLE_RISK),
+        ([(100, 42, 104, 8), (60, 26, 64, 7)], 1, TABLE_RISK),
+        ([(100, 42, 104, 7), (60, 26, 64, 10), (60, 26, 64, 10)], 1, 1),
+        # The first key has 36% of the weight, and seven keys have 79%.
+        ([(100, 36, 70, 7)], 5, TABLE_RISK),
+        ([(100, 46, 80, 7)], 5, 1),
     ],
 )
 def test_a_table_states_its_thresholds(
-    vectors: Any, genesis: Genesis, epochs: list[tuple[int, int, int, int]], expected_risk: float
+    vectors: Any,
+    genesis: Genesis,
+    tmp_path: Path,
+    epochs: list[tuple[int, int, int, int]],
+    largest_weight: int,
+    expected_risk: float,
 ) -> None:
     """Each of `epochs` has a reference hash rate, percentages of `f` and `majority`, and a signer count."""
     proof = vectors["receipts"][0]["proof"]
     original = decode_hex(proof["finality"], FinalityProof.from_reader).headers[0]
     payload = (original.transaction_count, original.transactions_root, original.rejections_hash)
+    signers = [(key.public_key, largest_weight if key is KEYS[0] else 1) for key in KEYS]
     tables = [
-        SignerTable([(key.public_key, 1) for key in KEYS], TABLE_RISK, TableBounds(rate, 0, f * 10_000, share * 10_000))
+        SignerTable(signers, TABLE_RISK, TableBounds(rate, 0, f * 10_000, share * 10_000))
         for rate, f, share, _ in epochs
     ]
     first_anchor = anchor = TrustAnchor(genesis, replace(Checkpoint.from_genesis(genesis), epoch=1, table=tables[0]))
@@ -169,5 +191,10 @@ def test_a_table_states_its_thresholds(
         epoch_proofs.append((finality + next_table.to_bytes()).hex())
         anchor, _ = anchor.verify_epochs(checkpoint.epoch, epoch_proofs[-1:])
     receipt = build_receipt(first_anchor, proof | {"finality": finality.hex()}, 1, epoch_proofs[:-1])[0]
-    summary = verify_receipt(json.dumps(receipt), TrustAnchor.from_json(first_anchor.to_json()))
-    assert summary.signer_risk == expected_risk
+    assert verify_risk(json.dumps(receipt), TrustAnchor.from_json(first_anchor.to_json())) == expected_risk
+    assert receipt["summary"]["signer_risk"] == (TABLE_RISK if largest_weight == 1 else 1)
+    (receipt_file := tmp_path / "receipt.json").write_text(json.dumps(receipt))
+    (checkpoint_file := tmp_path / "checkpoint.json").write_text(first_anchor.to_json())
+    arguments = ("receipt", "verify", receipt_file, "--checkpoint", checkpoint_file, "--json")
+    output = run_command(*arguments, expected_exit_code=3 if expected_risk == 1 else 0)
+    assert json.loads(output) == receipt["summary"] | {"signer_risk": expected_risk}

@@ -1,5 +1,5 @@
 use nilvara_client::{
-    Client, Error, NodeClient, Receipt, ReceiptError, TrustAnchor, VersionedFile,
+    Client, Error, NodeClient, Receipt, ReceiptError, ReceiptSummary, TrustAnchor, VersionedFile,
     api::{Encoded, Reason},
     types::{
         BlockHeader, Certificate, Checkpoint, Domain, EpochProof, FinalityProof, Genesis, Hash, HashRate, Phase,
@@ -220,18 +220,30 @@ async fn fetch_states(receipt: &Receipt, anchor: &TrustAnchor, first_epoch: u64)
     fetched
 }
 
+/// Returns the `signer_risk` of an accepted receipt, and 1 for one that is refused because of its risk.
+fn verify_risk(receipt: &Receipt, anchor: &TrustAnchor) -> Result<f64, ReceiptError> {
+    match receipt.verify(anchor) {
+        Err(ReceiptError::UnboundedRisk { epoch, summary }) => {
+            assert_eq!(*summary, ReceiptSummary { signer_risk: 1.0, ..receipt.summary.clone() });
+            assert_eq!(epoch, receipt.proof.finality.0.certificate.statement.epoch);
+            Ok(1.0)
+        }
+        result => result.map(|summary| summary.signer_risk).inspect(|signer_risk| assert!(*signer_risk < 1.0)),
+    }
+}
+
 /// Returns the `signer_risk` of `receipt` without its epoch proofs.
 fn verify_from_checkpoint(receipt: &Receipt, checkpoint_file: &Value) -> f64 {
     let anchor = TrustAnchor::from_json(checkpoint_file.to_string().as_bytes()).unwrap();
     let state_proofs = Vec::from_iter(receipt.state_proofs.last().cloned());
     let receipt =
         Receipt { first_epoch: anchor.checkpoint().epoch, epoch_proofs: Vec::new(), state_proofs, ..receipt.clone() };
-    receipt.verify(&anchor).unwrap().signer_risk
+    verify_risk(&receipt, &anchor).unwrap()
 }
 
 /// The Python SDK's `test_receipt_risk.py` has the same cases.
 #[tokio::test]
-async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
+async fn a_receipt_is_refused_unless_the_certificates_cover_the_lost_work() {
     for (windows, signer_count, expected_risk) in [
         (&[(100, 100, 100, 7), (100, 100, 100, 7)][..], 7, TABLE_RISK),
         (&[(100, 100, 100, 7), (300, 100, 100, 7)], 7, TABLE_RISK),
@@ -251,13 +263,13 @@ async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
     ] {
         let (receipt, checkpoint_file) = build_receipt_after(windows, signer_count).await;
         let anchor = TrustAnchor::from_genesis(serde_json::from_value(checkpoint_file["genesis"].clone()).unwrap());
-        assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected_risk, "{windows:?}, {signer_count}");
+        assert_eq!(verify_risk(&receipt, &anchor).unwrap(), expected_risk, "{windows:?}, {signer_count}");
         let fetched = fetch_states(&receipt, &anchor, 1).await;
-        assert_eq!(fetched.verify(&anchor).unwrap().signer_risk, expected_risk, "{windows:?}, {signer_count}");
+        assert_eq!(verify_risk(&fetched, &anchor).unwrap(), expected_risk, "{windows:?}, {signer_count}");
         // A checkpoint keeps the lost work, and is trusted whatever the weight of its boundaries was.
         let expected_risk = if signer_count == 9 { TABLE_RISK } else { expected_risk };
         let checkpoint = TrustAnchor::from_json(checkpoint_file.to_string().as_bytes()).unwrap();
-        assert_eq!(fetched.verify(&checkpoint).unwrap().signer_risk, expected_risk, "{windows:?}, {signer_count}");
+        assert_eq!(verify_risk(&fetched, &checkpoint).unwrap(), expected_risk, "{windows:?}, {signer_count}");
         assert_eq!(fetched.state_proofs.is_empty(), expected_risk == 1.0);
         assert_eq!(verify_from_checkpoint(&receipt, &checkpoint_file), expected_risk, "{windows:?}, {signer_count}");
     }
@@ -268,8 +280,8 @@ async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
 async fn a_node_that_joined_by_a_later_snapshot_proves_the_risk_of_a_healthy_network() {
     let (receipt, file) = build_receipt_after(&[(100, 100, 100, 7); 2], 7).await;
     let anchor = TrustAnchor::from_genesis(serde_json::from_value(file["genesis"].clone()).unwrap());
-    let summary = fetch_states(&receipt, &anchor, u64::MAX).await.verify(&anchor).unwrap();
-    assert_eq!(summary.signer_risk, TABLE_RISK, "known issue: the node has no chain state of those epochs");
+    let signer_risk = verify_risk(&fetch_states(&receipt, &anchor, u64::MAX).await, &anchor).unwrap();
+    assert_eq!(signer_risk, TABLE_RISK, "known issue: the node has no chain state of those epochs");
 }
 
 #[tokio::test]
@@ -300,14 +312,14 @@ async fn removed_or_altered_states_do_not_hide_lost_work() {
     let anchor = TrustAnchor::from_genesis(serde_json::from_value(file["genesis"].clone()).unwrap());
     let verify_states = |version, state_proofs: &[Encoded<StateProof>]| {
         let receipt = Receipt { version, state_proofs: state_proofs.to_vec(), ..receipt.clone() };
-        receipt.verify(&anchor).map(|summary| summary.signer_risk)
+        verify_risk(&receipt, &anchor)
     };
     assert_eq!(verify_states(1, &[]), Ok(1.0));
     assert_eq!(verify_states(3, &[]), Err(ReceiptError::Version(3)));
     assert_eq!(verify_states(1, &receipt.state_proofs), Err(ReceiptError::Version(1)));
 
     let (other_receipt, _) = build_receipt_after(&[(100, 60, 167, 10); 2], 7).await;
-    assert_eq!(other_receipt.verify(&anchor).unwrap().signer_risk, TABLE_RISK);
+    assert_eq!(verify_risk(&other_receipt, &anchor).unwrap(), TABLE_RISK);
     let (Encoded(original), Encoded(other)) =
         (receipt.state_proofs.last().unwrap(), other_receipt.state_proofs.last().unwrap());
     let later_header = BlockHeader { height: other.header.height + EPOCH_LENGTH, ..other.header.clone() };
@@ -328,7 +340,7 @@ async fn a_boundary_that_all_signers_have_certified_needs_no_state() {
         let (mut receipt, file) = build_receipt_after(&[(100, 60, 100, boundary_signer_count); 2], 9).await;
         let anchor = TrustAnchor::from_genesis(serde_json::from_value(file["genesis"].clone()).unwrap());
         receipt.state_proofs.drain(..receipt.state_proofs.len() - 1);
-        assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected_risk);
+        assert_eq!(verify_risk(&receipt, &anchor).unwrap(), expected_risk);
     }
 }
 
@@ -387,7 +399,7 @@ async fn a_table_states_its_thresholds() {
         }
         receipt.epoch_proofs.pop();
         let anchor = TrustAnchor::from_json(file.to_string().as_bytes()).unwrap();
-        assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected, "{epochs:?}");
+        assert_eq!(verify_risk(&receipt, &anchor).unwrap(), expected, "{epochs:?}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use nilvara_client::{Receipt, TrustAnchor};
+use nilvara_client::{Receipt, ReceiptError, TrustAnchor};
 use nilvara_config::read_genesis;
 use nilvara_types::{Hash, TransactionId};
 use serde_json::json;
@@ -11,6 +11,7 @@ use serde_json::json;
 use crate::{
     client_arguments::{NodeArguments, PaymentArguments},
     files::{create_versioned_file, read_versioned_file},
+    outcome::UnresolvedOutcome,
     output::{Output, format_amount, format_fields},
 };
 
@@ -42,7 +43,7 @@ enum Command {
         #[command(flatten)]
         download: Download,
     },
-    /// Verifies a receipt offline, against --genesis or --checkpoint.
+    /// Verifies a receipt offline, against --genesis or --checkpoint. Exits with 3 if its certificates do not exclude a rival block.
     Verify {
         /// The receipt file.
         file: PathBuf,
@@ -109,17 +110,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn verify_and_print(output: Output, receipt: &Receipt, anchor: &TrustAnchor) -> Result<()> {
-    let summary = receipt.verify(anchor).context("the receipt is not valid")?;
-    let signer_risk = match summary.signer_risk {
-        ..1.0 => format!("{:.1e}", summary.signer_risk),
-        _ => "1 (the certificates do not exclude a rival block; confirm the transaction with your own node)".into(),
+    let result = receipt.verify(anchor);
+    let (summary, verdict) = match &result {
+        Ok(summary) => (summary, "valid"),
+        Err(ReceiptError::UnboundedRisk { summary, .. }) => (&**summary, "inconclusive"),
+        Err(error) => return Err(error.clone()).context("the receipt is not valid"),
     };
     let mut fields = vec![
-        ("Receipt", "valid".into()),
+        ("Receipt", verdict.into()),
         ("Network", format!("{} ({})", summary.network_name.escape_debug(), receipt.network_id)),
         ("Transaction", summary.transaction_id.to_string()),
         ("Final block", format!("height {} ({})", summary.height, summary.block_hash)),
-        ("Signer risk", signer_risk),
+        ("Signer risk", format!("{:.1e}", summary.signer_risk)),
     ];
     for transfer in &summary.transfers {
         fields.extend([
@@ -129,5 +131,6 @@ fn verify_and_print(output: Output, receipt: &Receipt, anchor: &TrustAnchor) -> 
             ("  Reference", format!("{:?}", transfer.reference)),
         ]);
     }
-    output.print_result(&summary, &format_fields(&fields))
+    output.print_result(summary, &format_fields(&fields))?;
+    result.map(drop).map_err(|error| UnresolvedOutcome(error.into()).into())
 }

@@ -103,10 +103,14 @@ fn report_ak(parameters: &Parameters) -> Result<Report> {
     Ok(Report::new(bound, "block", interval, &details, json!({ "rule": "ak", "votes_per_delay_bound": vote_count })))
 }
 
-fn report_margin(parameters: &Parameters, actual_delay_ms: Option<u64>) -> Result<Report> {
+fn report_margin(parameters: &Parameters, profile: &Parameters, actual_delay_ms: Option<u64>) -> Result<Report> {
     check_parameter_ranges(parameters)?;
     let mut parameters = parameters.clone();
-    tune_theta(&mut parameters);
+    // As in `genesis`, a profile keeps its own value unless an input of the tuning differs.
+    let Parameters { epoch_length, window_epochs, .. } = *profile;
+    if (Parameters { epoch_length, window_epochs, ..parameters.clone() }) != *profile {
+        tune_theta(&mut parameters);
+    }
     check_vote_bound(&parameters)?;
     let Parameters { vote_theta, risk_bound, delay_bound_ms, .. } = parameters;
     let mut conditions = NetworkConditions::from_parameters(&parameters);
@@ -179,11 +183,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         risk_bound: arguments.risk_bound.unwrap_or(profile.risk_bound),
         epoch_length: arguments.epoch_length.unwrap_or(compute_default_epoch_length(block_interval_ms)),
         window_epochs: arguments.window_epochs.unwrap_or(profile.window_epochs),
-        ..profile
+        ..profile.clone()
     };
     let report = match arguments.rule {
         Rule::Ak => report_ak(&parameters),
-        Rule::Margin => report_margin(&parameters, arguments.actual_delay),
+        Rule::Margin => report_margin(&parameters, &profile, arguments.actual_delay),
         Rule::Signer => report_signer(&parameters, arguments.loss),
     }?;
     if arguments.json {

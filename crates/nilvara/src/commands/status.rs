@@ -1,6 +1,8 @@
 //! `nilvara status`.
 
 use anyhow::{Result, anyhow, bail};
+use nilvara_api::{ConsensusView, NodeStatus, Reason};
+use nilvara_client::Client;
 use nilvara_types::TransactionId;
 
 use crate::{
@@ -65,12 +67,31 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                     "Finality",
                     status.withheld_reason.map_or("advancing".into(), |reason| format!("withheld ({reason})")),
                 ),
-                ("Signing", if status.is_signing { "yes" } else { "no" }.into()),
+                ("Signing", describe_signing(&client, &status).await.into()),
             ];
             fields.extend(
                 status.conflict_height.map(|height| ("Conflict", format!("no block from height {height} on is final"))),
             );
             output.print_result(&status, &format_fields(&fields))
         }
+    }
+}
+
+/// `is_signing` is also false on a healthy signer that only lacks a quorum. Such a node is not among its missing signers.
+async fn describe_signing(client: &Client, status: &NodeStatus) -> &'static str {
+    let is_ready = |ConsensusView { signing, miner, .. }| {
+        signing.own_weight_share > 0.0
+            && signing.participating_weight_share <= 2.0 / 3.0
+            && !signing.is_key_duplicated
+            && signing.missing_signers.iter().all(|signer| signer.address != miner)
+    };
+    if status.is_signing {
+        "yes"
+    } else if status.withheld_reason == Some(Reason::InsufficientSigners)
+        && client.call_any_node(|node| async move { node.get_consensus().await }).await.is_ok_and(is_ready)
+    {
+        "ready, once enough signers are reachable"
+    } else {
+        "no"
     }
 }

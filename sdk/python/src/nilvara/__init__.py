@@ -24,7 +24,7 @@ from .instruction import Instruction, InstructionPage, NetPosition
 from .keys import SecretKey
 from .policy import SigningPolicy
 from .prices import PoolUsage, Prices
-from .receipt import ReceiptSummary, TrustAnchor, verify_receipt
+from .receipt import ReceiptSummary, TrustAnchor, UnboundedRiskError, verify_receipt
 from .status import Balances, Event, Freshness, PaymentStatus, Position, ReferenceMatches, Risk, TransactionStatus
 from .transaction import Leg, Transaction, Transfer
 from .wallet import Wallet
@@ -70,6 +70,7 @@ __all__ = [
     "TransactionStatus",
     "Transfer",
     "TrustAnchor",
+    "UnboundedRiskError",
     "UnresolvedError",
     "VerificationError",
     "Wallet",

@@ -205,7 +205,7 @@ class Client:
             byte_count += len(epoch_proofs[-1])
             verify_condition(byte_count <= MAX_FILE_BYTES * 2 // 3, "the receipt is too large; use a later anchor")
         receipt, signer_risk = build_receipt(anchor, proof, first_epoch, epoch_proofs, (), payment_index)
-        if signer_risk > receipt["summary"]["signer_risk"]:
+        if signer_risk >= 1:
             state_proofs = select_states(anchor, proof, epoch_proofs, self._find_state_proof)
             receipt, _ = build_receipt(anchor, proof, first_epoch, epoch_proofs, state_proofs, payment_index)
         verify_condition(receipt["summary"]["transaction_id"] == transaction_id, "the proof is of another transaction")

@@ -50,10 +50,7 @@ REJECTION_LAYOUT = struct.Struct("<IB")
 
 @dataclass(frozen=True, slots=True)
 class ReceiptSummary:
-    """What a receipt proves. `risk_bound` is the network's bound per block.
-
-    `signer_risk` is 1 if the certificates have too little weight for the work that the chain may have lost.
-    """
+    """What a receipt proves. `risk_bound` is the network's bound per block."""
 
     network_name: str
     transaction_id: str
@@ -63,6 +60,21 @@ class ReceiptSummary:
     timestamp_ms: int
     risk_bound: float
     signer_risk: float
+
+
+class UnboundedRiskError(VerificationError):
+    """The certificates of an otherwise valid receipt do not exclude a rival block. `summary` is what it states."""
+
+    def __init__(self, epoch: int, summary: ReceiptSummary) -> None:
+        super().__init__(epoch, summary)
+        self.epoch, self.summary = epoch, summary
+
+    def __str__(self) -> str:
+        return (
+            "the receipt's certificates have too little weight to exclude a rival block; verify it with your own "
+            f"checkpoint of epoch {self.epoch}, get it again from a node that has replayed the history, or look the "
+            "transaction up on your own node"
+        )
 
 
 @dataclass(frozen=True, slots=True)
@@ -191,7 +203,10 @@ def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> Receipt
             proven["version"], proven["summary"]["risk_bound"] = FORMAT_VERSION, anchor.genesis.parameters["risk_bound"]
         verify_condition(is_same_json(document, proven), "a field is unknown or differs from what the proof shows")
     transfers = [Leg.from_json(view, anchor.genesis) for view in proven["summary"]["transfers"]]
-    return ReceiptSummary(**proven["summary"] | {"transfers": transfers, "signer_risk": signer_risk})
+    summary = ReceiptSummary(**proven["summary"] | {"transfers": transfers, "signer_risk": signer_risk})
+    if signer_risk >= 1:
+        raise UnboundedRiskError(first_epoch + len(epoch_proofs), summary)
+    return summary
 
 
 def build_receipt(
@@ -253,7 +268,8 @@ def build_receipt(
     }
     if state_proofs:
         receipt |= {"version": STATE_PROOF_VERSION, "state_proofs": list(state_proofs)}
-    return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], ambiguous_rate) else 1.0
+    # The thresholds count a key with a third as the attacker's, so the table's figure applies, as in an outcome.
+    return receipt, checkpoint.table.signer_risk if anchor.excludes_rivals(proof["finality"], ambiguous_rate) else 1.0
 
 
 def _select_payment(batch: Batch, index: int | None) -> tuple[int, list[Json]]:
