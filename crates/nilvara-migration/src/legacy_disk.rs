@@ -14,7 +14,10 @@ use nilvara_consensus::decode_signing_state;
 use nilvara_storage::{Recovered, Store, StoreOptions, StoreReader, read_optional_value_file};
 use nilvara_types::{Genesis, PublicKey};
 
-use crate::legacy::LegacyRecord;
+use crate::{
+    legacy::LegacyRecord,
+    retirement::{check_successors, record_successor},
+};
 
 /// Opens the store. An original of format 1 gets a disk identity, unless its key has upgraded with another directory.
 /// `key_state_directories` are that of `config.key_file`, and then that of `config.previous_key_file`.
@@ -31,6 +34,7 @@ pub fn open_store(
         })?;
     }
     let options = StoreOptions { is_complete_state, ..options };
+    let keys = [*key].into_iter().chain(options.previous_key);
     let (mut store, mut recovered) =
         Store::open_with_key_state(key_state_directories, &config.data_directory, genesis, key, options)?;
     if recovered.legacy_signing_state.is_none() && has_new_key_mark(&config.data_directory, genesis, key) {
@@ -48,6 +52,12 @@ pub fn open_store(
     if LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired()) {
         store.retire_key()?;
         recovered.is_retired = true;
+    }
+    for (key, directory) in keys.zip(key_state_directories) {
+        record_successor(directory, &key, genesis)?;
+        if !recovered.is_disk_trusted && !recovered.is_retired {
+            check_successors(directory, &key, genesis)?;
+        }
     }
     store.commit()?;
     if genesis.version1_parameters.is_some() && (recovered.is_disk_trusted || recovered.signing_state.is_some()) {

@@ -1,9 +1,15 @@
-use std::{collections::BTreeSet, path::PathBuf, process::Command, time::Duration};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
 
 use nilvara_config::NodeConfig;
 use nilvara_consensus::{InsecureKeyring, Keyring};
 use nilvara_fuzz::{Format, fuzz_decoder};
-use nilvara_types::{Block, BlockHeader, Certificate, Checkpoint, Genesis, Hash, Profile, Signer, encode};
+use nilvara_storage::{Recovered, Store};
+use nilvara_types::{Block, BlockHeader, Certificate, Checkpoint, Genesis, Hash, Profile, PublicKey, Signer, encode};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -254,6 +260,67 @@ fn a_copy_with_a_retirement_of_9b2e6f3_may_lack_reported_blocks() {
     assert!(!has_retired_log(&store, &recovered));
     store.record_last_block().unwrap();
     assert!(has_retired_log(&store, &recovered));
+}
+
+/// Opens the data directory `name` below `root` for the network `network_name`. All networks share one key and its `key-state`.
+fn open_network(root: &Path, name: &str, network_name: &str, timestamp_ms: u64) -> anyhow::Result<(Store, Recovered)> {
+    let genesis = Genesis::new(network_name, timestamp_ms, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+    let text =
+        format!("genesis_file = 'genesis.json'\nkey_file = 'node.key'\ndata_directory = '{name}'\nhash_rate = 0.0");
+    std::fs::write(root.join("node.toml"), text)?;
+    let config = NodeConfig::read(&root.join("node.toml"))?;
+    open_store(&config, &list_default_directories(&config), &genesis, &PublicKey([1; 32]), Default::default())
+}
+
+#[test]
+fn a_key_that_has_run_on_a_successor_starts_on_no_untrusted_directory_of_its_predecessor() {
+    let directory = tempfile::tempdir().unwrap();
+    let (root, successor_name) = (directory.path(), format!("brokers after {}", Hash::ZERO));
+    nilvara_storage::initialize_signing_state(&root.join("original"), &PublicKey([1; 32])).unwrap();
+    for _ in 0..2 {
+        open_network(root, "successor", &successor_name, 5).unwrap();
+    }
+    assert!(open_network(root, "original", "brokers", 4).unwrap().1.is_disk_trusted);
+    for (name, timestamp_ms) in [("brokers", 6), ("banks", 4)] {
+        open_network(root, name, name, timestamp_ms).unwrap();
+    }
+    let errors = [0; 2].map(|_| open_network(root, "empty", "brokers", 4).err().unwrap().to_string());
+    let path = errors[1].split_once("or delete ").unwrap().1.split_once(" if that").unwrap().0;
+    std::fs::remove_file(path).unwrap();
+    assert!(!open_network(root, "empty", "brokers", 4).unwrap().1.is_retired);
+}
+
+/// Opens the directory `name` for node `index` of a network that release c5a38ba has retired.
+fn open_retired_node(root: &Path, index: usize, name: &str) -> (Store, Recovered) {
+    let mut config = NodeConfig::read(&root.join(format!("devnet/nodes/{index}/node.toml"))).unwrap();
+    let genesis = nilvara_config::read_genesis(&config.genesis_file).unwrap();
+    let key = nilvara_config::read_key_file(&config.key_file).unwrap().public_key();
+    config.data_directory.set_file_name(name);
+    open_store(&config, &list_default_directories(&config), &genesis, &key, Default::default()).unwrap()
+}
+
+#[test]
+fn a_retirement_of_c5a38ba_applies_to_every_directory_once_its_log_was_opened() {
+    let directory = extract_archive("c5a38ba-retired");
+    for (index, name, expected) in [(0, "data", true), (0, "empty", false), (1, "data", false), (1, "empty", false)] {
+        let (store, recovered) = open_retired_node(directory.path(), index, name);
+        assert_eq!([recovered.is_retired, has_retired_log(&store, &recovered)], [true, expected], "{index}, {name}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_retirement_of_c5a38ba_applies_before_its_log_or_the_successors_was_opened() {
+    let directory = extract_archive("c5a38ba-retired");
+    assert!(open_retired_node(directory.path(), 0, "empty").1.is_retired, "known issue: only the log records it");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_that_has_retired_in_a_complete_copy_serves_its_balances() {
+    let directory = extract_archive("c5a38ba-retired");
+    let (store, recovered) = open_retired_node(directory.path(), 1, "data");
+    assert!(has_retired_log(&store, &recovered), "known issue: the copy looks like an older backup");
 }
 
 #[test]

@@ -92,6 +92,11 @@ pub enum LastBlock {
     Known(u64, Hash),
 }
 
+/// Returns the directory below `root` with the files of `key` on one network.
+pub fn get_key_state_path(root: &Path, key: &PublicKey, network_id: NetworkId) -> PathBuf {
+    root.join(format!("{key}-{:.16}", network_id.to_string()))
+}
+
 /// The files of one key on one network.
 pub struct KeyState {
     pub directory: PathBuf,
@@ -104,8 +109,7 @@ pub struct KeyState {
 impl KeyState {
     pub fn open(root: &Path, key: &PublicKey, network_id: NetworkId, record: Option<MarkerRecord>) -> Result<Self> {
         let root = std::path::absolute(root).with_path(root)?;
-        let directory = root.join(format!("{key}-{:.16}", network_id.to_string()));
-        let mut state = Self { directory, marker: None, lock: None };
+        let mut state = Self { directory: get_key_state_path(&root, key, network_id), marker: None, lock: None };
         state.acquire_lock()?;
         let Some(record) = record.filter(|_| state.has_lock()) else { return Ok(state) };
         for token in [record.previous_token, record.token] {

@@ -73,6 +73,7 @@ pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, 
 pub use error::{Result, StorageError};
 pub use fetched::FetchedWriter;
 pub use first_start::initialize_signing_state;
+pub use identity::get_key_state_path;
 pub use model::*;
 pub use nilvara_types::SnapshotMetadata;
 pub use node_records::NodeRecord;
