@@ -4,6 +4,7 @@ import json
 import re
 from pathlib import Path
 
+import pytest
 from dashboard_support import create_transaction, submit_query, submit_transaction
 from playwright.sync_api import Locator, Page, expect
 
@@ -38,6 +39,21 @@ def test_key_or_payment_id_finds_exactly_its_payment(page: Page, devnet: Devnet)
     expect(result.locator("bdi")).to_have_text([markup_key, ""])
     expect(submit_filter(page, "", "overdraft")).to_contain_text("Enter the sender's address")
     expect(submit_filter(page, wallet.address, "overdraft", "INV-1")).to_contain_text("either a reference or a key")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: no block has a cancelled reference")
+def test_search_for_a_reference_lists_only_its_own_cancellation(page: Page, devnet: Devnet) -> None:
+    [key] = create_funded_keys(devnet, 1)
+    wallet, genesis = Wallet(devnet.client, key), devnet.client.genesis
+    wallet.cancel_payment("another order")
+    # The gap at sequence number 0 keeps the transfer pending.
+    operation = Transfer(create_address(), "USD", "1", "INV-9").to_operation(genesis)
+    submit_transaction(devnet, sign_transaction(genesis, key, 7, 1, 1_000_000, [operation]))
+    for sequence, nonce in [(1, 0), (0, None)]:
+        submit_transaction(devnet, sign_transaction(genesis, key, 7, sequence, 2**64 - 1, [NOOP_TAG], nonce))
+    result = submit_filter(page, key.address, reference="INV-9")
+    result.get_by_text("number 1 in lane 7").wait_for()
+    assert result.locator("td .badge").count() == 1
 
 
 def test_search_for_a_reference_lists_the_cancellations_that_it_cannot_exclude(page: Page, devnet: Devnet) -> None:

@@ -15,7 +15,6 @@ from promise_check.record import Json, Record
 from nilvara._address import parse_address
 
 # A cut-off node reports a `withheld_reason` within 8.75 s.
-MAX_STALENESS_SECONDS = 10
 # The payment id, and the change of the broker's USD balance in cents.
 Movement = tuple[str, int]
 
@@ -37,7 +36,7 @@ def check_calls(record: Record, outcomes: dict[str, list[Json]]) -> Iterator[tup
             if claim not in claims or is_paid != is_reported_paid or has_other_amount:
                 yield "outcomes", call
         elif status == 404:
-            if call["start_time"] > answer_times.get(call["key"], call["time"]) + MAX_STALENESS_SECONDS:
+            if call["start_time"] > answer_times.get(call["key"], call["time"]):
                 yield "not_found", call
         elif response.get("error", {}).get("code") == "key_reuse":
             if call["verb"] != "pay" or not set(amounts) - {call["body"]["amount"]}:

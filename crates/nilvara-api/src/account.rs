@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nilvara_types::{Amount, IssuedCurrency, POLICY_LANE, PublicKey, SigningPolicy};
+use nilvara_types::{Amount, IssuedCurrency, PublicKey, SigningPolicy};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::{IntoParams, ToSchema};
@@ -53,18 +53,10 @@ pub struct Account {
     /// The lowest `checked_height` of the account's batches that are pending on this node. Null without any.
     #[serde(default)]
     pub oldest_pending_checked_height: Option<u64>,
-    /// Always false. The SDKs of earlier releases require the field.
+    /// Always false. Without it, the clients of `c5a38ba` and `9d47542` cannot read a balance during an upgrade.
     pub should_reuse_lanes: bool,
-    /// The lane whose `next_sequence` a policy change takes, so that concurrent changes conflict.
-    #[serde(default = "get_default_policy_lane")]
-    pub policy_lane: u16,
     #[serde(flatten)]
     pub freshness: Freshness,
-}
-
-/// For the responses of earlier releases.
-fn get_default_policy_lane() -> u16 {
-    POLICY_LANE
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]

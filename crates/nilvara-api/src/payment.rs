@@ -68,6 +68,7 @@ impl fmt::Display for PaymentState {
 
 /// The first settlement or cancellation of an id. Without one, its latest outcome above the request's `after_height`, or else a
 /// pending attempt, or else its latest outcome.
+#[serde_as]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PaymentStatus {
     #[schema(value_type = String)]
@@ -88,6 +89,11 @@ pub struct PaymentStatus {
     pub position: Option<Position>,
     /// The payment's index in the transaction at `position`.
     pub payment_index: Option<u8>,
+    /// Present for a final hold: what it has paid, in minor units. It has released the rest.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub posted_amount: Option<Amount>,
     /// Set for an outcome.
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
     #[schema(value_type = crate::risk::OptionalRisk)]

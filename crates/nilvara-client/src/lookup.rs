@@ -1,5 +1,7 @@
 //! Look-ups of an account's payments on whichever node has a complete index.
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{
     ApiError, ErrorCode, EventPage, HistoryQuery, InstructionPage, InstructionQuery, MAX_BATCH_LENGTH, PaymentList,
@@ -8,9 +10,14 @@ use nilvara_api::{
 };
 use nilvara_types::{PaymentId, PublicKey};
 
-use crate::{Client, NodeClient, RequestError};
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, NodeClient, RequestError, client::SYNC_POLL_INTERVAL};
 
 const CONCURRENT_REQUEST_COUNT: usize = 4;
+const MIN_ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// About twice the latency of finality.
+const ABSENCE_TIMEOUT_BLOCK_COUNT: u32 = 10;
 
 type Result<T> = std::result::Result<T, RequestError>;
 
@@ -44,6 +51,31 @@ impl Client {
             merged
         });
         Ok(merged.expect("there is at least one request"))
+    }
+
+    /// Repeats `look_up` while it reads `not_found` without a `withheld_reason`, until its height is above the nodes' present
+    /// tips. A node that was just cut off withholds nothing yet, but cannot finalize such a block. Returns `None` after the
+    /// longer of 10 s and 10 block intervals.
+    pub async fn confirm_absence<E: From<RequestError>, F: Future<Output = std::result::Result<PaymentList, E>>>(
+        &self,
+        look_up: impl Fn() -> F,
+    ) -> std::result::Result<Option<PaymentList>, E> {
+        let block_interval = Duration::from_millis(self.genesis().parameters.block_interval_ms);
+        let deadline = Instant::now() + MIN_ABSENCE_TIMEOUT.max(block_interval * ABSENCE_TIMEOUT_BLOCK_COUNT);
+        let is_absent = |list: &PaymentList| {
+            list.withheld_reason.is_none() && list.results.iter().any(|result| result.status == PaymentState::NotFound)
+        };
+        let mut list = look_up().await?;
+        let statuses = if is_absent(&list) { self.list_node_statuses().await? } else { Vec::new() };
+        let tip_height = statuses.iter().map(|status| status.tip_height).fold(list.checked_height, u64::max);
+        while is_absent(&list) && list.checked_height <= tip_height {
+            if Instant::now() >= deadline {
+                return Ok(None);
+            }
+            sleep(SYNC_POLL_INTERVAL).await;
+            list = look_up().await?;
+        }
+        Ok(Some(list))
     }
 
     /// Returns the settled and pending transfers of `sender` for one or more `queries`. Fails over like

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use nilvara_api::{PaymentState, PaymentStatus, Position, Reason, Risk, TransactionStatus};
-use nilvara_types::{PaymentId, TransactionId};
+use nilvara_types::{Amount, PaymentId, TransactionId};
 
 use crate::{SettlementFailure, SignerError, WaitOptions};
 
@@ -30,6 +30,7 @@ impl From<WaitOptions> for PaymentOptions {
     }
 }
 
+#[serde_with::serde_as]
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
 pub struct PaymentOutcome {
     /// `None` for a plain transaction.
@@ -42,6 +43,10 @@ pub struct PaymentOutcome {
     pub reason: Option<Reason>,
     pub position: Option<Position>,
     pub payment_index: Option<u8>,
+    /// What a final hold has paid, in minor units.
+    #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub posted_amount: Option<Amount>,
     /// The transaction that has taken the sequence number of a plain one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub conflicting_id: Option<TransactionId>,
@@ -64,6 +69,7 @@ impl From<TransactionStatus> for PaymentOutcome {
             reason,
             position,
             payment_index,
+            posted_amount: None,
             conflicting_id,
             risk,
             meets_max_risk,
@@ -79,19 +85,9 @@ impl PaymentOutcome {
     }
 
     pub(crate) fn new(status: PaymentStatus, id: TransactionId, is_repeated: bool) -> Self {
-        let PaymentStatus { payment_id, status, reason, position, payment_index, risk, meets_max_risk, .. } = status;
-        Self {
-            payment_id: Some(payment_id),
-            id,
-            conflicting_id: None,
-            status,
-            reason,
-            position,
-            payment_index,
-            risk,
-            meets_max_risk,
-            is_repeated,
-        }
+        let PaymentStatus { position, payment_index, posted_amount, risk, meets_max_risk, .. } = status;
+        let outcome = Self::without_block(status.payment_id, id, status.status, status.reason);
+        Self { position, payment_index, posted_amount, risk, meets_max_risk, is_repeated, ..outcome }
     }
 
     pub(crate) fn without_block(
@@ -109,6 +105,7 @@ impl PaymentOutcome {
             reason,
             position,
             payment_index,
+            posted_amount: None,
             risk,
             meets_max_risk,
             is_repeated: false,

@@ -89,13 +89,16 @@ impl Context {
         Ok(timeout(READ_TIMEOUT, run_query).await.map_err(create_error)??)
     }
 
-    /// Returns the status of `id` at `min_height` or later, or its earlier settlement or cancellation.
-    pub async fn look_up_payment(&self, id: PaymentId, min_height: u64) -> Result<PaymentList> {
+    /// Returns the statuses of `ids` at `min_height` or later, or their earlier settlements and cancellations.
+    pub async fn look_up_payments(&self, ids: &[PaymentId], min_height: u64) -> Result<PaymentList> {
         self.query_nodes(async {
             loop {
-                let list = self.client().look_up_payments(&self.wallet.address(), &[id], None).await?;
+                let list = self.client().look_up_payments(&self.wallet.address(), ids, None).await?;
                 if list.checked_height >= min_height
-                    || matches!(list.results[0].status, PaymentState::Final | PaymentState::Cancelled)
+                    || list
+                        .results
+                        .iter()
+                        .all(|result| matches!(result.status, PaymentState::Final | PaymentState::Cancelled))
                 {
                     return Ok(list);
                 }

@@ -1,12 +1,14 @@
 //! The events of one account. They depend only on the final history, so every gateway derives the same ones.
 
-use nilvara_api::{Event, InstructionView, PaymentState, Reason, TransferKind, TransferView};
+use std::collections::HashMap;
+
+use nilvara_api::{ActionKind, Event, InstructionView, PaymentState, Reason, TransferKind, TransferView};
 use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::ToSchema;
 
-use crate::payment_view::Status;
+use crate::{context::Context, error::Result, payment_view::Status};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -59,8 +61,28 @@ pub struct AccountEvent {
     pub risk: f64,
 }
 
-/// `transaction` comes from a query for `account`.
-pub fn list_account_events(genesis: &Genesis, account: &PublicKey, transaction: &Event) -> Vec<AccountEvent> {
+/// `transactions` come from a query for the gateway's account.
+pub async fn list_account_events(context: &Context, transactions: &[Event]) -> Result<Vec<AccountEvent>> {
+    let (genesis, account) = (context.client().genesis(), &context.wallet.address());
+    let mut events = Vec::from_iter(transactions.iter().flat_map(|event| convert_transaction(genesis, account, event)));
+    // A queued transfer that a Cancel has ended is `cancelled` again in its resolution, possibly blocks later. Only the first
+    // cancellation of an id is an event, and the look-up names that.
+    let resolutions = transactions.iter().filter(|event| event.is_resolution && event.sender == *account);
+    let cancellations = (resolutions.flat_map(|event| &event.payments))
+        .filter(|payment| (payment.action, payment.status) == (ActionKind::QueuedTransfer, PaymentState::Cancelled));
+    let ids = Vec::from_iter(cancellations.map(|payment| payment.payment_id));
+    let Some(last) = transactions.last().filter(|_| !ids.is_empty()) else { return Ok(events) };
+    let results = context.look_up_payments(&ids, last.position.height).await?.results;
+    let first_ids: HashMap<_, _> =
+        results.iter().map(|result| (Some(result.payment_id), result.transaction_id)).collect();
+    events.retain(|event| {
+        (event.event_type, event.status) != (EventType::Outgoing, Status::Cancelled)
+            || first_ids.get(&event.payment_id).is_none_or(|id| *id == Some(event.transaction_id))
+    });
+    Ok(events)
+}
+
+fn convert_transaction(genesis: &Genesis, account: &PublicKey, transaction: &Event) -> Vec<AccountEvent> {
     let create_event = |event_type, status, reason, payment_id| AccountEvent {
         id: String::new(),
         event_type,

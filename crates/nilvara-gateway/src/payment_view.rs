@@ -7,7 +7,7 @@ use axum::{
 };
 use nilvara_api::{PaymentState, PaymentStatus, Position, Reason};
 use nilvara_client::PaymentOutcome;
-use nilvara_types::{PaymentId, TransactionId};
+use nilvara_types::{Amount, PaymentId, TransactionId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -39,6 +39,7 @@ impl From<PaymentState> for Status {
     }
 }
 
+#[serde_with::serde_as]
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Payment)]
 pub struct PaymentView {
@@ -54,6 +55,11 @@ pub struct PaymentView {
     pub transaction_id: Option<TransactionId>,
     #[schema(required)]
     pub position: Option<Position>,
+    /// What a final hold has paid, in minor units.
+    #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub posted_amount: Option<Amount>,
     /// What prevents an outcome, for logs.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detail: Option<String>,
@@ -64,20 +70,29 @@ pub struct PaymentView {
 
 impl PaymentView {
     pub fn without_outcome(payment_id: PaymentId, status: Status, detail: Option<String>) -> Self {
-        Self { payment_id, status, reason: None, transaction_id: None, position: None, detail, risk: None }
+        Self {
+            payment_id,
+            status,
+            reason: None,
+            transaction_id: None,
+            position: None,
+            posted_amount: None,
+            detail,
+            risk: None,
+        }
     }
 
     pub fn from_outcome(payment_id: PaymentId, outcome: PaymentOutcome) -> Self {
-        let PaymentOutcome { id, status, reason, position, risk, .. } = outcome;
+        let PaymentOutcome { id, status, reason, position, posted_amount, risk, .. } = outcome;
         let (status, risk) = (status.into(), risk.map(|risk| risk.risk));
-        Self { payment_id, status, reason, transaction_id: Some(id), position, detail: None, risk }
+        Self { payment_id, status, reason, transaction_id: Some(id), position, posted_amount, detail: None, risk }
     }
 
     /// `status` has an outcome.
     pub fn from_status(status: PaymentStatus) -> Self {
-        let PaymentStatus { payment_id, status, reason, transaction_id, position, risk, .. } = status;
+        let PaymentStatus { payment_id, status, reason, transaction_id, position, posted_amount, risk, .. } = status;
         let (status, risk) = (status.into(), risk.map(|risk| risk.risk));
-        Self { payment_id, status, reason, transaction_id, position, detail: None, risk }
+        Self { payment_id, status, reason, transaction_id, position, posted_amount, detail: None, risk }
     }
 }
 

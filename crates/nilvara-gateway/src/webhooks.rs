@@ -111,7 +111,15 @@ impl WebhookSender {
             }
             if let StreamMessage::Outcome(mut transaction) = message {
                 self.wait_for_risk(&mut transaction, &mut block_risk).await;
-                events.extend(list_account_events(client.genesis(), &account, &transaction));
+                events.extend(loop {
+                    match list_account_events(&self.context, std::slice::from_ref(&transaction)).await {
+                        Ok(events) => break events,
+                        Err(response) => {
+                            self.record_failure("cannot look up a payment", anyhow::anyhow!(response.error.message))
+                        }
+                    }
+                    sleep(MAX_BACKOFF).await;
+                });
             }
             if events.len() >= self.max_event_count {
                 self.deliver_messages(mem::take(&mut events)).await;

@@ -35,9 +35,11 @@ const MAX_QUEUE_LENGTH: usize = 256;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_FACTOR: u32 = 10;
 const MAX_FAILURE_COUNT: usize = 4_096;
-/// A peer gets this time, plus [`TIME_PER_PAYMENT`] for each payment of the account.
+/// A peer gets this time, plus a time for each payment that it has sent. Only the last one reveals a lie, so that time starts
+/// near an honest peer's, and doubles with each peer that exceeds it. Such a peer gets another turn, up to the maximum.
 const MIN_PEER_TIME: Duration = Duration::from_secs(3);
-const TIME_PER_PAYMENT: Duration = Duration::from_millis(2);
+const MIN_TIME_PER_PAYMENT: Duration = Duration::from_micros(64);
+const MAX_TIME_PER_PAYMENT: Duration = Duration::from_micros(2_048);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a fetch that needs files leaves to the log, beyond `storage.min_free_bytes`.
 const FREE_SPACE_MARGIN: u64 = 1 << 30;
@@ -192,12 +194,21 @@ impl Fetch<'_> {
         peers.shuffle(&mut rand::rng());
         let preferred_peer = self.shared.fetch_queue.lock().preferred_peer;
         peers.sort_by_key(|peer| Some(*peer) != preferred_peer);
-        for source in [Source::Index].into_iter().chain(peers.into_iter().map(Source::Peer)).chain([Source::Store]) {
+        let mut sources = VecDeque::from_iter(peers.into_iter().map(Source::Peer).chain([Source::Store]));
+        sources.push_front(Source::Index);
+        let mut time_per_payment = MIN_TIME_PER_PAYMENT;
+        while let Some(source) = sources.pop_front() {
             let is_peer = matches!(source, Source::Peer(_));
             let Some(last_height) = batch_gap.max(plain_gap.filter(|_| !is_peer)) else { continue };
-            let mark = match self.try_source(source, last_height) {
-                Err(IndexError::MissingBlock(_) | IndexError::Store(_)) => continue,
-                mark => mark?,
+            let mark = match self.try_source(source, last_height, time_per_payment) {
+                Ok(Some(mark)) => mark,
+                Ok(None) if time_per_payment < MAX_TIME_PER_PAYMENT => {
+                    time_per_payment *= 2;
+                    sources.push_back(source);
+                    continue;
+                }
+                Ok(None) | Err(IndexError::MissingBlock(_) | IndexError::Store(_)) => continue,
+                Err(error) => return Err(error),
             };
             self.shared.state.send_if_modified(|_| mark != AccountMark::default());
             batch_gap.take_if(|height| *height <= mark.batch_height);
@@ -209,8 +220,8 @@ impl Fetch<'_> {
         Ok(batch_gap.is_none() && plain_gap.is_none())
     }
 
-    /// Returns what the transactions of `source` up to `last_height` have proven.
-    fn try_source(&self, source: Source, last_height: u64) -> Result<AccountMark> {
+    /// Returns what the transactions of `source` up to `last_height` have proven, or `None` if a peer is too slow.
+    fn try_source(&self, source: Source, last_height: u64, time_per_payment: Duration) -> Result<Option<AccountMark>> {
         let (Self { shared, view, counts, .. }, mut copy) = (self, AccountCopy::new(self));
         let expected_chain = counts.outcomes.chain;
         let reader = view.create_reader(Some(&shared.store), counts.outcomes.final_height);
@@ -220,7 +231,6 @@ impl Fetch<'_> {
             Source::Index if view.is_retained => first_indexed_height = 0,
             Source::Index => {}
             Source::Peer(peer) => {
-                let payment_count = expected_chain.count.try_into().unwrap_or(u32::MAX);
                 // After a short outage the gap is a small part of a large account.
                 let first_height = self.find_first_gap_height().min(last_height);
                 view.create_reader(Some(&shared.store), first_height - 1).scan_batches(
@@ -230,13 +240,17 @@ impl Fetch<'_> {
                         Ok(self.database.check_open().is_ok())
                     },
                 )?;
-                let deadline = Instant::now() + MIN_PEER_TIME + TIME_PER_PAYMENT * payment_count;
+                let (mut deadline, mut is_late) = (Instant::now() + MIN_PEER_TIME, false);
                 let add_batch = |record| {
+                    let (start_time, previous_count) = (Instant::now(), copy.chain.count);
                     copy.add_record(&record)?;
-                    Ok(copy.chain.count <= expected_chain.count && Instant::now() < deadline)
+                    // This node's own work, such as a merge, does not count.
+                    deadline += start_time.elapsed() + time_per_payment * (copy.chain.count - previous_count) as u32;
+                    is_late = Instant::now() >= deadline;
+                    Ok(copy.chain.count <= expected_chain.count && !is_late)
                 };
                 if !request_batches((&*shared.peers, peer), view.account, first_height..=last_height, add_batch)? {
-                    return Ok(AccountMark::default());
+                    return Ok((!is_late).then(AccountMark::default));
                 }
             }
             Source::Store => self.copy_stored_transactions(last_height, &mut copy)?,
@@ -250,7 +264,7 @@ impl Fetch<'_> {
         let has_batches = copy.chain == expected_chain;
         // Only the chain makes a peer's batches trustworthy.
         if !has_batches && (!has_plain || matches!(source, Source::Peer(_))) {
-            return Ok(AccountMark::default());
+            return Ok(Some(AccountMark::default()));
         }
         let mark = AccountMark {
             batch_height: if has_batches { last_height } else { 0 },
@@ -259,7 +273,7 @@ impl Fetch<'_> {
             ..AccountMark::default()
         };
         copy.tables.extend(copy.builder.take_table(TableWriter::create(None, 0)?)?);
-        Ok(if self.database.add_account(view, copy.tables, mark) { mark } else { AccountMark::default() })
+        Ok(Some(if self.database.add_account(view, copy.tables, mark) { mark } else { AccountMark::default() }))
     }
 
     /// Returns the first height at which the index may lack a batch of the account, now or after a running merge.

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use lru::LruCache;
 use nilvara_api::ActionKind;
 use nilvara_storage::{BlockSummary, StoreReader};
-use nilvara_types::{Action, Amount, ContentHash, Outcome, PaymentId, PublicKey, TransactionId};
+use nilvara_types::{Action, Amount, ContentHash, InstructionResult, Outcome, PaymentId, PublicKey, TransactionId};
 use rangemap::RangeSet;
 
 use crate::{
@@ -37,6 +37,8 @@ pub struct OutcomeEntry {
     pub outcome: Outcome,
     pub action: ActionKind,
     pub content_hash: ContentHash,
+    /// What a hold has paid.
+    pub posted_amount: Option<Amount>,
 }
 
 /// A settled transfer.
@@ -332,6 +334,10 @@ fn create_outcome(record: &Record, payment_index: u8, outcome: Outcome, action: 
         outcome,
         action: action.into(),
         content_hash,
+        posted_amount: match action {
+            Action::Resolve(resolution) if let InstructionResult::Posted(amount) = resolution.result => Some(amount),
+            _ => None,
+        },
     }
 }
 

@@ -49,6 +49,7 @@ pub fn list_status_fields(status: &TransactionStatus) -> Fields {
 pub fn list_outcome_fields(outcome: &PaymentOutcome) -> Fields {
     let mut fields = Vec::from_iter(outcome.payment_id.map(|id| ("Payment", id.to_string())));
     fields.extend([("Transaction", outcome.id.to_string()), ("Status", outcome.describe_state())]);
+    fields.extend(outcome.posted_amount.map(describe_posted_amount));
     let is_certain = outcome.status != PaymentState::Unknown;
     let condition = if is_certain { "" } else { ", unless the id above is mistyped or from another network" };
     fields.extend(outcome.conflicting_id.map(|id| ("Replaced by", format!("{id}{condition}"))));
@@ -59,7 +60,12 @@ pub fn list_payment_fields(status: &PaymentStatus) -> Fields {
     let mut fields = vec![("Payment", status.payment_id.to_string())];
     fields.extend(status.transaction_id.map(|id| ("Transaction", id.to_string())));
     fields.push(("Status", describe_state(status.status, status.reason)));
+    fields.extend(status.posted_amount.map(describe_posted_amount));
     [fields, list_risk_fields(status.position, status.risk.as_ref())].concat()
+}
+
+fn describe_posted_amount(amount: Amount) -> (&'static str, String) {
+    ("Posted", format!("{amount} minor units"))
 }
 
 fn describe_state(state: PaymentState, reason: Option<Reason>) -> String {

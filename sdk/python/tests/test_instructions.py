@@ -116,5 +116,6 @@ def check_hold(devnet: Devnet, _: Path, sender: Wallet, recipient: Wallet) -> No
     receipt = client.get_receipt(client.wait_for_resolution(sender.address, hold))
     assert verify_receipt(receipt, client.genesis).transfers[0].amount == Decimal("30.5")
     assert sender.post_hold(sender.address, "1", funds=("USD", "30.5")).is_final
+    assert sender.get_payment("1").posted_amount == 3_050
     with pytest.raises(RejectedError, match="instruction_unavailable"):
         recipient.post_hold(sender.address, "1", funds=("USD", 31))

@@ -125,8 +125,8 @@ pub async fn list_events(
             (page.next_cursor.height, page.next_cursor.index, page.has_more) = (height, transaction_index, false);
             page.events.truncate(index);
         }
-        let events = page.events.iter().flat_map(|event| list_account_events(client.genesis(), &address, event));
-        let events = Vec::from_iter(events.filter(|event| event_type.is_none_or(|other| other == event.event_type)));
+        let mut events = list_account_events(&context, &page.events).await?;
+        events.retain(|event| event_type.is_none_or(|other| other == event.event_type));
         // The node's final height may be below `to_height`.
         let has_more = to_height.map_or(page.has_more, |height| page.next_cursor.height <= height);
         let is_complete = to_height.is_some() && !has_more;

@@ -200,8 +200,8 @@ pub async fn create_payments(
     Ok(Json(PaymentResultList { results }))
 }
 
-/// The payment's state, or 404 if a node has none. A request that is under way can still pay after a 404. Any scope but
-/// `metrics`.
+/// The payment's state, or 404 if a new final block shows that it has none. A request that is under way can still pay after a
+/// 404. Any scope but `metrics`.
 #[utoipa::path(get, path = "/v1/payments/{key}", params(("key" = String, Path)), responses(PaymentResponses))]
 pub async fn get_payment(
     State(context): SharedContext,
@@ -214,10 +214,13 @@ pub async fn get_payment(
     let had_job = context.jobs.has_job(&id);
     let create_unknown = |detail| Ok(PaymentView::without_outcome(id, Status::Unknown, Some(detail)));
     // A node that lags behind the others would miss an outcome that another gateway has reported.
-    let mut list = match context.look_up_payment(id, context.metrics.final_height.get() as u64).await {
-        Ok(list) => list,
-        Err(response) => return create_unknown(response.error.message),
-    };
+    let look_up = || async { context.look_up_payments(&[id], context.metrics.final_height.get() as u64).await };
+    let mut list =
+        match if had_job { look_up().await.map(Some) } else { context.client().confirm_absence(look_up).await } {
+            Ok(Some(list)) => list,
+            Ok(None) => return create_unknown("no new block has become final".into()),
+            Err(response) => return create_unknown(response.error.message),
+        };
     let status = list.results.remove(0);
     match (status.status, list.withheld_reason) {
         (PaymentState::NotFound, Some(reason)) => create_unknown(format!("finality is withheld ({reason})")),

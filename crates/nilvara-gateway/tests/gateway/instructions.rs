@@ -34,8 +34,20 @@ async fn a_queued_payment_waits_for_funds_or_its_cancellation() {
     assert_eq!(describe_response(gateway.settle_payment(&node, "second", &body).await), "200 cancelled");
     let events = list_events(&gateway, &json!("1-0"), "&type=outgoing").await;
     let statuses = Vec::from_iter(events.iter().map(|event| &event["status"]));
-    assert_eq!(statuses, ["queued", "queued", "cancelled", "cancelled", "final"]);
-    assert_eq!(events[4]["amount"], body["amount"]);
+    assert_eq!(statuses, ["queued", "queued", "cancelled", "final"]);
+    assert_eq!(events[3]["amount"], body["amount"]);
+}
+
+#[tokio::test]
+async fn a_voided_queued_payment_has_one_cancelled_event() {
+    let node = start_node();
+    let (gateway, body) = (TestGateway::start(&node).await, create_instruction_body(OPENING_BALANCE + 5, "queue"));
+    let id = gateway.settle_payment(&node, "order", &body).await.1["payment_id"].take();
+    let void = json!({"sender": derive_address(0), "payment_id": id, "posted_amount": "0"});
+    assert_eq!(post_decision(&node, &gateway, "void", void).await, "200 final");
+    let events = list_events(&gateway, &json!("1-0"), "&type=outgoing").await;
+    let states = Vec::from_iter(events.iter().map(|event| (event["status"].as_str().unwrap(), &event["payment_id"])));
+    assert_eq!(states, [("queued", &id), ("cancelled", &id)]);
 }
 
 #[tokio::test]
@@ -60,6 +72,9 @@ async fn a_hold_moves_funds_only_when_it_is_posted() {
         json!({"sender": events[0]["counterparty"], "payment_id": events[0]["payment_id"], "posted_amount": "30"});
     assert_eq!(post_decision(&node, &gateway, "capture", post.clone()).await, "200 final");
     assert_eq!(post_decision(&node, &gateway, "capture", post.clone()).await, "200 final");
+    let payer = TestGateway::from_gateway(bind_gateway(create_wallet(&node, 1), TOKEN, &[]).await.unwrap());
+    let (_, hold) = payer.get_json("/v1/payments/incoming").await;
+    assert_eq!((&hold["status"], &hold["posted_amount"]), (&json!("final"), &json!("30")));
     assert_eq!(post_decision(&node, &gateway, "second capture", post).await, "200 rejected");
     let own_post = json!({"sender": derive_address(0), "payment_id": own_hold["payment_id"], "posted_amount": "100"});
     assert_eq!(
@@ -68,6 +83,8 @@ async fn a_hold_moves_funds_only_when_it_is_posted() {
     );
     assert_eq!(post_decision(&node, &gateway, "release", own_post).await, "200 final");
     assert_eq!(gateway.get_usd_change().await, 30 - 100);
+    let (_, hold) = gateway.settle_payment(&node, "own", &create_instruction_body(100, "hold")).await;
+    assert_eq!(hold["posted_amount"], "100");
     let incoming = list_events(&gateway, &json!("1-0"), "&type=incoming").await;
     assert_eq!(Vec::from_iter(incoming.iter().map(|event| &event["amount"])), ["30"]);
 }

@@ -8,7 +8,8 @@ use crate::*;
 async fn a_key_pays_once_through_concurrent_requests_on_two_gateways() {
     let node = start_node();
     let (gateways, body) = ([TestGateway::start(&node).await, TestGateway::start(&node).await], create_body(1_250));
-    assert_eq!(describe_response(gateways[0].get_json("/v1/payments/a%2Fb%20c").await), "404 not_found");
+    let absence = node.finalize_until(gateways[0].get_json("/v1/payments/a%2Fb%20c")).await;
+    assert_eq!(describe_response(absence), "404 not_found");
     let requests = (0..8).map(|index| gateways[index % 2].post_payment("a/b c", &body, "120s"));
     let responses = node.finalize_until(futures::future::join_all(requests)).await;
     let (http_status, outcome) = &responses[0];
@@ -19,6 +20,19 @@ async fn a_key_pays_once_through_concurrent_requests_on_two_gateways() {
     assert_eq!(describe_response(gateways[1].settle_payment(&node, "a/b c", &create_body(1)).await), "409 key_reuse");
     assert_eq!(describe_response(gateways[1].cancel_payment(&node, "a%2Fb%20c").await), "200 final");
     assert_eq!(gateways[1].get_usd_change().await, -1_250);
+}
+
+#[tokio::test]
+async fn a_node_that_finalizes_only_blocks_up_to_its_tip_causes_no_404() {
+    let node = start_node();
+    let gateway = TestGateway::start(&node).await;
+    node.update_consensus(|status| status.tip_height = 2);
+    let finalize_tip = async {
+        sleep(Duration::from_secs(1)).await;
+        node.finalize_mempool();
+    };
+    let (response, ()) = tokio::join!(gateway.get_json("/v1/payments/order"), finalize_tip);
+    assert_eq!(describe_response(response), "202 unknown");
 }
 
 #[tokio::test]

@@ -32,7 +32,7 @@ async fn a_token_is_confined_to_its_restrictions() {
         ("/metrics", 403, 200),
     ] {
         assert_eq!(
-            (shop.get_json(path).await.0, auditor.get_json(path).await.0),
+            (shop.get_json(path).await.0, node.finalize_until(auditor.get_json(path)).await.0),
             (shop_status, auditor_status),
             "{path}"
         );

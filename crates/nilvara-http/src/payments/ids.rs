@@ -203,6 +203,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
             action: None,
             position: None,
             payment_index: None,
+            posted_amount: None,
             risk: None,
             meets_max_risk: max_risk.map(|_| false),
         };
@@ -235,6 +236,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     action: Some(entry.action),
                     position: Some(create_position(entry.location, block)),
                     payment_index: Some(entry.payment_index),
+                    posted_amount: entry.posted_amount,
                     meets_max_risk: max_risk.map(|max_risk| risk.is_within(max_risk)),
                     risk: Some(risk.clone()),
                 }

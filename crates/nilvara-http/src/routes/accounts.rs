@@ -67,7 +67,6 @@ pub async fn get_account(
         lanes: lanes.into_values().collect(),
         oldest_pending_checked_height,
         should_reuse_lanes: false,
-        policy_lane: nilvara_types::POLICY_LANE,
         freshness,
     }))
 }

@@ -1,6 +1,12 @@
 //! Look-ups of payment ids and references.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use nilvara_api::{
     ActionKind, ErrorCode, PaymentList, PaymentLookupRequest, Reason, ReferenceList, ReferenceLookupRequest,
@@ -292,6 +298,33 @@ async fn a_peer_that_alters_or_omits_batches_changes_no_answer() {
     node.index_peers().add_node(&source, |_| {});
     let is_fetched = async { while read_states(&client, 0, &[0, 3]).await != ["final", "not_found"] {} };
     tokio::time::timeout(Duration::from_secs(100), is_fetched).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_slow_peer_that_lies_gets_time_only_for_the_payments_that_it_sends() {
+    let (source, node, client) = start_joined_node().await;
+    // The order of the two peers is random, so the first that gets a request is the one that lies.
+    let (request_count, first_request) = (Arc::new(AtomicU64::new(0)), Arc::new(OnceLock::new()));
+    for peer_index in 0..2 {
+        let (request_count, first_request) = (request_count.clone(), first_request.clone());
+        node.index_peers().add_node(&source, move |response| {
+            // This page has only the first batch, with two payments, and announces another page.
+            let (lying_index, page) = first_request.get_or_init(|| {
+                let end = 21 + u32::from_le_bytes(*response[17..].first_chunk().unwrap()) as usize;
+                (peer_index, [&[1, 1, 0, 0, 0], &response[5..end], &[1], &response[5..17]].concat())
+            });
+            if *lying_index == peer_index {
+                response.clone_from(page);
+                std::thread::sleep(Duration::from_millis(100));
+                request_count.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+    }
+    let is_fetched = async { while read_states(&client, 0, &[0, 3]).await != ["final", "not_found"] {} };
+    tokio::time::timeout(Duration::from_secs(300), is_fetched).await.unwrap();
+    // A turn of 3 s has about 30 requests. On a busy machine the honest peer can need a second turn, and so the other gets one too.
+    // A deadline by the account's size allows 190.
+    assert!((1..=100).contains(&request_count.load(Ordering::Relaxed)), "{request_count:?}");
 }
 
 #[tokio::test]

@@ -166,6 +166,22 @@ async fn stored_transaction_resolves_the_cancellation_of_an_unseen_loser() {
 }
 
 #[tokio::test]
+async fn gateway_waits_for_its_first_node_but_not_for_an_invalid_url() {
+    let (directory, node) = (create_key_directory(), start_node());
+    fs::write(directory.path().join("tokens"), "secret").unwrap();
+    let arguments = "gateway --key 0.key --token-file tokens --listen 127.0.0.1:0 --node";
+    run_command(directory.path(), &format!("{arguments} ftp://node")).await.assert_failure("invalid node URL");
+    node.stop_server();
+    let mut command = build_command(directory.path(), &format!("{arguments} {}", node.url()));
+    let mut gateway = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log_lines = BufReader::new(gateway.stderr.take().unwrap()).lines();
+    while !log_lines.next_line().await.unwrap().expect("the gateway has exited").contains("waiting for a node") {}
+    node.start_server();
+    let line = BufReader::new(gateway.stdout.take().unwrap()).lines().next_line().await.unwrap();
+    assert!(line.unwrap().starts_with("Serving the account"));
+}
+
+#[tokio::test]
 async fn find_and_cancel_work_by_key() {
     let (directory, node) = (create_key_directory(), start_node());
     let run = async |command: &str, key: &str| {

@@ -82,6 +82,12 @@ async fn find_denies_nothing_on_a_node_that_finalizes_only_blocks_up_to_its_tip(
 }
 
 #[tokio::test]
+async fn find_denies_no_key_on_a_node_that_finalizes_nothing() {
+    let output = run_on_node(&create_key_directory(), &start_node(), "find --key 0.key --idempotency-key a").await;
+    assert_eq!((output.exit_code, output.stdout.as_str()), (3, ""));
+}
+
+#[tokio::test]
 async fn find_denies_nothing_with_a_from_height_above_the_chain() {
     let (directory, node) = (create_key_directory(), start_node());
     let output = run_with_blocks(&directory, &node, "find --key 0.key --reference INV-1 --from-height 100000").await;

@@ -118,6 +118,8 @@ class PaymentStatus(NamedTuple):
     content_hash: str | None = None
     # The kind of the action in that batch, such as `transfer`, `queued_transfer`, `trade` or `hold`.
     action: str | None = None
+    # What a final hold has paid, in minor units.
+    posted_amount: int | None = None
 
     @classmethod
     def from_json(cls, view: Json) -> Self:
@@ -125,7 +127,8 @@ class PaymentStatus(NamedTuple):
         if view["position"] is None:
             return cls(*fields, content_hash=view["content_hash"])
         position, risk = Position.from_json(view["position"]), Risk.from_json(view)
-        return cls(*fields, position, risk, view["payment_index"], view["content_hash"], view.get("action"))
+        amount = int(view["posted_amount"]) if "posted_amount" in view else None
+        return cls(*fields, position, risk, view["payment_index"], view["content_hash"], view.get("action"), amount)
 
     @property
     def id(self) -> str:
