@@ -228,6 +228,9 @@ pub struct PaymentContent {
     pub action: ActionKind,
     /// In ledger time.
     pub deadline_ms: Option<u64>,
+    /// Of a trade. A block with a later ledger time cannot queue it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acceptance_deadline_ms: Option<u64>,
     #[schema(value_type = String)]
     pub content_hash: ContentHash,
 }

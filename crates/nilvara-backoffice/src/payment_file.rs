@@ -98,7 +98,7 @@ impl PaymentRow {
 
     pub(crate) fn to_payment(&self) -> Payment {
         let Self { id, secondary_id, queue_deadline_ms: deadline_ms, .. } = *self;
-        Payment { id, secondary_id, deadline_ms, action: self.to_action(deadline_ms.is_some()) }
+        Payment { secondary_id, ..Payment::new(id, deadline_ms, self.to_action(deadline_ms.is_some())) }
     }
 }
 

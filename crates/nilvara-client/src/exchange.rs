@@ -19,8 +19,23 @@ pub struct OfferRequest {
     pub maker_pays: (Asset, Amount),
     pub taker_pays: (Asset, Amount),
     pub reference: String,
-    /// How long the taker can accept the offer, and how long a trade can settle.
+    /// How long the taker can accept an exchange, or how long a trade can settle.
     pub validity: Duration,
+}
+
+/// Makes an offer a trade.
+#[derive(Clone, Copy, Debug)]
+pub struct TradeSchedule {
+    /// The earliest time of the settlement, or 0. [`OfferRequest::validity`] counts from it if it is later than now.
+    pub not_before_ms: u64,
+    /// How long the taker can accept the offer, at most until its deadline.
+    pub acceptance_period: Duration,
+}
+
+impl Default for TradeSchedule {
+    fn default() -> Self {
+        Self { not_before_ms: 0, acceptance_period: Duration::from_secs(600) }
+    }
 }
 
 /// Exchange terms that the maker has signed.
@@ -41,6 +56,10 @@ pub struct Offer {
     #[serde_as(as = "Option<DisplayFromStr>")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub not_before_ms: Option<u64>,
+    /// Replaces `deadline_ms` until the trade is accepted.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acceptance_deadline_ms: Option<u64>,
     #[serde_as(as = "DisplayFromStr")]
     pub checked_height: u64,
     #[serde_as(as = "DisplayFromStr")]
@@ -100,6 +119,7 @@ impl Offer {
             id: self.payment_id,
             secondary_id: None,
             deadline_ms: Some(self.deadline_ms),
+            acceptance_deadline_ms: self.acceptance_deadline_ms,
             action: create_action(trade, self.not_before_ms),
         };
         let batch = Batch {
@@ -144,6 +164,7 @@ impl Offer {
             reference: trade.reference.clone(),
             payment_id: batch.payments[0].id,
             deadline_ms: batch.payments[0].deadline_ms?,
+            acceptance_deadline_ms: batch.payments[0].acceptance_deadline_ms,
             checked_height: batch.checked_height,
             nonce: batch.nonce,
             fee: batch.fee,
@@ -155,6 +176,11 @@ impl Offer {
 impl OfferRequest {
     pub fn to_action(&self) -> Action {
         self.build_action(None)
+    }
+
+    /// Returns the argument of [`Wallet::retain_draft`].
+    pub fn get_acceptance_period(&self, schedule: Option<TradeSchedule>) -> Duration {
+        schedule.map_or(self.validity, |schedule| schedule.acceptance_period)
     }
 
     /// With `not_before_ms`, returns a trade instead of an exchange.
@@ -193,20 +219,18 @@ impl Wallet {
         self.sign_terms(id, request, None, options).await
     }
 
-    /// Like [`Self::sign_offer`]. With `not_before_ms`, which may be 0, offers a trade, and `request.validity` counts from that time
-    /// if it is later than now.
+    /// Like [`Self::sign_offer`]. With `schedule`, offers a trade.
     pub async fn sign_terms(
         &self,
         id: Option<PaymentId>,
         request: OfferRequest,
-        not_before_ms: Option<u64>,
+        schedule: Option<TradeSchedule>,
         options: WaitOptions,
     ) -> Result<Offer, Error> {
-        let action = request.build_action(not_before_ms);
-        let mut draft = self.client.prepare_payment(self.address(), id, action, Some(request.validity)).await?;
+        let mut draft = self.client.prepare_terms(self.address(), id, &request, schedule).await?;
         draft.collect_signature(&self.signer.key).await?;
         let offer = draft.to_offer()?;
-        self.retain_draft(&draft, request.validity, options).await?;
+        self.retain_draft(&draft, request.get_acceptance_period(schedule), options).await?;
         Ok(offer)
     }
 }
@@ -219,7 +243,20 @@ impl Client {
 
     /// Like [`Self::sign_offer`], for keys on other machines. See [`Self::prepare_payment`].
     pub async fn prepare_offer(&self, maker: PublicKey, request: OfferRequest) -> Result<Draft, Error> {
-        self.prepare_payment(maker, None, request.to_action(), Some(request.validity)).await
+        self.prepare_terms(maker, None, &request, None).await
+    }
+
+    /// Like [`Wallet::sign_terms`], for keys on other machines.
+    pub async fn prepare_terms(
+        &self,
+        maker: PublicKey,
+        id: Option<PaymentId>,
+        request: &OfferRequest,
+        schedule: Option<TradeSchedule>,
+    ) -> Result<Draft, Error> {
+        let action = request.build_action(schedule.map(|schedule| schedule.not_before_ms));
+        let acceptance_period = schedule.map(|schedule| schedule.acceptance_period);
+        self.prepare_action(maker, id, action, Some(request.validity), acceptance_period).await
     }
 
     /// Like [`Self::sign_acceptance`], for keys on other machines.
@@ -232,7 +269,7 @@ impl Client {
     /// Like [`Self::withdraw_offer`], for keys on other machines. The draft is valid as long as the offer.
     pub async fn prepare_withdrawal(&self, offer: &Offer) -> Result<Draft, Error> {
         let mut batch = Batch { fee_payer: None, ..offer.verify(self.genesis())? };
-        batch.payments[0].action = Action::Cancel;
+        batch.payments[0] = Payment::new(offer.payment_id, Some(offer.deadline_ms), Action::Cancel);
         self.create_batch_draft(DraftKind::Transaction, batch, ApprovalList::default()).await
     }
 

@@ -31,6 +31,18 @@ impl Client {
         action: Action,
         validity: Option<Duration>,
     ) -> Result<Draft, Error> {
+        self.prepare_action(sender, id, action, validity, None).await
+    }
+
+    /// `acceptance_period` is that of a trade.
+    pub(crate) async fn prepare_action(
+        &self,
+        sender: PublicKey,
+        id: Option<PaymentId>,
+        action: Action,
+        validity: Option<Duration>,
+        acceptance_period: Option<Duration>,
+    ) -> Result<Draft, Error> {
         action.check_format()?;
         let from_height = if id.is_some() { None } else { Some(self.get_next_height(&sender).await?) };
         let id = id.unwrap_or_else(|| PaymentId(rand::random()));
@@ -38,7 +50,10 @@ impl Client {
         check_open(&list.results[0], &action)?;
         let (taker, start_ms) = (action.find_trade().map(|trade| trade.taker), get_not_before_ms(&action));
         let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms.max(start_ms), validity));
-        let batch = create_batch(sender, taker, list.checked_height, vec![Payment::new(id, deadline_ms, action)]);
+        let acceptance_deadline_ms =
+            acceptance_period.map(|period| add_duration(list.ledger_time_ms, period)).min(deadline_ms);
+        let payment = Payment { acceptance_deadline_ms, ..Payment::new(id, deadline_ms, action) };
+        let batch = create_batch(sender, taker, list.checked_height, vec![payment]);
         list_legs(&batch).try_for_each(|leg| leg.recipient.check_validity())?;
         let kind = if taker.is_some() { DraftKind::Offer } else { DraftKind::Transaction };
         self.create_batch_draft(kind, Batch { is_long_lived: validity.is_some(), ..batch }, ApprovalList::default())
@@ -156,7 +171,9 @@ impl Wallet {
     /// within 256 heights of the draft's preparation.
     pub async fn retain_draft(&self, draft: &Draft, validity: Duration, options: WaitOptions) -> Result<(), Error> {
         let DraftBody::Batch(batch) = draft.body() else { return Ok(()) };
-        let delay_ms = get_not_before_ms(&batch.0.payments[0].action).saturating_sub(get_clock_ms());
+        let Payment { acceptance_deadline_ms, action, .. } = &batch.0.payments[0];
+        let start_ms = if acceptance_deadline_ms.is_some() { 0 } else { get_not_before_ms(action) };
+        let delay_ms = start_ms.saturating_sub(get_clock_ms());
         let max_delay = Duration::from_secs(MAX_RETENTION_SECONDS.into()).saturating_sub(validity);
         let validity = validity + max_delay.min(Duration::from_millis(delay_ms));
         if !self.client.needs_retention(validity) {

@@ -130,7 +130,9 @@ impl Entry {
 
     /// Returns the deadline at which the call sends a close.
     fn get_close_time_ms(&self) -> Option<u64> {
-        self.payment.deadline_ms.filter(|_| self.payment.action != Action::Cancel && self.queued_height.is_none())
+        self.payment
+            .get_inclusion_deadline_ms()
+            .filter(|_| self.payment.action != Action::Cancel && self.queued_height.is_none())
     }
 }
 

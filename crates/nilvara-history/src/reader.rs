@@ -263,7 +263,12 @@ impl History {
                     Action::Retain { key: (self.symbols.intern_text(account), parse_payment_id(id)?), duration_seconds }
                 }
             };
-            payments.push(Payment { id: parse_payment_id(payment.id)?, deadline_ms: payment.deadline_ms, action });
+            payments.push(Payment {
+                id: parse_payment_id(payment.id)?,
+                deadline_ms: payment.deadline_ms,
+                acceptance_deadline_ms: payment.acceptance_deadline_ms,
+                action,
+            });
         }
         ensure!(!payments.is_empty(), "a batch has no payments");
         ensure!(

@@ -197,6 +197,7 @@ pub struct BatchRecord<'a> {
 pub struct PaymentRecord<'a> {
     pub id: &'a str,
     pub deadline_ms: Option<u64>,
+    pub acceptance_deadline_ms: Option<u64>,
     pub action: ActionRecord<'a>,
 }
 

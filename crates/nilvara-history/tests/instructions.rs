@@ -24,6 +24,7 @@ struct Entry {
     action: Value,
     legs: Vec<Leg>,
     reason: Option<&'static str>,
+    acceptance_deadline_ms: Option<u64>,
 }
 
 struct Fixture {
@@ -37,7 +38,7 @@ fn format_id(id: u8) -> String {
 }
 
 fn create_entry(name: &'static str, height: u64, sender: &'static str, id: u8, action: Value, legs: &[Leg]) -> Entry {
-    Entry { name, height, sender, id, action, legs: legs.to_vec(), reason: None }
+    Entry { name, height, sender, id, action, legs: legs.to_vec(), reason: None, acceptance_deadline_ms: None }
 }
 
 fn create_terms(kind: &str) -> Value {
@@ -59,7 +60,10 @@ impl Fixture {
         let entries = vec![
             create_entry("queue-forward", 1, "a", 1, create_queue("transfer"), &[FORWARD_LEG]),
             create_entry("queue-backward", 1, "b", 1, create_queue("transfer"), &[BACKWARD_LEG]),
-            create_entry("queue-trade", 1, "a", 2, create_queue("trade"), &TRADE_LEGS),
+            Entry {
+                acceptance_deadline_ms: Some(1_000),
+                ..create_entry("queue-trade", 1, "a", 2, create_queue("trade"), &TRADE_LEGS)
+            },
             create_entry("queue-hold", 1, "a", 3, create_queue("hold"), &[HOLD_LEG]),
             create_entry("queue-unfunded", 1, "a", 4, create_queue("transfer"), &[FORWARD_LEG]),
             Entry {
@@ -117,7 +121,7 @@ fn describe_transaction(entry: &Entry) -> Value {
     if let Some(resolution) = action.get_mut("resolve") {
         resolution["leg_count"] = entry.legs.len().into();
     }
-    let payment = json!({"id": format_id(entry.id), "deadline_ms": DEADLINE_MS, "action": action});
+    let payment = json!({"id": format_id(entry.id), "deadline_ms": DEADLINE_MS, "acceptance_deadline_ms": entry.acceptance_deadline_ms, "action": action});
     json!({"type": "transaction", "time_us": 1, "id": entry.name, "kind": "normal", "sender": entry.sender, "fee": "0",
         "transfers": Vec::from_iter(entry.legs.iter().map(describe_leg)),
         "batch": {"checked_height": entry.height - 1, "payments": [payment]}})
@@ -159,6 +163,13 @@ fn lone_or_altered_leg_fails() {
     assert_violation("settlement_sets", "which differ", |fixture| fixture.get_entry("expiry").legs = vec![FORWARD_LEG]);
     assert_violation("settlement_sets", "another number", |fixture| {
         fixture.get_entry("trade").action["resolve"]["number"] = 9.into()
+    });
+}
+
+#[test]
+fn acceptance_after_its_deadline_fails() {
+    assert_violation("balance_replay", "gives Expired", |fixture| {
+        fixture.get_entry("queue-trade").acceptance_deadline_ms = Some(999)
     });
 }
 

@@ -90,6 +90,7 @@ fn create_transaction(
         let payments = transfers.map(|(id, transfer)| Payment {
             id,
             secondary_id: None,
+            acceptance_deadline_ms: None,
             deadline_ms: Some(u64::MAX),
             action: Action::Transfer(transfer),
         });

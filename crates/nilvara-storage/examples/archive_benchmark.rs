@@ -83,6 +83,7 @@ impl Arguments {
         let create_payment = |transfer| Payment {
             id: PaymentId(rand::random()),
             secondary_id: None,
+            acceptance_deadline_ms: None,
             deadline_ms: None,
             action: Action::Transfer(transfer),
         };

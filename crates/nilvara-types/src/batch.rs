@@ -5,8 +5,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Action, Amount, ApprovalList, Domain, Hash, MAX_OPERATIONS, NetworkId, PAYMENT_WINDOW_HEIGHTS, Payment, PublicKey,
-    SecretKey, SignatureClaim, Trade, Transaction, TransactionFormatError, TransactionId, decoding::decode_list,
+    Action, Amount, ApprovalList, Domain, Hash, Instruction, MAX_OPERATIONS, NetworkId, PAYMENT_WINDOW_HEIGHTS,
+    Payment, PublicKey, SecretKey, SignatureClaim, Trade, Transaction, TransactionFormatError, TransactionId,
+    decoding::decode_list,
 };
 
 /// The signed part of a transaction of version 4.
@@ -58,6 +59,12 @@ impl Batch {
             return Err(TransactionFormatError::MissingDeadline);
         }
         for payment in &self.payments {
+            if let Some(time_ms) = payment.acceptance_deadline_ms
+                && (payment.action.find_instruction().and_then(Instruction::find_trade).is_none()
+                    || Some(time_ms) > payment.deadline_ms)
+            {
+                return Err(TransactionFormatError::AcceptanceDeadline(time_ms));
+            }
             match payment.action.find_trade() {
                 Some(_) if self.payments.len() > 1 => return Err(TransactionFormatError::ExchangeNotAlone),
                 Some(trade) if self.fee_payer != Some(trade.taker) => {

@@ -95,15 +95,24 @@ pub struct Payment {
     pub secondary_id: Option<PaymentId>,
     /// A block with a later ledger time records `expired`, unless the action is [`Action::Cancel`].
     pub deadline_ms: Option<u64>,
+    /// Only for a trade. Replaces `deadline_ms` until a block has queued it, so that the taker holds no option until the value date.
+    pub acceptance_deadline_ms: Option<u64>,
     pub action: Action,
 }
 
 const DEADLINE_FLAG: u8 = 1;
 const SECONDARY_ID_FLAG: u8 = 2;
+const ACCEPTANCE_DEADLINE_FLAG: u8 = 4;
 
 impl Payment {
     pub fn new(id: PaymentId, deadline_ms: Option<u64>, action: Action) -> Self {
-        Self { id, secondary_id: None, deadline_ms, action }
+        Self { id, secondary_id: None, deadline_ms, acceptance_deadline_ms: None, action }
+    }
+
+    /// Returns the last ledger time of a block in which the payment can settle or be queued.
+    #[inline]
+    pub fn get_inclusion_deadline_ms(&self) -> Option<u64> {
+        self.acceptance_deadline_ms.or(self.deadline_ms)
     }
 
     /// Yields `id`, and then any `secondary_id`.
@@ -115,10 +124,13 @@ impl Payment {
 /// The optional fields share one byte of flags.
 impl BorshSerialize for Payment {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = self.deadline_ms.map_or(0, |_| DEADLINE_FLAG) | self.secondary_id.map_or(0, |_| SECONDARY_ID_FLAG);
+        let flags = self.deadline_ms.map_or(0, |_| DEADLINE_FLAG)
+            | self.secondary_id.map_or(0, |_| SECONDARY_ID_FLAG)
+            | self.acceptance_deadline_ms.map_or(0, |_| ACCEPTANCE_DEADLINE_FLAG);
         (self.id, flags).serialize(writer)?;
         self.deadline_ms.iter().try_for_each(|deadline_ms| deadline_ms.serialize(writer))?;
         self.secondary_id.iter().try_for_each(|id| id.serialize(writer))?;
+        self.acceptance_deadline_ms.iter().try_for_each(|deadline_ms| deadline_ms.serialize(writer))?;
         self.action.serialize(writer)
     }
 }
@@ -126,13 +138,15 @@ impl BorshSerialize for Payment {
 impl BorshDeserialize for Payment {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, flags) = <(PaymentId, u8)>::deserialize_reader(reader)?;
-        if flags > DEADLINE_FLAG | SECONDARY_ID_FLAG {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("flags are {flags}, expected 0 to 3")));
+        if flags > DEADLINE_FLAG | SECONDARY_ID_FLAG | ACCEPTANCE_DEADLINE_FLAG {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("flags are {flags}, expected 0 to 7")));
         }
         let deadline_ms = (flags & DEADLINE_FLAG != 0).then(|| u64::deserialize_reader(reader)).transpose()?;
         let secondary_id =
             (flags & SECONDARY_ID_FLAG != 0).then(|| PaymentId::deserialize_reader(reader)).transpose()?;
-        Ok(Self { id, secondary_id, deadline_ms, action: Action::deserialize_reader(reader)? })
+        let acceptance_deadline_ms =
+            (flags & ACCEPTANCE_DEADLINE_FLAG != 0).then(|| u64::deserialize_reader(reader)).transpose()?;
+        Ok(Self { id, secondary_id, deadline_ms, acceptance_deadline_ms, action: Action::deserialize_reader(reader)? })
     }
 }
 

@@ -96,7 +96,10 @@ impl Batch {
     pub(crate) fn check_resolution_format(&self) -> Result<(), TransactionFormatError> {
         let has_plain_fields = (self.fee_payer, self.fee, self.nonce) == (None, 0, 0)
             && !(self.is_atomic || self.is_long_lived)
-            && self.payments.iter().all(|payment| payment.secondary_id.is_none());
+            && self
+                .payments
+                .iter()
+                .all(|payment| payment.secondary_id.is_none() && payment.acceptance_deadline_ms.is_none());
         let has_one_form = match self.find_outline() {
             Some(outline) => self.payments == [create_outline_payment(outline.clone())],
             None => self.payments.iter().all(|payment| matches!(payment.action, Action::Resolve(_))),

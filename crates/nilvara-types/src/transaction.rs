@@ -75,6 +75,8 @@ pub enum TransactionFormatError {
     MissingDeadline,
     #[error("a queued transfer, a trade or a hold needs a deadline_ms of at least its not_before_ms of {0}")]
     InstructionDeadline(u64),
+    #[error("acceptance_deadline_ms is {0}, expected at most deadline_ms, and only for a trade")]
+    AcceptanceDeadline(u64),
     #[error("a hold cannot be in the native currency, or in one that its sender issues")]
     HoldAsset,
     #[error("not_before_ms of a hold is {0}, expected 0")]

@@ -126,7 +126,7 @@ pub fn parse_time_ms(text: &str) -> Result<u64> {
 #[group(skip)]
 pub struct QueueArguments {
     /// Waits this long on the ledger for funds or an offset, instead of being rejected.
-    #[arg(long, value_name = "DURATION", value_parser = parse_validity, conflicts_with = "expires_in")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_validity)]
     pub queue: Option<Duration>,
     /// The earliest time of the settlement, such as 2027-03-01T09:00:00Z. --queue counts from it.
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms, requires = "queue")]

@@ -118,6 +118,10 @@ impl Description<'_> {
         self.fields.push(("Payment", payment.id.to_string()));
         self.fields.push(("Checked height", batch.checked_height.to_string()));
         self.fields.extend(payment.deadline_ms.map(|time_ms| ("Deadline", format_time(time_ms))));
+        if let Some(time_ms) = payment.acceptance_deadline_ms {
+            self.fields.push(("Accept by", format_time(time_ms)));
+            self.result["acceptance_deadline_ms"] = json!(time_ms);
+        }
         self.result["payment_id"] = json!(payment.id);
         self.result["checked_height"] = json!(batch.checked_height);
         self.result["deadline_ms"] = json!(payment.deadline_ms);

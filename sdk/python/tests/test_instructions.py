@@ -101,6 +101,11 @@ def check_trade(devnet: Devnet, tmp_path: Path, maker: Wallet, taker: Wallet) ->
     statuses = [wallet.void_instruction(maker.address, "forward").status for wallet in (taker, maker)]
     assert (statuses[0], client.wait_for_offer(offer).status) == ("queued", "cancelled")
 
+    offer = maker.sign_offer(taker.address, **terms, acceptance_period=1)
+    assert client.wait_for_offer(offer).status == "expired"
+    with pytest.raises(RejectedError, match="expired"):
+        taker.accept_offer(offer, is_binding=True)
+
 
 def check_hold(devnet: Devnet, _: Path, sender: Wallet, recipient: Wallet) -> None:
     client = devnet.client

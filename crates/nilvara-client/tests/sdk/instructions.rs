@@ -64,7 +64,13 @@ async fn offer_trade(node: &TestNode, reference: &str) -> Result<Offer, Error> {
         reference: reference.into(),
         validity: DURATION,
     };
-    node.finalize_until(open_wallet(node, 0).sign_terms(Some(get_id()), request, Some(0), WAIT)).await
+    node.finalize_until(open_wallet(node, 0).sign_terms(
+        Some(get_id()),
+        request,
+        Some(nilvara_client::TradeSchedule::default()),
+        WAIT,
+    ))
+    .await
 }
 
 async fn pay_in(node: &TestNode) {
@@ -144,13 +150,33 @@ async fn a_cancellation_ends_a_waiting_call_and_its_key() {
 }
 
 #[tokio::test]
+async fn the_acceptance_deadline_ends_an_offer_but_no_accepted_trade() {
+    for is_in_time in [false, true] {
+        let node = start_node();
+        let (client, offer) = (create_client(&[&node]), offer_trade(&node, "a").await.unwrap());
+        let extended = Offer { acceptance_deadline_ms: None, ..offer.clone() };
+        assert!(matches!(extended.verify(node.genesis()), Err(Error::Offer(OfferError::InvalidSignature))));
+        let acceptance = client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap();
+        if is_in_time {
+            node.finalize_until(client.queue_trade(&acceptance, WAIT)).await.unwrap();
+        }
+        node.advance_ledger_time(DURATION / 2);
+        pay_in(&node).await;
+        let expected = if is_in_time { PaymentState::Final } else { PaymentState::Expired };
+        assert_eq!(resolve_until(&node, client.settle_transaction(&acceptance, WAIT)).await.unwrap().status, expected);
+    }
+}
+
+#[tokio::test]
 async fn a_trade_binds_its_maker_and_settles_after_the_pay_in() {
     let node = start_node();
     let (client, offer, rival) =
         (create_client(&[&node]), offer_trade(&node, "a").await.unwrap(), offer_trade(&node, "b").await.unwrap());
     assert_eq!(Offer::from_json(offer.to_json().as_bytes()).unwrap(), offer);
-    for disguised in [Offer { version: 2, ..offer.clone() }, Offer { version: 2, not_before_ms: None, ..offer.clone() }]
-    {
+    for disguised in [
+        Offer { version: 2, ..offer.clone() },
+        Offer { version: 2, not_before_ms: None, acceptance_deadline_ms: None, ..offer.clone() },
+    ] {
         assert!(matches!(disguised.verify(node.genesis()), Err(Error::Offer(OfferError::InvalidSignature))));
     }
     let acceptance = client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap();

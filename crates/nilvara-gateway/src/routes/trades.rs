@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{Json, extract::State};
 use nilvara_api::PaymentState;
-use nilvara_client::{Error, Offer, OfferRequest, WaitOptions};
+use nilvara_client::{Error, Offer, OfferRequest, TradeSchedule, WaitOptions};
 use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey};
 use serde::Deserialize;
 use serde_with::{DisplayFromStr, serde_as};
@@ -50,13 +50,17 @@ pub struct OfferTerms {
     taker_pays: Leg,
     #[serde(default)]
     reference: String,
-    /// How long it can be accepted and settle, such as `1h`.
+    /// How long an exchange can be accepted, or a trade can settle, such as `1h`.
     #[serde(deserialize_with = "nilvara_types::deserialize_duration")]
     #[schema(value_type = String)]
     validity: Duration,
     /// Offers a binding trade, which settles from this time on, once it is funded. May be 0. Without it, the exchange settles
     /// or fails at its acceptance.
     not_before_ms: Option<u64>,
+    /// How long a trade can be accepted. The default is `10m`.
+    #[serde(default, deserialize_with = "crate::extract::deserialize_duration")]
+    #[schema(value_type = Option<String>)]
+    acceptance_period: Option<Duration>,
 }
 
 /// Signs an offer, for its taker to accept. All offers with one key settle at most once in total, and the key looks them up and
@@ -79,7 +83,12 @@ pub async fn create_offer(
     JsonBody(terms): JsonBody<OfferTerms>,
 ) -> Result<Json<Offer>> {
     token.check_scope(&[Scope::Trade])?;
-    let OfferTerms { taker, maker_pays, taker_pays, reference, validity, not_before_ms } = terms;
+    let OfferTerms { taker, maker_pays, taker_pays, reference, validity, not_before_ms, acceptance_period } = terms;
+    if acceptance_period.is_some() && not_before_ms.is_none() {
+        return Err(create_malformed_error("acceptance_period needs not_before_ms"));
+    }
+    let acceptance_period = acceptance_period.unwrap_or(TradeSchedule::default().acceptance_period);
+    let schedule = not_before_ms.map(|not_before_ms| TradeSchedule { not_before_ms, acceptance_period });
     let (id, genesis) = (token.derive_payment_id(&key)?, context.client().genesis());
     let maker_pays = parse_leg(genesis, &maker_pays.asset, maker_pays.amount)?;
     let taker_pays = parse_leg(genesis, &taker_pays.asset, taker_pays.amount)?;
@@ -87,7 +96,7 @@ pub async fn create_offer(
     let _permit = context.trades.acquire_permit(1)?;
     let request = OfferRequest { taker, maker_pays, taker_pays, reference, validity };
     let options = WaitOptions { timeout: OFFER_TIMEOUT, max_risk: None };
-    let offer = context.wallet.sign_terms(Some(id), request, not_before_ms, options).await.map_err(convert_error)?;
+    let offer = context.wallet.sign_terms(Some(id), request, schedule, options).await.map_err(convert_error)?;
     // The SDK also signs after a rejection, which would give the key a second outcome.
     match context.look_up_payments(&[id], offer.checked_height).await?.results[0].status {
         PaymentState::NotFound => Ok(Json(offer)),

@@ -98,7 +98,11 @@ impl<'a> Replay<'a> {
         match &payment.action {
             Action::Cancel => self.book.cancel_instruction((sender, payment.id)),
             Action::Close => return Err(ExecutionResult::Expired),
-            _ if payment.deadline_ms.is_some_and(|deadline_ms| self.time_ms > deadline_ms) => {
+            _ if [payment.deadline_ms, payment.acceptance_deadline_ms]
+                .into_iter()
+                .flatten()
+                .any(|deadline_ms| self.time_ms > deadline_ms) =>
+            {
                 return Err(ExecutionResult::Expired);
             }
             Action::Legs(range) => return self.move_funds(&transaction.transfers[range.clone()]),

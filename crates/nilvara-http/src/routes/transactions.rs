@@ -180,6 +180,7 @@ pub async fn get_transaction_content(
         payment_id: payment.id,
         action: (&payment.action).into(),
         deadline_ms: payment.deadline_ms,
+        acceptance_deadline_ms: payment.acceptance_deadline_ms,
         content_hash: payment.action.compute_content_hash(),
     };
     Ok(Json(TransactionContent {

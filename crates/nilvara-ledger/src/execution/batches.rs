@@ -94,7 +94,7 @@ impl Executor<'_> {
     ) -> Result<Option<Failure<'t>>, InclusionError> {
         let is_expired = |payment: &Payment| {
             !matches!(payment.action, Action::Cancel)
-                && payment.deadline_ms.is_some_and(|deadline_ms| self.clock.is_past(deadline_ms))
+                && payment.get_inclusion_deadline_ms().is_some_and(|deadline_ms| self.clock.is_past(deadline_ms))
         };
         if payments.iter().any(is_expired) {
             return Ok(Some((RejectionReason::Expired, &open.batch.sender)));

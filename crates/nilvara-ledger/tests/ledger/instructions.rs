@@ -218,6 +218,17 @@ fn a_trade_binds_until_both_parties_void_it() {
 }
 
 #[test]
+fn a_trade_is_accepted_only_until_its_acceptance_deadline_and_settles_after_it() {
+    let mut network = Network::new(2, &[(0, USD, 100), (1, EUR, 90)]);
+    let create_trade =
+        |id| Payment { acceptance_deadline_ms: Some(1_000), ..set_times(queue_trade(id, 1, 10, 9), 3_000, 9_000) };
+    assert_eq!(network.send_payments([(0, create_trade(1))]), Results::default());
+    assert_eq!(network.send_payments([(0, create_trade(2))]), expect_reasons(&[RejectionReason::Expired]));
+    assert_eq!(network.append_block(&[]), Results::default());
+    assert_eq!(network.append_block(&[]), expect_resolved(&[(1, Settled)]));
+}
+
+#[test]
 fn an_open_id_is_a_duplicate_beyond_the_window_and_its_resolution_voids_earlier_attempts() {
     let mut network = Network::new(2, &[(0, USD, 5), (1, USD, 50)]);
     network.send_payments([(0, queue_transfer(1, 1, 50)), (0, queue_transfer(2, 1, 500))]);

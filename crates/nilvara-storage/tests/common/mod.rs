@@ -163,6 +163,7 @@ impl Fixture {
             let payment = Payment {
                 id: PaymentId([height as u8; 16]),
                 secondary_id: None,
+                acceptance_deadline_ms: None,
                 deadline_ms: None,
                 action: Action::Cancel,
             };

@@ -21,6 +21,7 @@ impl Environment {
                 let create_payment = |transfer| Payment {
                     id: PaymentId(rand::random()),
                     secondary_id: None,
+                    acceptance_deadline_ms: None,
                     deadline_ms: None,
                     action: Action::Transfer(transfer),
                 };

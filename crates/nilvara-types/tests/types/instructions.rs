@@ -48,6 +48,15 @@ fn each_format_rule_refuses_its_violation() {
             TransactionFormatError::RepeatedPaymentId(hold.id),
         ),
         (vec![queue_instruction(Some(9), create_trade())], TransactionFormatError::ExchangeFeePayer(derive_address(1))),
+        (
+            vec![Payment { acceptance_deadline_ms: Some(1), ..hold.clone() }],
+            TransactionFormatError::AcceptanceDeadline(1),
+        ),
+        (
+            vec![Payment { acceptance_deadline_ms: Some(10), ..queue_instruction(Some(9), create_trade()) }],
+            TransactionFormatError::AcceptanceDeadline(10),
+        ),
+        (vec![Payment { acceptance_deadline_ms: Some(1), ..resolve_trade(1) }], TransactionFormatError::Resolution),
         (vec![hold.clone(), resolve_trade(1)], TransactionFormatError::Resolution),
         (vec![resolve_trade(1), hold], TransactionFormatError::Resolution),
         (vec![resolve_trade(2), resolve_trade(1)], TransactionFormatError::Resolution),

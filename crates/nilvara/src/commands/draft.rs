@@ -101,6 +101,7 @@ enum Command {
 #[derive(clap::Subcommand)]
 enum PrepareCommand {
     /// Prepares a transfer.
+    #[command(mut_arg("queue", |queue| queue.conflicts_with("expires_in")))]
     Transfer {
         /// The sender's address.
         #[arg(long, value_name = "ADDRESS")]
@@ -234,9 +235,12 @@ impl KeyArguments {
         action: Action,
         validity: Duration,
     ) -> Result<Draft> {
-        let payer_key = self.retention_payer.as_ref().map(KeySource::load_key).transpose()?;
         let draft = client.prepare_payment(account, self.idempotency_key, action, Some(validity)).await?;
-        match payer_key {
+        self.retain_draft(client, draft, validity).await
+    }
+
+    async fn retain_draft(&self, client: &Client, draft: Draft, validity: Duration) -> Result<Draft> {
+        match self.retention_payer.as_ref().map(KeySource::load_key).transpose()? {
             Some(key) => {
                 Wallet::new(client.clone(), key).retain_draft(&draft, validity, WaitOptions::default()).await?
             }
@@ -307,9 +311,9 @@ impl PrepareCommand {
                 return key.prepare_payment(client, account, action, expiry.expires_in).await;
             }
             Self::Offer { account, terms, key, .. } => {
-                let request = terms.to_request(client.genesis())?;
-                let action = request.build_action(terms.queue.get_not_before_ms());
-                return key.prepare_payment(client, *account, action, request.validity).await;
+                let (request, schedule) = (terms.to_request(client.genesis())?, terms.to_schedule());
+                let draft = client.prepare_terms(*account, key.idempotency_key, &request, schedule).await?;
+                return key.retain_draft(client, draft, request.get_acceptance_period(schedule)).await;
             }
             Self::Accept { offer_file, .. } => client.prepare_acceptance(&read_versioned_file(offer_file)?).await,
             Self::Withdraw { offer_file, .. } => client.prepare_withdrawal(&read_versioned_file(offer_file)?).await,

@@ -8,7 +8,9 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::ArgAction;
 use nilvara_api::{PaymentState, Reason};
-use nilvara_client::{Client, Error, Offer, OfferError, OfferLeg, OfferRequest, PlainOffer, WaitOptions, Wallet};
+use nilvara_client::{
+    Client, Error, Offer, OfferError, OfferLeg, OfferRequest, PlainOffer, TradeSchedule, WaitOptions, Wallet,
+};
 use nilvara_config::parse_written_amount;
 use nilvara_types::{Genesis, PaymentId, PublicKey};
 use serde_json::{Value, json};
@@ -120,10 +122,15 @@ pub struct TermsArguments {
     #[arg(long, value_parser = parse_validity, default_value = "10m")]
     expires_in: Duration,
     #[command(flatten)]
-    pub queue: QueueArguments,
+    queue: QueueArguments,
 }
 
 impl TermsArguments {
+    /// Returns `None` unless the offer is a trade.
+    pub fn to_schedule(&self) -> Option<TradeSchedule> {
+        Some(TradeSchedule { not_before_ms: self.queue.get_not_before_ms()?, acceptance_period: self.expires_in })
+    }
+
     pub fn to_request(&self, genesis: &Genesis) -> Result<OfferRequest> {
         let parse_payment = |values: &[String]| parse_written_amount(genesis, &values[1], &values[0]);
         Ok(OfferRequest {
@@ -208,8 +215,8 @@ fn is_offer_unusable(error: &anyhow::Error) -> bool {
 async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
     let OfferArguments { key_source, terms, idempotency_key, history, output_file, nodes } = arguments;
     let (key, client) = (key_source.load_key()?, history.configure_client(nodes.connect_client().await?));
-    let (request, not_before_ms) = (terms.to_request(client.genesis())?, terms.queue.get_not_before_ms());
-    let action = request.build_action(not_before_ms);
+    let (request, schedule) = (terms.to_request(client.genesis())?, terms.to_schedule());
+    let action = request.build_action(terms.queue.get_not_before_ms());
     let is_repeated = |offer: &Offer| {
         Some(offer.payment_id) == idempotency_key
             && offer
@@ -220,7 +227,7 @@ async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
         Some(offer) => offer,
         None => {
             Wallet::new(client.clone(), key)
-                .sign_terms(idempotency_key, request, not_before_ms, WaitOptions::default())
+                .sign_terms(idempotency_key, request, schedule, WaitOptions::default())
                 .await?
         }
     };
@@ -233,7 +240,9 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     let (id, content_hash) = (batch.compute_id(), batch.payments[0].action.compute_content_hash());
     let from_height = offer.checked_height.saturating_add(1);
     let mut list = client.look_up_payments(&offer.maker.address, &[offer.payment_id], Some(from_height)).await?;
-    let (mut status, is_expired) = (list.results.remove(0), offer.deadline_ms < list.ledger_time_ms);
+    let expiry_ms = offer.acceptance_deadline_ms.unwrap_or(offer.deadline_ms);
+    let mut status = list.results.remove(0);
+    let is_expired = expiry_ms < list.ledger_time_ms && status.status != PaymentState::Queued;
     let is_decided = status.status == PaymentState::Final
         || status.position.is_some_and(|position| position.height > offer.checked_height);
     // The resolution of a trade is another transaction, which its receipt needs.
@@ -250,12 +259,12 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     let has_outdated_fee = offer.fee < list.operation_fee;
     let mut transaction = json!(status);
     transaction["id"] = json!(id);
-    let expiry = format!("{}{}", format_time(offer.deadline_ms), if is_expired { " (expired)" } else { "" });
+    let expiry = format!("{}{}", format_time(expiry_ms), if is_expired { " (expired)" } else { "" });
     let mut fields =
         [vec![("Reference", format!("{:?}", offer.reference)), ("Expiry", expiry)], list_payment_fields(&status)]
             .concat();
     if let Some(time_ms) = offer.not_before_ms {
-        fields.insert(0, ("Trade", describe_trade(time_ms)));
+        fields.splice(..0, [("Trade", describe_trade(time_ms)), ("Deadline", format_time(offer.deadline_ms))]);
     }
     for (_, text) in fields.iter_mut().filter(|(name, _)| *name == "Status" && status.status == PaymentState::Unknown) {
         *text = match has_outdated_fee {

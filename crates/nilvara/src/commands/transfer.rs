@@ -66,7 +66,7 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms, conflicts_with_all = ["expires_in", "queue"])]
     deadline: Option<u64>,
     /// Sets the deadline this long from now. Default: none, or 1h for a plain transaction.
-    #[arg(long, value_parser = parse_validity)]
+    #[arg(long, value_parser = parse_validity, conflicts_with = "queue")]
     expires_in: Option<Duration>,
     #[command(flatten)]
     queue: QueueArguments,

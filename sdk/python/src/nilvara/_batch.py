@@ -20,7 +20,7 @@ QUEUE_TAG, DECIDE_TAG, RESOLVE_TAG = b"\6", b"\7", b"\x08"
 TERMS_OFFSET, HOLD_TAG = 9, b"\2"
 SETTLED_RESULT, POSTED_RESULT, LAST_RESULT = 0, 1, 4
 PAYMENT_ID_LENGTH = 16
-DEADLINE_FLAG, SECONDARY_ID_FLAG = 1, 2
+DEADLINE_FLAG, SECONDARY_ID_FLAG, ACCEPTANCE_FLAG = 1, 2, 4
 # A batch that is not long-lived is valid for this many heights after its `checked_height`.
 WINDOW_HEIGHTS = 256
 SECONDS_PER_DAY = 86_400
@@ -117,13 +117,16 @@ class Payment(NamedTuple):
     legs: tuple[Json, ...] = ()
     new_policy: SigningPolicy | None = None
     secondary_id: bytes = b""
+    # Replaces `deadline_ms` until a trade is accepted.
+    acceptance_deadline_ms: int | None = None
 
     @classmethod
     def from_reader(cls, reader: Reader, genesis: Genesis, sender: bytes, index: int) -> Self:
         id, flags = reader.read_bytes(PAYMENT_ID_LENGTH), reader.read_integer(1)
-        verify_condition(flags <= DEADLINE_FLAG | SECONDARY_ID_FLAG, f"flags are {flags}, expected 0 to 3")
+        verify_condition(flags < 2 * ACCEPTANCE_FLAG, f"flags are {flags}, expected 0 to 7")
         deadline_ms = reader.read_integer(8) if flags & DEADLINE_FLAG else None
         secondary_id = reader.read_bytes(PAYMENT_ID_LENGTH) if flags & SECONDARY_ID_FLAG else b""
+        acceptance_deadline_ms = reader.read_integer(8) if flags & ACCEPTANCE_FLAG else None
         start_offset, tag, legs, policy = reader.offset, reader.read_bytes(1), list[Json](), None
         if tag == TRANSFER_TAG:
             legs = [read_transfer_leg(reader, genesis, format_address(sender), index)]
@@ -142,12 +145,19 @@ class Payment(NamedTuple):
         else:
             verify_condition(tag in (CANCEL, CLOSE), f"action tag is {tag[0]}, expected 0 to 8")
         views = tuple(leg | {"payment_id": id.hex()} for leg in legs)
-        return cls(id, deadline_ms, reader.get_bytes_since(start_offset), views, policy, secondary_id)
+        return cls(
+            id, deadline_ms, reader.get_bytes_since(start_offset), views, policy, secondary_id, acceptance_deadline_ms
+        )
 
     def to_bytes(self) -> bytes:
-        deadline = b"" if self.deadline_ms is None else self.deadline_ms.to_bytes(8, "little")
-        flags = (DEADLINE_FLAG if deadline else 0) | (SECONDARY_ID_FLAG if self.secondary_id else 0)
-        return self.id + bytes([flags]) + deadline + self.secondary_id + self.action
+        times_ms = (self.deadline_ms, self.acceptance_deadline_ms)
+        deadline, acceptance = (b"" if time_ms is None else time_ms.to_bytes(8, "little") for time_ms in times_ms)
+        fields = {DEADLINE_FLAG: deadline, SECONDARY_ID_FLAG: self.secondary_id, ACCEPTANCE_FLAG: acceptance}
+        flags = sum(flag for flag, field in fields.items() if field)
+        return b"".join([self.id, bytes([flags]), *fields.values(), self.action])
+
+    def get_inclusion_deadline_ms(self) -> int | None:
+        return self.deadline_ms if self.acceptance_deadline_ms is None else self.acceptance_deadline_ms
 
     def count_fee_units(self) -> int:
         if not self.action.startswith(RETAIN_TAG):

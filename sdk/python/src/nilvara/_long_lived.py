@@ -48,14 +48,25 @@ def check_open_payment(
 
 
 def retain_payment(
-    pool: NodePool, sender: bytes, payment: Payment, from_height: int | None, validity: float, payer: PaymentEngine
+    pool: NodePool,
+    sender: bytes,
+    payment: Payment,
+    from_height: int | None,
+    validity: float,
+    payer: PaymentEngine,
+    acceptance_period: float | None,
 ) -> tuple[int, Payment]:
-    """Retains the id for `validity` seconds. Returns the height to sign, and `payment` with its deadline."""
-    if not 0 < validity <= MAX_RETENTION_SECONDS:
-        raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds up to 366 days")
+    """Retains the id while a block can include it. Returns the height to sign, and `payment` with its deadlines."""
+    for name, seconds in (("validity", validity), ("acceptance_period", acceptance_period)):
+        if seconds is not None and not 0 < seconds <= MAX_RETENTION_SECONDS:
+            raise InvalidInputError(f"{name} is {seconds}, expected a positive number of seconds up to 366 days")
     head = check_open_payment(pool, sender, payment, from_height)
-    start_ms = max(head.ledger_time_ms, time.time_ns() // 1_000_000, get_not_before_ms(payment.action) or 0)
-    deadline_ms = start_ms + math.ceil(validity * 1000)
+    now_ms = max(head.ledger_time_ms, time.time_ns() // 1_000_000)
+    deadline_ms = max(now_ms, get_not_before_ms(payment.action) or 0) + math.ceil(validity * 1000)
+    payment = payment._replace(deadline_ms=deadline_ms)
+    if acceptance_period is not None:
+        deadline_ms = min(deadline_ms, now_ms + math.ceil(acceptance_period * 1000))
+        payment = payment._replace(acceptance_deadline_ms=deadline_ms)
     duration_seconds = min(math.ceil((deadline_ms - head.ledger_time_ms) / 1000), MAX_RETENTION_SECONDS)
     call = PaymentCall(generate_payment_id(), encode_retention(sender, payment.id, duration_seconds), DEFAULT_TIMEOUT)
     call.from_height = head.checked_height
@@ -66,7 +77,7 @@ def retain_payment(
     if not (retention.is_final and retention.position):
         raise RequestError(f"cannot extend the ledger's memory of the payment id: the retention is {retention}")
     head = check_open_payment(pool, sender, payment, from_height, retention.position.height)
-    return head.checked_height, payment._replace(deadline_ms=deadline_ms)
+    return head.checked_height, payment
 
 
 def create_long_lived_batch(
@@ -101,7 +112,7 @@ class PresignedCall(PaymentCall):
     def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> None:
         # Only now has a look-up confirmed `checked_height`, which is just the assertion of whoever prepared the batch.
         self._may_submit = True
-        if head.ledger_time_ms > (self._batch.payments[0].deadline_ms or 0):
+        if head.ledger_time_ms > (self._batch.payments[0].get_inclusion_deadline_ms() or 0):
             if self.action == CANCEL:
                 self.fail("the draft of the cancellation has expired")
             else:

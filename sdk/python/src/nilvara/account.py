@@ -116,14 +116,17 @@ class Account:
         idempotency_key: str | None = None,
         is_binding: bool = False,
         not_before: datetime | None = None,
+        acceptance_period: float | None = None,
     ) -> Draft:
         """Like `Wallet.sign_offer`. `Draft.to_offer` returns the signed offer."""
-        if not_before and not is_binding:
-            raise InvalidInputError("not_before needs is_binding")
+        if (not_before or acceptance_period is not None) and not is_binding:
+            raise InvalidInputError("not_before and acceptance_period need is_binding")
+        if is_binding and acceptance_period is None:
+            acceptance_period = DEFAULT_OFFER_VALIDITY
         not_before_ms = convert_time("not_before", not_before) if not_before else 0 if is_binding else None
         action = encode_trade(self._genesis, (self.address, *pay), (taker, *receive), reference, not_before_ms)
         payment_id = None if idempotency_key is None else derive_payment_id(idempotency_key)
-        return self._prepare_payment(payment_id, action, validity, parse_address(taker))
+        return self._prepare_payment(payment_id, action, validity, parse_address(taker), acceptance_period)
 
     def prepare_acceptance(self, offer: Offer) -> Draft:
         verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
@@ -242,14 +245,21 @@ class Account:
         return Settlement(self._pool, ids, transactions, timeout, max_risk, None).wait_for_outcomes()
 
     def _prepare_payment(
-        self, payment_id: bytes | None, action: bytes, validity: float, taker: bytes | None = None
+        self,
+        payment_id: bytes | None,
+        action: bytes,
+        validity: float,
+        taker: bytes | None = None,
+        acceptance_period: float | None = None,
     ) -> Draft:
         if not (payer := self._retention_payer):
             raise InvalidInputError("an offer or a keyed draft needs Account(..., retention_key=A_FUNDED_KEY)")
         # A new random id has no history.
         from_height = self._from_height if payment_id else self._pool.get_recent_height()
         payment = Payment(payment_id or generate_payment_id(), None, action)
-        checked_height, payment = retain_payment(self._pool, self._sender, payment, from_height, validity, payer)
+        checked_height, payment = retain_payment(
+            self._pool, self._sender, payment, from_height, validity, payer, acceptance_period
+        )
         return self._create_batch_draft(checked_height, payment, taker)
 
     def _create_batch_draft(self, checked_height: int, payment: Payment, taker: bytes | None) -> Draft:

@@ -104,6 +104,11 @@ class Draft:
         return get_not_before_ms(self.body.payments[0].action) if isinstance(self.body, Batch) else None
 
     @property
+    def acceptance_deadline_ms(self) -> int | None:
+        """Of a trade. Without it, the taker can accept until `deadline`."""
+        return self.body.payments[0].acceptance_deadline_ms if isinstance(self.body, Batch) else None
+
+    @property
     def deadline(self) -> datetime | None:
         deadline_ms = self.body.payments[0].deadline_ms if isinstance(self.body, Batch) else None
         return None if deadline_ms is None else datetime.fromtimestamp(deadline_ms / 1000, UTC)
@@ -154,7 +159,8 @@ class Draft:
         maker, taker = (OfferLeg(leg.sender, leg.asset, leg.amount) for leg in self.transfers)
         terms = (self.transfers[0].reference, batch.payments[0].id.hex(), batch.payments[0].deadline_ms or 0)
         fields = (batch.checked_height, batch.nonce, batch.fee)
-        return Offer(self.genesis, maker, taker, *terms, *fields, self._select_signatures(), self.not_before_ms)
+        times_ms = (self.not_before_ms, self.acceptance_deadline_ms)
+        return Offer(self.genesis, maker, taker, *terms, *fields, self._select_signatures(), *times_ms)
 
     def _select_signatures(self) -> Approvals:
         """The fee covers exactly `threshold` signatures."""

@@ -17,6 +17,7 @@ from .transaction import encode_body, hash_body
 
 OFFER_VERSION, TRADE_VERSION = 2, 3
 NUMBER_FIELDS = ("deadline_ms", "checked_height", "nonce", "fee")
+TRADE_FIELDS = ("not_before_ms", "acceptance_deadline_ms")
 # An address, and the currency and amount that it pays.
 Party = tuple[str, str, Amount]
 
@@ -69,6 +70,8 @@ class Offer:
     maker_approvals: Approvals = field(repr=False, hash=False)
     # Set for a trade, whose acceptance binds both parties. It settles from this time on, once it is funded.
     not_before_ms: int | None = None
+    # Replaces `deadline_ms` until the trade is accepted.
+    acceptance_deadline_ms: int | None = None
 
     @classmethod
     def from_json(cls, text: str | bytes, genesis: Genesis) -> Self:
@@ -83,7 +86,10 @@ class Offer:
             approvals = decode_hex(document["maker_approvals"], read_approvals)
             terms = (document["reference"], select_payment_id(None, document["payment_id"]).hex(), deadline_ms)
             not_before_ms = int(document["not_before_ms"]) if document["version"] == TRADE_VERSION else None
-            offer = cls(genesis, maker, taker, *terms, checked_height, nonce, fee, approvals, not_before_ms)
+            acceptance_ms = int(document["acceptance_deadline_ms"]) if "acceptance_deadline_ms" in document else None
+            offer = cls(
+                genesis, maker, taker, *terms, checked_height, nonce, fee, approvals, not_before_ms, acceptance_ms
+            )
             verify_approvals(approvals, offer.to_batch().compute_signing_hashes(genesis)[0], "maker")
             verify_condition(is_same_json(document, offer._build_document()), "a field is unknown or not canonical")
             return offer
@@ -109,7 +115,9 @@ class Offer:
     def to_batch(self) -> Batch:
         action = encode_trade(self.genesis, self.maker, self.taker, self.reference, self.not_before_ms)
         maker, taker = parse_address(self.maker.address), parse_address(self.taker.address)
-        payment = Payment(bytes.fromhex(self.payment_id), self.deadline_ms, action)
+        payment = Payment(
+            bytes.fromhex(self.payment_id), self.deadline_ms, action, acceptance_deadline_ms=self.acceptance_deadline_ms
+        )
         return Batch(maker, taker, self.checked_height, self.fee, self.nonce, False, True, [payment])
 
     def _build_document(self) -> Json:
@@ -121,7 +129,7 @@ class Offer:
             "reference": self.reference,
             "payment_id": self.payment_id,
             **{name: str(getattr(self, name)) for name in NUMBER_FIELDS},
-            **({"not_before_ms": str(self.not_before_ms)} if self.is_binding else {}),
+            **{name: str(value) for name in TRADE_FIELDS if (value := getattr(self, name)) is not None},
             "maker_approvals": encode_approvals(self.maker_approvals).hex(),
         }
 

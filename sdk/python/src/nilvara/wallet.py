@@ -294,6 +294,7 @@ class Wallet:
         idempotency_key: str | None = None,
         is_binding: bool = False,
         not_before: datetime | None = None,
+        acceptance_period: float | None = None,
     ) -> Offer:
         """Offers to swap `pay` for `receive`, each a currency code and an amount. Reserves no funds.
 
@@ -301,6 +302,7 @@ class Wallet:
         at most once in total. Once one has, the call raises `AlreadyPaidError`.
 
         With `is_binding` it is a trade, which waits on the ledger for `validity` seconds from `not_before` or now.
+        The taker must accept it within `acceptance_period` seconds, by default 600.
         """
         draft = self._account.prepare_offer(
             taker,
@@ -311,6 +313,7 @@ class Wallet:
             idempotency_key=idempotency_key,
             is_binding=is_binding,
             not_before=not_before,
+            acceptance_period=acceptance_period,
         )
         return draft.add_signature(self._key).to_offer()
 
