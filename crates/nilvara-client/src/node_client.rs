@@ -101,6 +101,11 @@ impl NodeClient {
         self.fetch_json(self.build_get("status")).await
     }
 
+    /// Fails with `not_ready` unless finality advances on the node, and it signs and has its history.
+    pub async fn check_readiness(&self) -> Result<NodeStatus> {
+        self.fetch_json(self.build_get("ready")).await
+    }
+
     pub async fn get_network(&self) -> Result<NetworkInfo> {
         self.fetch_json(self.build_get("network")).await
     }

@@ -23,7 +23,7 @@ impl Harness {
         self.devnet.manifest().nodes[node].data_directory.clone()
     }
 
-    fn get_backup_directory(&self, node: usize) -> PathBuf {
+    pub fn get_backup_directory(&self, node: usize) -> PathBuf {
         self.get_data_directory(node).with_extension("backup")
     }
 

@@ -97,6 +97,11 @@ impl Harness {
         sleep(Duration::from_secs_f64(self.random.random_range(seconds))).await;
     }
 
+    /// A devnet that a release has created has none, and so no network faults.
+    pub fn has_proxy(&self) -> bool {
+        self.devnet.manifest().control_address.is_some()
+    }
+
     pub fn apply_fault(&self, fault: Fault) -> Result<()> {
         self.log_step(&format!("{fault:?}"));
         self.devnet.apply_fault(&fault).map(drop)

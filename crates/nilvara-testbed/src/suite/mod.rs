@@ -1,9 +1,12 @@
 //! The fault suite. Each scenario runs on a new devnet under load, and its client history is then checked.
 
 mod clock;
+mod damage;
 mod disks;
 mod harness;
+mod operations;
 mod parameters;
+mod queries;
 mod random;
 mod recovery;
 mod scenarios;
@@ -28,6 +31,8 @@ use serde::Serialize;
 use crate::{Assignment, Devnet, DevnetOptions, LoadOptions, LoadReport, run_load};
 
 const HISTORY_FILE: &str = "history.jsonl";
+/// A node keeps most of its weight in an outage of a minute.
+const OPERATION_PARAMETERS: [&str; 2] = ["epoch_length=40", "snapshot_interval=10"];
 const SHORT_EPOCH_PARAMETERS: [&str; 3] = ["epoch_length=20", "window_epochs=6", "snapshot_interval=10"];
 /// A scenario stops its load long before this.
 const MAX_LOAD_DURATION: Duration = Duration::from_secs(3 * 3_600);
@@ -64,7 +69,7 @@ pub struct SuiteOptions {
     /// Determines the keys, the workload, the affected nodes and the fault times.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The scenarios to run, separated by commas. The default is all of them, with upgrade only if --release-binary is given.
+    /// The scenarios to run, separated by commas. The default is all of them, with the upgrades only if --release-binary is given.
     #[arg(long = "scenario", value_name = "NAME", value_delimiter = ',', num_args = 1..)]
     scenarios: Vec<Scenario>,
     /// Holds one subdirectory per scenario, which is kept only if the scenario fails.
@@ -73,7 +78,7 @@ pub struct SuiteOptions {
     /// Runs the nodes with another build of `nilvara`, which must have the same formats.
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
-    /// The build from which the scenario upgrade starts: a release with block version 3.
+    /// The build from which the scenarios upgrade and random-upgrade start: a release with block version 3.
     #[arg(long, value_name = "FILE")]
     release_binary: Option<PathBuf>,
     /// Passes `--account-workers N` to the load. Default: 16 in the scenario account-operations, and 0 in the others.
@@ -105,10 +110,10 @@ pub async fn run_fault_suite(
 ) -> Result<()> {
     ensure!(options.node_count >= 4, "--nodes is {}, expected at least 4", options.node_count);
     let (parent, binary) = (&options.data_directory, options.node_binary.as_deref().unwrap_or(binary));
-    let is_possible = |scenario: &&Scenario| **scenario != Scenario::Upgrade || options.release_binary.is_some();
+    let is_possible = |scenario: &&Scenario| !scenario.is_upgrade() || options.release_binary.is_some();
     ensure!(
         options.scenarios.iter().all(|scenario| is_possible(&scenario)),
-        "the scenario upgrade needs --release-binary"
+        "the scenario upgrade needs --release-binary, and so does random-upgrade"
     );
     let scenarios = if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios };
     for &scenario in scenarios.iter().filter(is_possible) {
@@ -130,6 +135,9 @@ fn build_devnet_options(options: &SuiteOptions, scenario: Scenario, directory: &
     if scenario.has_short_epochs() {
         devnet.parameter_overrides.extend(SHORT_EPOCH_PARAMETERS.map(parse_assignment));
     }
+    if matches!(scenario, Scenario::RandomOperations | Scenario::RandomUpgrade) {
+        devnet.parameter_overrides.extend(OPERATION_PARAMETERS.map(parse_assignment));
+    }
     if scenario == Scenario::Pruning {
         devnet.config_overrides.push(parse_assignment("storage.retained_heights=20"));
     }
@@ -141,7 +149,7 @@ fn build_load_options(options: &SuiteOptions, scenario: Scenario, directory: &Pa
     LoadOptions {
         seed: options.seed,
         // A release refuses payments with ids.
-        is_plain: scenario == Scenario::Upgrade,
+        is_plain: scenario.is_upgrade(),
         conflict_share: 0.005,
         retry_share: 0.005,
         overdraft_share: 0.005,
@@ -167,7 +175,7 @@ async fn run_scenario(
     directory: &Path,
 ) -> Result<ScenarioReport> {
     let devnet_options = build_devnet_options(options, scenario, directory);
-    let devnet = match options.release_binary.as_deref().filter(|_| scenario == Scenario::Upgrade) {
+    let devnet = match options.release_binary.as_deref().filter(|_| scenario.is_upgrade()) {
         Some(release_binary) => Devnet::start_release(release_binary, &devnet_options).await?,
         None => Devnet::start(binary, &devnet_options).await?,
     };

@@ -1,6 +1,6 @@
 //! A random schedule of overlapping faults, followed by one of the scenarios in which an operator acts.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::{RngExt, seq::IndexedRandom};
@@ -21,8 +21,15 @@ const LAST_SCENARIOS: [Scenario; 8] = [
 ];
 
 pub(super) async fn inject_random_faults(harness: &mut Harness, rate: f64) -> Result<()> {
+    inject_overlapping_faults(harness, STEP_COUNT).await?;
+    harness.expect_recovery(Instant::now()).await?;
+    run_last_scenario(harness, rate).await
+}
+
+/// Ends all of the faults, and does not wait for the recovery.
+pub(super) async fn inject_overlapping_faults(harness: &mut Harness, step_count: usize) -> Result<()> {
     let (node_count, mut killed) = (harness.list_nodes().len(), Vec::new());
-    for _ in 0..STEP_COUNT {
+    for _ in 0..step_count {
         let count = harness.random.random_range(1..=node_count);
         let (mut nodes, _) = harness.split_nodes(count);
         match harness.random.random_range(0..12) {
@@ -31,6 +38,7 @@ pub(super) async fn inject_random_faults(harness: &mut Harness, rate: f64) -> Re
                 harness.kill_nodes(&nodes)?;
                 killed.extend(nodes);
             }
+            4..7 | 8.. if !harness.has_proxy() => {}
             4 if count < node_count => {
                 let is_one_way = harness.random.random();
                 harness.partition_network(&nodes, is_one_way)?;
@@ -60,8 +68,13 @@ pub(super) async fn inject_random_faults(harness: &mut Harness, rate: f64) -> Re
         harness.check_exits()?;
     }
     harness.restart_nodes(&killed, &[]).await?;
-    harness.heal_network().await?;
-    let scenario = *LAST_SCENARIOS.choose(&mut harness.random).expect("the list is not empty");
+    if harness.has_proxy() { harness.apply_fault(Fault::Heal) } else { Ok(()) }
+}
+
+pub(super) async fn run_last_scenario(harness: &mut Harness, rate: f64) -> Result<()> {
+    // The last one needs a partition.
+    let scenarios = &LAST_SCENARIOS[..LAST_SCENARIOS.len() - usize::from(!harness.has_proxy())];
+    let scenario = *scenarios.choose(&mut harness.random).expect("the list is not empty");
     harness.log_step(&format!("Continue with {scenario}"));
     Box::pin(scenario.inject_faults(harness, rate)).await
 }

@@ -15,7 +15,7 @@ use super::{
     clock::ClockShim,
     disks,
     harness::{Harness, RECOVERY_TIMEOUT},
-    parameters, random, recovery, upgrade,
+    operations, parameters, random, recovery, upgrade,
 };
 use crate::Fault;
 
@@ -59,6 +59,8 @@ pub enum Scenario {
     Upgrade,
     VoteRate,
     Random,
+    RandomOperations,
+    RandomUpgrade,
 }
 
 impl fmt::Display for Scenario {
@@ -89,6 +91,10 @@ impl Scenario {
         )
     }
 
+    pub(super) fn is_upgrade(self) -> bool {
+        matches!(self, Self::Upgrade | Self::RandomUpgrade)
+    }
+
     /// Returns the smallest network that can be divided as the scenario requires.
     pub(super) fn get_min_node_count(self) -> usize {
         match self {
@@ -108,7 +114,7 @@ impl Scenario {
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
             | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations
             | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange | VoteRate | BlockVersion
-            | Upgrade | Random => Some("returns_after_outage"),
+            | Upgrade | Random | RandomOperations | RandomUpgrade => Some("returns_after_outage"),
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -167,6 +173,11 @@ impl Scenario {
             Self::BlockVersion => upgrade::activate_block_version(harness, node_count).await,
             Self::Upgrade => upgrade::replace_release(harness, node_count).await,
             Self::Random => random::inject_random_faults(harness, rate).await,
+            Self::RandomOperations => operations::run_random_operations(harness, rate).await,
+            Self::RandomUpgrade => {
+                upgrade::replace_release_randomly(harness).await?;
+                operations::run_random_operations(harness, rate).await
+            }
             Self::AccountOperations => {
                 for scenario in [Self::PartitionFlapping, Self::KillAll, Self::OldDisk] {
                     Box::pin(scenario.inject_faults(harness, rate)).await?;

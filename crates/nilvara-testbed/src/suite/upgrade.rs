@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use nilvara_types::BLOCK_VERSION;
+use rand::{RngExt, seq::SliceRandom};
 
-use super::harness::Harness;
+use super::{harness::Harness, random::inject_overlapping_faults};
 
 /// Covers a boundary and a snapshot.
 const EPOCH_DURATION: Duration = Duration::from_secs(10);
@@ -45,6 +46,22 @@ pub(super) async fn replace_release(harness: &mut Harness, node_count: usize) ->
     let start_time = Instant::now();
     harness.replace_build(&last_nodes, "node").await?;
     harness.expect_recovery(start_time).await?;
+    harness.expect_block_version(&harness.list_nodes(), BLOCK_VERSION).await
+}
+
+/// Upgrades random groups of nodes, with kills and pauses before and after each.
+pub(super) async fn replace_release_randomly(harness: &mut Harness) -> Result<()> {
+    let mut nodes = harness.list_nodes();
+    nodes.shuffle(&mut harness.random);
+    harness.sleep_randomly(0.0..25.0).await;
+    while !nodes.is_empty() {
+        inject_overlapping_faults(harness, 2).await?;
+        let group = nodes.split_off(harness.random.random_range(0..nodes.len()));
+        harness.log_step(&format!("Upgrade {group:?}"));
+        harness.replace_build(&group, "node").await?;
+    }
+    inject_overlapping_faults(harness, 2).await?;
+    harness.expect_recovery(Instant::now()).await?;
     harness.expect_block_version(&harness.list_nodes(), BLOCK_VERSION).await
 }
 
