@@ -66,3 +66,12 @@ An independent, model-run check read every removed line of a test, also in inlin
 | Exchanges with an unfunded taker | Expect `taker_insufficient_funds` | Stricter |
 
 The other changes follow renamed functions and types.
+
+## The instruction worker of `account-operations`
+
+Commit c5fb9d80 added a third worker to this scenario's load. An independent, model-run check read the change, and found the scenario as strict.
+
+- The two earlier workers send the same requests. Their shared loop gained a `min_height`, which is 0 for them, and an end at `queued`, which none of their ids can be.
+- The faults, seeds and timeouts are unchanged. The required evidence grew from 8 kinds to 12, and an unfinished round fails as a pending operation.
+- The checker gained one exception: a resolution may repeat `cancelled`. It covers no signed transaction, and `settlement_sets` replays every resolution.
+- The new worker alone can supply some of the earlier kinds of evidence. That hides nothing, because every worker must finish its first round.

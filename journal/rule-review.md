@@ -128,3 +128,19 @@ Signing only at a height where the id has no outcome gives each key one outcome 
 | A stranger queues an unfunded transfer to a broker, whose `pay_in` then reads 0, so its trades expire | Only trades, which the broker has signed, offset it |
 | A ring of 200,000 senders is feasible only whole, and exceeds a payload, so every leader solves it again until its deadline | The proposal obeys the byte limit, and shrinks while it resolves little |
 | Reserves are returned in the order of a randomly seeded hash map | A deterministic order |
+
+## The switch timeout of rule L4 (on paper)
+
+The change lengthens the timeout by the ledger's time, and lets signers follow a worse block with prepares of a third. Rules S1 and S2 are unchanged, and both liveness arguments hold.
+An attacker's worse block wins against the same share of slow signers as before, 42% of the weight.
+
+| Flaw of the draft | Proposed fix |
+|---|---|
+| A leader has 45 to 60% prepare its block, and then equivocates. The rest is under a third, so all wait for the longer timeout: up to 1 s more per height | No timeout once the first block is disqualified, replaced or stale |
+| An empty block that is released while the full one has under a third still displaces it | None. Measure several release times, and keep the known issue |
+| Signers that hold a better block wait for the download of a large, supported one | None. The timeout bounds it |
+
+## The acceptance deadline of a trade (on paper)
+
+No counterexample was found. Ledger time never falls, and a shorter retention record only makes the batch invalid.
+The content hash covers neither deadline, so an expired offer says nothing about another offer with its key. Only a withdrawal ends them all.
