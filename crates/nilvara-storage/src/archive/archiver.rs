@@ -72,15 +72,16 @@ type Step = fn(&mut Archiver) -> Result<bool>;
 impl Archiver {
     fn run_steps(mut self) {
         (self.reader.options.initialize_thread)();
-        let steps: [(&str, Step); 6] = [
+        let steps: [(&str, Step); 7] = [
             ("inspect the archive", Self::inspect_next_pack),
             ("archive blocks", Self::pack_next_heights),
             ("delete archived blocks from the local disk", Self::release_local_blocks),
             ("copy blocks from an archive", Self::import_next_pack),
             ("repair the archive", Self::repair_next_pack),
             ("update the history of served accounts", Self::update_next_extract),
+            ("delete the replaced history of served accounts", Self::clean_next_epoch),
         ];
-        let (mut retry_times, mut delay) = ([None; 6], POLL_INTERVAL);
+        let (mut retry_times, mut delay) = ([None; 7], POLL_INTERVAL);
         while self.close_signal.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
             delay = POLL_INTERVAL;
             for ((description, run_step), retry_time) in steps.iter().zip(&mut retry_times) {

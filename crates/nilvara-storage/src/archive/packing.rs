@@ -39,6 +39,8 @@ pub struct PackingState {
     candidates: BTreeMap<u64, Candidate>,
     /// The extracts below this height are up to date.
     extract_height: u64,
+    /// The epochs below this height have no unused extract.
+    cleanup_height: u64,
 }
 
 /// Verified blocks, which are read once each, in order.
@@ -236,20 +238,33 @@ impl Archiver {
 
     /// `extract` is `None` if that of `entry` is unchanged or empty.
     fn store_entry(&self, entry: PackEntry, extract: Option<EncodedPack>) -> Result<()> {
-        let (bucket, catalog) = (&self.archive.extract_bucket, &self.archive.catalog);
-        extract.map(|extract| self.write_objects(bucket, &entry, extract, None)).transpose()?;
-        let (epoch, epoch_length, directory) =
-            (entry.epoch, self.reader.epoch_length, get_epoch_directory(entry.epoch));
-        catalog.insert_pack(entry, epoch_length)?;
-        // Besides the replaced extract, these include the ones of a catalog that was lost.
-        let entries = catalog.list_packs(epoch * epoch_length + 1..(epoch + 1) * epoch_length + 1);
+        extract.map(|extract| self.write_objects(&self.archive.extract_bucket, &entry, extract, None)).transpose()?;
+        let epoch = entry.epoch;
+        self.archive.catalog.insert_pack(entry, self.reader.epoch_length)?;
+        self.remove_unused_extracts(epoch);
+        Ok(())
+    }
+
+    /// Visits each epoch once per start, because a crash can separate an update of the catalog from its removals.
+    pub fn clean_next_epoch(&mut self) -> Result<bool> {
+        let next_entry = self.archive.catalog.list_packs(self.packing.cleanup_height..u64::MAX).next();
+        let Some(entry) = next_entry else { return Ok(false) };
+        self.remove_unused_extracts(entry.epoch);
+        self.packing.cleanup_height = (entry.epoch + 1) * self.reader.epoch_length + 1;
+        Ok(true)
+    }
+
+    /// Besides replaced extracts, these include the ones of a catalog that was lost.
+    fn remove_unused_extracts(&self, epoch: u64) {
+        let (bucket, epoch_length) = (&self.archive.extract_bucket, self.reader.epoch_length);
+        let directory = get_epoch_directory(epoch);
+        let entries = self.archive.catalog.list_packs(epoch * epoch_length + 1..(epoch + 1) * epoch_length + 1);
         let used_names =
             Vec::from_iter(entries.filter_map(|entry| Some(entry.list_names(entry.extract.as_ref()?))).flatten());
         for (name, _) in bucket.list_objects(&directory).iter().flatten().filter(|(name, _)| !used_names.contains(name))
         {
             bucket.remove_object(name).ok();
         }
-        Ok(())
     }
 
     /// Rebuilds a damaged extract, or one that lacks accounts which are served now.

@@ -209,6 +209,20 @@ fn the_history_of_served_accounts_needs_no_archive() {
 }
 
 #[test]
+fn a_start_removes_the_extracts_that_a_crash_has_left() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    serve_accounts(&mut fixture, &[RECIPIENT]);
+    drop(archive_history(&fixture, HEIGHT));
+    let extracts = list_objects(&fixture.path().join("served"), "blocks");
+    let replaced_paths = Vec::from_iter(extracts.iter().map(|path| path.with_extension("replaced.blocks")));
+    replaced_paths.iter().for_each(|path| fs::write(path, "replaced").unwrap());
+    let (store, _) = fixture.open_store().unwrap();
+    wait_until(|| !replaced_paths.iter().any(|path| path.exists()));
+    assert!(!extracts.is_empty() && extracts.iter().all(|path| path.exists()));
+    assert!(is_served_locally(&fixture, &store.create_reader(), RECIPIENT, &list_recipient_heights(HEIGHT)));
+}
+
+#[test]
 fn an_altered_byte_of_the_archive_gives_an_error_and_never_another_answer() {
     let fixture = create_fixture(20, None);
     drop(archive_history(&fixture, 20));
