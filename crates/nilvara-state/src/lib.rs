@@ -23,6 +23,8 @@ mod record;
 mod record_set;
 mod store;
 mod trie;
+#[cfg(target_arch = "x86_64")]
+mod vector_keystream;
 
 pub use cache::RecordCache;
 pub use disk::{DiskBackend, DiskCheckpoint, DiskOptions};

@@ -10,7 +10,7 @@ use aes::{
     cipher::{BlockCipherEncrypt, KeyInit},
 };
 
-use crate::Record;
+use crate::{Record, commitment::Direction};
 
 pub const SUM_BYTES: usize = 2_048;
 const ELEMENT_KEY: &[u8; 32] = b"nilvara state 1: record element ";
@@ -36,11 +36,15 @@ impl Default for MultisetHash {
 static COUNTERS: LazyLock<[aes::Block; SUM_BYTES / 16]> =
     LazyLock::new(|| std::array::from_fn(|index| (index as u128).to_le_bytes().into()));
 
-/// AES-256 in counter mode, with the record's hash as the key. Without AVX-512, BLAKE3's own output takes several times as long.
-fn expand_record(record: &Record) -> Lanes {
-    let (key, mut lanes) = (blake3::keyed_hash(ELEMENT_KEY, record.as_bytes()), [[0; 2]; SUM_BYTES / 2]);
+fn derive_key(record: &Record) -> [u8; 32] {
+    blake3::keyed_hash(ELEMENT_KEY, record.as_bytes()).into()
+}
+
+/// AES-256 in counter mode. Without AVX-512, BLAKE3's own output takes several times as long.
+fn expand_key(key: &[u8; 32]) -> Lanes {
+    let mut lanes = [[0; 2]; SUM_BYTES / 2];
     let blocks = aes::Block::slice_as_chunks_mut(lanes.as_flattened_mut()).0;
-    Aes256Enc::new(key.as_bytes().into()).encrypt_blocks_b2b(&*COUNTERS, blocks).expect("each block has a counter");
+    Aes256Enc::new(key.into()).encrypt_blocks_b2b(&*COUNTERS, blocks).expect("each block has a counter");
     lanes
 }
 
@@ -55,16 +59,12 @@ impl MultisetHash {
 
     /// Ignores an absent record.
     pub fn add_record(&mut self, record: &Record) {
-        if record.is_present() {
-            self.combine_lanes(&expand_record(record), u16::wrapping_add);
-        }
+        self.combine_record(record, Direction::Apply);
     }
 
     /// Ignores an absent record.
     pub fn remove_record(&mut self, record: &Record) {
-        if record.is_present() {
-            self.combine_lanes(&expand_record(record), u16::wrapping_sub);
-        }
+        self.combine_record(record, Direction::Revert);
     }
 
     pub fn add_set(&mut self, other: &Self) {
@@ -73,6 +73,22 @@ impl MultisetHash {
 
     pub fn compute_digest(&self) -> Digest {
         *self.digest.get_or_init(|| blake3::keyed_hash(DIGEST_KEY, self.as_bytes()).into())
+    }
+
+    fn combine_record(&mut self, record: &Record, direction: Direction) {
+        if !record.is_present() {
+            return;
+        }
+        let key = derive_key(record);
+        #[cfg(target_arch = "x86_64")]
+        if crate::vector_keystream::combine_keystream(bytemuck::cast_mut(&mut self.lanes), &key, direction) {
+            self.digest.take();
+            return;
+        }
+        match direction {
+            Direction::Apply => self.combine_lanes(&expand_key(&key), u16::wrapping_add),
+            Direction::Revert => self.combine_lanes(&expand_key(&key), u16::wrapping_sub),
+        }
     }
 
     #[inline]
@@ -92,9 +108,22 @@ mod tests {
     /// OpenSSL has computed the expected blocks from the record's hash, which starts with `e8c92bdd`.
     #[test]
     fn a_record_expands_to_the_encrypted_counters() {
-        let lanes = expand_record(&Record::new(&Key::new(1, &[2; 32], 0), &[3; 60]));
+        let lanes = expand_key(&derive_key(&Record::new(&Key::new(1, &[2; 32], 0), &[3; 60])));
         let blocks = lanes.as_flattened().as_chunks().0;
         let expected = [0xc5aecbb4b67a53301b4f6c33046de34c, 0x833e659a4ff0938dc18a0d2f535602ff];
         assert_eq!([blocks[0], blocks[127]].map(u128::from_be_bytes), expected);
+    }
+
+    #[test]
+    fn the_vector_instructions_match_the_portable_expansion() {
+        let (mut sum, mut expected) = (MultisetHash::default(), MultisetHash::default());
+        for byte in 1..=u8::MAX {
+            let [added, removed] = [1, 2].map(|kind| Record::new(&Key::new(kind, &[byte], 0), &[byte]));
+            sum.add_record(&added);
+            sum.remove_record(&removed);
+            expected.combine_lanes(&expand_key(&derive_key(&added)), u16::wrapping_add);
+            expected.combine_lanes(&expand_key(&derive_key(&removed)), u16::wrapping_sub);
+            assert_eq!(sum.compute_digest(), expected.compute_digest());
+        }
     }
 }
