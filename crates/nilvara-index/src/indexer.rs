@@ -11,6 +11,7 @@ use std::{
 };
 
 use nilvara_api::TransactionResult;
+use nilvara_ledger::split_batches;
 use nilvara_storage::{BlockSummary, Lookup, allow_archive_reads};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -220,16 +221,24 @@ impl Indexer<'_> {
         let (summary, mut builder) =
             (store.read_payload_summary(height).ok()?.into_option()?, self.database.create_builder());
         let is_legacy = ledger.get_last_legacy_height().is_none_or(|legacy_height| height <= legacy_height);
+        let mut add_transaction = |transaction_index, result: TransactionResult| {
+            let stores_body = options.stores_bodies || options.served_accounts.contains(result.transaction.sender());
+            builder.add_transaction(Location { height, transaction_index }, result, is_legacy, stores_body);
+        };
+        if let Some(payload) = ledger.take_recent_payload(&summary.hash) {
+            for (index, transaction) in (0..).zip(split_batches(&payload.transactions).flatten()) {
+                let rejections = payload.rejections.select_transaction(index);
+                add_transaction(index, TransactionResult { transaction, rejections });
+            }
+            return Some((summary, builder));
+        }
         for first_index in (0..summary.transaction_count).step_by(CHUNK_LENGTH as usize) {
             let Ok(Lookup::Found(chunk)) = store.read_transactions(height, first_index..first_index + CHUNK_LENGTH)
             else {
                 return None;
             };
-            for (transaction_index, (transaction, rejections)) in (first_index..).zip(&chunk) {
-                let stores_body = options.stores_bodies || options.served_accounts.contains(transaction.sender());
-                let (location, result) =
-                    (Location { height, transaction_index }, TransactionResult { transaction, rejections });
-                builder.add_transaction(location, result, is_legacy, stores_body);
+            for (index, (transaction, rejections)) in (first_index..).zip(&chunk) {
+                add_transaction(index, TransactionResult { transaction, rejections });
             }
         }
         Some((summary, builder))

@@ -29,6 +29,7 @@ use crate::{
     instructions::InstructionFeed,
     mempool::{Access, EntryIndex, Mempool, get_slot},
     prefetch::{prefetch_senders, split_batches},
+    recent_payloads::RecentPayloads,
     records::StateReader,
     selection::{Candidates, SelectionLimits, select_transactions},
     snapshot::StateSummary,
@@ -87,6 +88,7 @@ pub struct Ledger {
     tree: BlockTree,
     mempool: Arc<RwLock<Mempool>>,
     instruction_feed: Arc<InstructionFeed>,
+    recent_payloads: Arc<RecentPayloads>,
     /// The summary of the final state, if it has been computed.
     final_summary: Option<StateSummary>,
     next_eviction_time: Duration,
@@ -138,6 +140,7 @@ impl Ledger {
             tree,
             mempool,
             instruction_feed: Arc::default(),
+            recent_payloads: Arc::default(),
             final_summary: None,
             next_eviction_time: Duration::ZERO,
             next_congestion_check_time: Duration::ZERO,
@@ -181,7 +184,8 @@ impl Ledger {
 
     pub fn reader(&self) -> LedgerReader {
         let (genesis, tables, mempool) = (self.genesis.clone(), self.state.tables.clone(), self.mempool.clone());
-        LedgerReader { genesis, tables, mempool, instruction_feed: self.instruction_feed.clone() }
+        let (instruction_feed, recent_payloads) = (self.instruction_feed.clone(), self.recent_payloads.clone());
+        LedgerReader { genesis, tables, mempool, instruction_feed, recent_payloads }
     }
 
     pub fn final_height(&self) -> u64 {
@@ -463,6 +467,7 @@ impl Ledger {
         self.remove_invalid_batches(rival_indexes);
         self.remove_policy_changes(&block.hash);
         BTreeSet::from_iter(&block.delta.policy_changes).into_iter().for_each(|sender| self.evict_unauthorized(sender));
+        self.recent_payloads.push_payload(block.hash, block.payload.clone());
         Ok(block.payload)
     }
 

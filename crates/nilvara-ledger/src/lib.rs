@@ -31,6 +31,7 @@ mod payment_window;
 mod prefetch;
 mod pricing;
 mod reader;
+mod recent_payloads;
 mod records;
 mod retention;
 mod selection;

@@ -23,6 +23,7 @@ use crate::{
     mempool::{Access, Mempool, Slot, get_slot},
     prefetch::{BATCH_OPERATION_COUNT, list_execution_keys, split_batches},
     pricing::{FREE_REWARD_ACCOUNT_COUNT, PriceSchedule, RowKind, StatePrices},
+    recent_payloads::RecentPayloads,
     records::{
         CurrencyRecord, StateReader, create_account_key, create_currency_key, create_holder_key, create_lane_key,
         decode_value,
@@ -61,6 +62,7 @@ pub struct LedgerReader {
     pub(crate) tables: Arc<RwLock<Tables>>,
     pub(crate) mempool: Arc<RwLock<Mempool>>,
     pub(crate) instruction_feed: Arc<InstructionFeed>,
+    pub(crate) recent_payloads: Arc<RecentPayloads>,
 }
 
 impl LedgerReader {
