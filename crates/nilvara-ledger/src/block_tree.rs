@@ -143,7 +143,8 @@ impl BlockTree {
         self.insert_block(block, first_arrival);
     }
 
-    /// Finalizes a child of the final block. Returns it and the removed blocks that conflict with it.
+    /// Finalizes a child of the final block. Returns it and the removed blocks that conflict with it. The caller must
+    /// [release](State::release_delta) its delta.
     pub fn finalize_block(
         &mut self,
         state: &mut State,
@@ -157,7 +158,7 @@ impl BlockTree {
         }
         self.active_branch.pop_front();
         let block = self.remove_block(hash);
-        state.finalize_delta(&block.delta, block.timestamp_ms);
+        state.publish_delta(&block.delta, block.timestamp_ms);
         let mut siblings = self.children.remove(&self.final_hash).unwrap_or_default();
         siblings.retain(|sibling| sibling != hash);
         (self.final_hash, self.final_height, self.final_version) = (block.hash, block.height, block.version);

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use nilvara_state::{Backend, MemoryBackend};
+use nilvara_state::{Backend, MemoryBackend, run_concurrently};
 use nilvara_types::{
     Block, BlockHeader, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment, Priority,
     PublicKey, Transaction, TransactionId, compute_transactions_root,
@@ -174,7 +174,7 @@ impl Ledger {
                 .cloned()
                 .collect()
         };
-        self.update_mempool(&consumed, Access::Payments, |mempool, transaction| {
+        update_mempool(&self.mempool, &consumed, Access::Payments, |mempool, transaction| {
             mempool.remove_transaction(transaction.id())
         });
         let senders = BTreeSet::from_iter(self.mempool.read().list_transactions().map(|entry| *entry.sender()));
@@ -208,7 +208,7 @@ impl Ledger {
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
             prefetch_senders(&tables.records, &self.state.tip, batch);
-            self.update_mempool(batch, Access::Admission, |mempool, transaction| {
+            update_mempool(&self.mempool, batch, Access::Admission, |mempool, transaction| {
                 results.push(self.admit_transaction(&tables, mempool, transaction, origin, now));
             });
         }
@@ -413,7 +413,9 @@ impl Ledger {
         let BuiltPayload { payload, summary, .. } = built;
         let tentative =
             TentativeBlock { hash: block.hash(), parent, height, version, timestamp_ms, payload, delta, summary };
-        let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
+        let payload = tentative.payload.clone();
+        let first_arrival = record_inclusions(&self.mempool, block, &payload, now);
+        self.record_policy_changes(&tentative);
         self.tree.insert_block(tentative, first_arrival);
         self.prepare_summary(context.height);
         Ok(payload)
@@ -443,8 +445,11 @@ impl Ledger {
             report_validity(&payload);
             return Ok(payload);
         }
-        let tentative = self.execute_block(block, transactions, report_validity)?;
-        let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
+        let mempool = self.mempool.clone();
+        let record_inclusions = |payload: &ExecutedPayload| record_inclusions(&mempool, block, payload, now);
+        let (tentative, first_arrival) = self.execute_block(block, transactions, report_validity, record_inclusions)?;
+        let payload = tentative.payload.clone();
+        self.record_policy_changes(&tentative);
         self.tree.push_tip(tentative, first_arrival);
         self.prepare_summary(block.height());
         Ok(payload)
@@ -460,8 +465,13 @@ impl Ledger {
     pub fn finalize_block(&mut self, block: &Hash) -> Result<ExecutedPayload, PayloadError> {
         let (block, conflicting_blocks) = self.tree.finalize_block(&mut self.state, block)?;
         self.final_summary = block.summary;
+        let transactions = &block.payload.transactions;
+        let ((), rival_indexes) = run_concurrently(
+            transactions.len(),
+            || self.state.release_delta(&block.delta),
+            || remove_slots(&self.mempool, transactions),
+        );
         self.instruction_feed.record_block(block.height, &block.delta);
-        let rival_indexes = self.remove_slots(&block.payload.transactions);
         self.release_blocks(conflicting_blocks);
         self.update_fees();
         self.remove_invalid_batches(rival_indexes);
@@ -478,7 +488,7 @@ impl Ledger {
             return Err(PayloadError::NotChildOfFinal(block.hash()));
         }
         if self.tree.get_block(&block.hash()).is_err() {
-            let tentative = self.execute_block(block, transactions, |_| {})?;
+            let (tentative, ()) = self.execute_block(block, transactions, |_| {}, |_| {})?;
             self.tree.push_tip(tentative, Duration::ZERO);
         }
         self.finalize_block(&block.hash())
@@ -518,13 +528,15 @@ impl Ledger {
         Some(PastState::new(crate::snapshot::load_records(backend, &tip, records).ok()?.create_checkpoint(label)))
     }
 
-    /// Checks every rule of a payload. On success its delta remains applied.
-    fn execute_block(
+    /// Checks every rule of a payload. On success its delta remains applied, and `record_payload` has run, possibly on another
+    /// thread.
+    fn execute_block<T: Send>(
         &mut self,
         block: &Block,
         transactions: Payload,
         report_validity: impl FnOnce(&ExecutedPayload),
-    ) -> Result<TentativeBlock, PayloadError> {
+        record_payload: impl Fn(&ExecutedPayload) -> T + Sync,
+    ) -> Result<(TentativeBlock, T), PayloadError> {
         let (parent, height, stated) = (block.parent(), block.height(), block.header().payload);
         let context = BlockContext::from_block(block);
         let parent_version = self.tree.check_context(context)?;
@@ -534,32 +546,32 @@ impl Ledger {
                 stated: stated.transaction_count,
             });
         }
-        if compute_transactions_root(&transactions) != stated.transactions_root {
-            return Err(PayloadError::TransactionsRoot);
-        }
-        let (byte_count, limit) = (count_payload_bytes(&transactions), self.genesis.parameters.max_payload_bytes);
-        if byte_count > limit {
-            return Err(PayloadError::TooLarge { byte_count, limit });
-        }
 
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let rewarded_miners = block.body().list_rewarded_miners();
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, &rewarded_miners);
-        let result = executor.execute_payload(transactions);
+        let transaction_count = transactions.len();
+        let (result, encoding_result) = run_concurrently(
+            transaction_count,
+            || executor.execute_payload(transactions.clone()),
+            || check_encoding(&stated, &transactions, self.genesis.parameters.max_payload_bytes),
+        );
         let results = executor.take_results();
-        let payload = result.and_then(|transactions| check_results(&stated, transactions, results));
+        let payload =
+            encoding_result.and(result).and_then(|transactions| check_results(&stated, transactions, results));
         let mut report_validity = Some(report_validity);
         let mut report_once = |payload| report_validity.take().into_iter().for_each(|report| report(payload));
-        if stated.state_root.is_none() && !self.genesis.parameters.is_snapshot_height(height) {
-            payload.iter().for_each(&mut report_once);
-        }
-        let delta = executor.into_delta();
+        let needs_state_root = stated.state_root.is_some() || self.genesis.parameters.is_snapshot_height(height);
+        let valid_payload = payload.as_ref().ok().filter(|_| !needs_state_root);
+        valid_payload.into_iter().for_each(&mut report_once);
+        let (delta, recorded) =
+            run_concurrently(transaction_count, || executor.into_delta(), || valid_payload.map(&record_payload));
         let (payload, summary) = (payload.as_ref().map_err(Clone::clone))
             .and_then(|payload| Ok((payload, self.check_state_root(stated.state_root, height)?)))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         report_once(payload);
-        Ok(TentativeBlock {
+        let tentative = TentativeBlock {
             hash: block.hash(),
             parent,
             height,
@@ -568,7 +580,8 @@ impl Ledger {
             payload: payload.clone(),
             delta: delta.into(),
             summary,
-        })
+        };
+        Ok((tentative, recorded.unwrap_or_else(|| record_payload(payload))))
     }
 
     /// Compares the state at the tip, which has `height`, with `stated`, and returns its summary.
@@ -589,21 +602,20 @@ impl Ledger {
         self.genesis.parameters.is_snapshot_height(height).then(|| StateSummary::from_tip(&mut self.state))
     }
 
-    /// Returns the arrival time of the block's oldest transaction.
-    fn record_inclusions(&self, block: &TentativeBlock, now: Duration) -> Duration {
-        let (reference, mut first_arrival) = (Arc::new((block.height, block.hash)), Duration::MAX);
-        self.update_mempool(block.payload.get_signed_transactions(), Access::Entry, |mempool, transaction| {
-            first_arrival = first_arrival.min(mempool.add_inclusion(transaction, &reference, now));
-        });
+    fn record_policy_changes(&self, block: &TentativeBlock) {
         self.mempool.write().policy_changes.extend(block.delta.policy_changes.iter().map(|key| (*key, block.hash)));
-        first_arrival
     }
 
     fn release_blocks(&self, blocks: impl IntoIterator<Item = TentativeBlock>) {
         for block in blocks {
-            self.update_mempool(block.payload.get_signed_transactions(), Access::Entry, |mempool, transaction| {
-                mempool.remove_inclusion(transaction.id(), &block.hash);
-            });
+            update_mempool(
+                &self.mempool,
+                block.payload.get_signed_transactions(),
+                Access::Entry,
+                |mempool, transaction| {
+                    mempool.remove_inclusion(transaction.id(), &block.hash);
+                },
+            );
             self.remove_policy_changes(&block.hash);
         }
     }
@@ -624,37 +636,54 @@ impl Ledger {
 
     /// Returns the number of `transactions`.
     fn evict_transactions(&mut self, transactions: Vec<Transaction>) -> usize {
-        self.update_mempool(&transactions, Access::Payments, |mempool, transaction| {
+        update_mempool(&self.mempool, &transactions, Access::Payments, |mempool, transaction| {
             mempool.remove_transaction(transaction.id())
         });
         self.evicted.extend_from_slice(&transactions);
         transactions.len()
     }
+}
 
-    /// Returns the entries that may share a payment id with `transactions`.
-    fn remove_slots(&self, transactions: &[Transaction]) -> Vec<EntryIndex> {
-        let mut rival_indexes = Vec::new();
-        self.update_mempool(transactions, Access::Payments, |mempool, transaction| {
-            mempool.remove_final_slot(transaction.id());
-            rival_indexes
-                .extend(transaction.as_batch().into_iter().flat_map(|batch| mempool.list_rival_indexes(batch)));
-        });
-        rival_indexes
-    }
+/// Returns the arrival time of the oldest transaction of `payload`, which is that of `block`.
+fn record_inclusions(mempool: &RwLock<Mempool>, block: &Block, payload: &ExecutedPayload, now: Duration) -> Duration {
+    let (reference, mut first_arrival) = (Arc::new((block.height(), block.hash())), Duration::MAX);
+    update_mempool(mempool, payload.get_signed_transactions(), Access::Entry, |mempool, transaction| {
+        first_arrival = first_arrival.min(mempool.add_inclusion(transaction, &reference, now));
+    });
+    first_arrival
+}
 
-    /// Calls `update` for each transaction, and releases the lock between batches.
-    fn update_mempool(
-        &self,
-        transactions: &[Transaction],
-        access: Access,
-        mut update: impl FnMut(&mut Mempool, &Transaction),
-    ) {
-        for batch in split_batches(transactions) {
-            self.mempool.read().prefetch_batch(batch, access);
-            let mut mempool = self.mempool.write();
-            batch.iter().for_each(|transaction| update(&mut mempool, transaction));
-        }
+/// Returns the entries that may share a payment id with `transactions`.
+fn remove_slots(mempool: &RwLock<Mempool>, transactions: &[Transaction]) -> Vec<EntryIndex> {
+    let mut rival_indexes = Vec::new();
+    update_mempool(mempool, transactions, Access::Payments, |mempool, transaction| {
+        mempool.remove_final_slot(transaction.id());
+        rival_indexes.extend(transaction.as_batch().into_iter().flat_map(|batch| mempool.list_rival_indexes(batch)));
+    });
+    rival_indexes
+}
+
+/// Calls `update` for each transaction, and releases the lock between batches.
+fn update_mempool(
+    mempool: &RwLock<Mempool>,
+    transactions: &[Transaction],
+    access: Access,
+    mut update: impl FnMut(&mut Mempool, &Transaction),
+) {
+    for batch in split_batches(transactions) {
+        mempool.read().prefetch_batch(batch, access);
+        let mut mempool = mempool.write();
+        batch.iter().for_each(|transaction| update(&mut mempool, transaction));
     }
+}
+
+/// Compares `transactions` with the root in `stated`, and their length with `limit`.
+fn check_encoding(stated: &PayloadCommitment, transactions: &[Transaction], limit: u64) -> Result<(), PayloadError> {
+    if compute_transactions_root(transactions) != stated.transactions_root {
+        return Err(PayloadError::TransactionsRoot);
+    }
+    let byte_count = count_payload_bytes(transactions);
+    if byte_count > limit { Err(PayloadError::TooLarge { byte_count, limit }) } else { Ok(()) }
 }
 
 /// Compares `results` with `stated`, apart from its state root.

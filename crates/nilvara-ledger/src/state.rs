@@ -159,14 +159,19 @@ impl State {
         }
     }
 
-    /// Moves the lowest delta of the active branch to the final state, atomically for readers.
-    pub fn finalize_delta(&mut self, delta: &Delta, time_ms: u64) {
+    /// Moves the lowest delta of the active branch to the final state, atomically for readers. [`Self::release_delta`] must follow.
+    pub fn publish_delta(&mut self, delta: &Delta, time_ms: u64) {
         let height = self.tables.read().final_height + 1;
         self.records.apply_changes(&delta.changes, |write_records| {
             let mut tables = self.tables.write();
             write_records();
             (tables.globals, tables.final_height, tables.final_time_ms) = (delta.globals, height, time_ms);
         });
+    }
+
+    /// Removes `delta`, which has just been published, from the tip's changes.
+    pub fn release_delta(&mut self, delta: &Delta) {
+        let height = self.tables.read().final_height;
         delta.changes.iter().for_each(|list| self.tip.overlay.finalize_changes(list));
         if let Some(segment) = &delta.segment {
             self.tip.window.finalize_segment(segment);

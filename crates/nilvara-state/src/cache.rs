@@ -17,10 +17,11 @@ use foldhash::quality::RandomState;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    ChangeList, Key, Node, Position, ProbingTable, Record, Result, Store, WriteBatch,
+    Change, ChangeList, Key, Node, Position, ProbingTable, Record, Result, Store, WriteBatch,
     commitment::Leaf,
     prefetch_value,
     record::{PREFETCH_COUNT, PositionedRecord, merge_records},
+    run_concurrently,
 };
 
 /// A thread waits while another evicts from a shard or grows it, so shards are small.
@@ -197,8 +198,22 @@ impl RecordCache {
     pub(crate) fn write_records(&self, list: &ChangeList) {
         let mut unwritten = self.unwritten.write();
         let batch_serial = self.written_serial.load(SeqCst) + unwritten.queued.len() as u32 + 1;
-        for (changes, positions) in list.changes.chunks(PREFETCH_COUNT).zip(list.get_positions().chunks(PREFETCH_COUNT))
-        {
+        let batch = &mut unwritten.open;
+        let log_changes = || {
+            for (changes, positions) in
+                list.changes.chunks(PREFETCH_COUNT).zip(list.get_positions().chunks(PREFETCH_COUNT))
+            {
+                changes.iter().for_each(|change| change.new.prefetch_bytes());
+                for (change, &position) in changes.iter().zip(positions) {
+                    batch.push_record(position, change.new.clone());
+                }
+            }
+        };
+        run_concurrently(list.changes.len(), || self.update_entries(&list.changes, batch_serial), log_changes);
+    }
+
+    fn update_entries(&self, changes: &[Change], batch_serial: u32) {
+        for changes in changes.chunks(PREFETCH_COUNT) {
             changes.iter().for_each(|change| change.new.prefetch_bytes());
             let hashes = self.prefetch_entries(changes.iter().map(|change| change.new.key_bytes()));
             for (hash, record) in hashes.into_iter().zip(changes.iter().map(|change| &change.new)) {
@@ -210,9 +225,6 @@ impl RecordCache {
                 } else {
                     self.insert_entry(&mut shard, hash, record.clone(), batch_serial);
                 }
-            }
-            for (&position, change) in positions.iter().zip(changes) {
-                unwritten.open.push_record(position, change.new.clone());
             }
         }
     }

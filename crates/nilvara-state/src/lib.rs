@@ -10,6 +10,7 @@
 
 mod cache;
 mod commitment;
+mod concurrency;
 mod disk;
 mod hasher;
 mod import;
@@ -27,6 +28,7 @@ mod trie;
 mod vector_keystream;
 
 pub use cache::RecordCache;
+pub use concurrency::run_concurrently;
 pub use disk::{DiskBackend, DiskCheckpoint, DiskOptions};
 pub use import::{BulkLoader, ChunkImporter, InvalidChunk};
 pub use manifest::{MAX_CHUNK_BYTES, Manifest};

@@ -35,10 +35,7 @@ impl RecordSet {
     /// need not exclude them for longer.
     pub fn apply_changes(&mut self, lists: &[Arc<ChangeList>], publish: impl FnOnce(&mut dyn FnMut())) {
         self.queue_full_batch();
-        for list in lists {
-            list.get_positions();
-            self.hasher.finalize_changes(list);
-        }
+        lists.iter().for_each(|list| self.hasher.finalize_changes(list));
         let mut lists = lists.iter();
         publish(&mut || lists.by_ref().for_each(|list| self.cache.write_records(list)));
         assert!(lists.next().is_none(), "publish must call its argument");

@@ -2,7 +2,7 @@
 
 use nilvara_types::{PAYMENT_WINDOW_HEIGHTS, Transaction};
 
-use super::Ledger;
+use super::{Ledger, update_mempool};
 use crate::{
     mempool::{Access, EntryIndex},
     payment_state::WindowError,
@@ -31,7 +31,7 @@ impl Ledger {
         let mut batches = self.mempool.read().list_affected_batches(rival_indexes, min_checked_height);
         batches.retain(|transaction| self.check_window(&tables, transaction, 0).is_err());
         drop(tables);
-        self.update_mempool(&batches, Access::Payments, |mempool, transaction| {
+        update_mempool(&self.mempool, &batches, Access::Payments, |mempool, transaction| {
             mempool.remove_transaction(transaction.id())
         });
     }
