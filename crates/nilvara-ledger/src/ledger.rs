@@ -15,7 +15,7 @@ use std::{
 use nilvara_state::{Backend, MemoryBackend, run_concurrently};
 use nilvara_types::{
     Block, BlockHeader, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment, Priority,
-    PublicKey, Transaction, TransactionId, compute_transactions_root,
+    PublicKey, Transaction, compute_transactions_root,
 };
 use parking_lot::RwLock;
 
@@ -28,7 +28,7 @@ use crate::{
     execution::{ExecutionResults, Executor, count_payload_bytes},
     instructions::InstructionFeed,
     mempool::{Access, EntryIndex, Mempool, get_slot},
-    prefetch::{prefetch_senders, split_batches},
+    prefetch::{BATCH_OPERATION_COUNT, prefetch_senders, split_batches},
     recent_payloads::RecentPayloads,
     records::StateReader,
     selection::{Candidates, SelectionLimits, select_transactions},
@@ -247,9 +247,12 @@ impl Ledger {
         self.mempool.write().traffic.record_congestion(now);
     }
 
-    /// Returns the priority that the pending transaction `id` got at its admission.
-    pub fn get_priority(&self, id: &TransactionId) -> Priority {
-        self.mempool.read().get_priority(id)
+    /// Returns the priority that each of the pending `transactions` got at its admission.
+    pub fn list_priorities(&self, transactions: &[Transaction]) -> Vec<Priority> {
+        let mempool = self.mempool.read();
+        let batches =
+            transactions.chunks(BATCH_OPERATION_COUNT).inspect(|batch| mempool.prefetch_batch(batch, Access::Entry));
+        batches.flatten().map(|transaction| mempool.get_priority(transaction.id())).collect()
     }
 
     /// Keeps the transactions of local clients that arrived at or after the time of their priority out of built payloads, because

@@ -412,9 +412,9 @@ impl LedgerWorker {
     }
 
     fn publish_transactions(&self, transactions: Vec<Transaction>, source: Option<PeerId>) {
-        let (normal, excess): (Vec<_>, Vec<_>) = transactions
-            .into_iter()
-            .partition(|transaction| self.ledger.get_priority(transaction.id()) == Priority::Normal);
+        let mut priorities = self.ledger.list_priorities(&transactions).into_iter();
+        let (normal, excess): (Vec<_>, Vec<_>) =
+            transactions.into_iter().partition(|_| priorities.next() == Some(Priority::Normal));
         for (transactions, priority) in [(normal, Priority::Normal), (excess, Priority::Excess)] {
             if !transactions.is_empty() {
                 self.network.publish_transactions(transactions, source, priority);

@@ -10,7 +10,7 @@ use std::{
 
 use smallvec::SmallVec;
 
-use crate::{Node, Position, memory_prefetch::prefetch_bytes};
+use crate::{MemoryRange, Node, Position};
 
 pub const MAX_VALUE_BYTES: usize = 32 << 10;
 const MEMBER_FLAG: u8 = 0x80;
@@ -122,10 +122,16 @@ impl Record {
         Arc::ptr_eq(&self.0, &other.0) || self.key_bytes() == other.key_bytes()
     }
 
-    /// Prefetches the reference counts, and as many bytes as an ordinary account has.
     #[inline]
     pub fn prefetch_bytes(&self) {
-        prefetch_bytes(self.0.as_ptr().wrapping_sub(HEADER_BYTES), HEADER_BYTES + self.0.len().min(112));
+        self.locate_bytes().prefetch_lines();
+    }
+
+    /// Returns the reference counts, and as many bytes as an ordinary account has.
+    #[inline]
+    pub(crate) fn locate_bytes(&self) -> MemoryRange {
+        let start = self.0.as_ptr().wrapping_sub(HEADER_BYTES);
+        MemoryRange { start, byte_count: HEADER_BYTES + self.0.len().min(112) }
     }
 
     pub fn kind(&self) -> u8 {
