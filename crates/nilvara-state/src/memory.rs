@@ -52,7 +52,7 @@ impl Store for MemoryStore {
 
     fn queue_batch(&self, batch: Arc<WriteBatch>) {
         let mut records = self.0.write();
-        for (position, record) in batch.list_records() {
+        for (position, record) in batch.list_records().cloned() {
             let records = &mut Arc::make_mut(&mut records).0;
             let entry = records.entry(position).or_default();
             entry.retain(|other| other.key_bytes() != record.key_bytes());

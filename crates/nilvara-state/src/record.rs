@@ -4,6 +4,7 @@
 //! big-endian `u32`.
 
 use std::{
+    borrow::Borrow,
     ops::RangeInclusive,
     sync::{Arc, OnceLock},
 };
@@ -208,8 +209,12 @@ impl ChangeList {
 pub(crate) type PositionedRecord = (Position, Record);
 
 /// Sorts `records`, and keeps only the last one of each key.
-pub(crate) fn merge_records(records: &mut Vec<PositionedRecord>) {
+pub(crate) fn merge_records<T: Borrow<PositionedRecord>>(records: &mut Vec<T>) {
+    let compare_keys = |left: &T, right: &T| {
+        let (left, right) = (left.borrow(), right.borrow());
+        left.0.cmp(&right.0).then_with(|| left.1.key_bytes().cmp(right.1.key_bytes()))
+    };
     records.reverse();
-    records.sort_by(|left, right| left.0.cmp(&right.0).then_with(|| left.1.key_bytes().cmp(right.1.key_bytes())));
-    records.dedup_by(|later, earlier| later.0 == earlier.0 && later.1.key_bytes() == earlier.1.key_bytes());
+    records.sort_by(compare_keys);
+    records.dedup_by(|later, earlier| compare_keys(later, earlier).is_eq());
 }

@@ -128,10 +128,12 @@ impl WriteBatch {
     }
 
     /// Yields the last record of each key in ascending order. An absent one removes its key.
-    pub fn list_records(&self) -> impl Iterator<Item = PositionedRecord> {
-        self.logs.iter().cloned().flat_map(|mut log| {
-            merge_records(&mut log);
-            log
+    pub fn list_records(&self) -> impl Iterator<Item = &PositionedRecord> {
+        self.logs.iter().flat_map(|log| {
+            log.iter().for_each(|(_, record)| record.prefetch_bytes());
+            let mut records = Vec::from_iter(log);
+            merge_records(&mut records);
+            records
         })
     }
 
