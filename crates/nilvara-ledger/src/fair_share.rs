@@ -248,6 +248,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_new_broker_has_priority_over_a_richer_spammer_with_a_history() {
+        let [broker, _] = measure_priority_shares([(1, 250, 100_000, 22), (1, 5_000, 1 << 50, 0)]);
+        assert!(broker > 0.99, "known issue: a share of {broker} has priority");
+    }
+
+    #[test]
     fn small_claims_are_met_and_the_rest_is_divided_by_weight() {
         let claims = [(10, 0), (1_000, 0), (1_000, 300)].map(|(cost, balance)| Claim { cost, balance });
         assert_eq!(divide_capacity(&claims, 2_010), None);

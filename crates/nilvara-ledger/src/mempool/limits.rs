@@ -28,6 +28,8 @@ const CONGESTED_SHARE_DIVISOR: usize = 4096;
 const NORMAL_SHARE_DIVISOR: usize = 256;
 /// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
 const GOSSIP_RESERVE_DIVISOR: usize = 3;
+/// Excess traffic also leaves 1/12 to the clients within their fair share.
+const NORMAL_RESERVE_DIVISOR: usize = 12;
 /// A client's transaction may follow a gap only while unexecutable ones fill at most 1/8 of the mempool. They would
 /// otherwise take the space in which reordered gossip waits. See `journal/overload.md`.
 const CLIENT_GAP_DIVISOR: usize = 8;
@@ -88,12 +90,16 @@ impl Mempool {
         }
         let sender = self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender);
         if self.is_congested() && !sender.has_successors(transaction) {
-            let share_divisor =
-                if priority == Priority::Normal { NORMAL_SHARE_DIVISOR } else { CONGESTED_SHARE_DIVISOR };
+            let (share_divisor, reserved_bytes) = match priority {
+                Priority::Normal => (NORMAL_SHARE_DIVISOR, 0),
+                Priority::Excess => (CONGESTED_SHARE_DIVISOR, max_bytes / NORMAL_RESERVE_DIVISOR),
+            };
             if sender.get_waiting_bytes() > max_bytes / share_divisor {
                 return Err(AdmissionError::SenderLimit);
             }
-            if self.indexes.executable.get_counted_bytes() > max_bytes - max_bytes / GOSSIP_RESERVE_DIVISOR {
+            if self.indexes.executable.get_counted_bytes() + reserved_bytes
+                > max_bytes - max_bytes / GOSSIP_RESERVE_DIVISOR
+            {
                 return Err(AdmissionError::Full);
             }
         }

@@ -171,6 +171,37 @@ fn congestion_leaves_a_sender_within_its_fair_share_more_than_a_4096th() {
 }
 
 #[test]
+fn a_flood_from_4_000_accounts_leaves_space_for_established_clients() {
+    const CLIENT_COUNT: u32 = 100;
+    const ACCOUNT_COUNT: u32 = CLIENT_COUNT + 4_000;
+    let mut setup = Setup::new(&Vec::from_iter((0..ACCOUNT_COUNT).map(|account| (account, NATIVE_ASSET, 1_000_000))));
+    setup.limits.max_bytes = 24 << 20;
+    let (mut chain, mut client_refusal_count, mut spam_refusal_count) = (setup.create_chain(), 0, 0);
+    let reader = chain.ledger.reader();
+    // Each step takes 250 ms, and ends with a block of 1,000 payments. The flood offers four times that from step 40.
+    for step in 0..80 {
+        let (time_ms, height) = (250 * u64::from(step), chain.ledger.final_height());
+        let senders = (CLIENT_COUNT..if step < 40 { 0 } else { ACCOUNT_COUNT }).chain(0..CLIENT_COUNT);
+        let mut byte_count = 0;
+        for sender in senders {
+            let request = [create_batch(sender, height, &[create_transfer_payment(step, 0, NATIVE_ASSET, 1)])];
+            byte_count = request[0].encoded_length() as u64;
+            match reader.precheck_transactions(&request)[0] {
+                Ok(_) => chain.admit_at(time_ms, &request),
+                Err(_) if sender < CLIENT_COUNT => client_refusal_count += 1,
+                Err(_) => spam_refusal_count += 1,
+            }
+        }
+        if reader.limits_any_sender() {
+            chain.ledger.record_congestion(Duration::from_millis(time_ms));
+        }
+        chain.append_block(time_ms, 1_000 * byte_count);
+    }
+    assert!(spam_refusal_count > 50_000, "spam_refusal_count is {spam_refusal_count}");
+    assert_eq!(client_refusal_count, 0);
+}
+
+#[test]
 fn a_mempool_full_of_gaps_accepts_a_request_in_order_and_refuses_further_gaps() {
     // At 150 of 200, `check_capacity` too refuses a transaction behind a gap.
     for gap_count in [26, 150] {
