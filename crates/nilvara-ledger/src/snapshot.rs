@@ -207,6 +207,11 @@ impl SnapshotImporter {
         is_valid.then_some(()).ok_or(SnapshotError::ChunkMismatch(index))
     }
 
+    /// Returns the total length of the chunks, or `None` for a snapshot before block version 4.
+    pub fn count_bytes(&self) -> Option<u64> {
+        if let SnapshotManifest::Records(manifest) = &self.manifest { Some(manifest.count_bytes()) } else { None }
+    }
+
     /// Returns ascending indexes.
     pub fn list_missing_chunks(&self) -> Vec<usize> {
         match &self.progress {

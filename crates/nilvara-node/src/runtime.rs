@@ -177,7 +177,8 @@ fn open_and_run_node(
         let snapshot = fetch_state(&config, sync_setup.clone(), &store.create_reader(), &recovered)?;
         if let Some(mut snapshot) = snapshot {
             state_store.store_snapshot(&mut store, &mut snapshot)?;
-            tracing::info!(height = snapshot.metadata.block.height(), "fetched a snapshot");
+            let (height, byte_count) = (snapshot.metadata.block.height(), snapshot.importer.count_bytes());
+            tracing::info!(height, byte_count, "fetched a snapshot");
             drop((snapshot, store, state_store, recovered, sync_setup));
             return open_and_run_node(config, create_engine, action_hook, false);
         }
