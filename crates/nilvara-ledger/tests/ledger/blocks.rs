@@ -126,3 +126,31 @@ fn concurrent_reader_sees_only_whole_final_blocks() {
     writer.join().unwrap();
     assert_eq!(reader.get_account(&derive_key(0)).final_height, BLOCK_COUNT);
 }
+
+#[test]
+fn a_block_that_is_checked_on_two_threads_has_the_results_of_its_leader() {
+    const COUNT: u32 = 5_000;
+    let setup = Setup::new(&Vec::from_iter((0..COUNT).map(|account| (account, NATIVE_ASSET, 1_000))));
+    let create_payment = |sender| create_batch(sender, 0, &[create_transfer_payment(0, sender / 2, NATIVE_ASSET, 7)]);
+    let transactions = Vec::from_iter((1..COUNT).map(create_payment));
+    let (mut leader, mut follower) = (setup.create_chain(), setup.create_chain());
+    let (block, payload) = leader.propose_block(Selection::Given(&transactions));
+    follower.admit_at(0, &transactions[..100]);
+    let reader = follower.ledger.reader();
+
+    let reversed = Vec::from_iter(transactions.iter().rev().cloned());
+    assert_eq!(follower.ledger.check_payload(&block, reversed.into(), START), Err(PayloadError::TransactionsRoot));
+    assert_eq!((reader.get_mempool_usage().pending_count, reader.get_mempool_usage().waiting_count), (100, 100));
+    assert_eq!(follower.ledger.check_payload(&block, payload.transactions.clone(), START), Ok(payload.clone()));
+    assert_eq!((reader.get_mempool_usage().pending_count, reader.get_mempool_usage().waiting_count), (4_999, 0));
+
+    assert_eq!(
+        [&mut leader, &mut follower].map(|chain| chain.finalize_block(&block)),
+        [payload.clone(), payload.clone()]
+    );
+    assert_eq!(reader.get_mempool_usage(), MempoolUsage::default());
+    assert_eq!([(); 2].map(|()| reader.take_recent_payload(&block.hash())), [Some(payload), None]);
+    let expected = [(1, 1_007 - FEE), (COUNT - 1, 993 - FEE)];
+    assert_eq!(expected.map(|(account, _)| (account, follower.get_account(account).balances[0].1)), expected);
+    assert_eq!(leader.ledger.export_snapshot().manifest(), follower.ledger.export_snapshot().manifest());
+}
