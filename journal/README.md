@@ -132,6 +132,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 
 - [Reaching the target on 800 nodes](800-nodes.md)
 - [Where the time goes](time-breakdown.md)
+- [Client failover](client-failover.md)
 - [Measurements of earlier builds](earlier-performance.md)
 - [Baseline](baseline.md)
 - [The network thread's CPU time](network-cpu.md)

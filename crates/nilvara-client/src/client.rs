@@ -24,7 +24,10 @@ use nilvara_types::{
     Transfer,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Error, LastFinalBlock, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT,
@@ -75,6 +78,7 @@ struct NodeState {
     is_confirmed: AtomicBool,
     /// When the node last exceeded `FAN_OUT_TIMEOUT`, unless it has answered such a request since.
     timed_out_at: Mutex<Option<Instant>>,
+    silence_signal: Notify,
 }
 
 impl Client {
@@ -104,6 +108,7 @@ impl Client {
             node: node.with_network_id(network_id),
             is_confirmed: false.into(),
             timed_out_at: None.into(),
+            silence_signal: Notify::new(),
         };
         let nodes = nodes.into_iter().map(create_state).collect();
         let plain_fee = genesis.operation_fee.into();
@@ -359,6 +364,16 @@ impl Client {
         self.replace_current_index(failed_index, (failed_index + 1) % self.count_nodes());
     }
 
+    /// Moves to the node that has answered first, and makes the other calls that wait for `silent_index` hedge at once.
+    pub(crate) fn leave_silent_node(&self, silent_index: usize, index: usize) {
+        self.replace_current_index(silent_index, index);
+        self.shared.nodes[silent_index].silence_signal.notify_waiters();
+    }
+
+    pub(crate) async fn wait_for_silence(&self, index: usize) {
+        self.shared.nodes[index].silence_signal.notified().await
+    }
+
     fn replace_current_index(&self, expected: usize, index: usize) {
         let _ = self.shared.current_index.compare_exchange(expected, index, Ordering::Relaxed, Ordering::Relaxed);
     }
@@ -408,4 +423,67 @@ fn parse_urls(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<NodeClien
         return Err(RequestError::NoUrls);
     }
     Ok(nodes)
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::Profile;
+
+    use super::*;
+    use crate::failover::Failover;
+
+    /// No request leaves the process.
+    fn create_client() -> Client {
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+        let client = Client::new((1..=3).map(|port| format!("http://127.0.0.1:{port}")), genesis).unwrap();
+        client.shared.nodes.iter().for_each(|state| state.is_confirmed.store(true, Ordering::Relaxed));
+        client
+    }
+
+    /// Node `i` answers after `latencies_ms[i]`. Returns the index of the round's node, and the simulated milliseconds.
+    async fn call_nodes(failover: &mut Failover, wait_ms: u64, latencies_ms: [u64; 3]) -> (usize, u128) {
+        let call_node = |node: NodeClient, wait: Option<Duration>| async move {
+            let index = node.url().rsplit(':').next().unwrap().parse::<usize>().unwrap() - 1;
+            tokio::time::sleep(wait.unwrap_or_default() + Duration::from_millis(latencies_ms[index])).await;
+            Ok(index)
+        };
+        let start_time = Instant::now();
+        failover.start_round();
+        let (_, index) = failover.call_hedged(0, 0, Some(Duration::from_millis(wait_ms)), call_node).await.unwrap();
+        (index, start_time.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn next_node_gets_an_unanswered_request_and_the_first_answer_wins() {
+        for (latencies_ms, expected) in [
+            ([400, 0, 0], (0, 900)),
+            ([9_000, 50, 0], (1, 1_050)),
+            ([700, 300, 0], (0, 1_200)),
+            ([9_000, 9_000, 50], (2, 1_550)),
+        ] {
+            let client = create_client();
+            assert_eq!(call_nodes(&mut Failover::new(client.clone()), 500, latencies_ms).await, expected);
+            assert_eq!(client.get_current_index(), expected.0);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waiting_calls_leave_a_node_that_another_call_has_found_silent() {
+        let client = create_client();
+        let [mut waiting, mut submitting] = [(); 2].map(|()| Failover::new(client.clone()));
+        let latencies_ms = [9_000, 50, 0];
+        let results =
+            tokio::join!(call_nodes(&mut waiting, 500, latencies_ms), call_nodes(&mut submitting, 0, latencies_ms));
+        assert_eq!(results, ((1, 600), (1, 550)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_node_answers_once_a_call_has_returned_to_it() {
+        let client = create_client();
+        let mut failover = Failover::new(client.clone());
+        for expected in [(1, 500), (0, 700)] {
+            client.shared.current_index.store(0, Ordering::Relaxed);
+            assert_eq!(call_nodes(&mut failover, 0, [700, 0, 0]).await, expected);
+        }
+    }
 }

@@ -2,12 +2,18 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream::FuturesUnordered};
+use nilvara_api::ErrorCode;
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
 
-/// How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
-pub(crate) const POLL_WAIT: Duration = Duration::from_millis(750);
+/// How long one request waits for outcomes.
+pub(crate) const POLL_WAIT: Duration = Duration::from_millis(500);
+/// Exceeds a round trip between continents. See `journal/client-failover.md`.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Corresponds to 20 Mbit/s.
+const HEDGE_DELAY_PER_BYTE: Duration = Duration::from_nanos(400);
 /// The size of an id and its status in JSON.
 pub(crate) const STATUS_BYTES: usize = 1_000;
 /// The first timeout of a request, beyond its wait and its upload. It doubles once every node has failed, so that slow
@@ -18,11 +24,19 @@ const BYTES_PER_TIMEOUT: f64 = 250_000.0;
 pub(crate) const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
+/// Returns how long a node may take, beyond the request's `wait`, before the next node gets a request for `payment_count`
+/// payments too.
+pub fn compute_hedge_delay(payment_count: usize) -> Duration {
+    MIN_HEDGE_DELAY + HEDGE_DELAY_PER_BYTE * (payment_count * STATUS_BYTES) as u32
+}
+
 pub(crate) struct Failover {
     client: Client,
     node_index: Option<usize>,
     response_timeout: Duration,
     transport_failure_count: usize,
+    /// Doubles with each hedged request that wins, so that a slow node can answer if the faster ones are unfit.
+    hedge_factor: u32,
     backoff: Duration,
     progress_time: Instant,
 }
@@ -34,6 +48,7 @@ impl Failover {
             node_index: None,
             response_timeout: MIN_RESPONSE_TIMEOUT,
             transport_failure_count: 0,
+            hedge_factor: 1,
             backoff: MIN_BACKOFF,
             progress_time: Instant::now(),
         }
@@ -43,9 +58,68 @@ impl Failover {
     pub async fn select_node(&mut self) -> Result<(NodeClient, bool), RequestError> {
         let index = self.client.get_current_index();
         let previous_index = self.node_index.replace(index);
+        Ok((self.confirm_node(index).await?, previous_index.is_some_and(|previous_index| previous_index != index)))
+    }
+
+    async fn confirm_node(&self, index: usize) -> Result<NodeClient, RequestError> {
         let node = self.client.get_node_within(index, self.response_timeout).await?;
         self.client.rollback_check.check_node(&self.limit_request(&node, 0)).await?;
-        Ok((node, previous_index.is_some_and(|previous_index| previous_index != index)))
+        Ok(node)
+    }
+
+    /// Makes the client's current node that of the next round, and returns whether it was that of the previous one.
+    pub fn start_round(&mut self) -> bool {
+        let index = self.client.get_current_index();
+        self.node_index.replace(index) == Some(index)
+    }
+
+    /// Calls the round's node. While no node has answered, calls the next one too, without `wait`, after each hedge delay.
+    /// The first to succeed becomes the round's and the client's node. If all fail, returns the error of the first node.
+    pub async fn call_hedged<T, F: Future<Output = Result<T, RequestError>>>(
+        &mut self,
+        payment_count: usize,
+        byte_count: usize,
+        wait: Option<Duration>,
+        call: impl Fn(NodeClient, Option<Duration>) -> F,
+    ) -> Result<(NodeClient, T), RequestError> {
+        let (first_index, client) = (self.node_index.unwrap_or_default(), self.client.clone());
+        let (failover, call) = (&*self, &call);
+        let call_node = |index, wait| async move {
+            let node = failover.confirm_node(index).await.map_err(|error| (index, error))?;
+            let value = call(failover.limit_request(&node, byte_count), wait).await.map_err(|error| (index, error))?;
+            Ok::<_, (usize, RequestError)>((index, node, value))
+        };
+        let delay = compute_hedge_delay(payment_count) * self.hedge_factor;
+        let mut next_indexes = (first_index + 1..client.count_nodes()).chain(0..first_index).peekable();
+        let (mut requests, mut first_error) = (FuturesUnordered::from_iter([call_node(first_index, wait)]), None);
+        let mut hedge_time = Instant::now() + wait.unwrap_or_default() + delay;
+        let (index, node, value) = loop {
+            let is_alone = requests.len() == 1 && first_error.is_none();
+            tokio::select! {
+                biased;
+                result = requests.next() => {
+                    match result {
+                        Some(Ok(answer)) => break answer,
+                        // After a halt, another node's outcome would be misleading.
+                        Some(Err((_, error))) if error.get_code() == Some(ErrorCode::Halted) => return Err(error),
+                        Some(Err((index, error))) if index == first_index => first_error = Some(error),
+                        Some(Err(_)) => {}
+                        None => return Err(first_error.expect("the first node has failed")),
+                    }
+                    continue;
+                }
+                () = tokio::time::sleep_until(hedge_time), if next_indexes.peek().is_some() => {}
+                () = client.wait_for_silence(first_index), if is_alone && next_indexes.peek().is_some() => {}
+            }
+            requests.extend(next_indexes.next().map(|index| call_node(index, None)));
+            hedge_time = Instant::now() + delay;
+        };
+        drop(requests);
+        if index != first_index {
+            (self.node_index, self.hedge_factor) = (Some(index), self.hedge_factor.saturating_mul(2));
+            client.leave_silent_node(first_index, index);
+        }
+        Ok((node, value))
     }
 
     /// `height` is that of the last outcome from `node`, if there is one.

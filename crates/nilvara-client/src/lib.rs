@@ -54,6 +54,7 @@ pub use draft::*;
 pub use endpoint::*;
 pub use error::*;
 pub use exchange::*;
+pub use failover::compute_hedge_delay;
 pub use follower::*;
 pub use instruction::*;
 pub use lane::MAX_GAP_LENGTH;

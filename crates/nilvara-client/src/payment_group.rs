@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, hash_map},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -239,8 +242,8 @@ impl Group {
     }
 
     async fn run_round(&mut self, may_wait: bool) -> Result<(), RequestError> {
-        let (node, has_changed) = self.failover.select_node().await?;
-        let mut list = self.look_up_entries(&node, may_wait && !has_changed).await?;
+        let is_same_node = self.failover.start_round();
+        let (mut node, mut list) = self.look_up_entries(may_wait && is_same_node).await?;
         if list.withheld_reason == Some(Reason::Halted) {
             return Err(RequestError::WithheldFinality(Reason::Halted));
         }
@@ -272,7 +275,7 @@ impl Group {
         let open_entries = self.entries.iter().filter(|entry| entry.is_open());
         let last_indexes = open_entries.filter_map(|entry| entry.attempt_indexes.last());
         resent_indexes.extend(last_indexes.filter(|&&index| index >= first_new_index));
-        let submission = self.submit_attempts(&node, resent_indexes).await;
+        let submission = self.submit_attempts(&mut node, resent_indexes).await;
         let has_left_window = |attempt: &Attempt| {
             attempt.is_outdated
                 && attempt.last_height.is_none()
@@ -289,7 +292,7 @@ impl Group {
         list.withheld_reason.map_or(Ok(()), |reason| Err(RequestError::WithheldFinality(reason)))
     }
 
-    async fn look_up_entries(&self, node: &NodeClient, may_wait: bool) -> Result<PaymentList, RequestError> {
+    async fn look_up_entries(&mut self, may_wait: bool) -> Result<(NodeClient, PaymentList), RequestError> {
         let after_height = self.entries.iter().filter_map(|entry| self.find_awaited_height(entry)).min();
         let request = PaymentLookupRequest {
             ids: self.entries.iter().map(|entry| entry.payment.id).collect(),
@@ -304,8 +307,11 @@ impl Group {
             .filter_map(Entry::get_close_time_ms);
         let close_delay_ms = close_times.min().map_or(u64::MAX, |time_ms| time_ms.saturating_sub(get_clock_ms()));
         let wait = may_wait.then(|| POLL_WAIT.min(Duration::from_millis(close_delay_ms.saturating_add(1))));
-        let node = self.failover.limit_request(node, request.ids.len() * STATUS_BYTES);
-        node.look_up_payments(&self.sender, &request, WaitQuery { wait, max_risk: self.options.max_risk }).await
+        let (sender, request, max_risk) = (&self.sender, &request, self.options.max_risk);
+        let look_up = |node: NodeClient, wait| async move {
+            node.look_up_payments(sender, request, WaitQuery { wait, max_risk }).await
+        };
+        self.failover.call_hedged(request.ids.len(), request.ids.len() * STATUS_BYTES, wait, look_up).await
     }
 
     /// Returns the height above which an outcome voids the call's attempts, or resolves its instruction.
@@ -468,17 +474,25 @@ impl Group {
         }
     }
 
-    /// Fails with the first refusal.
-    async fn submit_attempts(&mut self, node: &NodeClient, indexes: BTreeSet<usize>) -> Result<(), RequestError> {
+    /// Fails with the first refusal. Sets `node` to the one that has answered.
+    async fn submit_attempts(&mut self, node: &mut NodeClient, indexes: BTreeSet<usize>) -> Result<(), RequestError> {
         if indexes.is_empty() {
             return Ok(());
         }
         let transactions = Vec::from_iter(indexes.iter().map(|&index| self.attempts[index].transaction.clone()));
         let byte_count = transactions.iter().map(|transaction| transaction.encoded_length() + STATUS_BYTES).sum();
-        let result = self.failover.limit_request(node, byte_count).submit_transactions(&transactions).await;
-        let statuses = result.inspect_err(|_| {
+        let payment_count = transactions.iter().map(Transaction::count_operations).sum();
+        let (transactions, request_count) = (&transactions, AtomicUsize::new(0));
+        let submit = |node: NodeClient, _| {
+            request_count.fetch_add(1, Ordering::Relaxed);
+            async move { node.submit_transactions(transactions).await }
+        };
+        let result = self.failover.call_hedged(payment_count, byte_count, None, submit).await;
+        if request_count.into_inner() > usize::from(result.is_ok()) {
             indexes.iter().for_each(|&index| self.attempts[index].may_be_delivered = true);
-        })?;
+        }
+        let statuses;
+        (*node, statuses) = result?;
         let mut first_refusal = None;
         for (index, status) in indexes.into_iter().zip(statuses) {
             let attempt = &mut self.attempts[index];

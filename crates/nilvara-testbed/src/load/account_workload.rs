@@ -27,6 +27,7 @@ pub(super) const START_SPACING: Duration = Duration::from_millis(700);
 pub(super) const START_PHASE_COUNT: usize = 16;
 /// The native balance of each new account, in operation fees. Covers a currency at 32 times its base price.
 const FUNDING_FEE_COUNT: u64 = 1_000_000;
+const STEP_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct AccountWorkload {
@@ -45,6 +46,7 @@ struct Step {
 
 struct Signer<'a> {
     genesis: &'a Genesis,
+    unit_fee: Amount,
     address: PublicKey,
     keys: &'a [&'a SecretKey],
 }
@@ -65,7 +67,7 @@ impl Signer<'_> {
         let (network_id, nonce) = (self.genesis.compute_network_id(), (operations == [Operation::Noop]).then_some(0));
         let (sender, operations) = (self.address, operations.to_vec());
         let mut body = TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee: 0, operations, nonce };
-        body.fee = self.genesis.operation_fee * body.count_fee_units(self.keys.len());
+        body.fee = self.unit_fee * body.count_fee_units(self.keys.len());
         let message = approvals.compute_signing_hash(&network_id, &body.compute_id());
         self.keys.iter().for_each(|key| approvals.sender.add_signature(key, &message));
         Transaction::new(body, approvals).expect("the workload's transactions are well formed")
@@ -93,22 +95,29 @@ fn create_policy(threshold: u8, keys: &[&SecretKey]) -> Operation {
 struct Round {
     currency: IssuedCurrency,
     holder: PublicKey,
-    steps: [Step; 4],
+    steps: [Step; STEP_COUNT],
 }
 
 impl Round {
-    /// `funder` pays from its slot (`lane`, `round_index`), which also determines the keys.
-    fn new(genesis: &Genesis, funder: &SecretKey, lane: u16, round_index: u64) -> Self {
+    /// `funder` pays from its slot (`lane`, `round_index`), which also determines the keys. Amounts are multiples of
+    /// `first_fee`, and transactions pay `unit_fee`.
+    fn new(
+        genesis: &Genesis,
+        funder: &SecretKey,
+        lane: u16,
+        round_index: u64,
+        [first_fee, unit_fee]: [Amount; 2],
+    ) -> Self {
         let label = format!("account-workload-{}-{lane}-{round_index}", funder.address());
         let [issuer_key, holder_key, new_key, first, second, third] =
             &std::array::from_fn(|index| SecretKey::derive_insecure(&label, index as u64));
-        let (issuer, holder, fee) = (issuer_key.address(), holder_key.address(), genesis.operation_fee.max(1));
+        let (issuer, holder, fee) = (issuer_key.address(), holder_key.address(), first_fee.max(1));
         let currency = IssuedCurrency::new("USD", issuer).expect("the code is valid");
-        let funder = Signer { genesis, address: funder.address(), keys: &[funder] };
-        let old_issuer = Signer { genesis, address: issuer, keys: &[issuer_key] };
-        let new_issuer = Signer { genesis, address: issuer, keys: &[first, third] };
-        let old_holder = Signer { genesis, address: holder, keys: &[holder_key] };
-        let new_holder = Signer { genesis, address: holder, keys: &[new_key] };
+        let funder = Signer { genesis, unit_fee, address: funder.address(), keys: &[funder] };
+        let old_issuer = Signer { genesis, unit_fee, address: issuer, keys: &[issuer_key] };
+        let new_issuer = Signer { genesis, unit_fee, address: issuer, keys: &[first, third] };
+        let old_holder = Signer { genesis, unit_fee, address: holder, keys: &[holder_key] };
+        let new_holder = Signer { genesis, unit_fee, address: holder, keys: &[new_key] };
         let create_terms = |taker_lane| ExchangeTerms {
             maker: holder,
             maker_asset: currency.into(),
@@ -164,24 +173,30 @@ pub(super) async fn run_worker(run: Arc<Run>, worker_index: usize, lane: u16) {
     let (funder, mut height) = (accounts.derive_key(accounts.accounts[worker_index].index), 0);
     sleep(START_SPACING * (worker_index % START_PHASE_COUNT) as u32).await;
     for round_index in 0.. {
-        let Round { currency, holder, steps } = Round::new(genesis, &funder, lane, round_index);
-        for Step { transactions, unauthorized } in steps {
+        let first_fee = *run.environment.operation_fee.read();
+        let create_round = |unit_fee| Round::new(genesis, &funder, lane, round_index, [first_fee, unit_fee]);
+        for step_index in 0..STEP_COUNT {
             if round_index > 0 && run.account_workload.is_stopping.load(Relaxed) {
                 return;
             }
+            let unit_fee = *run.environment.plain_fee.read();
+            let Round { currency, holder, steps } = create_round(unit_fee);
+            let Step { transactions, unauthorized } = &steps[step_index];
             transactions
                 .iter()
-                .chain(&unauthorized)
+                .chain(unauthorized)
                 .for_each(|entry| run.history.record_transaction(entry, Kind::AccountOperation));
             run.account_workload.pending_count.fetch_add(transactions.len() as u64, Relaxed);
             let first_node = worker_index + round_index as usize;
             if let Some(transaction) = unauthorized {
-                submit_transaction(&run, &transaction, first_node, height).await;
+                submit_transaction(&run, transaction, first_node, height).await;
             }
-            // Consecutive transactions race, so they enter half of the network apart.
-            let nodes = (0..).map(|index| first_node + index * run.clients.len() / 2);
-            let settlements =
-                transactions.iter().zip(nodes).map(|(entry, node)| settle_transaction(&run, entry, node, height));
+            let settlements = transactions.iter().enumerate().map(|(index, transaction)| {
+                let sign_again = move |unit_fee| create_round(unit_fee).steps[step_index].transactions[index].clone();
+                // Consecutive transactions race, so they enter half of the network apart.
+                let node_index = first_node + index * run.clients.len() / 2;
+                settle_transaction(&run, (transaction.clone(), unit_fee), sign_again, node_index, height)
+            });
             height = join_all(settlements).await.into_iter().fold(height, u64::max);
             tokio::join!(
                 record_balance(&run, *currency.issuer()),
@@ -192,10 +207,22 @@ pub(super) async fn run_worker(run: Arc<Run>, worker_index: usize, lane: u16) {
     }
 }
 
-/// Submits to one node after another, and returns the height of the outcome.
-async fn settle_transaction(run: &Run, transaction: &Transaction, mut node_index: usize, min_height: u64) -> u64 {
+/// Submits to one node after another, and returns the height of the outcome. Signs again if the fee has risen above `unit_fee`.
+/// If an earlier attempt wins, the outcome is a conflict.
+async fn settle_transaction(
+    run: &Run,
+    (mut transaction, mut unit_fee): (Transaction, Amount),
+    sign_again: impl Fn(Amount) -> Transaction,
+    mut node_index: usize,
+    min_height: u64,
+) -> u64 {
     loop {
-        if let Some(height) = submit_transaction(run, transaction, node_index, min_height).await {
+        let plain_fee = *run.environment.plain_fee.read();
+        if plain_fee > unit_fee {
+            (transaction, unit_fee) = (sign_again(plain_fee), plain_fee);
+            run.history.record_transaction(&transaction, Kind::AccountOperation);
+        }
+        if let Some(height) = submit_transaction(run, &transaction, node_index, min_height).await {
             run.account_workload.pending_count.fetch_sub(1, Relaxed);
             return height;
         }

@@ -102,7 +102,7 @@ impl Round {
             (account, Call::new(&[&create_payment(Action::Decide(decision))]))
         };
 
-        let funding = FUNDING_FEE_COUNT * run.environment.genesis.operation_fee.max(1);
+        let funding = FUNDING_FEE_COUNT * (*run.environment.operation_fee.read()).max(1);
         let [first, second, third] =
             &[(MAKER, &Asset::NATIVE, funding), (TAKER, &Asset::NATIVE, funding), (MAKER, &assets[0], 100)]
                 .map(|(account, asset, amount)| create_payment(create_transfer(account, asset, amount).into()));

@@ -36,7 +36,7 @@ use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use history::History;
 use metrics::MetricsCollector;
-use nilvara_client::NodeClient;
+use nilvara_client::{NodeClient, compute_hedge_delay};
 pub use options::LoadOptions;
 use parking_lot::Mutex;
 use plan::{Environment, NodeGroup};
@@ -88,7 +88,20 @@ impl Run {
     }
 
     fn find_available_node(&self, preferred_index: usize) -> usize {
-        self.tracker.lock().choose_node(NodeGroup { first_index: preferred_index as u32, size: 1, preferred_offset: 0 })
+        self.tracker.lock().choose_node(NodeGroup::new([preferred_index]))
+    }
+
+    /// Runs `request`, and marks the node as late if that exceeds the SDKs' hedge delay for `payment_count` payments. The SDKs
+    /// do not hedge plain transactions.
+    async fn hedge_request<T>(&self, node_index: usize, payment_count: usize, request: impl Future<Output = T>) -> T {
+        let mut request = pin!(request);
+        if let Ok(response) = timeout(compute_hedge_delay(payment_count), &mut request).await {
+            return response;
+        }
+        if !self.environment.options.is_plain {
+            self.tracker.lock().mark_late(node_index, self.get_elapsed_time());
+        }
+        request.await
     }
 
     /// Runs `request`, but abandons it if it is slow and the node is unavailable.

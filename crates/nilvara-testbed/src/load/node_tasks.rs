@@ -18,9 +18,9 @@ use super::{
     tracker::SubmitResult,
 };
 
+/// The `wait` of the SDKs' look-ups, whose lateness a status request stands in for.
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// A node that does not answer a status request within this time counts as unreachable. With
-/// `STATUS_INTERVAL`, clients leave a silent node within 2 s.
+/// A node that does not answer a status request within this time counts as unreachable.
 pub(super) const STATUS_TIMEOUT: Duration = Duration::from_millis(1_500);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 const SUBMIT_BACKOFF: Duration = Duration::from_millis(100);
@@ -57,7 +57,7 @@ async fn submit_transactions(run: &Run, node_index: usize, outage_signal: &Notif
             let results = submit_batch(run, node_index, &transactions, outage_signal).await;
             let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
             for ((serial_number, transaction), result) in serial_numbers.into_iter().zip(&transactions).zip(&results) {
-                tracker.handle_submit_result(serial_number, transaction, *result, now);
+                tracker.handle_submit_result(node_index, serial_number, transaction, *result, now);
             }
             results.iter().all(|result| matches!(result, SubmitResult::Accepted))
         });
@@ -76,8 +76,9 @@ async fn submit_batch(
     outage_signal: &Notify,
 ) -> Vec<SubmitResult> {
     let (client, request) = (&run.clients[node_index], run.history.start_request(node_index));
+    let payment_count = batch.iter().map(Transaction::count_operations).sum();
     let response = tokio::select! {
-        response = client.submit_transactions(batch) => response,
+        response = run.hedge_request(node_index, payment_count, client.submit_transactions(batch)) => response,
         () = outage_signal.notified() => {
             Err(RequestError::Transport { url: client.url().into(), cause: "the node stopped answering".into() })
         }
@@ -135,7 +136,8 @@ async fn poll_status(run: &Run, node_index: usize) -> Result<Infallible> {
 
 async fn sample_status(run: &Run, node_index: usize) -> Result<NodeStatus> {
     let request = run.history.start_request(node_index);
-    let status = run.clients[node_index].clone().with_request_timeout(STATUS_TIMEOUT).get_status().await?;
+    let client = run.clients[node_index].clone().with_request_timeout(STATUS_TIMEOUT);
+    let status = run.hedge_request(node_index, 0, client.get_status()).await?;
     run.history.record_answer("node_status", request, || &status);
     let is_conflicting = {
         let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());

@@ -13,6 +13,8 @@ use crate::{AccountSet, DevnetAccount};
 
 /// A sender uses one lane for each node of its broker.
 pub(super) const MAX_BROKER_NODE_COUNT: usize = 3;
+/// Regions are equal ranges of node indexes, as with `devnet --regions` and `--hosts`.
+const REGION_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -66,15 +68,25 @@ pub(super) struct Delivery {
     pub chain_start_time: Option<Duration>,
 }
 
-/// The consecutive nodes of one broker, and the one that it currently prefers. Indexes wrap at the node count.
+/// The nodes of one broker in the order of failover, and the one that a client currently prefers.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct NodeGroup {
-    pub first_index: u32,
-    pub size: u8,
+    indexes: [u16; MAX_BROKER_NODE_COUNT],
+    size: u8,
     pub preferred_offset: u8,
 }
 
 impl NodeGroup {
+    /// `node_indexes` has 1 to [`MAX_BROKER_NODE_COUNT`] elements.
+    pub fn new(node_indexes: impl IntoIterator<Item = usize>) -> Self {
+        let mut group = Self { indexes: Default::default(), size: 0, preferred_offset: 0 };
+        for index in node_indexes {
+            group.indexes[usize::from(group.size)] = index.try_into().expect("a devnet has fewer than 65,536 nodes");
+            group.size += 1;
+        }
+        group
+    }
+
     /// Returns the group with its preference moved by `step_count` nodes.
     pub fn rotate_preference(self, step_count: u64) -> Self {
         let preferred_offset = (self.preferred_offset + (step_count % u64::from(self.size)) as u8) % self.size;
@@ -83,14 +95,18 @@ impl NodeGroup {
 
     /// Returns a group half of the network away, which an even partition separates from this one.
     pub fn get_opposite_group(self, node_count: usize) -> Self {
-        Self { first_index: self.first_index + node_count as u32 / 2, ..self }
+        Self::new(self.list_nodes().map(|index| (index + node_count / 2) % node_count))
     }
 
-    /// Returns all nodes in the order of failover: the preferred one, the broker's others, then other brokers'.
+    /// Returns the broker's nodes, starting with the preferred one.
+    pub fn list_nodes(self) -> impl Iterator<Item = usize> {
+        let get_index = move |step| self.indexes[usize::from((self.preferred_offset + step) % self.size)].into();
+        (0..self.size).map(get_index)
+    }
+
+    /// Returns all nodes in the order of failover: the broker's own, then other brokers'.
     pub fn list_candidates(self, node_count: usize) -> impl Iterator<Item = usize> {
-        let size = usize::from(self.size);
-        let own_offsets = (0..size).map(move |step| (usize::from(self.preferred_offset) + step) % size);
-        own_offsets.chain(size..node_count).map(move |offset| (self.first_index as usize + offset) % node_count)
+        self.list_nodes().chain((1..node_count).map(move |offset| (usize::from(self.indexes[0]) + offset) % node_count))
     }
 }
 
@@ -109,6 +125,8 @@ pub(super) struct Environment {
     pub first_lane: u16,
     /// The distinct broker indexes, ascending.
     broker_indexes: Vec<u32>,
+    /// The node indexes, in an order in which neighbors lie in different regions.
+    interleaved_indexes: Vec<usize>,
 }
 
 impl Environment {
@@ -122,6 +140,8 @@ impl Environment {
         let mut broker_indexes: Vec<_> = account_set.accounts.iter().map(|account| account.broker_index).collect();
         broker_indexes.sort_unstable();
         broker_indexes.dedup();
+        let mut interleaved_indexes = Vec::from_iter(0..node_count);
+        interleaved_indexes.sort_by_key(|index| index * REGION_COUNT % node_count / REGION_COUNT);
         Self {
             options,
             network_id: genesis.compute_network_id(),
@@ -132,6 +152,7 @@ impl Environment {
             node_count,
             first_lane,
             broker_indexes,
+            interleaved_indexes,
         }
     }
 
@@ -140,13 +161,16 @@ impl Environment {
         self.operation_fee.read().saturating_mul(self.options.max_fee_factor * unit_count)
     }
 
-    /// Every three brokers have eight nodes. In a smaller network, brokers share nodes.
+    /// Every three brokers have eight nodes. In a smaller network, brokers share nodes. Half of a broker's accounts list
+    /// its nodes in reverse, so that a failed node's clients divide between the other two.
     pub fn get_node_group(&self, account: &DevnetAccount) -> NodeGroup {
         let broker_count = self.broker_indexes.len();
         let rank = self.broker_indexes.partition_point(|&index| index < account.broker_index);
         let get_first_index = |rank| rank * self.node_count.max(broker_count * 8 / 3) / broker_count;
         let size = (get_first_index(rank + 1) - get_first_index(rank)).min(MAX_BROKER_NODE_COUNT).min(self.node_count);
-        NodeGroup { first_index: get_first_index(rank) as u32, size: size as u8, preferred_offset: 0 }
+        let is_reversed = account.address.0[0] % 2 == 1;
+        let positions = (0..size).map(|step| get_first_index(rank) + if is_reversed { size - 1 - step } else { step });
+        NodeGroup::new(positions.map(|position| self.interleaved_indexes[position % self.node_count]))
             .rotate_preference(account.index)
     }
 
@@ -172,8 +196,20 @@ pub(super) mod tests {
     fn brokers_own_all_800_nodes_without_sharing() {
         let environment = create_environment(LoadOptions::new("", 1.0, Duration::ZERO), 800);
         let groups = environment.account_set.accounts[..300].iter().map(|account| environment.get_node_group(account));
-        let mut indexes: Vec<_> = groups.flat_map(|group| group.list_candidates(800).take(group.size.into())).collect();
+        let mut indexes: Vec<_> = groups.flat_map(NodeGroup::list_nodes).collect();
         indexes.sort_unstable();
         assert!(indexes.into_iter().eq(0..800));
+    }
+
+    #[test]
+    fn nodes_of_a_broker_lie_in_different_regions() {
+        for node_count in [4, 8, 32, 800] {
+            let environment = create_environment(LoadOptions::new("", 1.0, Duration::ZERO), node_count);
+            for account in &environment.account_set.accounts {
+                let group = environment.get_node_group(account);
+                let regions = group.list_nodes().map(|index| index * REGION_COUNT / node_count);
+                assert_eq!(std::collections::BTreeSet::from_iter(regions).len(), usize::from(group.size), "{group:?}");
+            }
+        }
     }
 }

@@ -126,14 +126,24 @@ impl Waiter {
 #[derive(Default)]
 struct NodeState {
     is_available: bool,
+    /// Whether a request has exceeded its hedge delay since the last status.
+    is_late: bool,
     /// By serial number, so that the oldest goes first and each lane stays in order.
     queue: BTreeMap<u64, Transaction>,
+    /// The unsettled transactions that have left `queue`, and have gone to no other node since.
+    sent: BTreeMap<u64, Transaction>,
     queue_signal: Arc<Notify>,
     final_height: u64,
     /// When the node reported each height that is not settled yet.
     report_times: BTreeMap<u64, Duration>,
     /// By height.
     waiters: BTreeMap<u64, Vec<Waiter>>,
+}
+
+impl NodeState {
+    fn remove_transaction(&mut self, serial_number: u64) {
+        self.sent.remove(&serial_number).or_else(|| self.queue.remove(&serial_number));
+    }
 }
 
 pub(super) struct Tracker {
@@ -183,10 +193,15 @@ impl Tracker {
         self.nodes[node_index].queue_signal.clone()
     }
 
-    /// Returns the first available node in the group's order of failover, or else its preferred node.
+    fn is_prompt(&self, node_index: usize) -> bool {
+        self.is_available(node_index) && !self.nodes[node_index].is_late
+    }
+
+    /// Returns the broker's first prompt node, or else the first available one in the order of failover, or else the preferred one.
     pub fn choose_node(&self, group: NodeGroup) -> usize {
         let list_candidates = || group.list_candidates(self.nodes.len());
-        let available = list_candidates().find(|&index| self.is_available(index));
+        let prompt = group.list_nodes().find(|&index| self.is_prompt(index));
+        let available = prompt.or_else(|| list_candidates().find(|&index| self.is_available(index)));
         available.or_else(|| list_candidates().next()).expect("a group has a node")
     }
 
@@ -237,17 +252,20 @@ impl Tracker {
         if !self.is_available(node_index) {
             return Default::default();
         }
-        let (queue, mut byte_count) = (&mut self.nodes[node_index].queue, 0);
+        let (NodeState { queue, sent, .. }, mut byte_count) = (&mut self.nodes[node_index], 0);
         let take_oldest = || {
             let oldest = queue.first_entry()?;
             byte_count += oldest.get().encoded_length();
             (byte_count <= MAX_BODY_BYTES).then(|| oldest.remove_entry())
         };
-        std::iter::from_fn(take_oldest).take(MAX_BATCH_LENGTH).unzip()
+        let batch = Vec::from_iter(std::iter::from_fn(take_oldest).take(MAX_BATCH_LENGTH));
+        sent.extend(batch.iter().cloned());
+        batch.into_iter().unzip()
     }
 
     pub fn handle_submit_result(
         &mut self,
+        node_index: usize,
         serial_number: u64,
         transaction: &Transaction,
         result: SubmitResult,
@@ -259,8 +277,12 @@ impl Tracker {
         // A deliberate retry has a serial number of its own, and is sent only once.
         let Some(entry) = self.entries.find_entry(transaction).filter(|entry| entry.serial_number == serial_number)
         else {
+            self.nodes[node_index].sent.remove(&serial_number);
             return;
         };
+        if entry.node_index != node_index {
+            return;
+        }
         match result {
             SubmitResult::Failed | SubmitResult::Refused(ErrorCode::Syncing) => {
                 self.resend_transaction(transaction, true)
@@ -282,6 +304,7 @@ impl Tracker {
         let Some(entry) = self.entries.find_entry(transaction) else { return };
         let (serial_number, attempt) = (entry.serial_number, entry.transaction.clone());
         let group = entry.delivery.sender_nodes.rotate_preference(is_failover.into());
+        self.nodes[entry.node_index].remove_transaction(serial_number);
         let node_index = self.enqueue_transaction(serial_number, attempt, group);
         let entry = self.entries.find_entry(transaction).expect("enqueueing removes no entry");
         (entry.node_index, entry.delivery.sender_nodes, entry.state) = (node_index, group, SendState::Sending);
@@ -343,6 +366,7 @@ impl Tracker {
 
     /// After an outage of all nodes, clients wait briefly for their own, or the first to return would get all backlogs.
     pub fn mark_available(&mut self, node_index: usize, now: Duration) {
+        self.nodes[node_index].is_late = false;
         if !self.is_available(node_index) {
             if self.nodes.iter().all(|node| !node.is_available) {
                 self.total_outage_end_time = Some(now);
@@ -360,19 +384,38 @@ impl Tracker {
         }
     }
 
-    /// Moves the clients of a node that has stopped answering, or is syncing, to other nodes. They resend all that it
-    /// accepted, because a node with a full link relays late.
+    /// Moves the clients of a node that has stopped answering, or is syncing, to other nodes.
     pub fn mark_unavailable(&mut self, node_index: usize, now: Duration) {
         if std::mem::replace(&mut self.nodes[node_index].is_available, false) {
             self.move_clients(node_index, now);
-            self.resend_selected(|entry, _| entry.node_index == node_index);
         }
     }
 
-    /// Chooses a node again for the node's queued transactions and its waiters.
+    /// Moves the clients of a node that is slow to answer, if their broker has a prompt one.
+    pub fn mark_late(&mut self, node_index: usize, now: Duration) {
+        if !std::mem::replace(&mut self.nodes[node_index].is_late, true) && self.is_available(node_index) {
+            self.move_clients(node_index, now);
+        }
+    }
+
+    /// Chooses a node again for the node's transactions and its waiters. Clients also resend what it has accepted, because it
+    /// may not have relayed that.
     fn move_clients(&mut self, node_index: usize, now: Duration) {
-        for (serial_number, transaction) in std::mem::take(&mut self.nodes[node_index].queue) {
-            self.handle_submit_result(serial_number, &transaction, SubmitResult::Failed, now);
+        let NodeState { sent, queue, .. } = &self.nodes[node_index];
+        for (serial_number, transaction) in
+            Vec::from_iter(sent.iter().chain(queue).map(|entry| (*entry.0, entry.1.clone())))
+        {
+            let entry = self.entries.find_entry(&transaction).filter(|entry| entry.serial_number == serial_number);
+            let group =
+                entry.filter(|entry| entry.state != SendState::Outdated).map(|entry| entry.delivery.sender_nodes);
+            let may_stay = self.is_available(node_index);
+            match group {
+                Some(group) if !may_stay || group.list_nodes().any(|index| self.is_prompt(index)) => {
+                    self.resend_transaction(&transaction, true)
+                }
+                None if !may_stay => self.nodes[node_index].remove_transaction(serial_number),
+                _ => {}
+            }
         }
         for (height, waiters) in std::mem::take(&mut self.nodes[node_index].waiters) {
             for waiter in waiters {
@@ -445,7 +488,7 @@ impl Tracker {
         let Delivery { kind, send_time, sender_nodes, recipient_nodes, chain_start_time } = entry.delivery;
         let transfer_count = entry.transaction.count_operations() as u16;
         self.backlog_count -= u64::from(transfer_count);
-        self.nodes[entry.node_index].queue.remove(&entry.serial_number);
+        self.nodes[entry.node_index].remove_transaction(entry.serial_number);
         let observation = match (rejection, kind) {
             (None, _) => Observation::FinalAtSender,
             (Some(RejectionReason::Conflict), Kind::ConflictPair)
@@ -523,8 +566,7 @@ mod tests {
 
     /// The sender has nodes 0 and 1, and the recipient has 2 and 3. Node 0 accepts the transaction at time 0.
     fn add_transaction(tracker: &mut Tracker, transaction: &Transaction, kind: Kind) {
-        let [sender_nodes, recipient_nodes] =
-            [0, 2].map(|first_index| NodeGroup { first_index, size: 2, preferred_offset: 0 });
+        let [sender_nodes, recipient_nodes] = [[0, 1], [2, 3]].map(NodeGroup::new);
         let delivery =
             Delivery { kind, send_time: Duration::ZERO, sender_nodes, recipient_nodes, chain_start_time: None };
         tracker.add_transaction(transaction.clone(), delivery, 0);
@@ -547,7 +589,7 @@ mod tests {
     ) -> Vec<TransactionId> {
         let (serial_numbers, transactions) = tracker.take_batch(node_index);
         for (serial_number, transaction) in serial_numbers.into_iter().zip(&transactions) {
-            tracker.handle_submit_result(serial_number, transaction, result, now);
+            tracker.handle_submit_result(node_index, serial_number, transaction, result, now);
         }
         transactions.iter().map(|transaction| *transaction.id()).collect()
     }
@@ -613,6 +655,26 @@ mod tests {
         tracker.settle_slot(&transaction, None, 1, 10 * SECOND);
         tracker.mark_unavailable(2, 12 * SECOND);
         assert_eq!(get_max_latencies(&tracker), [Some(10.0), Some(12.0)]);
+    }
+
+    #[test]
+    fn clients_leave_a_late_node_only_for_a_prompt_one_of_their_broker() {
+        let mut tracker = create_tracker();
+        let transaction = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        tracker.mark_late(0, SECOND);
+        let (serial_numbers, transactions) = tracker.take_batch(1);
+        assert_eq!(transactions, std::slice::from_ref(&transaction));
+        tracker.handle_submit_result(0, serial_numbers[0], &transaction, SubmitResult::Failed, SECOND);
+        tracker.mark_late(1, 2 * SECOND);
+        assert_eq!(tracker.statistics.counts.resend_count, 1);
+        // The request to node 1 is still unanswered when node 0 recovers.
+        [0, 1].into_iter().for_each(|index| tracker.mark_available(index, 3 * SECOND));
+        tracker.mark_late(1, 3 * SECOND);
+        assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, 3 * SECOND), [*transaction.id()]);
+        tracker.record_final_height(0, 1, 5 * SECOND);
+        tracker.settle_slot(&transaction, None, 1, 5 * SECOND);
+        assert_eq!(get_max_latencies(&tracker)[0], Some(5.0));
+        assert!(tracker.nodes.iter().all(|node| node.sent.is_empty() && node.queue.is_empty()));
     }
 
     #[test]

@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from contextvars import copy_context
 from functools import partial
 from pathlib import Path
+from queue import Empty, SimpleQueue
 from typing import TypeVar
 
 from ._batch import DEFAULT_MAX_FEE_FACTOR
@@ -30,6 +31,9 @@ MIN_BACKOFF, MAX_BACKOFF = 0.025, 1.0
 # The first timeout of a polling request, beyond its wait. It doubles once every node has failed, so that slow nodes
 # still succeed.
 MIN_RESPONSE_TIMEOUT = 1.0
+# How long a node may take, beyond the request's wait, before the next node gets a request for payments too. It exceeds
+# a round trip between continents, and each payment's status gets the time of a link of 20 Mbit/s.
+MIN_HEDGE_DELAY, HEDGE_DELAY_PER_PAYMENT = 0.5, 4e-4
 # These refusals show that the other nodes' answers may be wrong.
 DECISIVE_CODES = {"halted", "mistyped_id"}
 # If all nodes fail, the error with the lowest rank is raised. Other codes have rank 2.
@@ -79,6 +83,8 @@ class NodePool:
         self.failover_timeout = failover_timeout
         self.max_fee_factor = DEFAULT_MAX_FEE_FACTOR
         self._silence_deadlines: dict[Node, float] = {}
+        # For each node, the callbacks that make its waiting calls hedge at once.
+        self.silence_callbacks: dict[Node, set[Callable[[], None]]] = {node: set() for node in self.nodes}
         self._recent_height, self._recent_height_time = 1, -math.inf
         self.genesis = genesis or Genesis(
             self._call_any_node(lambda node, timeout: node.fetch_json("network", timeout=timeout))["genesis"]
@@ -97,6 +103,14 @@ class NodePool:
     def mark_silent(self, node: Node) -> None:
         """Keeps requests to all nodes from waiting for `node` until it answers one promptly."""
         self._silence_deadlines[node] = time.monotonic() + SILENCE_DURATION
+
+    def leave_silent_node(self, silent_node: Node, node: Node) -> None:
+        """Moves to the node that has answered first, unless another thread has already left `silent_node`."""
+        self.mark_silent(silent_node)
+        if self.current_node is silent_node:
+            self.current_node = node
+        for callback in self.silence_callbacks[silent_node].copy():
+            callback()
 
     def fetch_from_any(
         self, path: str, query: Json | None = None, min_height: int = 0, body: Json | None = None
@@ -236,10 +250,58 @@ class Failover:
     def __init__(self, pool: NodePool) -> None:
         self.response_timeout = MIN_RESPONSE_TIMEOUT
         self._pool, self._transport_failure_count = pool, 0
+        # Doubles with each hedged request that wins, so that a slow node can answer if the faster ones are unfit.
+        self._hedge_factor = 1
+        self.hedge_count = 0
         self.record_progress()
 
     def record_progress(self) -> None:
         self._backoff, self._progress_time = MIN_BACKOFF, time.monotonic()
+
+    def call_hedged(
+        self, first_node: Node, payment_count: int, wait: float, call: Callable[[Node, float], T]
+    ) -> tuple[Node, T]:
+        """Calls `first_node`. Until a node answers, calls the next one too, without `wait`, after each hedge delay.
+
+        The first to succeed becomes the pool's node. If all fail, raises the error of `first_node`.
+        """
+        nodes, first_index = self._pool.nodes, self._pool.nodes.index(first_node)
+        if not (next_nodes := nodes[first_index + 1 :] + nodes[:first_index]):
+            return first_node, call(first_node, wait)
+        delay = (MIN_HEDGE_DELAY + payment_count * HEDGE_DELAY_PER_PAYMENT) * self._hedge_factor
+        messages, requests = SimpleQueue[Future[T] | None](), dict[Future[T], Node]()
+
+        def start_request(node: Node, wait: float) -> tuple[Future[T], float]:
+            future = _start_call(partial(call, node, wait))
+            requests[future] = node
+            future.add_done_callback(messages.put)
+            return future, time.monotonic() + wait + delay
+
+        callbacks, hedge_at_once = self._pool.silence_callbacks[first_node], partial(messages.put, None)
+        callbacks.add(hedge_at_once)
+        try:
+            first_future, hedge_time = start_request(first_node, wait)
+            while requests:
+                try:
+                    future = messages.get(timeout=max(0.0, hedge_time - time.monotonic()) if next_nodes else None)
+                except Empty:
+                    self.hedge_count += 1
+                    _, hedge_time = start_request(next_nodes.pop(0), 0)
+                    continue
+                if not future:
+                    hedge_time = -math.inf if len(next_nodes) == len(nodes) - 1 else hedge_time
+                    continue
+                node, error = requests.pop(future), future.exception()
+                # After a halt, another node's outcome would be misleading.
+                if not isinstance(error, RequestError) or error.code == "halted":
+                    value = future.result()
+                    if node is not first_node:
+                        self._hedge_factor *= 2
+                        self._pool.leave_silent_node(first_node, node)
+                    return node, value
+            return first_node, first_future.result()
+        finally:
+            callbacks.discard(hedge_at_once)
 
     def end_round(self, node: Node, error: RequestError | None, is_unfit: bool, max_delay: float) -> None:
         """Leaves `node` after an error, a stall, or if `is_unfit`, and then sleeps for at most `max_delay`."""

@@ -79,14 +79,15 @@ class PaymentRun:
         self._is_busy = is_busy
         self._pool, self._address, self._calls, self._sign_payments = pool, address, calls, sign_payments
         self._failover = Failover(pool)
-        # The node of the last round, if that has submitted everything.
-        self._current_node: Node | None = None
+        # The node of this round, and that of the last one if it has submitted everything.
+        self._node = pool.current_node
+        self._previous_node: Node | None = None
         self._request_deadline = math.inf
 
     def complete_calls(self) -> None:
         while calls := [call for call in self._calls if not call.is_done]:
             self._calls = calls
-            self._run_round(self._pool.current_node)
+            self._run_round()
 
     def complete_calls_in_background(self) -> None:
         """No caller would see an exception of this thread, so it becomes the result of each open call."""
@@ -96,21 +97,21 @@ class PaymentRun:
             for call in self._calls:
                 call.fail(f"unexpected {error!r}", error)
 
-    def _run_round(self, node: Node) -> None:
-        error, is_unfit = None, False
+    def _run_round(self) -> None:
+        self._node, error, is_unfit = self._pool.current_node, None, False
         try:
-            is_unfit = self._look_up_and_sign(node)
-            self._submit_attempts(node)
+            is_unfit = self._look_up_and_sign()
+            self._submit_attempts()
         except RequestError as request_error:
             error = request_error
-        self._current_node = None if error else node
+        self._previous_node = None if error else self._node
         for call in self._calls:
             if not call.is_done:
-                self._check_failure(call, node, error)
+                self._check_failure(call, self._node, error)
         if any(call.is_done for call in self._calls):
             self._failover.record_progress()
         if end_times := [call.get_end_time() for call in self._calls if not call.is_done]:
-            self._failover.end_round(node, error, is_unfit, min(end_times) - time.monotonic())
+            self._failover.end_round(self._node, error, is_unfit, min(end_times) - time.monotonic())
 
     def _check_failure(self, call: PaymentCall, node: Node, error: RequestError | None) -> None:
         node_count, now = len(self._pool.nodes), time.monotonic()
@@ -127,19 +128,23 @@ class PaymentRun:
         elif error and not call.has_answer and now > call.start_time + self._pool.failover_timeout:
             call.fail(str(error), error)
 
-    def _fetch_json(self, node: Node, path: str, query: Json, body: bytes | Json, wait: float) -> Json:
-        timeout = self._failover.response_timeout
-        with limit_requests(self._request_deadline):
-            self._pool.confirm_node(node, timeout)
-            return node.fetch_json(
-                path, query, body, timeout + wait + len(self._calls) * STATUS_BYTES * TIMEOUT_PER_BYTE
-            )
+    def _call_nodes(self, wait: float, call: Callable[[Node, float, float], Json]) -> Json:
+        """`call` receives a node, its wait and its timeout. The node that answers becomes that of the round."""
+        timeout, call_count = self._failover.response_timeout, len(self._calls)
 
-    def _look_up_and_sign(self, node: Node) -> bool:
-        """Returns whether `node` is unfit, because it withholds finality or cannot answer for an id."""
+        def call_node(node: Node, wait: float) -> Json:
+            self._pool.confirm_node(node, timeout)
+            return call(node, wait, timeout + wait + call_count * STATUS_BYTES * TIMEOUT_PER_BYTE)
+
+        with limit_requests(self._request_deadline):
+            self._node, answer = self._failover.call_hedged(self._node, call_count, wait, call_node)
+        return answer
+
+    def _look_up_and_sign(self) -> bool:
+        """Returns whether the node is unfit, because it withholds finality or cannot answer for an id."""
         calls, ids = self._calls, list(dict.fromkeys(call.id.hex() for call in self._calls))
         remaining_time = min(call.get_end_time() for call in calls) - time.monotonic()
-        wait = max(0.0, min(POLL_WAIT, remaining_time)) if node is self._current_node else 0.0
+        wait = max(0.0, min(POLL_WAIT, remaining_time)) if self._node is self._previous_node else 0.0
         body = {
             "ids": ids,
             "after_height": min(
@@ -147,10 +152,13 @@ class PaymentRun:
             ),
             "from_height": calls[0].from_height,
         }
-        query = {"wait": f"{wait * 1000:.0f}ms", "max_risk": calls[0].max_risk}
         self._request_deadline = min(call.get_request_deadline() for call in calls)
-        path = f"accounts/{self._address}/payments/lookup"
-        answer = self._fetch_json(node, path, query, body, wait)
+
+        def look_up_ids(node: Node, wait: float, timeout: float) -> Json:
+            query = {"wait": f"{wait * 1000:.0f}ms", "max_risk": calls[0].max_risk}
+            return node.fetch_json(f"accounts/{self._address}/payments/lookup", query, body, timeout)
+
+        answer, node = self._call_nodes(wait, look_up_ids), self._node
         head, views = _read_head(node, answer, ids), dict(zip(ids, answer["results"], strict=True))
         # Storing the last final block takes two requests and two syncs. The last run of a burst waits for that.
         is_recorded_later = self._is_busy()
@@ -180,7 +188,7 @@ class PaymentRun:
         with limit_requests(self._request_deadline):
             self._pool.record_outcomes(node, answer["results"], self._failover.response_timeout)
 
-    def _submit_attempts(self, node: Node) -> None:
+    def _submit_attempts(self) -> None:
         """Raises the first refusal. A refusal is no outcome, because another node may accept the same bytes."""
         attempts: dict[Attempt, list[PaymentCall]] = defaultdict(list)
         for call in self._calls:
@@ -189,14 +197,23 @@ class PaymentRun:
         if not attempts:
             return
         body = b"".join(attempt.encoding for attempt in attempts)
-        try:
-            views = self._fetch_json(node, "transactions", {}, body, 0).get("results", [])
-            if [view["id"] for view in views] != [attempt.transaction_id for attempt in attempts]:
+
+        def submit_body(node: Node, _wait: float, timeout: float) -> Json:
+            answer = node.fetch_json("transactions", {}, body, timeout)
+            if [view["id"] for view in answer.get("results", [])] != [attempt.transaction_id for attempt in attempts]:
                 raise RequestError(f"the results from {node.url} do not match the submitted transactions")
+            return answer
+
+        hedge_count = self._failover.hedge_count
+        try:
+            views, node = self._call_nodes(0, submit_body)["results"], self._node
         except RequestError:
             for attempt in attempts:
                 attempt.is_delivered = True
             raise
+        # A hedged request that has no answer yet can still arrive.
+        for attempt in attempts if self._failover.hedge_count > hedge_count else []:
+            attempt.is_delivered = True
         refusals = []
         outdated_codes = {"outdated_batch", "outdated_fee"} if self._sign_payments else {"outdated_batch"}
         for (attempt, calls), view in zip(attempts.items(), views, strict=True):

@@ -17,7 +17,7 @@ MIN_RISK = 1e-30
 MAX_BATCH_LENGTH = 4096
 MAX_BODY_BYTES = 4 << 20
 # How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
-POLL_WAIT = 0.75
+POLL_WAIT = 0.5
 # The size of an id and its status in JSON.
 STATUS_BYTES = 1000
 # How long the last round of a call may exceed its timeout.

@@ -1,0 +1,26 @@
+# Client failover
+
+## Problem
+
+On 800 nodes, the minute in which a region lost power had [a p99 of 8.5 s](time-breakdown.md#what-stands-in-the-way), and the payments that needed no failover had 5.2 s.
+`load` gave a broker consecutive nodes, which fail together. It took 3 to 4 s to leave them, and then sent a whole region to one node.
+The SDKs were no model to copy: each group of payments waited for its own timeout, of 1 s beyond a wait of 0.75 s, plus 4 ms per payment. A group of 500 payments thus left a silent node after 3.75 s (computed).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Send and watch every payment on two nodes | No added latency, but twice the requests and signature checks on every day without a failure |
+| A shorter timeout | A new TLS connection to another continent takes three round trips, or 0.8 s, so it would abandon healthy nodes |
+| **Hedged requests** | Chosen. The id makes a second submission safe, and the first request keeps running |
+
+A request goes to the next node too once it is 0.5 s late, plus 0.4 ms per payment. Look-ups wait for 0.5 s instead of 0.75 s, so an acknowledged payment is watched on the next node at most 1 s after its own has gone silent.
+The first call whose hedged request wins makes all other calls of that client hedge at once, so a busy client needs only 0.5 s.
+
+Two rules keep a fast but useless node from winning every race against a slow one. A refusal does not end the race, unless it reports a halt. And a call's delay doubles with each hedged request that wins.
+A hedged submission counts as possibly delivered, so no later refusal can make the call report that nothing was sent.
+
+Plain transactions keep the timeouts, because a second node would get a lane out of order.
+
+`load` takes its delay from the Rust SDK. It sends no look-ups, so its status request of every 0.5 s stands in for them, and it resends what the late node has acknowledged.
+It also found a failed node's payments by scanning all pending ones under its one lock, for each of the 200 nodes. Each node now lists its own.
