@@ -24,3 +24,7 @@ Plain transactions keep the timeouts, because a second node would get a lane out
 
 `load` takes its delay from the Rust SDK. It sends no look-ups, so its status request of every 0.5 s stands in for them, and it resends what the late node has acknowledged.
 It also found a failed node's payments by scanning all pending ones under its one lock, for each of the 200 nodes. Each node now lists its own.
+
+## Measurements
+
+The question for separate machines: how much of the lost region's p99 does the rule remove? 32 nodes saturate one machine at this load, and then every request is late.

@@ -6,6 +6,9 @@ Which phases make up the time from submission to final on 800 nodes, at 10,000 p
 One 32-core VM cannot answer it. 32 nodes already saturate that, so its queues hide the protocol's, and it has no paths of several gossip hops.
 A rehearsal on 32 VMs of 2 cores comes first, which also separates the cost of the node count from that of the load.
 
+The last runs ask what the final design does on 800 nodes at two finality levels, beside an attacker, and through a recovery from the loss of 40% of the weight. Each is rehearsed on 32 VMs,
+which also compare the releases, and [a network of four](cold-reads.md) shows whether 100 million accounts fit 8 GiB of memory, whose page cache one large machine cannot reproduce.
+
 ## Method
 
 Real processes: 800 nodes, four per 8-core VM (AMD EPYC), and one VM for the load. Four regions have round trips of 30 ms within one, and 58 to 278 ms between two,
