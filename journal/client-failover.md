@@ -28,3 +28,12 @@ It also found a failed node's payments by scanning all pending ones under its on
 ## Measurements
 
 The question for separate machines: how much of the lost region's p99 does the rule remove? 32 nodes saturate one machine at this load, and then every request is late.
+
+The SDKs themselves: eight real nodes on a shared VM at a load average of 110 to 165. One client with three nodes pays 300/s for 8 s, and its current node is paused after 4 s. Rust runs inside `nilvara gateway`. The builds alternate, and p50 is 2.3 s throughout.
+
+| p99 (s) | Timeouts (`8871661`) | Hedged |
+|---|---|---|
+| Rust | 3.52, 3.50, 3.50 | 2.71, 2.82, 2.79 |
+| Python | 3.48, 3.48, 3.50 | 3.13, 3.19, 3.08 |
+
+A first series showed no difference. It always paused the same node, which was still catching up from the previous run, so the clients had already left it.
