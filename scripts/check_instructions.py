@@ -84,7 +84,7 @@ def print_report(record_file: Path) -> bool:
     for entry_type, *fields in [
         ("fault", "name"),
         ("scenario", "name"),
-        ("call", "verb", "exit_code"),
+        ("call", "client", "verb", "exit_code"),
         ("payment", "action", "status"),
     ]:
         counts = Counter(" ".join(str(entry[field]) for field in fields) for entry in record[entry_type])

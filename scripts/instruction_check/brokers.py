@@ -5,6 +5,8 @@ and its idempotency key. Amounts are major units.
 """
 
 import csv
+import os
+import sys
 import time
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
@@ -18,6 +20,7 @@ from payment_check.chain import derive_payment_id
 
 from nilvara._address import parse_address
 
+GATEWAY_VERBS = ("transfer", "cancel", "accept", "post")
 ROW_COUNT = 300
 LONG_DURATION = "900s"
 PAIN_STATUSES = {"ACSC": "final", "ACSP": "queued", "RJCT": "failed", "PDNG": "pending"}
@@ -30,6 +33,12 @@ class Account(NamedTuple):
 
 
 class Brokers(Caller):
+    def select_client(self, verb: object) -> tuple[str, list[object]]:
+        if verb in GATEWAY_VERBS and self._random.random() < 0.3:
+            program = ["env", f"PYTHONPATH={os.pathsep.join(sys.path)}", sys.executable]
+            return "gateway", [*program, "-m", "instruction_check.gateway_call", f"--binary={self._binary}"]
+        return super().select_client(verb)
+
     def run_intent(self, index: int) -> None:
         scenarios = [self.race_queue, self.expire_queue, self.offset_queues, self.race_trade, self.expire_trade]
         scenarios += [self.race_hold, self.expire_hold, self.pay_files, self.schedule_file, self.return_payment]

@@ -2,17 +2,19 @@
 
 import json
 import random
+import re
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import urllib3
 from promise_check.network import wait_until
 from seaweed import BUCKET, OWNER_CREDENTIALS, S3Server
 
 from .operator import Operator
-from .s3_proxy import FAULTS, S3Proxy
+from .s3_proxy import FAULTS, S3Proxy, damage_body
 
 S3_NODE = 3
 PAYMENT_COUNT = 12
@@ -23,7 +25,8 @@ SETTINGS = {"segment_bytes": "262144", "certificate_heights": "0", "recent_bytes
 class ArchiveScenario:
     def __init__(self, exit_stack: ExitStack, operator: Operator, seed: int) -> None:
         self._operator, self._network, self._random = operator, operator.network, random.Random(seed)
-        self._proxy = exit_stack.enter_context(S3Proxy(S3Server(exit_stack, self._network.directory / "s3").endpoint))
+        self._server = S3Server(exit_stack, self._network.directory / "s3")
+        self._proxy = exit_stack.enter_context(S3Proxy(self._server.endpoint))
         threading.Thread(target=self._proxy.serve_forever, daemon=True).start()
         self._sender = self._network.run_command("key", "generate", "sender.key").stdout.strip()
         self._recipient = self._network.run_command("key", "generate", "recipient.key").stdout.strip()
@@ -36,14 +39,23 @@ class ArchiveScenario:
         self._payments = [self._send_payment(index, 0) for index in range(PAYMENT_COUNT)]
         self._last_height = self._payments[-1]["position"]["height"]
         operator.expect(wait_until(self._has_left_log, 180), "the payments' blocks leave the log")
+        for damage in ("altered", "deleted", "altered, empty disk"):
+            operator.kill_node(S3_NODE)
+            object_count = self._damage_objects(is_deleted=damage == "deleted")
+            if "empty" in damage:
+                operator.erase_disk(S3_NODE)
+            network.restart_nodes([S3_NODE])
+            operator.expect_ready(f"{object_count} objects were {damage}")
+            operator.expect(wait_until(self._has_left_log, 180), "the blocks have left the log")
+            self._expect_correct_answers(damage)
+            operator.expect(wait_until(lambda: set(self._compare_answers(10)) == {"equal"}, 180), "they are repaired")
         for fault in FAULTS:
             # A restart empties the node's caches.
             operator.kill_node(S3_NODE)
             self._proxy.fault = fault
             network.restart_nodes([S3_NODE])
             operator.expect(network.wait_for_new_final_block(), f"{fault}: the node starts and finalizes")
-            counts = self._compare_answers(FAULT_SECONDS)
-            operator.expect(not counts["wrong"], f"{fault}: {dict(counts)}")
+            self._expect_correct_answers(fault)
             self._proxy.fault = None
             operator.expect(wait_until(lambda: set(self._compare_answers(2)) == {"equal"}, 60), f"{fault} has ended")
         for fault in ("alter", "missing"):
@@ -52,8 +64,7 @@ class ArchiveScenario:
             self._proxy.fault = fault
             network.restart_nodes([S3_NODE])
             operator.expect(network.wait_for_new_final_block(), f"{fault}, empty disk: the node finalizes")
-            counts = self._compare_answers(FAULT_SECONDS)
-            operator.expect(not counts["wrong"], f"{fault}, empty disk: {dict(counts)}")
+            self._expect_correct_answers(f"{fault}, empty disk")
             self._proxy.fault = None
             operator.expect_ready(f"{fault}, empty disk")
             operator.expect(wait_until(self._has_left_log, 180), "the blocks leave the log again")
@@ -75,6 +86,19 @@ class ArchiveScenario:
         ).items():
             self._operator.change_setting(S3_NODE, "storage", name, value)
         self._network.restart_nodes([S3_NODE])
+
+    def _damage_objects(self, is_deleted: bool) -> int:
+        """Deletes every stored object of a pack, or changes one of its bytes. Returns their number."""
+        listing = urllib3.request("GET", f"{self._server.endpoint}/{BUCKET}?list-type=2&prefix=node/").data.decode()
+        for name in (names := re.findall(r"<Key>([^<]+\.(?:blocks|index))</Key>", listing)):
+            url = f"{self._server.filer_url}/buckets/{BUCKET}/{name}"
+            body = None if is_deleted else damage_body("alter", urllib3.request("GET", url).data, b"")
+            urllib3.request("DELETE" if is_deleted else "PUT", url, body=body)
+        return len(names)
+
+    def _expect_correct_answers(self, description: str) -> None:
+        counts = self._compare_answers(FAULT_SECONDS)
+        self._operator.expect(not counts["wrong"], f"{description}: {dict(counts)}")
 
     def _has_left_log(self) -> bool:
         directory = self._operator.get_data_directory(S3_NODE)

@@ -23,6 +23,12 @@ class Caller:
     def __init__(self, network: Network, recorder: Recorder, binary: Path, seed: int) -> None:
         self.network, self.recorder, self._binary, self._random = network, recorder, binary, random.Random(seed)
 
+    def select_client(self, verb: object) -> tuple[str, list[object]]:
+        """Returns the name of a random client that supports `verb`, and the start of its command."""
+        if verb in SDK_VERBS and self._random.random() < 0.4:
+            return "sdk", [sys.executable, Path(__file__).with_name("sdk_call.py")]
+        return "cli", [self._binary]
+
     def repeat_call(
         self,
         name: str,
@@ -41,8 +47,7 @@ class Caller:
         """Uses a random client, one or two random nodes, and a random state directory unless `machine` selects one."""
         time.sleep(self._random.uniform(0, 0.5))
         verb = command[1] if command[0] in ("exchange", "instruction") else command[0]
-        is_sdk = verb in SDK_VERBS and self._random.random() < 0.4
-        program = [sys.executable, Path(__file__).with_name("sdk_call.py")] if is_sdk else [self._binary]
+        client, program = self.select_client(verb)
         urls = self._random.sample(self.network.urls, self._random.randint(1, 2))
         options = ["--json", "--node", ",".join(urls)]
         if verb not in ("find", "offer"):
@@ -61,7 +66,7 @@ class Caller:
         outcome = None
         if view.get("position"):
             outcome = {"height": view["position"]["height"], "transaction_id": view["id"], "status": view["status"]}
-        call = {"name": name, "verb": verb, "is_sdk": is_sdk, "amount": amount, "exit_code": exit_code}
+        call = {"name": name, "verb": verb, "client": client, "amount": amount, "exit_code": exit_code}
         call |= {
             "outcome": outcome,
             "nodes": list(map(self.network.urls.index, urls)),
