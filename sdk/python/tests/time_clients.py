@@ -1,4 +1,4 @@
-"""Times the CLI and both SDKs on a new devnet. Arguments: any of cli, python, rust, latency and bulk."""
+"""Times the CLI and both SDKs on a new devnet. Arguments: any of cli, python, rust, latency, history and bulk."""
 
 import itertools
 import json
@@ -11,16 +11,18 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import chdir, contextmanager
+from contextlib import chdir, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from devnet import BINARY, Devnet, create_address, run_command, run_devnet, wait_until
-from nilvara import Client, Transfer, Wallet, verify_receipt
+from nilvara import Client, RequestError, Transfer, Wallet, verify_receipt
 
 LARGE_COUNT = 100_000
 LATENCY_DURATION = 15
+HISTORY_LENGTH = int(os.environ.get("HISTORY_LENGTH", 100_000_000))
+EXAMPLE_DIRECTORY = Path(BINARY).parent / "examples"
 
 
 @contextmanager
@@ -85,8 +87,45 @@ def time_python(devnet: Devnet, recipients: list[str]) -> None:
 
 
 def time_rust(devnet: Devnet, recipients: list[str]) -> None:
-    example = Path(BINARY).parent / "examples/time_client"
-    subprocess.run([example, devnet.urls[0], *devnet.key_files[2:4]], check=True)
+    run_rust_client(devnet)
+
+
+def run_rust_client(devnet: Devnet, *load_arguments: str) -> None:
+    command = [EXAMPLE_DIRECTORY / "time_client", devnet.urls[0], *devnet.key_files[2:4], *load_arguments]
+    subprocess.run(command, check=True)
+
+
+def time_history(devnet: Devnet, recipients: list[str]) -> None:
+    """Runs new Rust clients at 10,000/s, before and after `HISTORY_LENGTH` ids are written into their node's index.
+
+    That node restarts with none of its files in the page cache.
+    """
+    wallet, node = Wallet(devnet.client, devnet.keys[2]), devnet.nodes[0]
+    position = wallet.send_transfer(Transfer(recipients[0], "USD", 1), idempotency_key="first").position
+    assert position and position.index == 0
+    for _ in range(3):
+        run_rust_client(devnet, "10000", "20")
+    os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: not Path(f"/proc/{node['pid']}/fd/0").exists())
+    options = [f"--payment-count={HISTORY_LENGTH}", f"--sender={wallet.address}", f"--height={position.height}"]
+    command = [EXAMPLE_DIRECTORY / "index_benchmark", "--data-directory", node["data_directory"], *options]
+    subprocess.run(command, check=True)
+    for path in filter(Path.is_file, Path(node["data_directory"]).rglob("*")):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def is_node_ready() -> bool:
+        with suppress(RequestError):
+            return Client(node["api_url"]).get_payment(wallet.address, "second").status == "not_found"
+        return False
+
+    with subprocess.Popen(node["command"], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL) as process:
+        try:
+            wait_until(is_node_ready)
+            for _ in range(3):
+                run_rust_client(devnet, "10000", "20")
+        finally:
+            process.terminate()
 
 
 def time_latency(devnet: Devnet, recipients: list[str]) -> None:
@@ -132,6 +171,6 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory, run_devnet(Path(directory)) as running_devnet, chdir(directory):
         addresses = [create_address() for _ in range(LARGE_COUNT)]
         wait_until(lambda: running_devnet.client.get_latest_cursor() != "1-0")
-        timers = {"cli": time_cli, "python": time_python, "rust": time_rust, "latency": time_latency, "bulk": time_bulk}
+        timers = [time_cli, time_python, time_rust, time_latency, time_history, time_bulk]
         for argument in sys.argv[1:]:
-            timers[argument](running_devnet, addresses)
+            {timer.__name__: timer for timer in timers}[f"time_{argument}"](running_devnet, addresses)
