@@ -17,4 +17,6 @@ or lost its slot, so neither answer has proof. Letting `from_height` discard the
 
 **Cost.** In Rust, one more request per resumed payment.
 
-**Remains.** The call still waits for its timeout if one of its nodes is unreachable.
+**With payment ids**, the index outlives the blocks, so the entry has an outcome: `abandoned_payment_whose_block_no_node_stores_has_an_outcome`.
+
+**Remains.** The entry of a plain transaction, from `--lane` or an earlier release, still needs its block. A transfer with an idempotency key is not blocked.

@@ -1,4 +1,4 @@
-# A withdrawn offer reads `unknown` by its id (open)
+# A withdrawn offer reads `unknown` by its id
 
 Found by an independent, model-run test of the dashboard.
 
@@ -16,11 +16,14 @@ Found by an independent, model-run test of the dashboard.
 
 `unknown` is the only present status that holds in every continuation. The withdrawal's own id is `final`, and has a receipt.
 
-**Test.** `tests/known_issues/test_withdrawn_offer.py` is expected to fail.
+**Fix.** With block version 4, an offer is a payment of its maker, and a withdrawal cancels that payment id. The id then reads `cancelled` on every node. The transaction id of an
+acceptance that nobody has sent is still `unknown`, like that of any unsent transaction.
 
-## Why no fix is possible
+**Test.** `repeated_offer_settles_once_and_shows_its_withdrawal`.
 
-This holds for the present statuses. An outcome is permanent, with its reason and position, and implies that the sequence number is used.
+## Why lanes allowed no fix
+
+This holds for the statuses of a plain transaction. An outcome is permanent, with its reason and position, and implies that the sequence number is used.
 After a final withdrawal the taker's slot is still free, so the same chain has three continuations:
 
 | The slot later holds | Right answer |

@@ -53,8 +53,6 @@ pub struct Account {
     /// The lowest `checked_height` of the account's batches that are pending on this node. Null without any.
     #[serde(default)]
     pub oldest_pending_checked_height: Option<u64>,
-    /// Always false. Without it, the clients of `c5a38ba` and `9d47542` cannot read a balance during an upgrade.
-    pub should_reuse_lanes: bool,
     #[serde(flatten)]
     pub freshness: Freshness,
 }

@@ -102,7 +102,11 @@ impl PaymentRun {
                 }
             }
             let rows = Vec::from_iter(run.file.list_rows(RowStatus::Unpaid));
-            check_funds(&run.client, &run.account, &rows, !matches!(run.payer, Payer::Key(_))).await?;
+            let is_draft = !matches!(run.payer, Payer::Key(_));
+            // The earlier balance can be that of a lagging node, so a shortfall needs both.
+            if check_funds(&run.client, &run.account, &rows, is_draft).await.is_err() {
+                check_funds(&run.client, &run.client.get_account(&sender).await?, &rows, is_draft).await?;
+            }
         }
         Ok(run)
     }

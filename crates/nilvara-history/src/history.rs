@@ -149,6 +149,7 @@ pub type PaymentKey = (Symbol, u128);
 
 pub struct Payment {
     pub id: u128,
+    pub secondary_id: Option<u128>,
     pub deadline_ms: Option<u64>,
     pub acceptance_deadline_ms: Option<u64>,
     pub action: Action,

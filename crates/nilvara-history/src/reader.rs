@@ -265,6 +265,7 @@ impl History {
             };
             payments.push(Payment {
                 id: parse_payment_id(payment.id)?,
+                secondary_id: payment.secondary_id.map(parse_payment_id).transpose()?,
                 deadline_ms: payment.deadline_ms,
                 acceptance_deadline_ms: payment.acceptance_deadline_ms,
                 action,

@@ -196,6 +196,7 @@ pub struct BatchRecord<'a> {
 #[derive(Deserialize)]
 pub struct PaymentRecord<'a> {
     pub id: &'a str,
+    pub secondary_id: Option<&'a str>,
     pub deadline_ms: Option<u64>,
     pub acceptance_deadline_ms: Option<u64>,
     pub action: ActionRecord<'a>,

@@ -135,6 +135,28 @@ fn wrong_payment_result_fails() {
     });
 }
 
+/// Gives the secondary id 7 to the payment at height 1, and to a rival at height 7.
+fn add_rival(fixture: &mut Fixture, checked_height: u64, reason: Value) {
+    fixture.batches.push((7, create_batch("rival", checked_height, &[(5, "transfer".into())]), json!([reason])));
+    for index in [0, 6] {
+        fixture.batches[index].1["batch"]["payments"][0]["secondary_id"] = format!("{:032x}", 7).into();
+    }
+}
+
+#[test]
+fn secondary_id_rejects_exactly_the_payments_that_have_not_checked_its_settlement() {
+    for (checked_height, reason) in [(0, "conflict"), (1, "insufficient_funds")] {
+        let mut fixture = Fixture::new();
+        add_rival(&mut fixture, checked_height, reason.into());
+        assert_eq!(fixture.run_checks().violation_count, 0);
+    }
+    assert_violation("balance_replay", "gives Conflict", |fixture| add_rival(fixture, 0, Value::Null));
+    assert_violation("balance_replay", "gives InsufficientFunds", |fixture| add_rival(fixture, 1, "conflict".into()));
+    assert_violation("balance_replay", "OutsideWindow", |fixture| {
+        fixture.batches[5].1["batch"]["payments"][0]["secondary_id"] = format!("{:032x}", 7).into();
+    });
+}
+
 #[test]
 fn lookup_that_differs_from_the_blocks_fails() {
     for (checked_height, answer) in [

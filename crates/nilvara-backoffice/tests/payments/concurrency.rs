@@ -292,3 +292,16 @@ async fn row_is_not_rejected_while_a_copy_of_its_file_pays_it() {
         assert_eq!((run.file().rows()[0].result.status, result.is_ok()), (expected, has_further_blocks));
     }
 }
+
+/// Up to `9d47542`, 2,048 locks made a file of this size reject most open transfers of its account.
+#[tokio::test]
+async fn rows_reject_no_unrelated_open_transfer() {
+    let node = start_node();
+    let create_payment =
+        |index: u8| Payment::new(PaymentId([index; 16]), None, Action::Transfer(create_row_transfer(index.into())));
+    let batch = node.sign_batch(0, 1, (1..=200).map(create_payment).collect());
+    let rows: String = (0..2_048).map(|index| format!("@,USD,1.00,ROW-{index}\n")).collect();
+    assert_eq!(pay_rows(&node, &rows).await, [2_048, 0, 0]);
+    let block = node.finalize_transactions(&[batch, node.sign_transfer(0, 0, create_row_transfer(0))]);
+    assert_eq!((block.payload.len(), block.rejections.0.len()), (2, 0));
+}

@@ -91,3 +91,14 @@ async fn file_is_refused_or_paid_completely_in_a_crowded_ledger() {
         }
     }
 }
+
+#[tokio::test]
+async fn funds_that_a_lagging_node_lacks_at_first_are_no_shortfall() {
+    let node = start_node();
+    let amount = node.genesis().get_currency(&USD.into()).format_amount(OPENING_BALANCE + 5);
+    let (nodes, row) = ([&node], format!("@,USD,{amount},a\n"));
+    let mut run = std::pin::pin!(prepare_run_with(&nodes, &row, RunOptions::default()));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut run).await.is_err(), "the run needs a new block");
+    node.finalize_transactions(&[node.sign_transfer(1, 0, create_transfer(0, 5))]);
+    assert_eq!(settle_run(&node, &mut node.finalize_until(run).await.unwrap()).await, [1, 0, 0]);
+}

@@ -93,4 +93,8 @@ async fn paid_row_needs_no_line_break_and_blocks_no_longer_reference() {
         assert_eq!(pay_rows(&node, &row).await, [0, 1, 0]);
         assert_eq!(pay_rows(&node, &format!("@,USD,1,{longer}\n")).await, [1, 0, 0]);
     }
+    let node = start_node();
+    for reference in ["00000", "00012", "00125"] {
+        assert_eq!(pay_rows(&node, &format!("@,USD,1.00,{reference},key-{reference}\n")).await, [1, 0, 0]);
+    }
 }

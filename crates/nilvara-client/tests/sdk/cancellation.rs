@@ -3,11 +3,14 @@
 use nilvara_client::{
     CancellationError, Error, PaymentOptions,
     api::{PaymentState, Reason},
-    types::PAYMENT_WINDOW_HEIGHTS,
+    types::{Action, PAYMENT_WINDOW_HEIGHTS, Payment},
 };
 use nilvara_http::test_node::*;
 
-use crate::{WAIT, create_client, create_payment, create_wallet, get_balance_change, open_wallet, start_node};
+use crate::{
+    WAIT, create_client, create_payment, create_pruned_network, create_wallet, get_balance_change, open_wallet,
+    start_node,
+};
 
 #[tokio::test]
 async fn key_is_cancelled_for_good_even_before_it_is_sent() {
@@ -18,6 +21,18 @@ async fn key_is_cancelled_for_good_even_before_it_is_sent() {
     (0..PAYMENT_WINDOW_HEIGHTS).for_each(|_| drop(node.finalize_mempool()));
     assert!(wallet.cancel_payment(payment.id, WAIT).await.unwrap().is_cancelled);
     assert_eq!(wallet.send_payment(payment, WAIT.into()).await.unwrap().status, PaymentState::Cancelled);
+}
+
+#[tokio::test]
+async fn cancellation_has_an_outcome_although_no_node_stores_the_earlier_blocks() {
+    let (archive, [paid, cancelled, new]) = (start_node(), ["a", "b", "c"].map(|key| create_payment(key, 5)));
+    let cancellation = Payment::new(cancelled.id, None, Action::Cancel);
+    archive.finalize_transactions(&[archive.sign_batch(0, 1, vec![paid.clone(), cancellation])]);
+    let [node, _peer] = create_pruned_network(&archive).await;
+    let wallet = create_wallet(&[&node]);
+    for (id, expected) in [(paid.id, false), (cancelled.id, true), (new.id, true)] {
+        assert_eq!(node.finalize_until(wallet.cancel_payment(id, WAIT)).await.unwrap().is_cancelled, expected);
+    }
 }
 
 #[tokio::test]

@@ -46,6 +46,18 @@ fn create_pruned_node(archive: &TestNode) -> TestNode {
     node
 }
 
+/// Like [`create_pruned_node`], but the node's only peer is another such node, which has fetched the payments of account 0.
+async fn create_pruned_network(archive: &TestNode) -> [TestNode; 2] {
+    let peer = create_pruned_node(archive);
+    let node = TestNode::start();
+    node.install_snapshot(archive);
+    peer.index_peers().add_node(archive, |_| {});
+    let client = create_client(&[&peer]).with_failover_timeout(WAIT.timeout);
+    client.look_up_payments(&derive_address(0), &[PaymentId([0; 16])], None).await.unwrap();
+    node.index_peers().add_node(&peer, |_| {});
+    [node, peer]
+}
+
 /// Unless `is_admitted`, the node accepts each transaction and loses it.
 fn record_submissions(node: &TestNode, is_admitted: bool) -> mpsc::UnboundedReceiver<Transaction> {
     let (sender, receiver) = mpsc::unbounded_channel();

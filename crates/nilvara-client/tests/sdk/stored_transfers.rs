@@ -7,8 +7,8 @@ use nilvara_client::{Error, Wallet, api::PaymentState, types::Transfer};
 use nilvara_http::test_node::*;
 
 use crate::{
-    TestWallet, WAIT, create_client, create_pruned_node, get_balance_change, open_wallet, record_submissions,
-    start_node,
+    TestWallet, WAIT, create_client, create_pruned_network, create_pruned_node, get_balance_change, open_wallet,
+    record_submissions, start_node,
 };
 
 /// Drops a call once `node` holds its payment.
@@ -92,6 +92,20 @@ async fn pruned_node_serves_new_transfers_and_never_repeats_an_old_one() {
     let wallet = TestWallet::open(&create_client(&[&pruned, &archive]), 0, wallet.state_directory).await;
     assert_eq!(wallet.retry_transfer(create_transfer(1, 5), WAIT).await.unwrap().status, PaymentState::Final);
     assert_eq!(get_balance_change(&client, 1, "USD").await, 12);
+}
+
+#[tokio::test]
+async fn abandoned_payment_whose_block_no_node_stores_has_an_outcome() {
+    let (archive, transfer) = (start_node(), create_transfer(1, 5));
+    let wallet = open_wallet(&create_client(&[&archive])).await;
+    abandon_transfer(&wallet, &archive, transfer.clone()).await;
+    let [node, _peer] = create_pruned_network(&archive).await;
+    let client = create_client(&[&node]);
+    let wallet = TestWallet::open(&client, 0, wallet.state_directory).await;
+    let outcome = wallet.retry_transfer(transfer.clone(), WAIT).await.unwrap();
+    assert_eq!((outcome.status, outcome.is_repeated), (PaymentState::Final, true));
+    node.finalize_until(wallet.send_transfer(transfer, WAIT)).await.unwrap();
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 10);
 }
 
 #[tokio::test]

@@ -26,6 +26,10 @@ impl PaymentMemory {
     pub fn record_outcome(&mut self, key: PaymentKey, height: u64) {
         self.last_outcome_heights.insert(key, height);
     }
+
+    fn has_outcome_above(&self, key: PaymentKey, height: u64) -> bool {
+        self.last_outcome_heights.get(&key) > Some(&height)
+    }
 }
 
 impl<'a> Replay<'a> {
@@ -36,11 +40,12 @@ impl<'a> Replay<'a> {
         batch: &'a Batch,
     ) -> Result<Vec<ExecutionResult>, InclusionError> {
         let (sender, payer) = (transaction.sender, batch.fee_payer.unwrap_or(transaction.sender));
-        if !batch.payments.iter().all(|payment| self.remembers_payment(batch, (sender, payment.id))) {
+        let mut ids = batch.payments.iter().flat_map(|payment| payment.secondary_id.into_iter().chain([payment.id]));
+        if !ids.all(|id| self.remembers_payment(batch, (sender, id))) {
             return Err(InclusionError::OutsideWindow);
         }
         let is_duplicate = |payment: &Payment| {
-            self.payments.last_outcome_heights.get(&(sender, payment.id)) > Some(&batch.checked_height)
+            self.payments.has_outcome_above((sender, payment.id), batch.checked_height)
                 || self.book.excludes_action((sender, payment.id), &payment.action)
         };
         let duplicates = Vec::from_iter(batch.payments.iter().map(is_duplicate));
@@ -80,8 +85,26 @@ impl<'a> Replay<'a> {
         group: &'a [Payment],
     ) -> ExecutionResult {
         group.iter().for_each(|payment| self.payments.record_outcome((transaction.sender, payment.id), self.height));
-        let result = group.iter().try_for_each(|payment| self.execute_action(transaction, batch, payment));
+        let secondary_keys = || group.iter().filter_map(|payment| Some((transaction.sender, payment.secondary_id?)));
+        let is_expired = |payment: &Payment| {
+            !matches!(payment.action, Action::Cancel)
+                && payment
+                    .deadline_ms
+                    .into_iter()
+                    .chain(payment.acceptance_deadline_ms)
+                    .any(|time_ms| self.time_ms > time_ms)
+        };
+        let result = if group.iter().any(is_expired) {
+            Err(ExecutionResult::Expired)
+        } else if secondary_keys().any(|key| self.payments.has_outcome_above(key, batch.checked_height)) {
+            Err(ExecutionResult::Conflict)
+        } else {
+            group.iter().try_for_each(|payment| self.execute_action(transaction, batch, payment))
+        };
         let result = self.conclude_operations(result, batch.fee_payer.unwrap_or(transaction.sender));
+        if result == ExecutionResult::Settled {
+            secondary_keys().for_each(|key| self.payments.record_outcome(key, self.height));
+        }
         if let (ExecutionResult::Settled, Action::SetPolicy(policy)) = (result, &group[0].action) {
             self.replace_policy(transaction.sender, policy);
         }
@@ -98,13 +121,6 @@ impl<'a> Replay<'a> {
         match &payment.action {
             Action::Cancel => self.book.cancel_instruction((sender, payment.id)),
             Action::Close => return Err(ExecutionResult::Expired),
-            _ if [payment.deadline_ms, payment.acceptance_deadline_ms]
-                .into_iter()
-                .flatten()
-                .any(|deadline_ms| self.time_ms > deadline_ms) =>
-            {
-                return Err(ExecutionResult::Expired);
-            }
             Action::Legs(range) => return self.move_funds(&transaction.transfers[range.clone()]),
             Action::SetPolicy(policy) => self.create_policy_cells(transaction.sender, policy),
             Action::Queue(terms, range) => {

@@ -66,7 +66,6 @@ pub async fn get_account(
         signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
         lanes: lanes.into_values().collect(),
         oldest_pending_checked_height,
-        should_reuse_lanes: false,
         freshness,
     }))
 }

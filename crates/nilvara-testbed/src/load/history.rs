@@ -309,7 +309,11 @@ fn add_batch_fields(record: &mut Value, SignedBatch { batch, sender_approvals, f
             }
             action => json!(ActionKind::from(action)),
         };
-        json!({"id": payment.id, "deadline_ms": payment.deadline_ms, "acceptance_deadline_ms": payment.acceptance_deadline_ms, "action": action})
+        let Payment { id, secondary_id, deadline_ms, acceptance_deadline_ms, .. } = payment;
+        json!({
+            "id": id, "secondary_id": secondary_id, "deadline_ms": deadline_ms,
+            "acceptance_deadline_ms": acceptance_deadline_ms, "action": action,
+        })
     };
     let signers = sender_approvals.list_keys();
     if signers != [batch.sender] {

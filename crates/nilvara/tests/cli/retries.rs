@@ -241,6 +241,9 @@ async fn repeated_offer_settles_once_and_shows_its_withdrawal() {
         run(&format!("{offer} {key} --output {file}.json")).await.parse_json(0);
     }
     run("withdraw 3.json --key 0.key").await.parse_json(0);
+    let id = run("show 3.json").await.parse_json(0)["offer"]["payment_id"].take();
+    let find = format!("find {} --payment-id {}", derive_address(0), id.as_str().unwrap());
+    assert_eq!(run_on_node(&directory, &node, &find).await.parse_json(0)["status"], "cancelled");
     for (file, exit_code, status) in [(1, 0, "final"), (2, 1, "rejected"), (3, 1, "cancelled")] {
         assert_eq!(run(&format!("accept {file}.json --key 1.key")).await.parse_json(exit_code)["status"], status);
         assert_eq!(run(&format!("show {file}.json")).await.parse_json(0)["transaction"]["status"], status);
