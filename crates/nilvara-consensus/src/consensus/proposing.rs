@@ -67,14 +67,17 @@ impl Consensus {
         let (mut is_payload_pending, mut skipped_count) = (false, 0);
         // The time that the better leaders get to build their payloads.
         let (ledger_time, mut build_time) = (self.pacemaker.ledger_time, Duration::ZERO);
-        let (mut has_validated_block, mut fallback_count) = (false, self.pacemaker.backoff.count_fallback_blocks());
+        // Beyond this many validated blocks, only supported ones spread.
+        let mut remaining_count = 1 + self.pacemaker.backoff.count_fallback_blocks();
+        let (mut best_block, mut supported_rival) = (None, None);
         // Without a quorum no block ends the round, so every key of an attacker could add two.
         let leader_count = if self.is_cut_off() { DRAW_COUNT as usize } else { usize::MAX };
         let mut supported_leaders = self.list_supported_leaders(&round);
         for (index, &(leader, frozen_rank)) in round.leaders().iter().take(leader_count).enumerate() {
             let rank = frozen_rank - skipped_count;
             let due_time = round.get_due_time(rank, is_payload_pending) + build_time;
-            let is_due = self.poll_timer(round.get_proposal_time(rank, is_payload_pending) + build_time);
+            let is_due =
+                remaining_count > 0 && self.poll_timer(round.get_proposal_time(rank, is_payload_pending) + build_time);
             if !(supported_leaders.remove(&leader) || is_due) {
                 if supported_leaders.is_empty() {
                     break;
@@ -101,29 +104,53 @@ impl Consensus {
                 }
                 continue;
             };
-            if !block.is_validated() {
-                is_payload_pending |= block.stage != Stage::Invalid;
-                continue;
-            }
-            if !std::mem::replace(&mut has_validated_block, true) {
-                // Beside prepares of over a third of the weight, no other block gets a commit certificate.
-                let hash = block.hash();
-                let is_ready =
-                    self.has_honest_prepare(hash) || self.poll_timer(due_time.max(round.get_switch_time(hash)));
-                self.pacemaker.candidate = is_ready.then_some(hash);
+            let (hash, is_validated) = (block.hash(), block.is_validated());
+            is_payload_pending |= !is_validated && block.stage != Stage::Invalid;
+            remaining_count = remaining_count.saturating_sub(is_validated.into());
+            if best_block.is_none() && is_validated {
+                best_block = Some((hash, due_time));
                 self.pacemaker.approval_deadline = approval_deadline;
+            } else if best_block.is_some() && self.has_honest_prepare(hash) {
+                supported_rival.get_or_insert(hash);
             }
-            let Some(remaining_count) = fallback_count.checked_sub(1) else { break };
-            fallback_count = remaining_count;
+        }
+        if let Some((hash, due_time)) = best_block {
+            self.pacemaker.candidate = self.select_candidate(&mut round, hash, due_time, supported_rival);
         }
         // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
         self.pacemaker.proposal.take_if(|proposal| proposal.commitment.is_some());
-        self.pacemaker.candidate.inspect(|hash| round.record_candidate(self.now.monotonic, *hash));
+        if let Some(hash) = self.pacemaker.candidate {
+            round.record_candidate(self.now.monotonic, hash);
+        }
         self.pacemaker.round = Some(round);
         let candidate = self.pacemaker.candidate.and_then(|hash| self.chain.tree.find_block(&hash));
         if let Some(candidate) = candidate.filter(|candidate| self.has_quorum_votes(candidate)) {
             self.predict_proposal(candidate.hash());
         }
+    }
+
+    /// Returns the block to prepare now (rule L4). `best` is the best validated block, and `supported_rival` a worse one with
+    /// prepares of over a third of the weight, beside which honest signers cannot commit `best`. See `journal/late-blocks.md`.
+    fn select_candidate(
+        &mut self,
+        round: &mut Round,
+        best: Hash,
+        due_time: Duration,
+        supported_rival: Option<Hash>,
+    ) -> Option<Hash> {
+        if self.has_exclusive_support(best, supported_rival) {
+            return Some(best);
+        }
+        if let Some(rival) = supported_rival {
+            // The last signers of its certificate may execute it that much later.
+            let end_time = round.record_candidate(self.now.monotonic, rival) + self.pacemaker.ledger_time;
+            if !self.poll_timer(end_time) {
+                // Displacing a better block is no reason to be elected.
+                self.pacemaker.approval_deadline = Duration::ZERO;
+                return self.chain.tree.find_block(&rival)?.is_validated().then_some(rival);
+            }
+        }
+        self.poll_timer(due_time.max(round.get_switch_time(best))).then_some(best)
     }
 
     /// Returns the leaders whose blocks an honest signer has found due (rule L4). Timeouts differ between nodes, most of all
@@ -141,12 +168,16 @@ impl Consensus {
     }
 
     fn has_honest_prepare(&self, hash: Hash) -> bool {
-        let build_statement =
-            |block: &TreeBlock| self.chain.pool.build_statement(block.epoch, block.height(), hash, Phase::Prepare);
-        self.chain
-            .tree
-            .find_block(&hash)
-            .is_some_and(|block| self.chain.pool.has_honest_signer(&build_statement(block)))
+        self.has_exclusive_support(hash, None)
+    }
+
+    /// Returns whether over a third of the weight has prepared the block `hash`, and not `rival`.
+    fn has_exclusive_support(&self, hash: Hash, rival: Option<Hash>) -> bool {
+        self.chain.tree.find_block(&hash).is_some_and(|block| {
+            let build_statement =
+                |hash| self.chain.pool.build_statement(block.epoch, block.height(), hash, Phase::Prepare);
+            self.chain.pool.has_honest_signer(&build_statement(hash), rival.map(build_statement).as_ref())
+        })
     }
 
     /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.

@@ -201,7 +201,7 @@ impl Consensus {
         // The peer may delay this node's candidate until it has these prepares (rule C7).
         if let Some(hash) = self.candidate().filter(|hash| progress.candidate != Some(*hash)) {
             let statement = self.chain.pool.build_statement(self.epoch(), height, hash, Phase::Prepare);
-            if self.chain.pool.has_honest_signer(&statement) {
+            if self.chain.pool.has_honest_signer(&statement, None) {
                 messages.extend(self.chain.pool.list_attestations(statement).map(ConsensusMessage::Attestation));
             }
         }

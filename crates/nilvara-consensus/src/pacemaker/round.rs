@@ -24,7 +24,7 @@ pub struct Round {
     leaders: Vec<(PublicKey, usize)>,
     /// The leaders that were expected to propose at `start_time`.
     expected_leaders: HashSet<PublicKey>,
-    /// The first block that has been this node's candidate, and since when.
+    /// The first block that has been this node's candidate, and the end of its switch timeout.
     first_candidate: Option<(Hash, Duration)>,
     timing: Timing,
 }
@@ -85,15 +85,16 @@ impl Round {
         self.start_time + self.get_rank_delay(rank, is_payload_pending).mul_f64(VIEW_TIMEOUT_FACTOR * timeout_count)
     }
 
-    pub(crate) fn record_candidate(&mut self, now: Duration, hash: Hash) {
-        self.first_candidate.get_or_insert((hash, now));
+    /// Returns the end of the switch timeout, which the first candidate starts.
+    pub(crate) fn record_candidate(&mut self, now: Duration, hash: Hash) -> Duration {
+        self.first_candidate.get_or_insert((hash, now + self.delay * 2)).1
     }
 
     /// Returns the time from which the block `hash` may replace the first candidate. A signer that prepares two blocks
     /// commits neither, so it first waits for the certificate of the one that it has prepared.
     pub(crate) fn get_switch_time(&self, hash: Hash) -> Duration {
         let rival = self.first_candidate.filter(|(other, _)| *other != hash);
-        rival.map_or(Duration::ZERO, |(_, time)| time + self.delay * 2)
+        rival.map_or(Duration::ZERO, |(_, end_time)| end_time)
     }
 
     /// Returns the time until which a signer approves a block of `rank` (rule L7). An honest leader meets it.

@@ -6,6 +6,7 @@ mod echoes;
 mod finality;
 mod handover;
 mod lagging;
+mod late_blocks;
 mod ledger_time;
 mod parameters;
 mod proof_bound;
