@@ -3,7 +3,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Genesis, Hash, RecoveryCertificate, RecoveryProposal};
+use nilvara_types::{Genesis, Hash, PublicKey, RecoveryCertificate, RecoveryProposal};
 
 use super::{
     ChainState, LeaderDraw,
@@ -38,6 +38,14 @@ impl RecoveryLog {
 impl ChainState {
     pub fn recoveries(&self) -> &RecoveryLog {
         &self.recoveries
+    }
+
+    /// In the epoch of a recovery, votes up to its base earn only the reporters weight. Few other votes may follow, and the
+    /// lost keys would keep their share of that epoch.
+    pub(super) fn earns_weight(&self, vote_height: u64, miner: &PublicKey) -> bool {
+        self.recoveries.certificates.last().is_none_or(|certificate| {
+            vote_height > certificate.proposal.base_height || self.table.find_index(miner).is_some()
+        })
     }
 
     /// Returns the state on which a child with `certificates` builds. Verifies no signature.

@@ -377,7 +377,9 @@ impl ChainState {
         state.block_epoch = Some(self.get_child_epoch(parameters, body));
         state.work_estimates.add_estimate(state.retarget.add_votes(parameters, quorum_height, &groups));
         let first_vote_height = (epoch * parameters.epoch_length).saturating_sub(self.height() - quorum_height);
-        groups.iter().for_each(|group| state.weights.add_votes(first_vote_height, group));
+        for group in &groups {
+            state.weights.add_votes(first_vote_height, group, |miner| self.earns_weight(group.height, miner));
+        }
         for operation in &body.operations {
             if let ChainOperation::Handover(signed) = operation {
                 self.check_handover(genesis, signed)?;

@@ -71,13 +71,13 @@ fn to_epoch_weight(part: u128, total: u128) -> u32 {
 }
 
 impl OpenEpoch {
-    fn add_votes(&mut self, group: &VoteGroup) {
+    fn add_votes(&mut self, group: &VoteGroup, earns_weight: impl Fn(&PublicKey) -> bool) {
         let work = u128::from(group.vote_work);
         self.total_work += work * group.votes.len() as u128;
         self.largest_vote_work = self.largest_vote_work.max(group.vote_work);
         let entries = Arc::make_mut(&mut self.work_by_miner);
         let known_count = entries.len();
-        for miner in group.votes.iter().map(|vote| vote.miner()) {
+        for miner in group.votes.iter().map(|vote| vote.miner()).filter(earns_weight) {
             match entries[..known_count].binary_search_by(|entry| entry.0.cmp(&miner)) {
                 Ok(index) => entries[index].1 += work,
                 Err(_) => entries.push((miner, work)),
@@ -131,9 +131,9 @@ impl WeightWindow {
 
     /// A vote belongs to the epoch of the block with the quorum on its parent, so withholding cannot move it into a later
     /// window. The current epoch has the votes from `first_vote_height` on.
-    pub fn add_votes(&mut self, first_vote_height: u64, group: &VoteGroup) {
+    pub fn add_votes(&mut self, first_vote_height: u64, group: &VoteGroup, earns_weight: impl Fn(&PublicKey) -> bool) {
         let previous = self.previous.as_mut().filter(|_| group.height < first_vote_height);
-        previous.unwrap_or(&mut self.current).add_votes(group);
+        previous.unwrap_or(&mut self.current).add_votes(group, earns_weight);
     }
 
     pub fn get_previous_epoch_work(&self) -> u128 {

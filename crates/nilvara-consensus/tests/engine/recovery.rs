@@ -156,20 +156,17 @@ fn the_survivors_recover_at_every_offset_from_a_boundary() {
     for ((tip_height, step_count), is_extended) in offsets.into_iter().chain([((24, 0), true), ((25, 0), true)]) {
         let (position, lost_share) = recover_near_boundary(tip_height, step_count, is_extended);
         positions.insert(position);
-        // The lost keys earn weight only for the late votes that the first new blocks include. The next test has the exception.
-        let max_share = if position == (1, 23) { 0.4 / 24.0 } else { 0.01 };
-        assert!(lost_share < max_share, "a share of {lost_share} from {position:?}");
+        assert!(lost_share < 0.01, "a share of {lost_share} from {position:?}");
     }
     assert!(positions.is_superset(&[(1, 23), (1, 24), (2, 24), (2, 25)].into()), "{positions:?}");
 }
 
 /// That block is the whole epoch. It cannot carry the survivors' votes from the stall, which are on its parent.
 #[test]
-#[should_panic(expected = "known issue")]
 fn lost_keys_keep_under_a_hundredth_of_the_weight_if_the_first_new_block_ends_the_epoch() {
     let (position, lost_share) = recover_near_boundary(23, 0, false);
     assert_eq!(position, (1, 23));
-    assert!(lost_share < 0.01, "known issue: a share of {lost_share}");
+    assert!(lost_share < 0.01, "a share of {lost_share}");
 }
 
 #[test]

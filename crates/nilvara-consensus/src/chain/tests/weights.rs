@@ -20,7 +20,7 @@ impl Window {
         let distinct: Vec<_> = vote_counts.into_iter().map(create_vote).collect();
         let votes: Vec<_> = distinct.iter().flat_map(|(vote, count)| std::iter::repeat_n(vote, *count)).collect();
         for votes in votes.chunks(self.parameters.get_vote_limit()) {
-            self.weights.add_votes(1, &VoteGroup { height, vote_work, votes: votes.into() });
+            self.weights.add_votes(1, &VoteGroup { height, vote_work, votes: votes.into() }, |_| true);
         }
     }
 
