@@ -6,6 +6,7 @@ Needs the Python SDK and a build, and takes about `--duration` plus three minute
 
 import argparse
 import csv
+import json
 import os
 import sys
 import threading
@@ -24,6 +25,10 @@ from payment_check.chain import fetch_block
 from payment_check.faults import NODE_COUNT, Faults
 from promise_check.network import Network
 from promise_check.record import RECORD_VERSION, Json, Recorder, read_record
+
+from nilvara._address import parse_address
+
+RECEIPTS_PER_KIND = 8
 
 
 def record_account(network: Network, recorder: Recorder, account: Json) -> None:
@@ -50,6 +55,19 @@ def record_account(network: Network, recorder: Recorder, account: Json) -> None:
         recorder.write_entry("statement", key=key, changes=[(asset, amount) for asset, amount in cents if amount])
 
 
+def record_receipt(network: Network, recorder: Recorder, payment: Json) -> None:
+    """Records the legs that a receipt proves, which are none if the payment has no receipt."""
+    (path := Path("receipt.json")).unlink(missing_ok=True)
+    options = ["--payment-id", payment["payment_id"], "--node", network.urls[0], "--output", path]
+    network.run_command("receipt", "get", payment["transaction_id"], *options)
+    output = network.run_command("receipt", "verify", path, "--genesis", network.genesis_file, "--json").stdout
+    legs = [
+        [*(parse_address(leg[name]).hex() for name in ("sender", "recipient")), leg["asset"], int(leg["amount"])]
+        for leg in json.loads(output or "{}").get("transfers", [])
+    ]
+    recorder.write_entry("receipt", payment=payment, legs=legs)
+
+
 def record_run(options: argparse.Namespace, directory: Path, recorder: Recorder) -> None:
     binary, seed = options.binary.resolve(), options.seed
     os.chdir(directory)
@@ -73,9 +91,13 @@ def record_run(options: argparse.Namespace, directory: Path, recorder: Recorder)
             network.wait_for_new_final_block()
         for account in read_record(directory / "record.jsonl")["account"]:
             run_task(recorder, record_account, network, recorder, account)
+        receipt_counts = Counter[tuple[str, str, int]]()
         for height in range(1, network.fetch_json(0, "status")["final_height"] + 1):
             for payment in fetch_block(network.urls[0], height)[0]:
                 recorder.write_entry("payment", **payment)
+                receipt_counts[kind := (payment["action"], payment["status"], payment["amount"])] += 1
+                if payment["legs"] and receipt_counts[kind] <= RECEIPTS_PER_KIND:
+                    record_receipt(network, recorder, payment)
 
 
 def print_report(record_file: Path) -> bool:
@@ -84,6 +106,7 @@ def print_report(record_file: Path) -> bool:
     for entry_type, *fields in [
         ("fault", "name"),
         ("scenario", "name"),
+        ("receipt", "type"),
         ("call", "client", "verb", "exit_code"),
         ("payment", "action", "status"),
     ]:

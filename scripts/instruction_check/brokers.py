@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
@@ -66,9 +67,12 @@ class Brokers(Caller):
         )
 
     def offset_queues(self, name: str, payer: Account, payee: Account) -> None:
-        """Neither account has funds, so only netting can settle the two transfers."""
+        """A cycle of two to five accounts without funds, which only netting can settle."""
+        others = [self._create_account(f"{name}-{index}") for index in range(self._random.randrange(4))]
+        for account in others:
+            self._fund_account(account, 10, "NIL")
         tasks = []
-        for suffix, sender, recipient in (("OUT", payer, payee), ("IN", payee, payer)):
+        for suffix, (sender, recipient) in enumerate(pairwise([payer, payee, *others, payer])):
             self._record_intent(f"{name}-{suffix}", sender, is_certain=True)
             tasks += [partial(self._transfer, f"{name}-{suffix}", sender, recipient, 5, "--queue", LONG_DURATION)] * 2
         self._race_tasks(*tasks)

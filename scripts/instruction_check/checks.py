@@ -100,6 +100,12 @@ class Checks:
             if actual != expected or min(expected.values()) < 0 or view["open_count"]:
                 yield view | {"expected": expected}
 
+    def check_receipts(self) -> Iterator[object]:
+        for receipt in self._record["receipt"]:
+            legs = receipt["payment"]["legs"] if receipt["payment"]["status"] == "final" else []
+            if receipt["legs"] != [[*keys, ASSETS[asset_index], amount] for *keys, asset_index, amount in legs]:
+                yield receipt
+
     def check_statements(self) -> Iterator[object]:
         for statement in self._record["statement"]:
             if Counter(map(tuple, statement["changes"])) != self._changes[statement["key"]]:
@@ -134,5 +140,6 @@ FALSIFIERS: dict[str, Callable[[Record], object]] = {
     "check_exit_codes": lambda record: find_entry(record, "call", exit_code=0, verb="post").update(exit_code=1),
     "check_file_reports": fail_paid_row,
     "check_balances": remove_taker_leg,
+    "check_receipts": lambda record: record["receipt"][0]["legs"].clear(),
     "check_statements": remove_taker_leg,
 }

@@ -14,6 +14,8 @@ RESULT_STATUSES = ("final", "final", "cancelled", "expired", "rejected")
 POSTED_RESULT = 1
 REJECTION_STATUSES = {1: "expired", 10: "skipped"}
 APPROVAL_BYTES = 96
+# A payment's deadline, secondary id and acceptance deadline, by their bits in its flags.
+OPTIONAL_FIELD_BYTES = (8, 16, 8)
 
 
 class Reader(io.BytesIO):
@@ -76,7 +78,8 @@ def _decode_batch(reader: Reader, height: int) -> Iterator[Json]:
 def _decode_payment(reader: Reader, sender: str) -> Json:
     """`legs` lists the debited account, the credited account, the asset index and the amount. They move if final."""
     payment_id = reader.read(16).hex()
-    reader.read(8 * reader.read_integer(1))
+    flags = reader.read_integer(1)
+    reader.read(sum(byte_count for bit, byte_count in enumerate(OPTIONAL_FIELD_BYTES) if flags >> bit & 1))
     action, status, legs, reference = ACTIONS[reader.read_integer(1)], "final", [], None
     if action in ("transfer", "exchange"):
         legs, reference = _decode_legs(reader, sender, action)
