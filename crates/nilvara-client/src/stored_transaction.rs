@@ -62,17 +62,19 @@ pub(crate) fn list_stored_transactions(
     state_directory: &Path,
     sender: &PublicKey,
 ) -> io::Result<Vec<(PathBuf, Transaction)>> {
-    let mut transactions = Vec::new();
-    for path in list_paths(&state_directory.join(TRANSACTIONS_DIRECTORY), "", ".json")? {
+    let (directory, mut transactions) = (state_directory.join(TRANSACTIONS_DIRECTORY), Vec::new());
+    for path in list_paths(&directory, "", ".json")? {
         let name = path.file_stem().unwrap_or_default().to_string_lossy();
-        let marker_path = path.with_file_name(format!("{}.reported", name.rsplit('-').next().unwrap_or_default()));
+        let prefix = format!("{}.", name.rsplit('-').next().unwrap_or_default());
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             result => result?,
         };
         if let Ok(TransactionFile { transaction: Encoded(transaction), .. }) = TransactionFile::from_json(&bytes)
             && transaction.sender() == sender
-            && !marker_path.try_exists()?
+            // A reported entry of `9d47542` stays open for each retry that has not learnt its outcome.
+            && !(directory.join(format!("{prefix}reported")).try_exists()?
+                && list_paths(&directory, &prefix, ".retry")?.is_empty())
         {
             transactions.push((path, transaction));
         }

@@ -305,3 +305,20 @@ def test_guarded_entry_of_a_release_pays_once_from_any_copy(devnet: Devnet, rele
     with pytest.raises(UnresolvedError, match=f"{row.id} has its reference"):
         sender.send_transfer(transfer, is_retry=True)
     assert devnet.client.get_balances(transfer.recipient)["USD"] == 2
+
+
+def test_reported_entry_of_a_release_stays_open_only_for_a_retry_marker(
+    devnet: Devnet, release_sdk: Path, tmp_path: Path
+) -> None:
+    sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1)
+    leave_old_entry(devnet, release_sdk, transfer, 472, True)
+    [path] = [path for path in tmp_path.glob("payments-v1/*.json") if path.stat().st_size]
+    call_id = path.stem.rpartition("-")[2]
+    path.with_name(f"{call_id}.reported").touch()
+    with pytest.raises(AmbiguousRetryError):
+        sender.send_transfer(transfer, is_retry=True)
+    path.with_name(f"{call_id}.100.0123456789abcdef.retry").touch()
+    with pytest.raises(AlreadyPaidError):
+        sender.send_transfer(transfer)
+    assert sender.send_transfer(transfer, is_retry=True).is_final
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 1

@@ -102,7 +102,7 @@ def time_history(devnet: Devnet, recipients: list[str]) -> None:
     """
     wallet, node = Wallet(devnet.client, devnet.keys[2]), devnet.nodes[0]
     position = wallet.send_transfer(Transfer(recipients[0], "USD", 1), idempotency_key="first").position
-    assert position and position.index == 0
+    assert position and position.transaction_index == 0
     for _ in range(3):
         run_rust_client(devnet, "10000", "20")
     os.kill(node["pid"], signal.SIGTERM)

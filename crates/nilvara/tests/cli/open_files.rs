@@ -166,6 +166,19 @@ async fn reported_entry_does_not_block_a_new_payment() {
 }
 
 #[tokio::test]
+async fn reported_entry_stays_open_for_a_retry_that_has_not_learnt_its_outcome() {
+    let node = start_old_node();
+    let transaction = sign_transfer(&node, 0, None);
+    node.finalize_transactions(from_ref(&transaction));
+    upgrade_node(&node);
+    let directory = write_journal_entry(&transaction);
+    for suffix in ["reported", "100.cancel.retry"] {
+        fs::write(directory.path().join(format!("payments-v1/{CALL_ID}.{suffix}")), "").unwrap();
+    }
+    assert_eq!(check_journal_entry_pays_once(&directory, &node).await["id"], json!(transaction.id()));
+}
+
+#[tokio::test]
 async fn guarded_draft_reports_its_payment_or_that_it_never_settles() {
     for is_settled in [false, true] {
         let (directory, node) = (create_key_directory(), start_old_node());

@@ -62,9 +62,9 @@ def _list_terms(leg: Json) -> list[object]:
 
 
 def _is_reported(path: Path) -> bool:
-    """An entry stays open if only a cancellation has reported its outcome."""
+    """A reported entry of `9d47542` stays open for each retry that has not learnt its outcome."""
     call_id = path.stem.rpartition("-")[2]
-    return path.with_name(f"{call_id}.reported").exists() and not any(path.parent.glob(f"{call_id}.*.cancel.retry"))
+    return path.with_name(f"{call_id}.reported").exists() and not any(path.parent.glob(f"{call_id}.*.retry"))
 
 
 def find_old_entry(
