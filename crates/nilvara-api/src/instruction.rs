@@ -104,6 +104,8 @@ pub struct InstructionQuery {
     pub sender: Option<PublicKey>,
     /// Ignores the instructions with a later deadline, also in `positions`.
     pub deadline_ms: Option<u64>,
+    /// Omits `positions`, and counts only the page. Otherwise the node reads all of the account's instructions for each page.
+    pub page_only: Option<bool>,
 }
 
 /// The open instructions in which an account is a party, after the final block at `height`.

@@ -23,6 +23,7 @@ impl PaymentFile {
             let query = &InstructionQuery {
                 from_number: next_number,
                 limit: Some(nilvara_api::MAX_BATCH_LENGTH),
+                page_only: Some(true),
                 ..InstructionQuery::default()
             };
             let read_page = |node: NodeClient| async move { node.get_instructions(sender, query).await };

@@ -224,6 +224,10 @@ impl BlockTree {
         }
     }
 
+    pub fn list_active_blocks(&self) -> impl Iterator<Item = &TentativeBlock> {
+        self.active_branch.iter().map(|hash| &self.blocks[hash])
+    }
+
     pub fn into_blocks(self) -> impl Iterator<Item = TentativeBlock> {
         self.blocks.into_values()
     }

@@ -5,7 +5,7 @@ use std::{hash::BuildHasher, sync::Arc};
 use borsh::BorshSerialize;
 use foldhash::{HashMap, HashSet, quality::RandomState};
 use nilvara_state::{Change, ChangeList, Key, Record, RecordCache, prefetch_value};
-use nilvara_types::{Hash, PublicKey, encode};
+use nilvara_types::{Hash, InstructionNumber, PublicKey, encode};
 
 use crate::{
     account::Account,
@@ -60,6 +60,7 @@ pub struct DeltaWriter<'a> {
     pub depositor: Option<(PublicKey, u64)>,
     pub policy_changes: Vec<PublicKey>,
     pub first_native_credits: HashSet<PublicKey>,
+    pub closed_numbers: Vec<InstructionNumber>,
     /// The state of `tip.legacy` in the parent. Present before block version 4.
     legacy_start: Option<LegacySavepoint>,
     accounts: Vec<LoadedAccount>,
@@ -98,6 +99,7 @@ impl<'a> DeltaWriter<'a> {
             depositor: None,
             policy_changes: Vec::new(),
             first_native_credits: HashSet::default(),
+            closed_numbers: Vec::new(),
             legacy_start,
             account_indexes: IndexTable::default(),
             hasher: RandomState::default(),
@@ -225,8 +227,17 @@ impl<'a> DeltaWriter<'a> {
         self.tip.overlay.apply_changes(&changes);
         self.tip.globals = self.globals;
         let legacy = self.tip.legacy.as_mut().zip(self.legacy_start).map(|(rows, start)| rows.take_delta(start));
-        let Self { globals, policy_changes, first_native_credits, .. } = self;
-        Delta { changes: vec![changes], parent_globals, globals, segment, legacy, policy_changes, first_native_credits }
+        let Self { globals, policy_changes, first_native_credits, closed_numbers, .. } = self;
+        Delta {
+            changes: vec![changes],
+            parent_globals,
+            globals,
+            segment,
+            legacy,
+            policy_changes,
+            first_native_credits,
+            closed_numbers: closed_numbers.into(),
+        }
     }
 
     /// Returns the records that this writer has added to an empty state, apart from that of the globals, which go to the tip.

@@ -50,8 +50,8 @@ pub use block_tree::ExecutedPayload;
 pub use dropped_ids::MAX_DROPPED_ID_COUNT;
 pub use error::{GenesisError, InclusionError, PayloadError, SnapshotError};
 pub use instructions::{
-    AccountInstructions, InstructionBook, InstructionFilter, InstructionTotals, Mark, OpenInstruction, SetError,
-    SetFinder,
+    AccountInstructions, InstructionBook, InstructionFilter, InstructionTotals, Mark, OpenInstruction, SearchReport,
+    SetError, SetFinder,
 };
 pub use ledger::{BuiltPayload, Ledger};
 pub use legacy::LegacyManifest;

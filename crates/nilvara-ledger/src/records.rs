@@ -16,7 +16,7 @@ use crate::{
 
 const GLOBALS: u8 = 0;
 /// Member 0 is the account, and each other member a further cell.
-const ACCOUNT: u8 = 1;
+pub const ACCOUNT: u8 = 1;
 /// Finds a lane by the hash in a transaction's id.
 const LANE: u8 = 2;
 const CURRENCY_INDEX: u8 = 3;
@@ -31,7 +31,7 @@ const INSTRUCTION_ID: u8 = 10;
 /// The sum of an account's holds in one asset.
 const HELD: u8 = 11;
 /// The number of the first instruction after an account's last change of keys.
-const POLICY_CHANGE: u8 = 12;
+pub const POLICY_CHANGE: u8 = 12;
 /// Marks the resolved instructions of one group.
 pub const RESOLVED: u8 = 13;
 

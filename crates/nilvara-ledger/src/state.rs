@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use nilvara_state::{ChangeList, Overlay, RecordSet};
-use nilvara_types::{Amount, BlockHeader, Demand, Genesis, OpeningBalances, PAYMENT_WINDOW_HEIGHTS, PublicKey};
+use nilvara_types::{
+    Amount, BlockHeader, Demand, Genesis, InstructionNumber, OpeningBalances, PAYMENT_WINDOW_HEIGHTS, PublicKey,
+};
 use parking_lot::RwLock;
 
 use crate::{
@@ -38,6 +40,8 @@ pub struct Delta {
     pub policy_changes: Vec<PublicKey>,
     /// Includes every account whose native balance the block has created.
     pub first_native_credits: HashSet<PublicKey>,
+    /// Includes every instruction that the block has resolved, posted or voided.
+    pub closed_numbers: Arc<Vec<InstructionNumber>>,
 }
 
 /// What only the ledger's thread reads.

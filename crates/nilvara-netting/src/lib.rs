@@ -3,6 +3,9 @@
 //! Finding the set of the greatest value is NP-hard, so this is a heuristic. It is local policy: the ledger verifies
 //! every set. `journal/settlement-solver.md` compares it with other algorithms and with an upper bound.
 
+mod bit_set;
+mod leg_index;
+mod offsets;
 mod price;
 mod solver;
 
@@ -11,7 +14,29 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
-use crate::solver::{PositionLeg, Solver};
+use crate::{
+    leg_index::LegIndex,
+    offsets::find_offsetting_pairs,
+    solver::{PositionLeg, Solver},
+};
+
+/// The length of the first prefix that [`Graph::find_part`] examines.
+pub const PART_LENGTH: usize = 32_768;
+
+/// Bounds the time of a search.
+#[derive(Clone, Copy)]
+struct Effort {
+    /// How often the search runs, each time on the instructions that it has removed. A round ends the search if it adds nothing.
+    round_count: usize,
+    /// After this many moves, the search only removes, and compares 1 debit on each side of a deficit.
+    full_move_count: usize,
+    /// Whether a position with a search budget still compares all neighbors then.
+    uses_position_budgets: bool,
+}
+
+const SEARCH_EFFORT: Effort = Effort { round_count: 4, full_move_count: 50_000, uses_position_budgets: true };
+/// A poor repair only delays the rest of a set, whereas a slow one delays a block.
+const REPAIR_EFFORT: Effort = Effort { round_count: 1, full_move_count: 2_000, uses_position_budgets: false };
 
 /// A movement of `amount` minor units of `asset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,15 +63,15 @@ impl<Account, Asset> Instruction<Account, Asset> {
 
 /// Returns ascending indexes of `instructions`, at most `max_count`, whose net effect leaves no balance negative.
 ///
-/// `get_balance` returns an available balance, and is called once for each pair of an account and an asset. The result
+/// `get_balance` returns an available balance, and is called once for each payer and asset. The result
 /// depends only on the arguments, and needs no exchange rates. If no `max_count` is reached:
 ///
 /// - The result contains every feasible subset whose payers have no other debit in the same assets. In particular, it
 ///   is all of `instructions` if they are feasible together.
 /// - The result is empty only if no instruction is feasible alone.
 ///
-/// Known limit: an account without any funds settles its trades only if their prices differ. At identical prices, each
-/// of its positions would have to net to exactly 0, which is a subset-sum problem.
+/// Known limit: an account without any funds whose prices are identical settles only its back-to-back trades. Each of its
+/// positions would have to net to exactly 0, which is a subset-sum problem.
 ///
 /// With `max_count`, larger instructions have priority. Apply the result, and call again with the rest.
 pub fn find_settlement_set<Account: Hash + Eq, Asset: Hash + Eq>(
@@ -54,37 +79,94 @@ pub fn find_settlement_set<Account: Hash + Eq, Asset: Hash + Eq>(
     mut get_balance: impl FnMut(&Account, &Asset) -> u64,
     max_count: Option<usize>,
 ) -> Vec<usize> {
-    let mut positions = HashMap::default();
-    let mut balances = Vec::new();
-    let mut get_position = |account, asset| {
-        *positions.entry((account, asset)).or_insert_with(|| {
-            balances.push(get_balance(account, asset));
-            u32::try_from(balances.len() - 1).expect("the position count fits in u32")
-        })
-    };
-    let mut legs = vec![[PositionLeg::default(); 2]; instructions.len()];
-    for (instruction, position_legs) in instructions.iter().zip(&mut legs) {
-        for (Leg { payer, payee, asset, amount }, position_leg) in instruction.iter_legs().zip(position_legs) {
-            if payer != payee {
-                let (payer, payee) = (get_position(payer, asset), get_position(payee, asset));
-                *position_leg = PositionLeg { payer, payee, amount: *amount };
-            }
-        }
-    }
-
-    let instruction_count = u32::try_from(instructions.len()).expect("the instruction count fits in u32");
-    let mut selected = Solver::new(&legs, &balances).select_all((0..instruction_count).collect());
+    let (graph, payers) = Graph::new(instructions);
+    let balances =
+        Vec::from_iter(payers.iter().map(|payer| payer.map_or(0, |(account, asset)| get_balance(account, asset))));
+    let mut selected =
+        Solver::new(&graph, &balances, SEARCH_EFFORT).select_all((0..).take(instructions.len()).collect());
+    selected.extend(graph.select_pairs(&selected, &balances));
     if let Some(max_count) = max_count.filter(|&max_count| selected.len() > max_count) {
         sort_by_descending_size(instructions, &mut selected);
-        selected = Solver::new(&legs, &balances).select_limited(&selected, max_count);
+        selected = Solver::new(&graph, &balances, SEARCH_EFFORT).select_limited(&selected, max_count);
     }
     selected.sort_unstable();
     selected.into_iter().map(|index| index as usize).collect()
 }
 
+/// Instructions that are indexed for searches, with any balances.
+pub struct Graph {
+    legs: Vec<[PositionLeg; 2]>,
+    index: LegIndex,
+}
+
+impl Graph {
+    /// Also returns the account and the asset of each position, or `None` for a position without debits.
+    pub fn new<Account: Hash + Eq, Asset: Hash + Eq>(
+        instructions: &[Instruction<Account, Asset>],
+    ) -> (Self, Vec<Option<(&Account, &Asset)>>) {
+        assert!(instructions.len() < 1 << 30, "{} instructions have too many legs for u32 indexes", instructions.len());
+        let (mut positions, mut payers) = (HashMap::default(), Vec::new());
+        let mut legs = vec![[PositionLeg::default(); 2]; instructions.len()];
+        for (instruction, position_legs) in instructions.iter().zip(&mut legs) {
+            for (leg, position_leg) in
+                instruction.iter_legs().zip(position_legs).filter(|(leg, _)| leg.payer != leg.payee)
+            {
+                let [payer, payee] = [&leg.payer, &leg.payee].map(|account| {
+                    let next_position = positions.len() as u32;
+                    *positions.entry((account, &leg.asset)).or_insert(next_position)
+                });
+                payers.resize(positions.len(), None);
+                payers[payer as usize] = Some((&leg.payer, &leg.asset));
+                *position_leg = PositionLeg { payer, payee, amount: leg.amount };
+            }
+        }
+        (Self::from_legs(legs, payers.len()), payers)
+    }
+
+    fn from_legs(legs: Vec<[PositionLeg; 2]>, position_count: usize) -> Self {
+        Self { index: LegIndex::new(&legs, position_count), legs }
+    }
+
+    /// Returns back-to-back trades that can settle with `selected`, which is feasible with `balances`.
+    fn select_pairs(&self, selected: &[u32], balances: &[u64]) -> Vec<u32> {
+        let mut is_selected = vec![false; self.legs.len()];
+        let mut remainders = Vec::from_iter(balances.iter().map(|&balance| i128::from(balance)));
+        for &index in selected {
+            is_selected[index as usize] = true;
+            for leg in self.legs[index as usize].iter().filter(|leg| leg.amount > 0) {
+                remainders[leg.payer as usize] -= i128::from(leg.amount);
+                remainders[leg.payee as usize] += i128::from(leg.amount);
+            }
+        }
+        let remainders = Vec::from_iter(remainders.into_iter().map(|amount| amount.try_into().unwrap_or(u64::MAX)));
+        let candidates = (0..).zip(is_selected).filter(|entry| !entry.1).map(|entry| entry.0);
+        let (pairs, legs) = find_offsetting_pairs(&self.legs, candidates);
+        let graph = Self::from_legs(legs, balances.len());
+        let indexes = Solver::new(&graph, &remainders, SEARCH_EFFORT).select_all((0..).take(pairs.len()).collect());
+        indexes.into_iter().flat_map(|index| pairs[index as usize]).collect()
+    }
+
+    /// Quickly returns a feasible subset of at most `max_count` of `candidates`, which are indexes of instructions. `balances` has
+    /// one amount for each position.
+    ///
+    /// It examines prefixes of doubling length until one yields half of [`PART_LENGTH`]. The rest of a feasible set stays feasible, so
+    /// repeated calls return all of it, in parts that are long only if they must settle together.
+    pub fn find_part(&self, mut candidates: impl Iterator<Item = u32>, balances: &[u64], max_count: usize) -> Vec<u32> {
+        let (mut prefix, mut length) = (Vec::new(), PART_LENGTH);
+        loop {
+            prefix.extend(candidates.by_ref().take(length - prefix.len()));
+            let part = Solver::new(self, balances, REPAIR_EFFORT).select_limited(&prefix, max_count);
+            if prefix.len() < length || part.len() >= max_count.min(PART_LENGTH / 2) {
+                return part;
+            }
+            length *= 2;
+        }
+    }
+}
+
 /// Sorts `indexes` by the first leg's amount relative to the mean of its asset, which stands in for an exchange rate.
 /// An issuer therefore gains no priority from a currency with large amounts.
-fn sort_by_descending_size<Account, Asset: Hash + Eq>(
+pub fn sort_by_descending_size<Account, Asset: Hash + Eq>(
     instructions: &[Instruction<Account, Asset>],
     indexes: &mut [u32],
 ) {

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use crate::solver::PositionLeg;
 
 /// The logarithm of the factor for a price that is one standard deviation better than the mean.
-const PRICE_WEIGHT: f64 = 0.8;
+const PRICE_WEIGHT: f64 = 0.6;
 
 /// Returns for each leg of `instructions` a factor for the cost of its removal, which is above 1 if its payer's price is
 /// better than the mean. Only that payer's trades enter the mean, so no other account can distort it. A payment has 1.

@@ -1,25 +1,28 @@
-//! The search: assume that all candidates settle, and remove debits of negative positions until none is left.
+//! The search: assume that all candidates settle, and make *moves* until no position is negative.
 //!
-//! A *position* is the balance of one account in one asset. Only a negative position loses a debit, and candidates that
-//! will be removed only add credits to positions that they do not debit. So they never displace another payer's debits.
+//! A *position* is the balance of one account in one asset. A move removes a debit of a negative position, or restores a credit of
+//! it that an earlier move has removed. Candidates that will be removed only add credits to positions that they do not debit. So
+//! they never displace another payer's debits.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use crate::price::compute_price_factors;
+use crate::{
+    Effort, Graph,
+    bit_set::BitSet,
+    leg_index::{LegIndex, get_list_index},
+};
 
-/// How often the search runs on the instructions that it has removed. A round ends the search if it adds nothing.
-const MAX_ROUND_COUNT: usize = 4;
-/// How many debits on each side of a deficit's amount are compared for one removal.
+/// How many entries of a list on each side of a deficit's amount are compared for one move.
 const NEIGHBOR_COUNT: usize = 32;
-/// After this many removals in all, a position without search budget compares only 1 debit on each side. That discards
-/// spam up to three times faster, but can lose all trades of an account without funds.
-const FULL_SEARCH_REMOVAL_COUNT: usize = 50_000;
 /// A position's search budget ends when it has lost a third of its debits, and 16 more.
 const REMOVAL_COST: i64 = 3;
 const INITIAL_SEARCH_BUDGET: i64 = 16 * REMOVAL_COST;
 /// The cost of passing a deficit to another position, relative to the cost of removing the same amount.
-const DEFICIT_WEIGHT: f64 = 3.0;
+const DEFICIT_WEIGHT: f64 = 6.0;
+/// Each move of an instruction raises the cost of the next by this fraction, so that the search leaves a cycle.
+const REPETITION_WEIGHT: f64 = 0.5;
+/// An instruction with this many moves is not restored.
+const MAX_MOVE_COUNT: u8 = 16;
 
 /// A leg between two position indexes. An `amount` of 0 marks an absent leg.
 #[derive(Clone, Copy, Default)]
@@ -31,9 +34,9 @@ pub(crate) struct PositionLeg {
 
 #[derive(Clone, Copy)]
 struct Position {
-    /// The balance after the selected instructions and the remaining candidates.
+    /// The balance after the selected instructions and the included candidates.
     net_balance: i128,
-    /// The sum of the remaining candidates' debits.
+    /// The sum of the included candidates' debits.
     candidate_debits: i128,
     /// Rises by 1 for each candidate debit, and falls by [`REMOVAL_COST`] for each removed one.
     search_budget: i64,
@@ -41,39 +44,40 @@ struct Position {
 
 pub(crate) struct Solver<'a> {
     legs: &'a [[PositionLeg; 2]],
+    index: &'a LegIndex,
+    effort: Effort,
     positions: Vec<Position>,
-    /// The remaining candidates' debits, as (position, amount, instruction index).
-    debits: BTreeSet<(u32, u64, u32)>,
-    is_selected: Vec<bool>,
-    removal_count: usize,
-    /// Computed at the first removal, which a feasible input never needs.
-    price_factors: OnceCell<Vec<[f32; 2]>>,
+    /// The entries of `index` that a move can use: the debits of included candidates, and the credits of removed ones.
+    movable_entries: BitSet,
+    /// By instruction, in the current search. An even count means that the candidate is included.
+    move_counts: Vec<u8>,
+    total_move_count: usize,
 }
 
 impl<'a> Solver<'a> {
-    pub fn new(legs: &'a [[PositionLeg; 2]], balances: &[u64]) -> Self {
+    pub fn new(graph: &'a Graph, balances: &[u64], effort: Effort) -> Self {
         let positions = balances.iter().map(|&balance| Position {
             net_balance: balance.into(),
             candidate_debits: 0,
             search_budget: INITIAL_SEARCH_BUDGET,
         });
         Self {
-            legs,
+            legs: &graph.legs,
+            index: &graph.index,
+            effort,
             positions: positions.collect(),
-            debits: BTreeSet::new(),
-            is_selected: vec![false; legs.len()],
-            removal_count: 0,
-            price_factors: OnceCell::new(),
+            movable_entries: BitSet::new(graph.index.entries.len()),
+            move_counts: vec![0; graph.legs.len()],
+            total_move_count: 0,
         }
     }
 
     /// Returns a feasible subset of `candidates`.
     pub fn select_all(mut self, mut candidates: Vec<u32>) -> Vec<u32> {
         let mut selected = Vec::new();
-        for _ in 0..MAX_ROUND_COUNT {
+        for _ in 0..self.effort.round_count {
             let previous_count = selected.len();
             self.add_feasible_subset(&mut candidates, &mut selected);
-            candidates.retain(|&index| !self.add_if_funded(index, &mut selected));
             if selected.len() == previous_count {
                 break;
             }
@@ -86,9 +90,7 @@ impl<'a> Solver<'a> {
         let mut selected = Vec::new();
         while selected.len() < max_count && !candidates.is_empty() {
             let (chunk, rest) = candidates.split_at(candidates.len().min(max_count - selected.len()));
-            let mut chunk = chunk.to_vec();
-            self.add_feasible_subset(&mut chunk, &mut selected);
-            chunk.retain(|&index| !self.add_if_funded(index, &mut selected));
+            self.add_feasible_subset(&mut chunk.to_vec(), &mut selected);
             candidates = rest;
         }
         selected
@@ -108,52 +110,57 @@ impl<'a> Solver<'a> {
 
     /// Moves a feasible subset of `candidates` to `selected`, and drops those that no subset could fund.
     fn add_feasible_subset(&mut self, candidates: &mut Vec<u32>, selected: &mut Vec<u32>) {
-        let mut debits = Vec::with_capacity(candidates.len());
-        for &index in candidates.iter() {
-            self.apply_legs(index, 1);
-            self.is_selected[index as usize] = true;
-            debits.extend(self.iter_legs(index).map(|leg| (leg.payer, leg.amount, index)));
-        }
+        candidates.iter().for_each(|&index| self.apply_legs(index, 1));
         let mut payers = Vec::new();
-        for &(payer, amount, _) in &debits {
-            let position = &mut self.positions[payer as usize];
-            if position.net_balance < 0 && position.candidate_debits == 0 {
-                payers.push(payer);
+        for &index in candidates.iter() {
+            self.move_counts[index as usize] = 0;
+            self.set_movable(index, [true, false]);
+            for leg in self.iter_legs(index) {
+                let position = &mut self.positions[leg.payer as usize];
+                payers.extend((position.net_balance < 0 && position.candidate_debits == 0).then_some(leg.payer));
+                position.candidate_debits += i128::from(leg.amount);
+                position.search_budget += 1;
             }
-            position.candidate_debits += i128::from(amount);
-            position.search_budget += 1;
         }
-        self.debits = debits.into_iter().collect();
 
-        self.remove_debits(&mut payers, Self::find_unfundable_debit);
-        candidates.retain(|&index| self.is_selected[index as usize]);
-        self.remove_debits(&mut payers, Self::find_cheapest_removal);
+        self.make_moves(&mut payers, Self::find_unfundable_debit, false);
+        candidates.retain(|&index| self.is_included(index));
+        self.make_moves(&mut payers, Self::find_cheapest_move, true);
 
-        for (payer, ..) in std::mem::take(&mut self.debits) {
-            self.positions[payer as usize].candidate_debits = 0;
+        for &index in candidates.iter() {
+            self.set_movable(index, [false; 2]);
+            self.iter_legs(index).for_each(|leg| self.positions[leg.payer as usize].candidate_debits = 0);
         }
-        selected.extend(candidates.extract_if(.., |index| self.is_selected[*index as usize]));
+        selected.extend(candidates.extract_if(.., |index| self.is_included(*index)));
+        candidates.retain(|&index| !self.add_if_funded(index, selected));
     }
 
-    /// Removes the instructions that `find_debit` returns for negative positions, starting at `payers`.
-    fn remove_debits(&mut self, payers: &mut Vec<u32>, find_debit: impl Fn(&Self, u32) -> Option<u32>) {
+    /// Moves the instructions that `find_move` returns for negative positions, starting at `payers`.
+    fn make_moves(
+        &mut self,
+        payers: &mut Vec<u32>,
+        find_move: impl Fn(&Self, u32) -> Option<u32>,
+        is_reversible: bool,
+    ) {
         let mut queue: VecDeque<u32> = payers.drain(..).collect();
         while let Some(payer) = queue.pop_front() {
             while self.positions[payer as usize].net_balance < 0 {
-                let Some(index) = find_debit(self, payer) else {
+                let Some(index) = find_move(self, payer) else {
                     payers.push(payer);
                     break;
                 };
-                self.apply_legs(index, -1);
-                self.is_selected[index as usize] = false;
-                self.removal_count += 1;
+                let is_removal = self.is_included(index);
+                let sign = if is_removal { -1 } else { 1 };
+                self.apply_legs(index, sign.into());
+                self.move_counts[index as usize] += 1;
+                self.total_move_count += usize::from(is_reversible);
+                let is_restorable = is_removal && is_reversible && self.move_counts[index as usize] < MAX_MOVE_COUNT;
+                self.set_movable(index, [!is_removal, is_restorable]);
                 for leg in self.iter_legs(index) {
-                    self.debits.remove(&(leg.payer, leg.amount, index));
-                    self.positions[leg.payer as usize].candidate_debits -= i128::from(leg.amount);
-                    self.positions[leg.payer as usize].search_budget -= REMOVAL_COST;
-                    if self.positions[leg.payee as usize].net_balance < 0 {
-                        queue.push_back(leg.payee);
-                    }
+                    self.positions[leg.payer as usize].candidate_debits += i128::from(sign) * i128::from(leg.amount);
+                    self.positions[leg.payer as usize].search_budget += sign * REMOVAL_COST;
+                    let lowered = if is_removal { leg.payee } else { leg.payer };
+                    queue.extend((self.positions[lowered as usize].net_balance < 0).then_some(lowered));
                 }
             }
         }
@@ -163,39 +170,67 @@ impl<'a> Solver<'a> {
     fn find_unfundable_debit(&self, payer: u32) -> Option<u32> {
         let position = self.positions[payer as usize];
         let min_amount = u64::try_from(position.net_balance + position.candidate_debits + 1).ok()?;
-        self.debits.range((payer, min_amount, 0)..=(payer, u64::MAX, u32::MAX)).next().map(|&(.., index)| index)
+        let (_, larger) = self.index.split_list(get_list_index(payer, true), min_amount);
+        let entry_index = self.movable_entries.iter_from(larger.start).next().filter(|index| larger.contains(index))?;
+        Some(self.index.entries[entry_index].1)
     }
 
-    /// Finds the debit of the negative position `payer` that costs least per unit of its deficit.
-    fn find_cheapest_removal(&self, payer: u32) -> Option<u32> {
-        let deficit = u64::try_from(-self.positions[payer as usize].net_balance).unwrap_or(u64::MAX);
-        let has_budget =
-            self.removal_count < FULL_SEARCH_REMOVAL_COUNT || self.positions[payer as usize].search_budget > 0;
-        let neighbor_count = if has_budget { NEIGHBOR_COUNT } else { 1 };
-        let smaller = self.debits.range((payer, 0, 0)..(payer, deficit, 0)).rev().take(neighbor_count);
-        let larger = self.debits.range((payer, deficit, 0)..=(payer, u64::MAX, u32::MAX)).take(neighbor_count);
-        let costs = smaller.chain(larger).map(|&(_, amount, index)| {
-            (self.estimate_removal_cost(index, payer) * amount as f64 / amount.min(deficit) as f64, index)
+    /// Finds the move for the negative position `payer` that costs least per unit of its deficit.
+    fn find_cheapest_move(&self, payer: u32) -> Option<u32> {
+        let position = self.positions[payer as usize];
+        let deficit = u64::try_from(-position.net_balance).unwrap_or(u64::MAX);
+        let is_full_search = self.total_move_count < self.effort.full_move_count;
+        let is_wide = is_full_search || (self.effort.uses_position_budgets && position.search_budget > 0);
+        let neighbor_count = if is_wide { NEIGHBOR_COUNT } else { 1 };
+        let entry_indexes =
+            [true, false].into_iter().filter(|&is_debit| is_debit || is_full_search).flat_map(|is_debit| {
+                let (smaller, larger) = self.index.split_list(get_list_index(payer, is_debit), deficit);
+                let smaller =
+                    self.movable_entries.iter_below(smaller.end).take_while(move |&index| index >= smaller.start);
+                let larger = self.movable_entries.iter_from(larger.start).take_while(move |&index| index < larger.end);
+                smaller.take(neighbor_count).chain(larger.take(neighbor_count))
+            });
+        let costs = entry_indexes.map(|entry_index| {
+            let (amount, index) = self.index.entries[entry_index];
+            (self.estimate_move_cost(index, payer) * amount as f64 / amount.min(deficit) as f64, index)
         });
-        // Among equal costs, the latest instruction is removed.
+        // Among equal costs, the latest instruction moves.
         costs.min_by(|left, right| left.0.total_cmp(&right.0).then(right.1.cmp(&left.1))).map(|(_, index)| index)
     }
 
-    /// Estimates the value that is lost by removing the instruction at `index`, in multiples of its own value. The
+    /// Estimates the value that is lost by moving the instruction at `index`, in multiples of its own value. The
     /// effects on positions other than `payer` count as fractions of a leg, so they are independent of the asset.
-    fn estimate_removal_cost(&self, index: u32, payer: u32) -> f64 {
-        let (mut added_deficit, mut removed_deficit) = (0.0, 0.0);
+    fn estimate_move_cost(&self, index: u32, payer: u32) -> f64 {
+        let (is_removal, mut added_deficit, mut removed_deficit) = (self.is_included(index), 0.0, 0.0);
         for leg in self.iter_legs(index) {
+            let (raised, lowered) = if is_removal { (leg.payer, leg.payee) } else { (leg.payee, leg.payer) };
             let get_fraction = |amount: i128| amount.clamp(0, leg.amount.into()) as u64 as f64 / leg.amount as f64;
-            added_deficit += 1.0 - get_fraction(self.positions[leg.payee as usize].net_balance);
-            if leg.payer != payer {
-                removed_deficit += get_fraction(-self.positions[leg.payer as usize].net_balance);
+            added_deficit += 1.0 - get_fraction(self.positions[lowered as usize].net_balance);
+            if raised != payer {
+                removed_deficit += get_fraction(-self.positions[raised as usize].net_balance);
             }
         }
-        let side = usize::from(self.legs[index as usize][0].payer != payer);
-        let price_factor =
-            f64::from(self.price_factors.get_or_init(|| compute_price_factors(self.legs))[index as usize][side]);
-        (1.0 + DEFICIT_WEIGHT * added_deficit) * price_factor / (1.0 + removed_deficit)
+        let (first_leg, price_factors) = (self.legs[index as usize][0], self.index.price_factors[index as usize]);
+        let price_factor = match is_removal {
+            true => price_factors[usize::from(first_leg.payer != payer)],
+            false => price_factors[usize::from(first_leg.payee == payer)].recip(),
+        };
+        let repetition_factor = 1.0 + REPETITION_WEIGHT * f64::from(self.move_counts[index as usize]);
+        (1.0 + DEFICIT_WEIGHT * added_deficit) * f64::from(price_factor) * repetition_factor / (1.0 + removed_deficit)
+    }
+
+    fn is_included(&self, index: u32) -> bool {
+        self.move_counts[index as usize].is_multiple_of(2)
+    }
+
+    /// `are_movable` has the value for the debits of the instruction at `index`, and that for its credits.
+    fn set_movable(&mut self, index: u32, are_movable: [bool; 2]) {
+        let legs = self.legs[index as usize].iter().zip(self.index.entry_indexes[index as usize]);
+        for (_, entry_indexes) in legs.filter(|(leg, _)| leg.amount > 0) {
+            for (entry_index, is_movable) in entry_indexes.into_iter().zip(are_movable) {
+                self.movable_entries.set_membership(entry_index as usize, is_movable);
+            }
+        }
     }
 
     /// Adds the legs of the instruction at `index` to the net balances, or subtracts them if `sign` is -1.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use nilvara_netting::{Instruction, Leg, find_settlement_set};
+use nilvara_netting::{Graph, Instruction, Leg, PART_LENGTH, find_settlement_set};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -60,6 +60,21 @@ fn generate_trades(rng: &mut ChaCha8Rng, count: usize) -> Vec<TestInstruction> {
 
 fn sum_values<'a>(instructions: impl IntoIterator<Item = &'a TestInstruction>) -> f64 {
     instructions.into_iter().map(|instruction| instruction.first_leg.amount as f64).sum()
+}
+
+fn generate_trades_at_identical_prices(seed: u64, count: usize) -> Vec<TestInstruction> {
+    let mut trades = generate_trades(&mut ChaCha8Rng::seed_from_u64(seed), count);
+    for trade in &mut trades {
+        trade.second_leg = trade.second_leg.map(|leg| Leg { amount: trade.first_leg.amount, ..leg });
+    }
+    trades
+}
+
+/// Returns the share of the value that settles if all brokers but broker 0 have their net debits.
+fn compute_share_without_funds(trades: &[TestInstruction]) -> f64 {
+    let mut balances = compute_net_debits(trades);
+    balances.retain(|&(account, _), _| account != 0);
+    sum_values(find_set(trades, &balances, None).iter().map(|&index| &trades[index])) / sum_values(trades)
 }
 
 #[test]
@@ -128,13 +143,53 @@ fn net_debits_fund_all_trades_in_limited_sets() {
 #[test]
 fn default_of_largest_broker_leaves_most_value_settled() {
     for seed in 0..6 {
-        let trades = generate_trades(&mut ChaCha8Rng::seed_from_u64(seed), 20_000);
-        let mut balances = compute_net_debits(&trades);
-        balances.retain(|&(account, _), _| account != 0);
-        let set = find_set(&trades, &balances, None);
-        let share = sum_values(set.iter().map(|&index| &trades[index])) / sum_values(&trades);
+        let share = compute_share_without_funds(&generate_trades(&mut ChaCha8Rng::seed_from_u64(seed), 20_000));
         assert!(share > 0.95 && share < 1.0, "seed {seed} settled a share of {share}");
     }
+}
+
+/// With few trades per balance, a search that only removes loses all trades of the broker without funds.
+#[test]
+fn default_of_largest_broker_leaves_most_value_of_a_small_book_settled() {
+    let shares = Vec::from_iter(
+        (0..20).map(|seed| compute_share_without_funds(&generate_trades(&mut ChaCha8Rng::seed_from_u64(seed), 1_000))),
+    );
+    assert!(shares.iter().all(|&share| share > 0.8), "the shares are {shares:?}");
+}
+
+/// Broker 0 passes each trade on at the same price, apart from 20.
+#[test]
+fn account_without_funds_settles_back_to_back_trades_at_identical_prices() {
+    for seed in 0..6 {
+        let mut trades = generate_trades_at_identical_prices(seed, 5_000);
+        let replace_account = |account: u32| if account == 0 { 0 } else { account % 39 + 1 };
+        let reverse_leg =
+            |leg: Leg<u32, u32>| Leg { payer: replace_account(leg.payee), payee: replace_account(leg.payer), ..leg };
+        let own_trades = trades.iter().filter(|trade| trade.iter_legs().any(|leg| leg.payer == 0)).skip(20);
+        trades.extend(Vec::from_iter(own_trades.map(|trade| Instruction {
+            first_leg: reverse_leg(trade.first_leg),
+            second_leg: trade.second_leg.map(reverse_leg),
+        })));
+        let share = compute_share_without_funds(&trades);
+        assert!(share > 0.95, "seed {seed} settled a share of {share}");
+    }
+}
+
+#[test]
+fn parts_of_a_feasible_set_are_short_and_cover_it() {
+    let trades = generate_trades(&mut ChaCha8Rng::seed_from_u64(3), 100_000);
+    let (mut balances, (graph, payers)) = (compute_net_debits(&trades), Graph::new(&trades));
+    let mut is_open = vec![true; trades.len()];
+    for _ in 0..4 {
+        let amounts = Vec::from_iter(
+            payers.iter().map(|payer| payer.map_or(0, |(&account, &asset)| balances[&(account, asset)] as u64)),
+        );
+        let part = graph.find_part((0..100_000).filter(|&index| is_open[index as usize]), &amounts, usize::MAX);
+        balances = apply_all(part.iter().map(|&index| &trades[index as usize]), &balances);
+        assert!(part.len() <= PART_LENGTH && balances.values().all(|&balance| balance >= 0));
+        assert!(part.iter().all(|&index| std::mem::take(&mut is_open[index as usize])));
+    }
+    assert!(!is_open.contains(&true));
 }
 
 #[test]
@@ -180,13 +235,6 @@ fn feasible_cycle_above_max_count_blocks_no_other_cycle() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn account_without_funds_settles_trades_at_identical_prices() {
-    let mut trades = generate_trades(&mut ChaCha8Rng::seed_from_u64(0), 20_000);
-    for trade in &mut trades {
-        trade.second_leg = trade.second_leg.map(|leg| Leg { amount: trade.first_leg.amount, ..leg });
-    }
-    let mut balances = compute_net_debits(&trades);
-    balances.retain(|&(account, _), _| account != 0);
-    let set = find_set(&trades, &balances, None);
-    let share = sum_values(set.iter().map(|&index| &trades[index])) / sum_values(&trades);
+    let share = compute_share_without_funds(&generate_trades_at_identical_prices(0, 20_000));
     assert!(share > 0.95, "known issue: the set has a share of only {share} of the value");
 }

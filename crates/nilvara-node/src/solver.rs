@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use nilvara_ledger::{LedgerReader, SetFinder};
+use nilvara_ledger::{LedgerReader, SearchReport, SetFinder};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer pause would delay the set that a pay-in has completed.
@@ -16,8 +16,8 @@ pub fn run_solver(ledger: &LedgerReader) -> ! {
     let mut finder = SetFinder::new(ledger.clone());
     loop {
         let start_time = Instant::now();
-        if let Some(instruction_count) = finder.update_proposal() {
-            tracing::debug!(instruction_count, duration = ?start_time.elapsed(), "searched for a settlement set");
+        if let Some(SearchReport { candidate_count, set_length }) = finder.update_proposal() {
+            tracing::debug!(candidate_count, set_length, duration = ?start_time.elapsed(), "searched for a settlement set");
         }
         thread::sleep(start_time.elapsed().clamp(POLL_INTERVAL, MAX_PAUSE));
     }

@@ -33,6 +33,7 @@ pub async fn get_instructions(
         max_deadline_ms: query.deadline_ms.unwrap_or(u64::MAX),
         payment: query.payment_id.map(|id| (query.sender.unwrap_or(address), id)),
         first_number: query.from_number.unwrap_or(0),
+        is_page_only: query.page_only == Some(true),
         max_count: validate_limit(query.limit)?,
     };
     context.check_current()?;

@@ -14,9 +14,7 @@ use crate::{
     PayloadError, Selection, SetError,
     account::Field,
     cells::CellKey,
-    instructions::{
-        InstructionReader, NetPositions, OpenInstruction, Proposal, ResultFinder, SHORT_SET_LENGTH, find_set,
-    },
+    instructions::{InstructionReader, NetPositions, OpenInstruction, Proposal, ResultFinder, find_part},
     records::{INSTRUCTION_GROUP_LENGTH, StateReader, create_instruction_key},
 };
 
@@ -106,46 +104,59 @@ impl Executor<'_> {
 
     /// Returns them by sender and number.
     fn select_entries(&mut self, proposal: &Proposal, max_count: usize) -> Vec<Entry> {
-        let (mut seen_numbers, mut selected) = (HashSet::default(), Vec::<Entry>::new());
         let touched_numbers = Vec::from_iter(self.touched_numbers.iter().copied().take(MAX_TOUCHED_COUNT));
-        for numbers in [&*proposal.offered_numbers, &proposal.found_numbers, &proposal.ended_numbers, &touched_numbers]
-        {
-            let free_count = max_count - selected.len();
-            if free_count == 0 {
-                break;
-            }
-            let numbers = Vec::from_iter(numbers.iter().copied().filter(|&number| seen_numbers.insert(number)));
-            let (due, ended): (Vec<_>, Vec<_>) = self
-                .read_entries(&numbers)
-                .into_iter()
-                .flatten()
-                .partition(|entry| entry.1 == InstructionResult::Settled);
-            selected.extend(ended.into_iter().take(free_count));
-            // A tentative block has settled an earlier set. The solver's thread finds the rest once that is final.
-            let is_superseded = due.len() > SHORT_SET_LENGTH && numbers.len() - due.len() > SHORT_SET_LENGTH;
-            let mut indexes = self.select_funded(&selected, &due, max_count, is_superseded).into_iter().peekable();
-            selected.extend((0..).zip(due).filter_map(|(index, entry)| indexes.next_if_eq(&index).map(|_| entry)));
+        let mut selected = Vec::new();
+        self.add_entries(&mut selected, &proposal.offered_numbers, max_count);
+        let found_numbers = self.select_found_numbers(proposal, &selected, max_count);
+        for numbers in [&found_numbers, &proposal.ended_numbers, &touched_numbers] {
+            self.add_entries(&mut selected, numbers, max_count);
         }
         selected.sort_by_cached_key(|(open, _)| (open.sender, open.number));
         selected
     }
 
-    /// Returns the ascending indexes of those of `due` that can settle with `selected`, up to `max_count` with them.
-    fn select_funded(&self, selected: &[Entry], due: &[Entry], max_count: usize, is_all_or_none: bool) -> Vec<usize> {
+    /// Returns the part of the solver's set that can settle with `selected`. It reads no instruction from the state, so a set that is
+    /// outdated, or that a party has made fail, costs little.
+    fn select_found_numbers(
+        &mut self,
+        proposal: &Proposal,
+        selected: &[Entry],
+        max_count: usize,
+    ) -> Vec<InstructionNumber> {
+        let Some(set) = proposal.found_set.as_ref().filter(|_| selected.len() < max_count) else { return Vec::new() };
+        let closed_numbers =
+            proposal.closed_numbers.iter().flat_map(|entry| entry.1.iter()).chain(&self.writer.closed_numbers);
+        let excluded = HashSet::from_iter(closed_numbers.copied().chain(selected.iter().map(|entry| entry.0.number)));
+        let (state, positions, mut finder) = (&self.writer, sum_entries(selected), ResultFinder::default());
+        let is_due = |number, open: &OpenInstruction| {
+            !excluded.contains(&number)
+                && finder.find_result(state, open, |time_ms| self.clock.is_past(time_ms))
+                    == Some(InstructionResult::Settled)
+        };
+        let get_balance = |account, asset| positions.compute_available_amount(state, account, asset);
+        set.select_part(is_due, get_balance, max_count - selected.len())
+    }
+
+    /// Adds those of `numbers` that can resolve with `selected`, up to `max_count` with them.
+    fn add_entries(&mut self, selected: &mut Vec<Entry>, numbers: &[InstructionNumber], max_count: usize) {
+        if numbers.is_empty() || selected.len() == max_count {
+            return;
+        }
+        let mut seen_numbers = HashSet::from_iter(selected.iter().map(|entry| entry.0.number));
+        let numbers = Vec::from_iter(numbers.iter().copied().filter(|&number| seen_numbers.insert(number)));
+        let (due, ended): (Vec<_>, Vec<_>) =
+            self.read_entries(&numbers).into_iter().flatten().partition(|entry| entry.1 == InstructionResult::Settled);
+        selected.extend(ended.into_iter().take(max_count - selected.len()));
         let free_count = max_count - selected.len();
         if due.is_empty()
-            || (due.len() <= free_count && sum_entries(selected.iter().chain(due)).check_funds(&self.writer).is_ok())
+            || (due.len() <= free_count && sum_entries(selected.iter().chain(&due)).check_funds(&self.writer).is_ok())
         {
-            return (0..due.len()).collect();
+            return selected.extend(due);
         }
-        if is_all_or_none {
-            return Vec::new();
-        }
-        let positions = sum_entries(selected);
-        let get_balance = |account, asset| {
-            Amount::try_from(positions.compute_remainder(&self.writer, account, asset)).unwrap_or(Amount::MAX)
-        };
-        find_set(due.iter().map(|entry| &*entry.0), get_balance, free_count)
+        let positions = sum_entries(&*selected);
+        let get_balance = |account, asset| positions.compute_available_amount(&self.writer, account, asset);
+        let mut indexes = find_part(due.iter().map(|entry| &*entry.0), get_balance, free_count).into_iter().peekable();
+        selected.extend((0..).zip(due).filter_map(|(index, entry)| indexes.next_if_eq(&index).map(|_| entry)));
     }
 
     fn read_entries(&mut self, numbers: &[InstructionNumber]) -> Vec<Result<Entry, SetError>> {

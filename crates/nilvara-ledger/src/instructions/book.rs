@@ -5,8 +5,8 @@ use std::{
     sync::Arc,
 };
 
-use foldhash::HashMap;
-use nilvara_state::Record;
+use foldhash::{HashMap, HashSet};
+use nilvara_state::{ChangeList, Record};
 use nilvara_types::{Amount, Asset, InstructionNumber, PaymentId, PublicKey};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -14,8 +14,8 @@ use super::{InstructionReader, OpenInstruction, Proposal, ResolvedGroup};
 use crate::{
     AccountState, LedgerReader,
     records::{
-        INSTRUCTION, INSTRUCTION_GROUP_LENGTH, RESOLVED, create_instruction_key, decode_instruction_number,
-        decode_value,
+        ACCOUNT, INSTRUCTION, INSTRUCTION_GROUP_LENGTH, POLICY_CHANGE, RESOLVED, create_instruction_key,
+        decode_instruction_number, decode_value,
     },
     state::Delta,
 };
@@ -24,8 +24,10 @@ use crate::{
 const MAX_CHANGE_COUNT: usize = 1 << 21;
 
 /// The final records that have changed since the book's last update.
+#[derive(Default)]
 struct Changes {
-    records: Vec<Record>,
+    lists: Vec<Arc<ChangeList>>,
+    change_count: usize,
     height: u64,
 }
 
@@ -42,16 +44,15 @@ impl InstructionFeed {
     /// Call it once the final state has `delta`.
     pub fn record_block(&self, height: u64, delta: &Delta) {
         let mut changes = self.changes.lock();
-        let Some(Changes { records, height: last_height }) = &mut *changes else { return };
+        let Some(Changes { lists, change_count, height: last_height }) = &mut *changes else { return };
         if delta.parent_globals.instructions.open_count > 0 || delta.globals.instructions.open_count > 0 {
-            let new_records = delta.changes.iter().flat_map(|list| &list.changes).map(|change| &change.new);
-            let first_index = records.len();
-            records.extend(new_records.filter(|record| matches!(record.kind(), INSTRUCTION | RESOLVED)).cloned());
-            // An instruction that the block has queued or marked, and then resolved, must end up absent.
-            records[first_index..].sort_by_key(Record::kind);
+            lists.extend_from_slice(&delta.changes);
+            *change_count += delta.changes.iter().map(|list| list.changes.len()).sum::<usize>();
+            let closed_numbers = Some((height, delta.closed_numbers.clone())).filter(|entry| !entry.1.is_empty());
+            self.proposal.lock().closed_numbers.extend(closed_numbers);
         }
         *last_height = height;
-        changes.take_if(|changes| changes.records.len() > MAX_CHANGE_COUNT);
+        changes.take_if(|changes| changes.change_count > MAX_CHANGE_COUNT);
     }
 
     /// Call it once a snapshot has replaced the final state.
@@ -69,9 +70,56 @@ pub struct InstructionBook {
     pub(super) height: u64,
     pub(super) instructions: BTreeMap<InstructionNumber, Arc<OpenInstruction>>,
     numbers_by_party: HashMap<PublicKey, BTreeSet<InstructionNumber>>,
+    /// What has changed since [`Self::take_changes`]. `None` before its first call.
+    log: Mutex<Option<ChangeLog>>,
+}
+
+#[derive(Default)]
+struct ChangeLog {
+    numbers: Vec<InstructionNumber>,
+    accounts: HashSet<PublicKey>,
+    accounts_with_new_keys: HashSet<PublicKey>,
+}
+
+pub(super) struct BookChanges {
+    /// Whether `instructions` replaces all that earlier calls have returned.
+    pub is_whole_book: bool,
+    /// Those whose result may have changed, with `None` if it is no longer open.
+    pub instructions: Vec<(InstructionNumber, Option<Arc<OpenInstruction>>)>,
+    /// The parties whose balances may have changed.
+    pub accounts: HashSet<PublicKey>,
 }
 
 impl InstructionBook {
+    /// Only one reader can follow the changes.
+    pub(super) fn take_changes(&self, is_first_call: bool) -> BookChanges {
+        let Some(log) = self.log.lock().replace(ChangeLog::default()).filter(|_| !is_first_call) else {
+            let instructions = self.instructions.iter().map(|(&number, open)| (number, Some(open.clone()))).collect();
+            return BookChanges { is_whole_book: true, instructions, accounts: HashSet::default() };
+        };
+        let party_numbers = log.accounts_with_new_keys.iter().filter_map(|account| self.numbers_by_party.get(account));
+        let numbers = log.numbers.iter().chain(party_numbers.flatten());
+        let instructions = numbers.map(|number| (*number, self.instructions.get(number).cloned())).collect();
+        BookChanges { is_whole_book: false, instructions, accounts: log.accounts }
+    }
+
+    fn apply_changes(&mut self, list: &ChangeList) {
+        let is_relevant = |record: &&Record| matches!(record.kind(), ACCOUNT | INSTRUCTION | POLICY_CHANGE | RESOLVED);
+        let mut records = Vec::from_iter(list.changes.iter().map(|change| &change.new).filter(is_relevant));
+        // An instruction that the block has queued or marked, and then resolved, must end up absent.
+        records.sort_by_key(|record| record.kind());
+        for record in records {
+            if matches!(record.kind(), INSTRUCTION | RESOLVED) {
+                self.apply_record(record);
+            } else if let Some(log) = self.log.get_mut() {
+                let account = PublicKey(record.identifier().try_into().expect("the group is an address"));
+                let accounts =
+                    if record.kind() == ACCOUNT { &mut log.accounts } else { &mut log.accounts_with_new_keys };
+                accounts.extend(self.numbers_by_party.contains_key(&account).then_some(account));
+            }
+        }
+    }
+
     fn apply_record(&mut self, record: &Record) {
         let number = decode_instruction_number(record);
         if record.kind() == RESOLVED {
@@ -82,13 +130,16 @@ impl InstructionBook {
                 self.numbers_by_party.entry(party).or_default().insert(number);
             }
             self.instructions.insert(number, open.into());
+            self.log.get_mut().iter_mut().for_each(|log| log.numbers.push(number));
         } else {
             self.remove_instruction(number);
         }
     }
 
     fn remove_instruction(&mut self, number: InstructionNumber) {
-        for party in self.instructions.remove(&number).iter().flat_map(|open| list_parties(open)) {
+        let Some(open) = self.instructions.remove(&number) else { return };
+        self.log.get_mut().iter_mut().for_each(|log| log.numbers.push(number));
+        for party in list_parties(&open) {
             if self
                 .numbers_by_party
                 .get_mut(&party)
@@ -113,6 +164,8 @@ pub struct InstructionFilter {
     pub payment: Option<(PublicKey, PaymentId)>,
     pub first_number: InstructionNumber,
     pub max_count: usize,
+    /// Whether the totals are omitted, and the count covers only the page.
+    pub is_page_only: bool,
 }
 
 /// The sums of an account's instructions in one asset.
@@ -146,16 +199,16 @@ impl LedgerReader {
         let mut book = feed.book.write();
         loop {
             let mut changes = feed.changes.lock();
-            if let Some(Changes { records, height }) = &mut *changes {
-                let records = std::mem::take(records);
-                book.height = *height;
+            if let Some(pending) = &mut *changes {
+                book.height = pending.height;
+                let lists = std::mem::replace(pending, Changes { height: book.height, ..Changes::default() }).lists;
                 drop(changes);
-                records.iter().for_each(|record| book.apply_record(record));
+                lists.iter().for_each(|list| book.apply_changes(list));
                 return RwLockWriteGuard::downgrade(book);
             }
             // The scan may see parts of later blocks, whose changes the next iteration repeats.
             let tables = self.tables.read().clone();
-            *changes = Some(Changes { records: Vec::new(), height: tables.final_height });
+            *changes = Some(Changes { height: tables.final_height, ..Changes::default() });
             drop(changes);
             *book = InstructionBook::default();
             let counts = tables.globals.instructions;
@@ -177,7 +230,7 @@ impl LedgerReader {
         }
     }
 
-    /// Takes time in proportion to all open instructions of `account`.
+    /// The totals take time in proportion to all open instructions of `account`.
     pub fn list_instructions(&self, account: &PublicKey, filter: InstructionFilter) -> AccountInstructions {
         let (book, state) = loop {
             let (book, state) = (self.read_book(), self.get_account(account));
@@ -188,7 +241,12 @@ impl LedgerReader {
             std::thread::yield_now();
         };
         let mut list = AccountInstructions { final_height: book.height, ..AccountInstructions::default() };
-        for open in book.numbers_by_party.get(account).into_iter().flatten().map(|number| &book.instructions[number]) {
+        let first_number = if filter.is_page_only { filter.first_number } else { 0 };
+        let numbers = book.numbers_by_party.get(account).into_iter().flat_map(|numbers| numbers.range(first_number..));
+        for open in numbers.map(|number| &book.instructions[number]) {
+            if filter.is_page_only && list.next_number.is_some() {
+                break;
+            }
             if let Some(leg) = open.find_held_leg().filter(|leg| leg.payer == account) {
                 list.totals.entry(leg.asset.clone()).or_default().held += leg.amount;
             }
@@ -197,6 +255,9 @@ impl LedgerReader {
             {
                 list.add_instruction(account, open, filter);
             }
+        }
+        if filter.is_page_only {
+            (list.totals, list.instruction_count) = (BTreeMap::new(), list.instructions.len() as u64);
         }
         for (asset, totals) in &mut list.totals {
             totals.available = compute_unreserved_amount(account, &state, asset) - totals.held;

@@ -4,6 +4,8 @@
 
 mod actions;
 mod book;
+mod candidates;
+mod found_set;
 mod proposal;
 mod removal;
 mod set;
@@ -15,9 +17,9 @@ use nilvara_types::{
     Action, Amount, Asset, Instruction, InstructionLeg, InstructionNumber, InstructionResult, Payment, PaymentId,
     PublicKey,
 };
-pub use proposal::{Proposal, SHORT_SET_LENGTH, SetFinder};
+pub use proposal::{Proposal, SearchReport, SetFinder};
 pub use removal::ResolvedGroup;
-pub use set::{NetPositions, SetError, find_set};
+pub use set::{NetPositions, SetError, find_part};
 
 use crate::{
     account::Field,

@@ -2,20 +2,24 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
-use nilvara_types::{Amount, Asset, InstructionNumber, InstructionResult, MAX_SET_LENGTH, PublicKey};
+use foldhash::HashSet;
+use nilvara_netting::find_settlement_set;
+use nilvara_types::{InstructionNumber, InstructionResult, MAX_SET_LENGTH};
 
-use super::{InstructionBook, InstructionReader, NetPositions, OpenInstruction, ResultFinder, SetError, find_set};
-use crate::LedgerReader;
+use super::{
+    NetPositions, OpenInstruction, ResultFinder, SetError,
+    candidates::{Candidates, PositionKey},
+    found_set::FoundSet,
+    set::convert_instructions,
+};
+use crate::{LedgerReader, tables::Tables};
 
 /// The limit on a proposal's instructions that end without a settlement, which bounds the work of expiry in a block.
 const MAX_ENDED_COUNT: usize = 8_192;
-/// The limit on a client's set, and the lowest limit on the solver's. Checking a set costs a leader time even if it fails.
-pub const SHORT_SET_LENGTH: usize = 16_384;
-/// A longer set must have mostly settled this many blocks after it was found, or the limit falls.
-const SETTLEMENT_TIMEOUT_HEIGHTS: u64 = 16;
-/// The limit then doubles once in this many blocks.
-const RECOVERY_HEIGHTS: u64 = 128;
+/// The limit on a client's set, which a leader reads from the state even if it fails.
+const MAX_OFFERED_COUNT: usize = 16_384;
+/// The limit on the paying positions of the solver's set. A leader reads their balances even if the set fails.
+const MAX_PAYER_COUNT: usize = 32_768;
 /// While there is a proposal, signed transactions leave it this fraction of a payload.
 const RESERVED_BYTES_DIVISOR: u64 = 8;
 
@@ -24,134 +28,115 @@ const RESERVED_BYTES_DIVISOR: u64 = 8;
 pub struct Proposal {
     /// The set of a client.
     pub offered_numbers: Arc<Vec<InstructionNumber>>,
-    /// The set of the solver.
-    pub found_numbers: Arc<Vec<InstructionNumber>>,
+    pub found_set: Option<Arc<FoundSet>>,
     /// Posted, void and expired instructions, and those with replaced keys.
     pub ended_numbers: Arc<Vec<InstructionNumber>>,
+    /// With their heights, the [closed numbers](crate::state::Delta::closed_numbers) of the blocks that the solver has not seen.
+    pub closed_numbers: Vec<(u64, Arc<Vec<InstructionNumber>>)>,
 }
 
 impl Proposal {
     pub fn compute_reserved_bytes(&self, max_payload_bytes: u64) -> u64 {
-        let is_empty =
-            [&self.offered_numbers, &self.found_numbers, &self.ended_numbers].iter().all(|list| list.is_empty());
+        let is_empty = self.offered_numbers.is_empty() && self.found_set.is_none() && self.ended_numbers.is_empty();
         if is_empty { 0 } else { max_payload_bytes / RESERVED_BYTES_DIVISOR }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SearchReport {
+    /// How many instructions the search has examined.
+    pub candidate_count: usize,
+    pub set_length: usize,
 }
 
 /// Keeps the proposal of a ledger current.
 pub struct SetFinder {
     ledger: LedgerReader,
     height: Option<u64>,
-    /// This and the next two fields are the inputs of the last search.
-    max_count: usize,
-    due_numbers: Vec<InstructionNumber>,
-    balances: Vec<(PublicKey, Asset, Amount)>,
-    limit: SetLimit,
-}
-
-/// Shortens the solver's sets after a long one has failed, such as one that a party defunds in every block or that fits no payload.
-/// It would otherwise occupy the ledger's thread of every leader.
-#[derive(Default)]
-struct SetLimit {
-    /// The oldest long set that has not been judged, and the height at which it was found.
-    observed_set: Option<(Arc<Vec<InstructionNumber>>, u64)>,
-    failure_height: Option<u64>,
-}
-
-impl SetLimit {
-    /// `found_numbers` is the current set.
-    fn update_limit(&mut self, book: &InstructionBook, found_numbers: &Arc<Vec<InstructionNumber>>) -> usize {
-        if let Some((numbers, _)) = self.observed_set.take_if(|set| book.height >= set.1 + SETTLEMENT_TIMEOUT_HEIGHTS) {
-            if 2 * numbers.iter().filter(|number| book.instructions.contains_key(number)).count() > numbers.len() {
-                self.failure_height = Some(book.height);
-            }
-        } else if found_numbers.len() > SHORT_SET_LENGTH {
-            self.observed_set.get_or_insert_with(|| (found_numbers.clone(), book.height));
-        }
-        let doubling_count = self.failure_height.map_or(u64::MAX, |height| (book.height - height) / RECOVERY_HEIGHTS);
-        SHORT_SET_LENGTH << doubling_count.min((MAX_SET_LENGTH / SHORT_SET_LENGTH).ilog2().into())
-    }
+    candidates: Candidates,
+    /// Of the last result, before any limit. Every search covers their debits, because that result may not settle.
+    feasible_payers: Vec<PositionKey>,
 }
 
 impl SetFinder {
     pub fn new(ledger: LedgerReader) -> Self {
-        Self {
-            ledger,
-            height: None,
-            max_count: 0,
-            due_numbers: Vec::new(),
-            balances: Vec::new(),
-            limit: SetLimit::default(),
-        }
+        Self { ledger, height: None, candidates: Candidates::default(), feasible_payers: Vec::new() }
     }
 
-    /// Returns the length of the new set, or `None` if the due instructions and their balances are unchanged.
-    pub fn update_proposal(&mut self) -> Option<usize> {
-        let tables = self.ledger.tables.read().clone();
-        if self.height.replace(tables.final_height) == Some(tables.final_height) {
+    /// Returns `None` if the due instructions and their balances are unchanged.
+    pub fn update_proposal(&mut self) -> Option<SearchReport> {
+        let (book, feed) = (self.ledger.read_book(), self.ledger.instruction_feed.clone());
+        let (height, previous_height) = (book.height, self.height.replace(book.height));
+        if previous_height == Some(height) {
             return None;
         }
-        let (book, proposal) = (self.ledger.read_book(), &self.ledger.instruction_feed.proposal);
-        let found_numbers = proposal.lock().found_numbers.clone();
-        let max_count = self.limit.update_limit(&book, &found_numbers);
-        let instructions = Vec::from_iter(book.instructions.values().cloned());
+        let changes = book.take_changes(previous_height.is_none());
         drop(book);
-        let (mut finder, mut due, mut ended) = (ResultFinder::default(), Vec::new(), Vec::new());
-        for open in instructions.iter().map(Arc::as_ref) {
-            match finder.find_result(&tables, open, |time_ms| tables.final_time_ms > time_ms) {
-                Some(InstructionResult::Settled) => due.push(open),
-                Some(_) => ended.push(open),
-                None => {}
+        if changes.is_whole_book {
+            self.candidates = Candidates::default();
+            feed.proposal.lock().found_set = None;
+        }
+        let tables = self.ledger.tables.read().clone();
+        self.candidates.apply_changes(&tables, changes.instructions, &changes.accounts);
+        let Proposal { offered_numbers, mut found_set, .. } = feed.get_proposal();
+        feed.proposal.lock().ended_numbers = Arc::new(self.candidates.list_ended().take(MAX_ENDED_COUNT).collect());
+        let is_offer_invalid = !offered_numbers.is_empty() && check_set(&self.ledger, &offered_numbers).is_err();
+        let report = self.candidates.take_affected(&self.feasible_payers).map(|affected| {
+            let set = self.find_set(&tables, &affected, found_set.as_deref());
+            let report = SearchReport { candidate_count: affected.len(), set_length: set.instructions.len() };
+            found_set = (report.set_length > 0).then(|| set.into());
+            report
+        });
+
+        let mut proposal = feed.proposal.lock();
+        if is_offer_invalid && Arc::ptr_eq(&proposal.offered_numbers, &offered_numbers) {
+            proposal.offered_numbers = Arc::default();
+        }
+        proposal.closed_numbers.retain(|entry| entry.0 > height);
+        // The previous set is dropped after the lock.
+        std::mem::swap(&mut proposal.found_set, &mut found_set);
+        report
+    }
+
+    fn find_set(
+        &mut self,
+        tables: &Tables,
+        affected: &[Arc<OpenInstruction>],
+        previous: Option<&FoundSet>,
+    ) -> FoundSet {
+        let mut feasible = self.select_feasible(affected, None);
+        // After some parts of a set, a new search can fail to find the rest.
+        let rest = previous.iter().flat_map(|set| &set.instructions).filter(|entry| self.candidates.is_due(entry.0));
+        if rest.clone().count() > feasible.len() {
+            let mut positions = NetPositions::default();
+            rest.clone().for_each(|(_, open)| positions.add_result(open, InstructionResult::Settled));
+            if positions.check_funds(tables).is_ok() {
+                feasible = rest.map(|(_, open)| open.clone()).collect();
             }
         }
-        let (ended_numbers, offered_numbers) = (select_ended(ended), proposal.lock().offered_numbers.clone());
-        proposal.lock().ended_numbers = ended_numbers.into();
-        if !offered_numbers.is_empty() && check_set(&self.ledger, &offered_numbers).is_err() {
-            let mut proposal = proposal.lock();
-            if Arc::ptr_eq(&proposal.offered_numbers, &offered_numbers) {
-                proposal.offered_numbers = Arc::default();
-            }
+        let mut set = FoundSet::new(&feasible);
+        self.feasible_payers = set.list_payers().cloned().collect();
+        while set.instructions.len() > MAX_SET_LENGTH || set.list_payers().count() > MAX_PAYER_COUNT {
+            set = FoundSet::new(&self.select_feasible(&feasible, Some(MAX_SET_LENGTH.min(set.instructions.len() / 2))));
         }
-
-        let is_unchanged =
-            |(account, asset, amount): &(_, _, _)| tables.get_available_amount(account, asset) == *amount;
-        if std::mem::replace(&mut self.max_count, max_count) == max_count
-            && due.iter().map(|open| &open.number).eq(&self.due_numbers)
-            && self.balances.iter().all(is_unchanged)
-        {
-            return None;
-        }
-        self.due_numbers = due.iter().map(|open| open.number).collect();
-        self.balances.clear();
-        let get_balance = |account: &PublicKey, asset: &Asset| {
-            let amount = tables.get_available_amount(account, asset);
-            self.balances.push((*account, asset.clone(), amount));
-            amount
-        };
-        let indexes = find_set(due.iter().copied(), get_balance, max_count);
-        proposal.lock().found_numbers = Arc::new(indexes.iter().map(|&index| due[index].number).collect());
-        Some(indexes.len())
+        set
     }
-}
 
-/// Takes the instructions of all senders in turn, so that one sender's backlog delays no other.
-fn select_ended(ended: Vec<&OpenInstruction>) -> Vec<InstructionNumber> {
-    let mut counts = HashMap::<&PublicKey, u32>::default();
-    let mut ranked = Vec::from_iter(ended.into_iter().map(|open| {
-        let count = counts.entry(&open.sender).and_modify(|count| *count += 1).or_default();
-        // A hold locks funds until it is resolved.
-        (!open.instruction.is_hold(), *count, open.number)
-    }));
-    if ranked.len() > MAX_ENDED_COUNT {
-        ranked.select_nth_unstable(MAX_ENDED_COUNT);
+    fn select_feasible(&self, due: &[Arc<OpenInstruction>], max_count: Option<usize>) -> Vec<Arc<OpenInstruction>> {
+        let instructions = convert_instructions(due.iter().map(Arc::as_ref));
+        let indexes = find_settlement_set(
+            &instructions,
+            |account, asset| self.candidates.get_available_amount(account, asset),
+            max_count,
+        );
+        indexes.into_iter().map(|index| due[index].clone()).collect()
     }
-    ranked.into_iter().take(MAX_ENDED_COUNT).map(|entry| entry.2).collect()
 }
 
 /// Returns the final height at which all of `numbers` can settle together.
 fn check_set(ledger: &LedgerReader, numbers: &[InstructionNumber]) -> Result<u64, SetError> {
-    if !(1..=SHORT_SET_LENGTH).contains(&numbers.len()) {
-        return Err(SetError::Length { length: numbers.len(), limit: SHORT_SET_LENGTH });
+    if !(1..=MAX_OFFERED_COUNT).contains(&numbers.len()) {
+        return Err(SetError::Length { length: numbers.len(), limit: MAX_OFFERED_COUNT });
     }
     let (book, tables) = (ledger.read_book(), ledger.tables.read().clone());
     let (mut finder, mut seen_numbers, mut positions) =

@@ -2,7 +2,7 @@
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
-use nilvara_netting::{Leg, find_settlement_set};
+use nilvara_netting::{Graph, Leg};
 use nilvara_types::{Amount, Asset, InstructionLeg, InstructionNumber, InstructionResult, PublicKey};
 
 use super::{InstructionReader, OpenInstruction};
@@ -58,10 +58,20 @@ impl<'a> NetPositions<'a> {
     }
 
     /// Returns what `account` has available once the results are applied to `state`.
-    pub fn compute_remainder(&self, state: &impl StateReader, account: &'a PublicKey, asset: &'a Asset) -> i128 {
+    fn compute_remainder(&self, state: &impl StateReader, account: &'a PublicKey, asset: &'a Asset) -> i128 {
         let position = self.0.get(&(account, asset));
         i128::from(state.get_available_amount(account, asset))
             + position.map_or(0, |position| position.net_amount + i128::from(position.released_amount))
+    }
+
+    /// Returns [`Self::compute_remainder`], which must not be negative.
+    pub fn compute_available_amount(
+        &self,
+        state: &impl StateReader,
+        account: &'a PublicKey,
+        asset: &'a Asset,
+    ) -> Amount {
+        Amount::try_from(self.compute_remainder(state, account, asset)).unwrap_or(Amount::MAX)
     }
 
     pub fn check_funds(&self, state: &impl StateReader) -> Result<(), SetError> {
@@ -100,16 +110,27 @@ impl<'a> NetPositions<'a> {
     }
 }
 
-/// Returns the ascending indexes of a subset of `candidates` that can settle with the balances of `get_balance`.
-pub fn find_set<'a>(
-    candidates: impl IntoIterator<Item = &'a OpenInstruction>,
-    mut get_balance: impl FnMut(&'a PublicKey, &'a Asset) -> Amount,
-    max_count: usize,
-) -> Vec<usize> {
+pub(super) fn convert_instructions<'a>(
+    instructions: impl Iterator<Item = &'a OpenInstruction>,
+) -> Vec<nilvara_netting::Instruction<&'a PublicKey, &'a Asset>> {
     let convert_leg = |InstructionLeg { payer, payee, asset, amount }| Leg { payer, payee, asset, amount };
-    let instructions = Vec::from_iter(candidates.into_iter().map(|open| {
+    Vec::from_iter(instructions.map(|open| {
         let (first_leg, second_leg) = open.instruction.get_legs(&open.sender);
         nilvara_netting::Instruction { first_leg: convert_leg(first_leg), second_leg: second_leg.map(convert_leg) }
-    }));
-    find_settlement_set(&instructions, |account, asset| get_balance(account, asset), Some(max_count))
+    }))
+}
+
+/// Returns the ascending indexes of a [part](Graph::find_part) of `candidates` that can settle with the balances of `get_balance`.
+pub fn find_part<'a>(
+    candidates: impl Iterator<Item = &'a OpenInstruction>,
+    get_balance: impl Fn(&'a PublicKey, &'a Asset) -> Amount,
+    max_count: usize,
+) -> Vec<u32> {
+    let instructions = convert_instructions(candidates);
+    let (graph, payers) = Graph::new(&instructions);
+    let balances =
+        Vec::from_iter(payers.iter().map(|payer| payer.map_or(0, |(account, asset)| get_balance(account, asset))));
+    let mut indexes = graph.find_part((0..).take(instructions.len()), &balances, max_count);
+    indexes.sort_unstable();
+    indexes
 }

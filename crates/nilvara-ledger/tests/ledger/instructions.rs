@@ -12,8 +12,13 @@ use crate::fixture::*;
 const NATIVE_FUNDS: Amount = 1_000_000_000_000;
 const DEPOSIT: Amount = 400 * FEE;
 const FAR_DEADLINE_MS: u64 = 1_000_000;
-const ALL: InstructionFilter =
-    InstructionFilter { max_deadline_ms: u64::MAX, payment: None, first_number: 0, max_count: usize::MAX };
+const ALL: InstructionFilter = InstructionFilter {
+    max_deadline_ms: u64::MAX,
+    payment: None,
+    first_number: 0,
+    max_count: usize::MAX,
+    is_page_only: false,
+};
 
 /// The ledger time of a block is 1,000 ms times its height.
 struct Network {
@@ -97,6 +102,17 @@ impl Network {
     fn send_payments<const N: usize>(&mut self, payments: [(u32, Payment); N]) -> Results {
         let transactions = payments.map(|(sender, payment)| self.create_batch(sender, payment));
         self.append_block(&transactions)
+    }
+
+    fn queue_payments(&mut self, sender: u32, payments: impl Iterator<Item = Payment>) {
+        for payments in Vec::from_iter(payments).chunks(10_000) {
+            let batches = payments.chunks(MAX_OPERATIONS).map(|chunk| create_batch(sender, self.get_height(), chunk));
+            assert_eq!(self.append_block(&Vec::from_iter(batches)), Results::default());
+        }
+    }
+
+    fn advance_to_height(&mut self, height: u64) {
+        (self.get_height()..height).for_each(|_| drop(self.append_block(&[])));
     }
 
     fn get_balance(&self, account: u32, asset: AssetId) -> Amount {
@@ -189,8 +205,8 @@ fn an_instruction_settles_only_from_its_earliest_time_to_its_deadline() {
     assert_eq!(reader.offer_settlement_set(vec![1]), Err(SetError::NotDue(1)));
     assert_eq!(network.append_block(&[]), Results::default());
     // The solver has seen instruction 2 due at 3,000 ms, but the next block is past its deadline.
-    assert_eq!(network.append_block(&[]), expect_resolved(&[(2, Expired)]));
-    assert_eq!(network.append_block(&[]), expect_resolved(&[(3, Expired)]));
+    assert_eq!(network.append_block(&[]), Results::default());
+    assert_eq!(network.append_block(&[]), expect_resolved(&[(2, Expired), (3, Expired)]));
     assert_eq!([0, 1].map(|account| network.get_balance(account, USD)), [6, 4]);
     assert_eq!(network.send_payments([(0, queue_transfer(2, 1, 6))]), expect_resolved(&[(2, Settled)]));
 }
@@ -377,7 +393,7 @@ fn a_party_that_spends_its_funds_delays_only_what_depends_on_it() {
     let mut network = Network::new(5, &[(0, USD, 10)]);
     network.send_payments([(0, queue_transfer(1, 1, 30)), (2, queue_transfer(2, 3, 70))]);
     network.send_payments([(1, queue_transfer(3, 0, 20)), (3, queue_transfer(4, 2, 70))]);
-    assert_eq!(network.finder.update_proposal(), Some(4));
+    assert_eq!(network.finder.update_proposal().unwrap().set_length, 4);
     assert_eq!(
         network.send_payments([(0, create_transfer_payment(5, 4, USD, 1))]),
         expect_resolved(&[(2, Settled), (4, Settled)])
@@ -453,19 +469,67 @@ fn an_id_that_is_reused_before_its_records_are_removed_stays_open() {
 }
 
 #[test]
-fn the_solver_shortens_its_sets_after_a_long_one_has_not_settled() {
-    let mut network = Network::new(1, &[(0, USD, 20_000)]);
-    let payments = Vec::from_iter((0..20_000).map(|id| set_times(queue_transfer(id, 7, 1), 3_000, FAR_DEADLINE_MS)));
-    for payments in payments.chunks(10_000) {
-        network.append_block(&Vec::from_iter(
-            payments.chunks(MAX_OPERATIONS).map(|payments| create_batch(0, 0, payments)),
-        ));
+fn a_long_set_settles_in_parts_without_a_new_search() {
+    let mut network = Network::new(1, &[(0, USD, 70_000)]);
+    network.queue_payments(0, (0..70_000).map(|id| set_times(queue_transfer(id, 7, 1), 20_000, FAR_DEADLINE_MS)));
+    network.advance_to_height(20);
+    assert_eq!(network.finder.update_proposal().unwrap().set_length, 70_000);
+    // The second part follows a tentative block, and the third a final one.
+    let (first_block, first) = network.leader.propose_block(WHOLE_MEMPOOL);
+    let (second_block, second) = network.leader.propose_on(&first_block, &[], WHOLE_MEMPOOL);
+    [first_block, second_block].iter().for_each(|block| drop(network.leader.finalize_block(block)));
+    let third = network.leader.propose_block(WHOLE_MEMPOOL).1;
+    assert_eq!([first, second, third].map(|payload| list_resolutions(&payload).count()), [32_768, 32_768, 4_464]);
+}
+
+/// Accounts 0 and 1 have no funds, and only all of their instructions together net to 0. Those of accounts 2 and 3 need one unit.
+#[test]
+fn a_party_that_makes_a_long_set_fail_does_not_shorten_another() {
+    const LENGTH: u32 = 40_000;
+    let mut network = Network::new(5, &[(2, USD, 1)]);
+    for (sender, amount) in [(0, LENGTH), (2, LENGTH - 1)] {
+        let delay_payment = |payment| set_times(payment, 30_000, FAR_DEADLINE_MS);
+        network.queue_payments(sender, (0..LENGTH).map(|id| delay_payment(queue_transfer(id, sender + 1, 1))));
+        network.queue_payments(sender + 1, [delay_payment(queue_transfer(0, sender, amount.into()))].into_iter());
     }
-    let append_empty_block = |_| {
-        network.leader.settle_all(&[]);
-        network.finder.update_proposal()
+    network.advance_to_height(30);
+    assert_eq!(network.finder.update_proposal().unwrap().set_length, 2 * LENGTH as usize + 2);
+    let defunding = network.create_batch(2, create_transfer_payment(LENGTH, 4, USD, 1));
+    let cancellation = network.create_batch(3, create_payment(0, Action::Cancel));
+    let executed = network.append_payload(&[defunding, cancellation]);
+    let settled = list_resolutions(&executed).filter(|entry| entry.2.result == Settled);
+    assert_eq!(settled.count(), LENGTH as usize + 1);
+    assert_eq!([0, 2].map(|account| network.list_instructions(account).instruction_count), [0, LENGTH.into()]);
+}
+
+#[test]
+fn a_search_examines_only_the_instructions_that_a_change_reaches() {
+    let mut network = Network::new(4, &[(3, USD, 100)]);
+    network.queue_payments(0, (0..1_000).map(|id| queue_transfer(id, 1 + id % 2, 60)));
+    let mut search_after = |sender, payment| {
+        network.send_payments([(sender, payment)]);
+        network.finder.update_proposal().map(|report| (report.candidate_count, report.set_length))
     };
-    assert_eq!(Vec::from_iter((0..200).filter_map(append_empty_block)), [20_000, 16_384, 20_000, 16_384]);
+    assert_eq!(search_after(0, create_transfer_payment(1_000, 1, NATIVE_ASSET, 1)), None);
+    assert_eq!(search_after(0, queue_transfer(1_001, 3, 60)), Some((1, 0)));
+    assert_eq!(search_after(1, queue_transfer(1, 2, 30)), Some((1, 0)));
+    assert_eq!(search_after(2, queue_transfer(1, 1, 20)), Some((2, 0)));
+    assert_eq!(search_after(3, create_transfer_payment(1, 1, USD, 10)), Some((2, 2)));
+    assert_eq!(search_after(3, create_transfer_payment(2, 0, USD, 60)), Some((1_001, 1)));
+}
+
+#[test]
+fn a_page_without_totals_has_the_same_instructions() {
+    let mut network = Network::new(1, &[]);
+    network.queue_payments(0, (0..10).map(|id| queue_transfer(id, 1, 60)));
+    for first_number in [0, 3, 6, 9] {
+        let [page, expected] = [true, false].map(|is_page_only| {
+            let filter = InstructionFilter { first_number, max_count: 4, is_page_only, ..ALL };
+            network.leader.ledger.reader().list_instructions(&derive_key(0), filter)
+        });
+        assert_eq!((page.totals.len(), page.instruction_count), (0, expected.instructions.len() as u64));
+        assert_eq!((page.instructions, page.next_number), (expected.instructions, expected.next_number));
+    }
 }
 
 /// Derives the balances from the blocks alone, as statements do, across forks, snapshots and stale proposals.
