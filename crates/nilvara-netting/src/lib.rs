@@ -127,23 +127,28 @@ impl Graph {
         Self { index: LegIndex::new(&legs, position_count), legs }
     }
 
-    /// Returns back-to-back trades that can settle with `selected`, which is feasible with `balances`.
+    /// Returns what can settle with `selected`, which is feasible with `balances`, if back-to-back trades move only in pairs.
     fn select_pairs(&self, selected: &[u32], balances: &[u64]) -> Vec<u32> {
-        let mut is_selected = vec![false; self.legs.len()];
+        let mut is_used = vec![false; self.legs.len()];
         let mut remainders = Vec::from_iter(balances.iter().map(|&balance| i128::from(balance)));
         for &index in selected {
-            is_selected[index as usize] = true;
+            is_used[index as usize] = true;
             for leg in self.legs[index as usize].iter().filter(|leg| leg.amount > 0) {
                 remainders[leg.payer as usize] -= i128::from(leg.amount);
                 remainders[leg.payee as usize] += i128::from(leg.amount);
             }
         }
         let remainders = Vec::from_iter(remainders.into_iter().map(|amount| amount.try_into().unwrap_or(u64::MAX)));
-        let candidates = (0..).zip(is_selected).filter(|entry| !entry.1).map(|entry| entry.0);
-        let (pairs, legs) = find_offsetting_pairs(&self.legs, candidates);
+        let (pairs, mut legs) = find_offsetting_pairs(&self.legs, &mut is_used);
+        if pairs.is_empty() {
+            return Vec::new();
+        }
+        let others = Vec::from_iter((0..).zip(is_used).filter(|entry| !entry.1).map(|entry| [entry.0]));
+        legs.extend(others.iter().map(|&[index]| self.legs[index as usize]));
+        let groups = Vec::from_iter(pairs.iter().map(|pair| &pair[..]).chain(others.iter().map(|other| &other[..])));
         let graph = Self::from_legs(legs, balances.len());
-        let indexes = Solver::new(&graph, &remainders, SEARCH_EFFORT).select_all((0..).take(pairs.len()).collect());
-        indexes.into_iter().flat_map(|index| pairs[index as usize]).collect()
+        let indexes = Solver::new(&graph, &remainders, SEARCH_EFFORT).select_all((0..).take(groups.len()).collect());
+        indexes.into_iter().flat_map(|index| groups[index as usize]).copied().collect()
     }
 
     /// Quickly returns a feasible subset of at most `max_count` of `candidates`, which are indexes of instructions. `balances` has

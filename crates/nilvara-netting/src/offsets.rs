@@ -7,20 +7,23 @@ use foldhash::HashMap;
 
 use crate::solver::PositionLeg;
 
-/// Returns disjoint pairs of `candidates`, which are indexes of `legs`, and the legs of each pair as one trade.
+/// Returns disjoint pairs of indexes of `legs`, and the legs of each pair as one trade. Skips and sets those in `is_used`.
 pub(crate) fn find_offsetting_pairs(
     legs: &[[PositionLeg; 2]],
-    candidates: impl Iterator<Item = u32>,
+    is_used: &mut [bool],
 ) -> (Vec<[u32; 2]>, Vec<[PositionLeg; 2]>) {
     // By what a party pays and receives, the trades that wait for their reverse, each with that party's side.
     let mut unpaired = HashMap::<_, Vec<(u32, usize)>>::default();
-    let (mut is_paired, mut pairs, mut pair_legs) = (vec![false; legs.len()], Vec::new(), Vec::new());
+    let (mut pairs, mut pair_legs) = (Vec::new(), Vec::new());
     let get_legs = |index: u32, side: usize| (legs[index as usize][side], legs[index as usize][1 - side]);
-    for index in candidates.filter(|&index| legs[index as usize].iter().all(|leg| leg.amount > 0)) {
+    for index in 0..legs.len() as u32 {
+        if is_used[index as usize] || legs[index as usize].iter().any(|leg| leg.amount == 0) {
+            continue;
+        }
         for side in 0..2 {
             let (debit, credit) = get_legs(index, side);
             let (paid, received) = ((debit.payer, debit.amount), (credit.payee, credit.amount));
-            let is_available = |entry: &(u32, usize)| entry.0 != index && !is_paired[entry.0 as usize];
+            let is_available = |entry: &(u32, usize)| entry.0 != index && !is_used[entry.0 as usize];
             let reverse = unpaired
                 .get_mut(&(received, paid))
                 .and_then(|list| std::iter::from_fn(|| list.pop()).find(is_available));
@@ -34,7 +37,7 @@ pub(crate) fn find_offsetting_pairs(
                 PositionLeg { payer: credit.payer, ..other_debit },
             ]);
             pairs.push([other_index, index]);
-            (is_paired[index as usize], is_paired[other_index as usize]) = (true, true);
+            (is_used[index as usize], is_used[other_index as usize]) = (true, true);
             break;
         }
     }
