@@ -26,7 +26,7 @@ pub const PART_LENGTH: usize = 32_768;
 /// Bounds the time of a search.
 #[derive(Clone, Copy)]
 struct Effort {
-    /// How often the search runs, each time on the instructions that it has removed. A round ends the search if it adds nothing.
+    /// How often the search runs, each time on the instructions that it has removed.
     round_count: usize,
     /// After this many moves, the search only removes, and compares 1 debit on each side of a deficit.
     full_move_count: usize,

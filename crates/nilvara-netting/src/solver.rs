@@ -12,6 +12,8 @@ use crate::{
     leg_index::{LegIndex, get_list_index},
 };
 
+/// A round ends the search if it selects at most this fraction of the candidates that remain.
+const MIN_GAIN_DIVISOR: usize = 16;
 /// How many entries of a list on each side of a deficit's amount are compared for one move.
 const NEIGHBOR_COUNT: usize = 32;
 /// A position's search budget ends when it has lost a third of its debits, and 16 more.
@@ -78,7 +80,7 @@ impl<'a> Solver<'a> {
         for _ in 0..self.effort.round_count {
             let previous_count = selected.len();
             self.add_feasible_subset(&mut candidates, &mut selected);
-            if selected.len() == previous_count {
+            if MIN_GAIN_DIVISOR * (selected.len() - previous_count) <= candidates.len() {
                 break;
             }
         }
