@@ -221,11 +221,11 @@ fn the_proposals_of_an_aborted_upgrade_are_not_accepted_below_a_committed_block(
 }
 
 #[test]
-#[should_panic(expected = "assumption")]
+#[should_panic(expected = "known issue")]
 fn copies_with_a_quorum_count_while_one_signer_is_absent() {
     let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
     (0..3).for_each(|index| node.sign_report(&get_keyring(&checkpoint, index), create_base(1), true, Duration::ZERO));
-    assert_eq!(node.list_unreported_signers(1, Duration::ZERO).count(), 0, "assumption: they look like old backups");
+    assert_eq!(node.list_unreported_signers(1, Duration::ZERO).count(), 0, "known issue: they look like old backups");
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use crate::{
     cluster::Cluster,
-    finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
+    finality::run_without_last_founder,
     signer_bound::{
-        create_parameters, get_attacker_share, is_finalizing, restore_node_after_departure, resumes_on_stale_reports,
-        run_epochs, start_cluster,
+        create_parameters, get_attacker_share, restore_node_after_departure, resumes_on_stale_reports, run_epochs,
+        start_cluster,
     },
 };
 
@@ -47,12 +47,6 @@ fn copied_keys_that_never_see_their_originals_finalize_no_second_history() {
 
 #[test]
 #[should_panic(expected = "assumption")]
-fn a_node_without_weight_waits_for_its_vote_risk() {
-    assert_eq!(run_small_node_at_low_hash_rate(0), 0, "assumption: a quarter of the reference rate finalizes");
-}
-
-#[test]
-#[should_panic(expected = "assumption")]
 fn a_restored_node_resumes_by_itself_after_a_quarter_of_the_hash_rate_has_left() {
     let cluster = restore_node_after_departure([17, 16, 16], 0, false);
     assert!(cluster.get_status(0).signing.is_signing, "assumption: it takes an earlier proposal, or a recovery");
@@ -63,15 +57,6 @@ fn a_restored_node_resumes_by_itself_after_a_quarter_of_the_hash_rate_has_left()
 fn a_signer_finalizes_with_a_quorum_that_mines_less_than_its_weight() {
     let final_height = run_without_last_founder([1; 4], [23, 9, 9, 23], 0.2);
     assert!(final_height > 0, "assumption: the other miners have 28% of the reference rate");
-}
-
-#[test]
-#[should_panic(expected = "assumption")]
-fn a_restored_node_resumes_beside_an_honest_key_with_a_third() {
-    let mut cluster = restore_node_after_departure([17, 16, 16], 1, true);
-    let signing = cluster.get_status(1).signing;
-    assert!(signing.is_signing, "assumption: the other reporters have under a third of the weight");
-    assert!(is_finalizing(&mut cluster, 1), "{:?}", cluster.get_status(1));
 }
 
 #[test]

@@ -368,8 +368,8 @@ fn a_signer_with_under_a_third_of_the_weight_finalizes_with_the_smallest_quorum(
     assert!(run_without_last_founder([21, 11, 11, 21], [21, 11, 11, 21], vote_theta) > 20);
 }
 
-/// Returns the final height of a node with `weight` beside 5,000 of others, at a quarter of the reference hash rate.
-pub fn run_small_node_at_low_hash_rate(weight: u64) -> u64 {
+/// Returns the final height and the requirement of a node with `weight` beside 5,000 of others, at a quarter of the reference hash rate.
+fn run_small_node_at_low_hash_rate(weight: u64) -> (u64, nilvara_consensus::VoteRequirement) {
     let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
     let mut cluster = Cluster::with_weights(&[weight, 2_500, 2_500], parameters);
     cluster.nodes.iter_mut().zip([0, 8, 8]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
@@ -378,12 +378,21 @@ pub fn run_small_node_at_low_hash_rate(weight: u64) -> u64 {
     cluster.nodes[1..].iter_mut().for_each(|node| node.votes_per_step = 32);
     cluster.run_seconds(5.0);
     assert!(cluster.get_status(0).final_height > final_height);
-    final_height
+    (final_height, cluster.get_status(0).vote_requirement)
 }
 
 #[test]
 fn the_smallest_signer_waits_for_its_vote_risk() {
-    assert_eq!(run_small_node_at_low_hash_rate(1), 0);
+    assert_eq!(run_small_node_at_low_hash_rate(1), (0, nilvara_consensus::VoteRequirement::HiddenAttacker));
+}
+
+#[test]
+fn a_node_without_weight_states_that_it_waits_for_no_vote_bound() {
+    let (final_height, requirement) = run_small_node_at_low_hash_rate(0);
+    assert!(
+        final_height > 0 && requirement == nilvara_consensus::VoteRequirement::None,
+        "{final_height}, {requirement:?}"
+    );
 }
 
 #[test]

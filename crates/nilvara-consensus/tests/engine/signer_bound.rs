@@ -411,6 +411,15 @@ fn an_approved_rate_does_not_exempt_a_reporting_key_with_a_third() {
     assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_restored_node_resumes_beside_an_honest_key_with_a_third() {
+    let mut cluster = restore_node_after_departure([17, 16, 16], 1, true);
+    let signing = cluster.get_status(1).signing;
+    assert!(signing.is_signing, "known issue: that key could hide final blocks, so it takes a recovery");
+    assert!(is_finalizing(&mut cluster, 1), "{:?}", cluster.get_status(1));
+}
+
 /// The honest reporters, nodes 3 and 4, have under a third of the weight.
 #[test]
 fn its_own_operators_approval_resumes_no_restored_node_on_too_few_reports() {

@@ -1,8 +1,7 @@
 //! `nilvara status`.
 
 use anyhow::{Result, anyhow, bail};
-use nilvara_api::{ConsensusView, NodeStatus, Reason};
-use nilvara_client::Client;
+use nilvara_api::{AwaitedVoteBound, ConsensusView};
 use nilvara_types::TransactionId;
 
 use crate::{
@@ -59,6 +58,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         None => {
             let status = client.get_status().await?;
+            // A node of an earlier release has another view.
+            let consensus = client.call_any_node(|node| async move { node.get_consensus().await }).await.ok();
+            let signing = match &consensus {
+                _ if status.is_signing => "yes",
+                Some(consensus) if is_waiting_for_quorum(consensus) => "ready, once enough signers are reachable",
+                _ => "no",
+            };
             let mut fields = vec![
                 ("Network", format!("{} ({})", client.genesis().name.escape_debug(), status.network_id)),
                 ("Final block", format!("height {} ({})", status.final_height, status.final_hash)),
@@ -67,8 +73,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                     "Finality",
                     status.withheld_reason.map_or("advancing".into(), |reason| format!("withheld ({reason})")),
                 ),
-                ("Signing", describe_signing(&client, &status).await.into()),
+                ("Signing", signing.into()),
             ];
+            fields.extend(consensus.map(|consensus| ("Vote bound", describe_vote_bound(&consensus).into())));
             fields.extend(
                 status.conflict_height.map(|height| ("Conflict", format!("no block from height {height} on is final"))),
             );
@@ -78,20 +85,24 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// `is_signing` is also false on a healthy signer that only lacks a quorum. Such a node is not among its missing signers.
-async fn describe_signing(client: &Client, status: &NodeStatus) -> &'static str {
-    let is_ready = |ConsensusView { signing, miner, .. }| {
-        signing.own_weight_share > 0.0
-            && signing.participating_weight_share <= 2.0 / 3.0
-            && !signing.is_key_duplicated
-            && signing.missing_signers.iter().all(|signer| signer.address != miner)
-    };
-    if status.is_signing {
-        "yes"
-    } else if status.withheld_reason == Some(Reason::InsufficientSigners)
-        && client.call_any_node(|node| async move { node.get_consensus().await }).await.is_ok_and(is_ready)
-    {
-        "ready, once enough signers are reachable"
-    } else {
-        "no"
+fn is_waiting_for_quorum(ConsensusView { signing, miner, .. }: &ConsensusView) -> bool {
+    signing.own_weight_share > 0.0
+        && signing.participating_weight_share <= 2.0 / 3.0
+        && signing.reported_weight_share.is_none()
+        && !signing.is_key_duplicated
+        && !signing.is_handover_pending
+        && signing.missing_signers.iter().all(|signer| signer.address != *miner)
+}
+
+fn describe_vote_bound(consensus: &ConsensusView) -> &'static str {
+    match consensus.awaited_vote_bound {
+        AwaitedVoteBound::Full => "full",
+        AwaitedVoteBound::Reduced => "reduced; --max-risk waits for the full one",
+        AwaitedVoteBound::None if consensus.signing.own_weight_share >= 1.0 / 3.0 => {
+            "none, since every certificate needs this node"
+        }
+        AwaitedVoteBound::None => {
+            "none, so stolen keys can mislead this node while it is cut off; --max-risk waits for one"
+        }
     }
 }

@@ -39,16 +39,17 @@ async fn a_pending_payment_settles_and_its_receipt_needs_the_confirmation() {
     let configs = [0, 1].map(|index| format!("--config nodes/{index}/node.toml"));
     let error = run("recovery begin --config nodes/2/node.toml".into()).await.unwrap_err();
     assert!(error.contains("no node with this key_file answers"), "{error}");
-    let has_signing_text = async |text: &str| {
+    let has_field = async |name: &str, text: &str| {
         let output = build_command(directory.path(), &format!("status {node}")).output().await.unwrap();
         let stdout = String::from_utf8(output.stdout).unwrap();
-        stdout.lines().any(|line| line.strip_prefix("Signing:").is_some_and(|value| value.trim().starts_with(text)))
+        stdout.lines().any(|line| line.strip_prefix(name).is_some_and(|value| value.trim().starts_with(text)))
     };
-    wait_until("the status of a ready signer", TIMEOUT, async || has_signing_text("ready").await).await;
+    wait_until("the status of a ready signer", TIMEOUT, async || has_field("Signing:", "ready").await).await;
+    assert!(has_field("Vote bound:", "reduced").await);
     for config in &configs {
         run(format!("recovery begin {config}")).await.unwrap();
     }
-    wait_until("the status of a stopped signer", TIMEOUT, async || has_signing_text("no").await).await;
+    wait_until("the status of a stopped signer", TIMEOUT, async || has_field("Signing:", "no").await).await;
     let pending = run(format!("{transfer} --idempotency-key second --no-wait")).await.unwrap();
     let get_hash = async |config| run(format!("recovery status {config}")).await.unwrap()["proposal_hash"].clone();
     let has_proposal = async || get_hash(&configs[0]).await.is_string() && get_hash(&configs[1]).await.is_string();
