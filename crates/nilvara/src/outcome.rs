@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use nilvara_api::{PaymentState, PaymentStatus, Reason, TransactionStatus};
-use nilvara_client::{Error, PaymentError, PaymentOutcome, SettlementFailure, SignerError};
+use nilvara_client::{Error, PaymentError, PaymentOutcome, RequestError, SettlementFailure, SignerError};
 
 use crate::output::{Output, format_fields, list_outcome_fields, list_payment_fields, list_status_fields};
 
@@ -36,6 +36,12 @@ pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
     } else {
         UnresolvedOutcome(error).into()
     }
+}
+
+/// Like [`mark_unresolved`], but only if the nodes have not told what an earlier run has paid.
+pub fn mark_request_failure(error: anyhow::Error) -> anyhow::Error {
+    let is_request_failure = error.is::<RequestError>() || matches!(error.downcast_ref(), Some(Error::Request(_)));
+    if is_request_failure { mark_unresolved(error) } else { error }
 }
 
 /// Like [`mark_unresolved`], except that a run whose key could not sign reports that it has sent nothing.

@@ -24,7 +24,7 @@ use crate::{
     files::{create_temporary_file, create_versioned_file},
     iso_arguments::IsoArguments,
     key_source::KeySource,
-    outcome::UnresolvedOutcome,
+    outcome::{UnresolvedOutcome, mark_request_failure},
     output::{Output, format_fields},
     report_file::{ReferenceArguments, ReportFile},
 };
@@ -109,7 +109,11 @@ pub struct Arguments {
 }
 
 #[tokio::main(worker_threads = 4)]
-pub async fn run(mut arguments: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments) -> Result<()> {
+    pay_file(arguments).await.map_err(mark_request_failure)
+}
+
+async fn pay_file(mut arguments: Arguments) -> Result<()> {
     let start_time = Some(tokio::time::Instant::now());
     let is_iso = FileFormat::detect_format(&arguments.payments_file) == FileFormat::Pain001;
     let (extension, prefix) = if is_iso {

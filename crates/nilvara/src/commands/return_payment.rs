@@ -8,7 +8,7 @@ use nilvara_types::{PaymentId, PublicKey};
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
     key_source::KeySource,
-    outcome::report_outcome,
+    outcome::{mark_request_failure, report_outcome},
     output::Output,
 };
 
@@ -40,7 +40,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { sender, payment_id, reason, .. } = &arguments;
     let key = arguments.key_source.load_key()?;
-    let wallet = Wallet::new(arguments.nodes.connect_client().await?, key);
-    let result = return_payment(&wallet, sender, *payment_id, reason, arguments.wait.to_options()).await?;
-    report_outcome(arguments.output, result.map_err(Into::into))
+    let wallet = Wallet::new(arguments.nodes.connect_client().await.map_err(mark_request_failure)?, key);
+    let result = return_payment(&wallet, sender, *payment_id, reason, arguments.wait.to_options()).await;
+    report_outcome(arguments.output, result.map_err(mark_request_failure)?.map_err(Into::into))
 }

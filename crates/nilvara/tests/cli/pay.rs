@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use nilvara_client::NodeClient;
-use nilvara_http::test_node::{TestNode, create_transfer, derive_account_key, derive_address};
+use nilvara_http::test_node::{EPOCH_LENGTH, TestNode, create_transfer, derive_account_key, derive_address};
 use nilvara_types::{Operation, SigningPolicy, Transaction, TransactionBody, Transfer};
 use tempfile::TempDir;
 
@@ -156,4 +156,20 @@ async fn two_keys_approve_a_file_with_one_command_each() {
         assert_eq!(run_step(&format!("{command} --draft copy.json")).await.parse_json(0)[count_name], 1);
     }
     assert_eq!(get_recipient_balance(&node).await, 100);
+}
+
+#[tokio::test]
+async fn pay_and_return_have_an_unknown_outcome_while_no_node_can_tell() {
+    let ((directory, node), pruned_node) = (create_fixture(), TestNode::start());
+    run_with_blocks(&directory, &node, COMMAND).await.parse_json(0);
+    while node.finalize_mempool().block.height() % EPOCH_LENGTH != 0 {}
+    pruned_node.install_snapshot(&node);
+    node.stop_server();
+    let return_command = format!("return --key 1.key --sender {} --payment-id {:032}", derive_address(0), 0);
+    for arguments in [COMMAND, &return_command] {
+        for node in [&node, &pruned_node] {
+            let output = run_on_node(&directory, node, arguments).await;
+            assert_eq!(output.exit_code, 3, "{arguments}: {}", output.stderr);
+        }
+    }
 }
