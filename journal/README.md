@@ -44,6 +44,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [View timeouts from the measured delay](view-timeouts.md)
 - [A region is lost in a burst](lost-region.md)
 - [A better block arrives late](late-blocks.md)
+- [Building during the prepare quorum](early-payloads.md)
 - [Retargeting against false timestamps](retargeting.md)
 - [Rollbacks, unstored conflicts and old keys](rollbacks.md)
 - [Signing without the vote margin](sign-without-margin.md)

@@ -55,7 +55,7 @@ A leader that dies within two heights of its turn still costs one timeout.
 
 ## Not adopted, and wrong guesses
 
-- **Building during the prepare quorum from 1 MiB on**, instead of 12 MiB: p99 was 4.8, 4.7 and 3.9 s against 4.6, 4.4 and 3.6 on the 16 nodes. In a traced overload about half of the early payloads were built again, probably because a final block was applied in between.
+- **Building during the prepare quorum from 1 MiB on**, instead of 12 MiB: p99 was 4.8, 4.7 and 3.9 s against 4.6, 4.4 and 3.6 on the 16 nodes. In a traced overload about half of the early payloads were built again, because of [the check for omissions](early-payloads.md#cause).
 - **A `ledger.min_transaction_age` of 100 ms**, so that payloads need no fetch: on 32 VMs p99 was 6.1 and 4.9 s against 4.3 and 5.9, with as many copies.
 - **Detecting dead peers sooner than after 8 s.** I expected broken trees to matter. In the protocol's simulation, a lost region raised the p99 of a transaction's spread for a second from 250 to 410 ms on 32 nodes, and from 260 to 340 ms on 200, and left p90 unchanged.
 - **Flushing transactions ahead of a block** removed no fetch in one run, and failed the test of a starved node.

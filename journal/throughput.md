@@ -87,7 +87,7 @@ for IFMA. They saturated with half a core idle: a block holds 135,000 single tra
 
 A block pays its rewards first. Paying them last is equal unless a reward creates a row, a miner is the payer of a rejected transaction, or
 the supply would overflow. The leader then builds again. A seeded test compares results and state roots with a validator's. Transactions
-that arrive during the votes lose a height, so a leader builds early only once half a block is waiting.
+that arrive during the votes lose a height, so a leader built early only once half a block was waiting. [That threshold is now lower](early-payloads.md).
 
 Mean ms per height, in the last of three alternating pairs, with a 1 GiB mempool and huge pages:
 

@@ -407,6 +407,10 @@ impl Mempool {
         self.find_entry(id).map_or(Priority::Excess, |entry| entry.priority)
     }
 
+    pub fn find_arrival_time(&self, id: &TransactionId) -> Option<Duration> {
+        self.find_entry(id).map(|entry| entry.arrival.to_time())
+    }
+
     pub fn is_local(&self, id: &TransactionId) -> bool {
         self.find_entry(id).is_some_and(|entry| entry.origin == Some(Origin::Local))
     }

@@ -31,9 +31,9 @@ const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long, one batch of submissions goes before further work on blocks.
 const MAX_ADMISSION_PAUSE: Duration = Duration::from_millis(100);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
-/// A leader builds during the wait for votes if the mempool fills this fraction of a payload. A smaller payload is built
-/// quickly, and the transactions that arrive during that wait would lose a height. See `journal/throughput.md`.
-const EARLY_PAYLOAD_DIVISOR: u64 = 2;
+/// A leader builds while its parent awaits a certificate or votes, if the mempool fills this fraction of a payload. A smaller
+/// payload is built quickly, and the transactions that arrive during that wait would lose a height. See `journal/early-payloads.md`.
+const EARLY_PAYLOAD_DIVISOR: u64 = 16;
 /// An older early payload lacks so many transactions that it is built again.
 const MAX_EARLY_PAYLOAD_AGE: Duration = Duration::from_secs(1);
 /// The network queues a request after the mempool has admitted it. Without this margin, the unsent rest of a partly sent
@@ -171,7 +171,9 @@ impl LedgerWorker {
             LedgerTask::CheckOmissions { block, min_age } => {
                 let arrived_by =
                     self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age + min_age);
-                if self.ledger.has_omitted_transactions(&block, arrived_by) {
+                let early = self.early_payload.as_ref();
+                let known = early.and_then(|early| self.ledger.find_omission(&block, arrived_by, &early.built));
+                if known.unwrap_or_else(|| self.ledger.has_omitted_transactions(&block, arrived_by)) {
                     tracing::debug!(height = block.height(), "the block omits a transaction");
                     self.context.send_input(Input::OmissionFound(block.hash()));
                 }

@@ -124,7 +124,9 @@ impl Consensus {
         }
         self.pacemaker.round = Some(round);
         let candidate = self.pacemaker.candidate.and_then(|hash| self.chain.tree.find_block(&hash));
-        if let Some(candidate) = candidate.filter(|candidate| self.has_quorum_votes(candidate)) {
+        // An earlier payload would lack more transactions, and might have the wrong parent.
+        let is_likely_tip = |block: &&TreeBlock| self.has_quorum_votes(block) && self.has_honest_prepare(block.hash());
+        if let Some(candidate) = candidate.filter(is_likely_tip) {
             self.predict_proposal(candidate.hash());
         }
     }

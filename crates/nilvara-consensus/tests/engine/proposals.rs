@@ -1,13 +1,18 @@
+use std::time::Duration;
+
 use crate::cluster::Cluster;
 
 #[test]
 fn only_the_leader_of_the_next_block_expects_a_proposal_and_only_once() {
-    // The next block waits for its votes, or for its parent's certificate.
-    [8, 32].into_iter().for_each(check_expected_proposals);
+    // The next block waits for its votes.
+    check_expected_proposals(Cluster::new(4), 8);
+    // It waits for its parent's certificate, which follows a third of the prepares by one step.
+    let mut cluster = Cluster::new(10);
+    cluster.nodes[4..].iter_mut().for_each(|node| node.send_delay = Duration::from_millis(125));
+    check_expected_proposals(cluster, 32);
 }
 
-fn check_expected_proposals(votes_per_step: usize) {
-    let mut cluster = Cluster::new(4);
+fn check_expected_proposals(mut cluster: Cluster, votes_per_step: usize) {
     cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = votes_per_step);
     cluster.nodes[3].is_lagging = true;
     cluster.run_seconds(20.0);

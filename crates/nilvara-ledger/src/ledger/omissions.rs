@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_types::Block;
 
-use super::Ledger;
+use super::{BuiltPayload, Ledger};
 use crate::{BlockContext, Selection};
 
 impl Ledger {
@@ -22,5 +22,14 @@ impl Ledger {
         let context = BlockContext::new(block.hash(), height, block.header().timestamp_ms);
         let built = self.build_payload(context, &[], Selection::Mempool { arrived_by, max_bytes: 1 });
         built.is_ok_and(|built| !built.payload().get_signed_transactions().is_empty())
+    }
+
+    /// Answers like [`Self::has_omitted_transactions`] if `built` is for a child of `block`. That method builds another
+    /// payload, after which [`Self::add_rewards`] would refuse `built`.
+    pub fn find_omission(&self, block: &Block, arrived_by: Duration, built: &BuiltPayload) -> Option<bool> {
+        // Leaders select oldest first.
+        let oldest = built.payload().get_signed_transactions().first();
+        let arrival_time = oldest.and_then(|transaction| self.mempool.read().find_arrival_time(transaction.id()));
+        (built.context.parent == block.hash()).then(|| arrival_time.is_some_and(|time| time <= arrived_by))
     }
 }

@@ -184,6 +184,14 @@ fn a_block_omits_only_the_old_transactions_that_a_leader_would_select() {
     for (arrived_by_ms, expected) in [(1_500, false), (2_000, true), (2_000, true)] {
         assert_eq!(chain.ledger.has_omitted_transactions(&block, Duration::from_millis(arrived_by_ms)), expected);
     }
+    let context = BlockContext::new(block.hash(), block.height() + 1, 0);
+    let selection = Selection::Mempool { arrived_by: Duration::from_millis(2_000), max_bytes: u64::MAX };
+    let early = chain.ledger.build_payload(context, &[], selection).unwrap();
+    let find_omission = |block, time_ms| chain.ledger.find_omission(block, Duration::from_millis(time_ms), &early);
+    let answers =
+        [find_omission(&block, 1_500), find_omission(&block, 2_000), find_omission(&chain.final_block, 2_000)];
+    assert_eq!(answers, [Some(false), Some(true), None]);
+    assert!(chain.ledger.add_rewards(early, context, &[]).is_some());
     chain.finalize_block(&block);
     assert_eq!(*chain.append_block(2_000, u64::MAX).transactions, [omitted]);
 }
