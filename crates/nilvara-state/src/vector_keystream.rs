@@ -46,6 +46,11 @@ fn expand_key(key: &[u8; 32]) -> [__m256i; ROUND_KEY_COUNT] {
 #[target_feature(enable = "avx2,vaes")]
 fn combine_vectors(lanes: &mut [u8; SUM_BYTES], key: &[u8; 32], direction: Direction) {
     let [first_key, middle_keys @ .., last_key] = expand_key(key);
+    // With a branch for each vector, the compiler would encrypt them one after another.
+    let sign = _mm256_set1_epi16(match direction {
+        Direction::Apply => 1,
+        Direction::Revert => -1,
+    });
     let mut counters = _mm256_setr_epi64x(0, 0, 1, 0);
     for sums in lanes.as_chunks_mut::<32>().0.as_chunks_mut::<INTERLEAVED_COUNT>().0 {
         let mut vectors = [first_key; INTERLEAVED_COUNT];
@@ -58,12 +63,9 @@ fn combine_vectors(lanes: &mut [u8; SUM_BYTES], key: &[u8; 32], direction: Direc
                 *vector = _mm256_aesenc_epi128(*vector, *round_key);
             }
         }
-        for index in 0..INTERLEAVED_COUNT {
-            let (sum, keystream) = (cast(sums[index]), _mm256_aesenclast_epi128(vectors[index], last_key));
-            sums[index] = cast(match direction {
-                Direction::Apply => _mm256_add_epi16(sum, keystream),
-                Direction::Revert => _mm256_sub_epi16(sum, keystream),
-            });
+        for (sum, vector) in sums.iter_mut().zip(vectors) {
+            let keystream = _mm256_sign_epi16(_mm256_aesenclast_epi128(vector, last_key), sign);
+            *sum = cast(_mm256_add_epi16(cast(*sum), keystream));
         }
     }
 }
