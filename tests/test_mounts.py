@@ -1,4 +1,4 @@
-"""A single founder on a container's layer, on ramfs, on a full disk and after a power loss."""
+"""A single founder on a container's layer, ramfs, a full disk and after a power loss, and a mounted output file."""
 
 import shutil
 import socket
@@ -12,7 +12,7 @@ import urllib3
 from processes import start_process
 from volumes import mount_file_system, requires_root
 
-from devnet import BINARY, run_command, wait_until
+from devnet import BINARY, Devnet, run_command, wait_until
 
 pytestmark = requires_root
 
@@ -115,3 +115,16 @@ def test_start_makes_a_restored_directory_durable(tmp_path: Path) -> None:
     with ExitStack() as stack:
         mount_image(stack, tmp_path / "crashed.image")
         run_node(stack)
+
+
+def test_output_reaches_the_source_of_a_bind_mounted_file(tmp_path: Path, devnet: Devnet) -> None:
+    source_file, output_file = tmp_path / "source.csv", tmp_path / "output.csv"
+    source_file.touch(mode=0o600)
+    output_file.touch()
+    with ExitStack() as stack:
+        subprocess.run(["mount", "--bind", source_file, output_file], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", output_file], check=True)
+        run_command("statement", devnet.keys[0].address, "--output", output_file, "--devnet", devnet.directory)
+    assert "opening_balance" in source_file.read_text()
+    assert source_file.stat().st_mode & 0o777 == 0o600
+    assert sorted(tmp_path.glob("*")) == [output_file, source_file]
