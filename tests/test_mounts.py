@@ -1,5 +1,6 @@
 """A single founder on a container's layer, ramfs, a full disk and after a power loss, and a mounted output file."""
 
+import os
 import shutil
 import socket
 import subprocess
@@ -9,6 +10,7 @@ from typing import Any
 
 import pytest
 import urllib3
+from founded_network import fetch_json
 from processes import start_process
 from volumes import mount_file_system, requires_root
 
@@ -115,6 +117,24 @@ def test_start_makes_a_restored_directory_durable(tmp_path: Path) -> None:
     with ExitStack() as stack:
         mount_image(stack, tmp_path / "crashed.image")
         run_node(stack)
+
+
+def test_volume_that_is_mounted_under_a_running_node_stays_intact(tmp_path: Path) -> None:
+    url, data_directory, volume = found_network(tmp_path), tmp_path / "data", tmp_path / "volume"
+    config_file = tmp_path / "node.toml"
+    config_file.write_text(config_file.read_text().replace("hash_rate = 1000", "hash_rate = 524288"))
+    with ExitStack() as stack:
+        process = start_process(stack, [BINARY, "node", "--config", str(config_file)])
+        wait_until(lambda: fetch_signing(url) and fetch_json(url, "status")["final_height"] > 0)
+        # Any write of the node would add a file to one of these directories.
+        for path, _, _ in os.walk(data_directory):
+            (volume / Path(path).relative_to(data_directory)).mkdir()
+        paths = sorted(volume.rglob("*"))
+        subprocess.run(["mount", "--bind", volume, data_directory], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", data_directory], check=True)
+        wait_until(lambda: process.poll() is not None)
+        assert process.returncode == 1
+    assert sorted(volume.rglob("*")) == paths
 
 
 def test_output_reaches_the_source_of_a_bind_mounted_file(tmp_path: Path, devnet: Devnet) -> None:

@@ -17,6 +17,7 @@ mod miner;
 mod own_checkpoint;
 mod parameter_approval;
 mod phase_log;
+mod pinned_directory;
 mod recovery;
 mod regossip;
 mod run_token;

@@ -32,6 +32,7 @@ use crate::{
     index_peers::IndexPeers,
     key_state::list_key_state_directories,
     ledger_worker::LedgerWorker,
+    pinned_directory::pin_directory,
     run_token::{RunToken, TOKEN_DIRECTORY},
     solver::run_solver,
     state_fetching::{fetch_state, should_fetch_state},
@@ -157,13 +158,14 @@ fn open_and_run_node(
     let key = read_key_file(&config.key_file)?;
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
     let store_options = build_store_options(&config, previous_key.as_ref())?;
-    let (min_free_bytes, index_options) =
-        (store_options.min_free_bytes, IndexOptions::new(&config.data_directory, &store_options));
     let key_state_directories = list_key_state_directories(&config)?;
     let (mut store, recovered) =
-        open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options)?;
+        open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options.clone())?;
+    let pinned_config = NodeConfig { data_directory: pin_directory(&config.data_directory)?, ..config.clone() };
+    let (min_free_bytes, index_options) =
+        (store_options.min_free_bytes, IndexOptions::new(&pinned_config.data_directory, &store_options));
     let has_retired_log = has_retired_log(&store, &recovered);
-    let state_store = StateStore::open(&config, lower_thread_priority)?;
+    let state_store = StateStore::open(&pinned_config, lower_thread_priority)?;
     let sync_setup = SyncSetup {
         required_boundary: config.consensus.checkpoint,
         replays_history: config.storage.replay_history,
@@ -174,7 +176,7 @@ fn open_and_run_node(
     };
     let base_state = open_latest_snapshot(&store.create_reader(), &state_store)?;
     if base_state.is_none() && may_fetch_state && should_fetch_state(&config, &genesis, &recovered) {
-        let snapshot = fetch_state(&config, sync_setup.clone(), &store.create_reader(), &recovered)?;
+        let snapshot = fetch_state(&pinned_config, sync_setup.clone(), &store.create_reader(), &recovered)?;
         if let Some(mut snapshot) = snapshot {
             state_store.store_snapshot(&mut store, &mut snapshot)?;
             let (height, byte_count) = (snapshot.metadata.block.height(), snapshot.importer.count_bytes());
@@ -234,7 +236,8 @@ fn open_and_run_node(
     }
 
     let event_context = context.clone();
-    let network = start_network(config, &genesis, move |event| route_event(&event_context, &mut request_queue, event))?;
+    let network =
+        start_network(&pinned_config, &genesis, move |event| route_event(&event_context, &mut request_queue, event))?;
     if let Some(hook) = action_hook {
         network.set_action_hook(hook);
     }
@@ -300,8 +303,11 @@ fn open_and_run_node(
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver, answer_other_request));
     runtime.spawn(runtime.block_on(start_control_server(context.clone()))?);
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
-    let dropped_id_file =
-        DroppedIdFile::open(&config.data_directory, context.genesis.compute_network_id(), context.ledger.clone());
+    let dropped_id_file = DroppedIdFile::open(
+        &pinned_config.data_directory,
+        context.genesis.compute_network_id(),
+        context.ledger.clone(),
+    );
     let backend = NodeBackend {
         context: context.clone(),
         network: network.clone(),
