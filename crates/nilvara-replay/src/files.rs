@@ -63,7 +63,10 @@ fn sync_descriptor(turn: &Turn, descriptor: c_int) -> c_int {
 }
 
 unsafe fn convert_path(path: *const c_char) -> PathBuf {
-    std::path::absolute(OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes())).unwrap_or_default()
+    let path = std::path::absolute(OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes())).unwrap_or_default();
+    // A node reaches its data directory also through a descriptor.
+    let link = path.ancestors().find(|ancestor| ancestor.parent() == Some(Path::new("/proc/self/fd")));
+    link.and_then(|link| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?))).unwrap_or(path)
 }
 
 /// Runs `operation`, which adds the entry `path`, and records `change` if it succeeds.
