@@ -38,3 +38,20 @@ who then offered again would trade twice. This was found while writing the limit
 Clients could inspect the winning transaction after each conflict, but a plain status query would still mislead. Adding the
 fee to the terms would change the encoding. Instead the ledger requires the minimum fee and the expiry of the terms. The
 cost is that an exchange cannot offer a higher fee.
+
+## A receipt whose risk has no bound
+
+Verification succeeded with a `signer_risk` of 1 if the certificates missed the thresholds of lost work. A script that checked the exit code took that for proof.
+On eight real nodes of `c5a38ba`, two of which had doubled their hash rate while two stopped mining, all four receipts verified like that with `9d47542`.
+
+| Option | Verdict |
+|---|---|
+| Succeed, and document the field | The fault itself |
+| Fail like an altered receipt | A genuine receipt of an earlier release would no longer open, and would read as forged |
+| Fail, unless an option accepts any risk | That option would end up in every script |
+| **Fail with exit code 3, and with the content** | Chosen. It is the code for an unknown outcome, and the SDKs' error carries the summary |
+
+The four receipts now exit with 3. Fetched again after the upgrade, from a founder or from a node that had replayed the history, all verify at 7.9e-31.
+
+A table with a key of a third also gave 1, whatever the certificate. With the refusal, such a network would have had no receipts at all. Its thresholds already count that key
+as the attacker's, so verification now returns the table's figure, as the node's outcome does. The file keeps the 1, because released receipts state it.

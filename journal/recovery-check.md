@@ -64,3 +64,34 @@ risks that the old answers lack. In the other run, the `load` of `9b2e6f3` left 
 | `every_attack_acts_and_keeps_the_p99_under_15_seconds` | As strict: same seed, load and limit, and no transfer may stay pending |
 | Guards and shared lanes | The same assertions, on blocks of version 3 |
 | Retired nodes | Narrower: one test on processes replaces four, and none has a restored retired node catch up |
+
+## A second check
+
+Another model, which had written none of the recovery, the key handover or the snapshot fetch, read them and ran real processes on the same shared machine, with a load average of 25 to 190.
+
+### Defects
+
+| Defect | State |
+|---|---|
+| A receipt verified at a `signer_risk` of 1 | [Fixed](receipts-and-offers.md#a-receipt-whose-risk-has-no-bound) |
+| A volume that was mounted under a running node received a manifest of the payment index in 4 of 4 runs, and in another run a checkpoint of the state. Only the store checked for the mount, and only the store was tested | Fixed. The other writers use `/proc/self/fd/N`. A check before each write would have left a race, and cannot reach into the state's library |
+| Deleting the inferred retirement let a key that `c5a38ba` had retired sign from an empty directory, also after it had run on the successor with `9d47542`, which prevented that | Fixed. That start fails, and names the record to delete if the successor is another network's. Inferring the retirement again would [retire live keys](bugs/retire-same-name-successor-retires-live-key.md) silently |
+| A retired node that fetches blocks above its final one refuses balances, and `successor create` no longer exists to end that | Open. `9d47542` still does it before the upgrade (one run). Reporting stored blocks final at a start would bypass rule F, and was rejected |
+
+### What the manual called assumptions
+
+| Failure | Can a node prevent it? | Now |
+|---|---|---|
+| A quorum returns to images or old machines; over 26.6% hide blocks from restored nodes | No. The [pairs of executions](rollbacks.md#what-no-node-can-prevent) hold. Up to `f`, the reports include an honest signer | Disk, Share |
+| A kill before the conflict is stored | Yes, by the run token | Fixed earlier |
+| A stolen key hands its weight on | No: the owner's handover has the same bytes. A second, offline key would only move the assumption, and the thief could still sign | Keys |
+| Keys of a past epoch mislead a node without a checkpoint | No: both histories are valid from its state, and a finished one can be replayed at any speed. Only votes on its own anchor tell them apart, which its first final block awaits | Keys |
+| A third of the hash rate in several keys | No: several honest miners send the same messages, so a figure that showed it would always be 1 | Share |
+| A silent quarter beside miners that are down or below the floor | [Not the stop](outage-weight.md#no-rule-prevents-the-stop). The rules against the halt, and [against the floor](weight-floor.md), have their costs there | Presence |
+| A restored node after a quarter of the miners has left | No: within Share, the attacker may then hold a third, and hide blocks. A proposal before the restore, or a recovery after it, resumes the node | Presence |
+| A day that `c5a38ba` closed under wrong clocks | No: that release closed one period at two heights | Clock |
+| A node without weight waits for no vote bound | Yes, at [a cost to every observer](bugs/k75-large-and-small-signers-skip-vote-bound.md#failed-attempts). It violates no assumption | A stated limit, which `nilvara status` prints |
+| Restored nodes wait beside an honest key with over 26.6% | Yes, by trusting Share. But one faulty key of that size could then reverse final blocks. A recovery resumes them | Known issue |
+| An upgrade from copies waits for every signer | Only by counting old backups too. Running the old release on the copies ends it: three of four then upgraded in 8.3 s | Known issue |
+| A key that retired in a log which no later release has opened | No: no other file has changed | Known issue |
+| A node that retired on a copy refuses balances | Only by serving those of an old backup too | Known issue |

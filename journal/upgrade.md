@@ -131,3 +131,14 @@ All nodes were killed, and started with the new build. The pause runs from the k
 
 Every node had every old block's hash. Balances were equal, and old and new receipts verified. Repeating all commands paid nothing, also without the client's state, and through a node that had joined with an empty disk.
 A binding trade then settled, in the issued currency where there was one. Statements had the same rows, except that the reference `R-1` now gets an apostrophe, because [a spreadsheet can rewrite it](row-identity.md).
+
+## What stays outside the migration crate
+
+The goal was one crate for all old formats, on which only the node's start-up depends. It holds what runs once: the agreement above, the old weight rule, the upgrade marker and retirements. The goal is missed for the rest.
+
+| Code | Why it stays |
+|---|---|
+| Execution and snapshots of block versions 2 and 3 (`legacy` in the ledger, 500 lines) | Every replay runs it, from inside the ledger's writer. A move needs about 15 hooks there, a public writer, and a dependency of each crate whose tests execute old blocks. Compared on paper |
+| Old headers, transactions, chain states, and the estimate of old thresholds | Receipts of those blocks must verify in clients, which cannot depend on a crate that links the network and the store |
+| Records and disk identities of storage formats 1 to 3, and the old vote basis in a signing state | The log is not rewritten, so its reader meets them at every start |
+| Transaction files, drafts, offers and rows of earlier clients | They are read on the client's machine |

@@ -104,3 +104,16 @@ The echoes of 800 signers are several times larger, and were not tried on slow l
 
 With a region down, `vote_bound` cannot reach 2.5 s on 800 nodes: the bound alone needs 2.0 s after the proposal with the freshest possible anchor, and a transfer needs 0.6 s or more to be proposed.
 The rest of the gap is the wait for a quorum that needs 89% of the remaining signers, which counts 2.5 times for the earliest of them.
+
+## The estimate of `nilvara risk`
+
+It still assumed the parent's prepare as the anchor, one `θ`, votes on the parent, and a deferred commit. It also tuned its own `θ` for a profile that has one.
+Submission to final at a delay of 250 ms, in seconds. The measurement is one run of 11 real nodes at 20 transfers/s, on a shared machine with a load average of 100 to 190.
+
+| Profile | Old median, longest | New median, longest | Measured p50, p99 |
+|---|---|---|---|
+| `fast` | 3.2, 3.8 | 3.0, 3.25 | 3.1, 3.4 |
+| `k51` | 50.9, 58.8 | 29.9, 37.8 | 38.6, 64.2 |
+
+The estimate is for a small node, and for votes at their mean rate. Each of the 11 nodes cannot count its own 9% of the votes, and `k51` has so few that their variance sets the p99.
+The tuning of `vote_theta` keeps the old anchor, which suits the smaller `θ`, so `genesis` yields the same networks as before.

@@ -14,7 +14,7 @@ keep that history. The same receipt now verifies at 1, from the genesis and from
 | Refuse such receipts | A block can be final through a later certificate, which its receipt lacks. Existing receipts must stay valid |
 | Write the 1 into the file | The result depends on the verifier's checkpoint, and earlier verifiers would refuse the file |
 
-**Tests.** `signer_risk_is_one_unless_the_certificates_cover_the_lost_work`, in both SDKs.
+**Tests.** `a_receipt_is_refused_unless_the_certificates_cover_the_lost_work`, in both SDKs.
 
 **Cost.** A final transfer can verify at 1 after an outage, and for weeks after a lasting fall of the hash rate. `c5a38ba` cannot read new checkpoint files.
 

@@ -19,7 +19,7 @@ An equivocating attacker with 38% of the weight and hash rate no longer got its 
 
 ## What remains
 
-A node without weight does not wait: `a_node_without_weight_waits_for_its_vote_risk` is expected to fail.
+A node without weight does not wait, and says so in `nilvara status` and `/v1/consensus`: `a_node_without_weight_states_that_it_waits_for_no_vote_bound`.
 
 ## Why no fix is possible
 

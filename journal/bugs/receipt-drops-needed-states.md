@@ -8,6 +8,6 @@
 
 **Fix.** Clients fetch one state per earlier window, at most eight in all. If those do not suffice, they keep the ones that suffice from the checkpoint of the block's epoch.
 
-**Test.** `signer_risk_is_one_unless_the_certificates_cover_the_lost_work` now also runs the client's own selection, in both SDKs.
+**Test.** `a_receipt_is_refused_unless_the_certificates_cover_the_lost_work` now also runs the client's own selection, in both SDKs.
 
 **Cost.** A receipt can have up to eight states, and a client verifies the epoch proofs again for each.

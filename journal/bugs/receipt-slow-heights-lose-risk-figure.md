@@ -9,7 +9,7 @@ from the founders. From 8% on two thirds were too few, and from 42% on all signe
 
 **Fix.** It starts at the median of the epochs so far, and at least at `1/(T + Δ/2)`. Epochs of earlier block versions do not set it.
 
-**Test.** The cases with 31% of the target height rate in `signer_risk_is_one_unless_the_certificates_cover_the_lost_work`, in both SDKs.
+**Test.** The cases with 31% of the target height rate in `a_receipt_is_refused_unless_the_certificates_cover_the_lost_work`, in both SDKs.
 
 **Cost.** This undoes a part of that fix. A receipt misses stalls that every epoch since the first has had, up to `Δ/2` per height. That case of the test is now
 `stalls_since_the_first_epoch_count_as_lost_work`, which was expected to fail. Its proofs equal those of the healthy network, so no verifier can get both right. The healthy network is plain use,

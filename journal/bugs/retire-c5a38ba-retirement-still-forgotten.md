@@ -25,4 +25,4 @@ A retirement under `9b2e6f3` had never reached `key-state`, and now does when it
 For a successor elsewhere: `retire` of `c5a38ba` changes only the data directory and writes a report to a path of the operator's choice. With an empty
 or earlier directory, every file that the configuration leads to is the same as if the key had never retired, and the returning lost nodes know
 nothing of it. A key that has only lost its disk must sign again. The changelog has the upgrade step, and
-`a_key_is_retired_before_the_upgrade_of_its_successor_directory` is expected to fail.
+`a_retirement_of_c5a38ba_applies_before_its_log_or_the_successors_was_opened` is expected to fail.
