@@ -10,6 +10,7 @@ import argparse
 import hashlib
 import json
 import random
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -132,6 +133,14 @@ def submit_pay_ins(url: str, brokers: list[int], deadline_ms: int) -> list[str]:
     return submit_orders(url, orders)
 
 
+def submit_top_ups(url: str, end_time: float) -> None:
+    """Raises each balance of the spammer twice a second, by too little for any of its instructions."""
+    while time.time() < end_time:
+        transfers = [encode_transfer(url, SPAMMER - FIRST_BROKER, asset, 1) for asset in range(len(RATES))]
+        submit_orders(url, [(TREASURY, None, [Payment(random.randbytes(16), None, entry) for entry in transfers])])
+        time.sleep(0.5)
+
+
 def split_items(items: Any, length: int) -> list[Any]:
     return [items[start : start + length] for start in range(0, len(items), length)]
 
@@ -151,7 +160,7 @@ def run_phases(options: argparse.Namespace, workload: Workload, directory: Path,
     brokers = list(range(options.defaulters, BROKER_COUNT))
     random.Random(options.seed).shuffle(brokers)
     result: dict[str, Any] = {}
-    with ProcessPoolExecutor(PROCESS_COUNT) as executor:
+    with ProcessPoolExecutor(PROCESS_COUNT + options.spam_top_ups) as executor:
         # The workers are forked now, so that they inherit no pipe of the load.
         executor.submit(int).result()
         with run_process(command, stdout=subprocess.PIPE) as load:
@@ -162,6 +171,7 @@ def run_phases(options: argparse.Namespace, workload: Workload, directory: Path,
                 "queueing": (submit_trades, split_items(list(enumerate(workload.trades)), CHUNK_LENGTH), deadline_ms),
                 "pay_in": (submit_pay_ins, split_items(brokers, 5), deadline_ms),
             }
+            top_ups = executor.submit(submit_top_ups, urls[0], deadline_ms / 1000 if options.spam_top_ups else 0)
             for name, seconds in phases.items():
                 if name in jobs:
                     (submit_chunk, chunks, time_ms), futures = jobs[name], []
@@ -176,11 +186,13 @@ def run_phases(options: argparse.Namespace, workload: Workload, directory: Path,
                 time.sleep(max(0, start_time - time.time()))
                 if name == "queueing":
                     result["invalid_set"] = offer_invalid_set(urls[0])
+            top_ups.result()
             report = read_report(load)
     p99s = iter(entry["latency_p99_seconds"] for entry in report["timeline"])
     result["p99s"] = {
         name: [next(p99s) for _ in range(seconds // INTERVAL_SECONDS)] for name, seconds in phases.items()
     }
+    result["worst_p99_ratio"] = max(map(max, result["p99s"].values())) / statistics.median(result["p99s"]["usual"])
     spammer = json.loads(read_url(f"{urls[0]}/v1/accounts/{derive_key(SPAMMER).address}"))
     return result | {"honest_pending_count": report["pending_count"], "spam_reserve": spammer["reserve"]}
 
@@ -220,6 +232,7 @@ def measure_netting(options: argparse.Namespace, directory: Path) -> int:
     workload, manifest_file = generate_workload(options.seed, options.trades), directory / "devnet/devnet.json"
     write_accounts(directory / "accounts.csv")
     command = [options.binary, "devnet", f"--nodes={options.nodes}", "--data-directory", directory / "devnet"]
+    command += [f"--regions={options.regions}"] if options.regions else []
     with run_process([*command, "--accounts", directory / "accounts.csv"], stdout=subprocess.DEVNULL) as devnet:
         wait_until(manifest_file.exists, devnet, "devnet.json")
         urls = [node["api_url"] for node in json.loads(manifest_file.read_text())["nodes"]]
@@ -241,10 +254,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", default="target/release/nilvara")
     parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--regions", type=int, help="spreads the nodes over this many regions, with their delays")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--trades", type=int, default=200_000)
     parser.add_argument("--defaulters", type=int, default=0, help="how many of the largest brokers pay in nothing")
     parser.add_argument("--spam", type=int, default=0, help="how many instructions that never settle come first")
+    parser.add_argument("--spam-top-ups", action="store_true", help="makes each search examine those instructions")
     parser.add_argument("--honest-rate", type=int, default=500, help="ordinary payments per second")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

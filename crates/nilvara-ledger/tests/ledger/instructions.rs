@@ -519,6 +519,16 @@ fn a_search_examines_only_the_instructions_that_a_change_reaches() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_small_credit_does_not_make_a_search_examine_all_debits() {
+    let mut network = Network::new(2, &[(1, USD, 1)]);
+    network.queue_payments(0, (0..1_000).map(|id| queue_transfer(id, 1, 60)));
+    network.send_payments([(1, create_transfer_payment(0, 0, USD, 1))]);
+    let candidate_count = network.finder.update_proposal().map_or(0, |report| report.candidate_count);
+    assert!(candidate_count < 1_000, "known issue: the search has examined {candidate_count} instructions");
+}
+
+#[test]
 fn a_page_without_totals_has_the_same_instructions() {
     let mut network = Network::new(1, &[]);
     network.queue_payments(0, (0..10).map(|id| queue_transfer(id, 1, 60)));
