@@ -98,6 +98,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Queues and netting in the ledger](netting.md)
 - [Instructions in the clients and the history checker](instruction-clients.md)
 - [The settlement solver](settlement-solver.md)
+- [Settling a long set in parts, and searching only what has changed](set-parts.md)
 
 ## Storage and sync
 

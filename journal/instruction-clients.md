@@ -14,7 +14,7 @@ An instruction ends in another transaction than its client signed. The engine's 
 ## Trades
 
 - A trade is signed like an exchange, so a maker could pass one off as the other. Its file has version 3, which the signature implies, and accepting it needs `--binding`.
-- One deadline limits both the acceptance and the settlement. The taker thus holds an option until then, unless the maker withdraws. A second deadline would be a change of the ledger.
+- One deadline limits both the acceptance and the settlement. The taker thus holds an option until then, unless the maker withdraws. It now has [a second deadline](set-parts.md#two-deadlines-for-a-trade).
 
 ## Decisions
 
@@ -39,4 +39,4 @@ A further run with debug logs and the million unfunded instructions had a worst 
 A search took up to 3.0 s, on its own thread. That suggests that the set's size delays payments, and that the unfunded instructions delay only the set. Nothing was changed.
 
 With only 10,000 trades among the 300 brokers and one defaulter, 64% of the value settled against a bound of 96% (one run). The linear program may divide trades, which matters with three trades per balance.
-Whether the bound is loose there or the solver weak was not examined.
+[The solver was weak](settlement-solver.md#restoring-removed-trades).

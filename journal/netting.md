@@ -64,7 +64,7 @@ A model-run review found the first six before or soon after they were built.
 - A late void could hit a new instruction with a reused id. It now applies only to one that was queued by its checked height.
 - `pay_in` counted incoming queued transfers, so a stranger's unfunded transfer made it read 0.
 - Repairing a stale set by dropping the latest debits kept 55% of the value, where the solver keeps 98%.
-- A ring of 200,000 accounts fits no payload, so every leader would have read it in vain until its deadline. Hence the limit that falls after a failure.
+- A ring of 200,000 accounts fits no payload, so every leader would have read it in vain until its deadline. Hence a limit that fell after a failure, which [parts](set-parts.md) have replaced.
   A fixed limit of 16,384 looked free with one defaulter, but settles 47% instead of 93% with ten.
 - Leaders appended resolutions to the empty payloads that consensus requests in backoff and above an epoch's end. No test had an open instruction at such a time.
 - Holds in an escrow account would have needed no check in a debit, but every statement would show that account. The check costs one comparison for senders without instructions.

@@ -47,6 +47,36 @@ The test `infeasible_instructions_displace_no_feasible_ones` has four kinds of s
 
 The work is bounded by 4 rounds of `n log n` steps, but four times the input took 4 to 10 times as long. Cache misses are the likely cause, which was not profiled.
 
+## Restoring removed trades
+
+The tables above are for the first version, which only removed. With 10,000 trades and a defaulter it sometimes settled two thirds of the bound. The guess was that the relaxation is loose with three trades per balance.
+It is not: HiGHS found an integer solution with 99.6% of the bound for that seed (`compare_netting.py --integer-seconds`). The solver had lost all trades of the defaulter, because each removal overshoots, and so passes a deficit to another currency until none is left.
+
+A negative position may now also restore a removed credit. So the search can swap trades without losing their volume. Each move of a trade makes its next one dearer, up to 16 moves, and restoring ends after 50,000 moves in all.
+Percentages of the bound, for seeds that were not used for tuning:
+
+| Trades, case | Seeds | Only removing | Also restoring | HiGHS, limited to 150 s |
+|---|---|---|---|---|
+| 10,000, one defaulter | 301 to 306 | 98.5, 95.2, 93.2, **60.7**, **55.0**, 96.5 | 99.5, 99.0, 98.6, 98.3, 96.1, 99.0 | 100.0, 99.9, 99.8, 91.4, 99.0, 99.7 |
+| 200,000, one defaulter | 311 | 99.3 | 99.6 | |
+| 200,000, ten defaulters | 312 | 97.1 | 98.2 | |
+| 200,000, all pay in half | 313 | 93.2 | 94.9 | |
+
+The small books take 5 to 30 ms, and the large ones 0.14 to 0.34 s instead of 0.07 to 0.18 s. Of the eight tuning seeds with 10,000 trades, the worst has 90.8% of the bound.
+
+| Tried on the tuning seeds | Result |
+|---|---|
+| At most 4 moves per trade, not 16 | Still loses the defaulter's trades on some seeds |
+| A price weight of 0.4, not 0.6 | Up to 1 point better on small books, but 79% of the gross value instead of 95% with ten defaulters |
+| Penalties that grow for positions which are often negative | Better on half of the seeds, and up to 9 points worse on others |
+| Comparing 400 moves, not 64 | No consistent gain |
+| Ending the rounds once one selects under 1/16 of the rest | Kept. With half of the brokers unfunded, a search fell from 2.9 to 0.9 s on a saturated machine, with the same result |
+
+## Identical prices
+
+Restoring does not help if all positions of a broker must end at exactly 0. The case that occurs in practice is a broker that passes each trade on. A last stage therefore joins two trades whose legs cancel for one account into one trade between the other two parties.
+With 20 unhedged trades beside the pairs, the test's share rose from 67% to over 95% of the gross value. Searching the pairs without the other remaining trades gave 93%. Trades that offset each other only in larger groups remain a subset-sum problem.
+
 ## What each part gains
 
 Percentages of the gross value on seed 1, with a linear price factor that has since become exponential:
