@@ -32,8 +32,8 @@ impl FoundSet {
         }
     }
 
-    pub(super) fn list_payers(&self) -> impl Iterator<Item = &PositionKey> {
-        self.payers.iter().flatten()
+    pub(super) fn count_payers(&self) -> usize {
+        self.payers.iter().flatten().count()
     }
 
     /// Returns a [part](Graph::find_part) of the instructions that pass `is_due`, which can settle with `get_balance`.

@@ -105,6 +105,7 @@ impl SetFinder {
         previous: Option<&FoundSet>,
     ) -> FoundSet {
         let mut feasible = self.select_feasible(affected, None);
+        self.feasible_payers = Vec::from_iter(list_payers(&feasible));
         // After some parts of a set, a new search can fail to find the rest.
         let rest = previous.iter().flat_map(|set| &set.instructions).filter(|entry| self.candidates.is_due(entry.0));
         if rest.clone().count() > feasible.len() {
@@ -112,11 +113,11 @@ impl SetFinder {
             rest.clone().for_each(|(_, open)| positions.add_result(open, InstructionResult::Settled));
             if positions.check_funds(tables).is_ok() {
                 feasible = rest.map(|(_, open)| open.clone()).collect();
+                self.feasible_payers.extend(list_payers(&feasible));
             }
         }
         let mut set = FoundSet::new(&feasible);
-        self.feasible_payers = set.list_payers().cloned().collect();
-        while set.instructions.len() > MAX_SET_LENGTH || set.list_payers().count() > MAX_PAYER_COUNT {
+        while set.instructions.len() > MAX_SET_LENGTH || set.count_payers() > MAX_PAYER_COUNT {
             set = FoundSet::new(&self.select_feasible(&feasible, Some(MAX_SET_LENGTH.min(set.instructions.len() / 2))));
         }
         set
@@ -131,6 +132,13 @@ impl SetFinder {
         );
         indexes.into_iter().map(|index| due[index].clone()).collect()
     }
+}
+
+fn list_payers(instructions: &[Arc<OpenInstruction>]) -> impl Iterator<Item = PositionKey> {
+    let legs = instructions.iter().flat_map(|open| open.list_legs());
+    HashSet::from_iter(legs.map(|leg| (leg.payer, leg.asset)))
+        .into_iter()
+        .map(|(account, asset)| (*account, asset.clone()))
 }
 
 /// Returns the final height at which all of `numbers` can settle together.

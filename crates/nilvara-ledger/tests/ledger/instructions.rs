@@ -529,6 +529,20 @@ fn a_small_credit_does_not_make_a_search_examine_all_debits() {
 }
 
 #[test]
+fn a_set_has_a_limit_on_its_payers_and_the_next_set_has_the_rest() {
+    const PAYER_COUNT: u32 = 34_000;
+    let mut network = Network::new(PAYER_COUNT, &Vec::from_iter((0..PAYER_COUNT).map(|account| (account, USD, 1))));
+    let payment = set_times(queue_transfer(0, PAYER_COUNT, 1), 10_000, FAR_DEADLINE_MS);
+    let batches = Vec::from_iter((0..PAYER_COUNT).map(|sender| network.create_batch(sender, payment.clone())));
+    batches.chunks(10_000).for_each(|batches| drop(network.append_block(batches)));
+    network.advance_to_height(10);
+    for _ in 0..2 {
+        assert_eq!(network.finder.update_proposal().unwrap().set_length, 17_000);
+        assert_eq!(network.append_block(&[]).resolved.len(), 17_000);
+    }
+}
+
+#[test]
 fn a_page_without_totals_has_the_same_instructions() {
     let mut network = Network::new(1, &[]);
     network.queue_payments(0, (0..10).map(|id| queue_transfer(id, 1, 60)));
@@ -555,6 +569,7 @@ fn random_histories_keep_the_balances_that_their_blocks_state() {
             opening.map(|(account, asset, amount)| ((derive_key(account), asset.into()), i128::from(amount))),
         );
         let (mut targets, mut resolved_ids) = (vec![(0, 0)], std::collections::HashSet::new());
+        let mut set_length = 0;
         for height in 1..=40 {
             let transactions = Vec::from_iter((0..random.random_range(0..8)).map(|_| {
                 let sender = random.random_range(0..ACCOUNT_COUNT);
@@ -581,7 +596,13 @@ fn random_histories_keep_the_balances_that_their_blocks_state() {
                 network.create_batch(sender, payment)
             }));
             if random.random_bool(0.6) {
-                network.finder.update_proposal();
+                set_length = network.finder.update_proposal().map_or(set_length, |report| report.set_length);
+                let whole_search = SetFinder::new(network.follower.ledger.reader()).update_proposal();
+                let expected = whole_search.map_or(0, |report| report.set_length);
+                assert!(
+                    set_length > 0 || expected == 0,
+                    "seed {seed}, height {height}: a search has missed {expected} instructions"
+                );
             }
             if height % 3 == 0 {
                 network.leader.propose_on(
