@@ -17,6 +17,7 @@ use std::{
     collections::{BinaryHeap, binary_heap::PeekMut},
     fs::{self, File},
     io::Write,
+    num::NonZeroU64,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -27,6 +28,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -167,6 +169,27 @@ impl Table {
         Ok(bytes.into())
     }
 
+    /// Starts to read the summaries of the ascending `prefixes` into the page cache, so that the disk works on all at once.
+    pub fn prefetch_summaries(&self, prefixes: impl Iterator<Item = Prefix>) {
+        let Some(TableFile { file, .. }) = &self.file else { return };
+        let indexes = prefixes.map(|prefix| self.find_group(*prefix.to_range().start())).dedup();
+        // The caller reads the first at once.
+        for &Extent { offset, length, .. } in indexes.skip(1).map(|index| &self.summaries[index]) {
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(
+                file,
+                offset,
+                NonZeroU64::new(u64::from(length) + CHECKSUM_BYTES as u64),
+                rustix::fs::Advice::WillNeed,
+            )
+            .ok();
+        }
+    }
+
+    fn find_group(&self, key: Key) -> usize {
+        self.summaries.partition_point(|extent| extent.first_key <= key).saturating_sub(1)
+    }
+
     pub fn create_cursor(&self) -> Cursor<'_> {
         let (summary, page) = Default::default();
         Cursor { table: self, group_index: usize::MAX, summary, page_index: usize::MAX, page, key: None, value: 0..0 }
@@ -208,16 +231,12 @@ impl Cursor<'_> {
         Ok(())
     }
 
-    fn find_group(&self, key: Key) -> usize {
-        self.table.summaries.partition_point(|extent| extent.first_key <= key).saturating_sub(1)
-    }
-
     /// Moves to the first entry at or above `key`.
     pub fn seek_key(&mut self, key: Key) -> Result<()> {
         if self.table.summaries.is_empty() {
             return Ok(());
         }
-        self.load_group(self.find_group(key))?;
+        self.load_group(self.table.find_group(key))?;
         let extents = split_summary(&self.summary).1;
         self.load_page(extents.partition_point(|bytes| Extent::from_bytes(bytes).first_key <= key).saturating_sub(1))?;
         self.advance()?;
@@ -252,7 +271,7 @@ impl Cursor<'_> {
     /// Appends the keys with `prefix`, which is not that of a record, to `keys`.
     pub fn collect_keys(&mut self, prefix: Prefix, keys: &mut Vec<(Key, Fingerprint)>) -> Result<()> {
         let (range, summaries) = (prefix.to_range(), &self.table.summaries);
-        let group_index = self.find_group(*range.start());
+        let group_index = self.table.find_group(*range.start());
         if summaries.get(group_index).is_none_or(|extent| extent.first_key > *range.end()) {
             return Ok(());
         }

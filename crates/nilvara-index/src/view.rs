@@ -141,9 +141,9 @@ impl AccountReader<'_> {
         let mut lists = vec![Vec::new(); prefixes.len()];
         for table in tables.iter() {
             let (mut cursor, table_generation) = (table.create_cursor(), table.generation.load(Ordering::SeqCst));
-            for (&(prefix, index), _) in
-                prefixes.iter().zip(&first_generations).filter(|entry| *entry.1 <= table_generation)
-            {
+            let searches = prefixes.iter().zip(&first_generations).filter(|entry| *entry.1 <= table_generation);
+            table.prefetch_summaries(searches.clone().map(|((prefix, _), _)| *prefix));
+            for (&(prefix, index), _) in searches {
                 cursor.collect_keys(prefix, &mut lists[index])?;
             }
         }
