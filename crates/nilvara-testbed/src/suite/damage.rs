@@ -11,7 +11,7 @@ use walkdir::WalkDir;
 
 use super::harness::Harness;
 
-/// The log has as many turns as all others.
+/// The log is drawn as often as all others together.
 const STORED_DIRECTORIES: [&[&str]; 2] =
     [&["log"], &["archive", "catalog", "epochs", "index", "payment-index", "snapshots", "state"]];
 /// A running node needs none of their files.

@@ -48,8 +48,8 @@ struct Operator<'a> {
 
 pub(super) async fn run_random_operations(harness: &mut Harness, rate: f64) -> Result<()> {
     let pruning_node = harness.split_nodes(1).0.pop().filter(|_| harness.random.random());
-    let network_id = harness.clients[0].get_status().await?.network_id;
-    let checker = QueryChecker::new(harness.clients.clone(), network_id, pruning_node);
+    let network = harness.clients[0].get_network().await?;
+    let checker = QueryChecker::new(harness.clients.clone(), &network, pruning_node);
     tokio::select! {
         result = Operator { harness, checker: &checker }.run_steps(rate) => result,
         Err(error) = checker.send_queries() => Err(error),
@@ -78,7 +78,7 @@ impl Operator<'_> {
             }
         }
         self.wait_until_ready().await?;
-        self.checker.check_all_blocks().await?;
+        self.checker.check_whole_history().await?;
         random::run_last_scenario(self.harness, rate).await
     }
 
@@ -123,7 +123,7 @@ impl Operator<'_> {
         self.harness.restart_nodes(&nodes, &[]).await
     }
 
-    /// Kills, pauses or partitions `node`, for longer than any timeout in half of the cases.
+    /// Kills, pauses or partitions `node` for up to a minute.
     async fn isolate_node(&mut self, node: usize) -> Result<()> {
         let harness = &mut *self.harness;
         let duration = Duration::from_secs_f64(harness.random.random_range(0.0..60.0));
@@ -173,7 +173,9 @@ impl Operator<'_> {
 
     async fn restart_with_damage(&mut self, node: usize) -> Result<()> {
         self.harness.kill_nodes(&[node])?;
-        self.harness.damage_files(node)?;
+        for _ in 0..self.harness.random.random_range(1..=3) {
+            self.harness.damage_files(node)?;
+        }
         for _ in 1..MAX_START_COUNT {
             match self.harness.restart_nodes(&[node], &[]).await {
                 Err(_) if self.harness.devnet.take_exited_nodes().iter().map(|exit| exit.0).eq([node]) => {}
@@ -187,7 +189,7 @@ impl Operator<'_> {
     /// so many that none may resume.
     async fn restart_with_wrong_setting(&mut self) -> Result<()> {
         let node_count = self.harness.list_nodes().len();
-        let counts = Vec::from_iter([1].into_iter().chain(node_count.div_ceil(2)..node_count));
+        let counts = Vec::from_iter([1].into_iter().chain(node_count.div_ceil(2)..=node_count));
         let count = *counts.choose(&mut self.harness.random).expect("the list is not empty");
         let (nodes, _) = self.harness.split_nodes(count);
         let read_config = |entry: &crate::NodeEntry| NodeConfig::read(&entry.config_file);

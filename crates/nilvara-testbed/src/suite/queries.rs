@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use nilvara_api::{
-    BlockPageQuery, Cursor, ErrorCode, EventPage, EventsQuery, HistoryQuery, NodeStatus, Status, TransactionStatus,
-    WaitQuery,
+    BlockPageQuery, Cursor, ErrorCode, EventPage, EventsQuery, HistoryQuery, NetworkInfo, NodeStatus, Status,
+    TransactionStatus, WaitQuery,
 };
 use nilvara_client::{NodeClient, RequestError};
 use nilvara_types::{NetworkId, Transaction};
@@ -40,11 +40,12 @@ enum Route {
     Outcome,
     Resend,
     Proof,
+    Checkpoint,
 }
 
-const ROUTES: [Route; 9] = {
+const ROUTES: [Route; 10] = {
     use Route::*;
-    [Block, BlockTransactions, FinalBlocks, Events, History, Balances, Outcome, Resend, Proof]
+    [Block, BlockTransactions, FinalBlocks, Events, History, Balances, Outcome, Resend, Proof, Checkpoint]
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +58,7 @@ struct Query {
 pub(super) struct QueryChecker {
     clients: Vec<NodeClient>,
     network_id: NetworkId,
+    epoch_length: u64,
     pub pruning_node: Option<usize>,
     /// By height, when a status first had it as the highest final one.
     final_times: Mutex<BTreeMap<u64, Instant>>,
@@ -69,8 +71,16 @@ fn describe_page(page: EventPage) -> Value {
 }
 
 impl QueryChecker {
-    pub fn new(clients: Vec<NodeClient>, network_id: NetworkId, pruning_node: Option<usize>) -> Self {
-        Self { clients, network_id, pruning_node, final_times: Mutex::default(), answers: Mutex::default() }
+    pub fn new(clients: Vec<NodeClient>, network: &NetworkInfo, pruning_node: Option<usize>) -> Self {
+        let (network_id, epoch_length) = (network.network_id, network.genesis.parameters.epoch_length);
+        Self {
+            clients,
+            network_id,
+            epoch_length,
+            pruning_node,
+            final_times: Mutex::default(),
+            answers: Mutex::default(),
+        }
     }
 
     /// Returns the highest height that was reported final at least `age` ago.
@@ -141,19 +151,22 @@ impl QueryChecker {
         Ok(())
     }
 
-    /// Expects every node that does not prune to serve every final block, once it has repaired its files.
-    pub async fn check_all_blocks(&self) -> Result<()> {
-        for height in 1..=self.find_final_height(Duration::ZERO) {
-            let query = Query { route: Route::BlockTransactions, height, index: 0 };
+    /// Expects every node that does not prune to serve every final block and epoch, once it has repaired its files.
+    pub async fn check_whole_history(&self) -> Result<()> {
+        let heights = 1..=self.find_final_height(Duration::ZERO);
+        let epoch_queries =
+            heights.clone().step_by(self.epoch_length as usize).map(|height| (Route::Checkpoint, height));
+        for (route, height) in heights.map(|height| (Route::BlockTransactions, height)).chain(epoch_queries) {
+            let query = Query { route, height, index: 0 };
             for node in (0..self.clients.len()).filter(|&node| self.pruning_node != Some(node)) {
                 let deadline = Instant::now() + RECOVERY_TIMEOUT;
                 let answer = loop {
-                    match self.clients[node].get_block_transactions(height, BlockPageQuery::default()).await {
+                    match self.send_query(node, query, None).await {
                         Err(error) if error.is_retryable() && Instant::now() < deadline => sleep(ROUND_INTERVAL).await,
                         result => break result.with_context(|| format!("node {node} does not serve {query:?}"))?,
                     }
                 };
-                self.compare_answer(node, query, describe_page(answer))?;
+                self.compare_answer(node, query, answer.into())?;
             }
             self.answers.lock().remove(&query);
         }
@@ -161,7 +174,7 @@ impl QueryChecker {
     }
 
     async fn check_query(&self, node: usize, query: Query, transaction: &Transaction) -> Result<()> {
-        let error = match self.send_query(node, query, transaction).await {
+        let error = match self.send_query(node, query, Some(transaction)).await {
             Ok(answer) => return answer.map_or(Ok(()), |answer| self.compare_answer(node, query, answer)),
             Err(error) => error,
         };
@@ -190,41 +203,50 @@ impl QueryChecker {
         &self,
         node: usize,
         Query { route, height, index }: Query,
-        transaction: &Transaction,
+        transaction: Option<&Transaction>,
     ) -> Result<Option<Value>, RequestError> {
-        let (client, id, sender) = (&self.clients[node], transaction.id(), transaction.sender());
+        let client = &self.clients[node];
         let cursor = Some(Cursor::new(height, index).with_network(&self.network_id));
         let describe_status = |status: TransactionStatus| match status.error {
             Some(error) => Err(RequestError::Refused { url: client.url().into(), error }),
             None => Ok(status.position.map(|position| json!([status.status, status.reason, position]))),
         };
-        Ok(match route {
-            Route::Block => {
+        Ok(match (route, transaction) {
+            (Route::Block, _) => {
                 let block = client.get_block(height).await?;
                 (block.status == Status::Final).then(|| json!([block.hash, block.timestamp_ms]))
             }
-            Route::BlockTransactions => {
+            (Route::BlockTransactions, _) => {
                 let query = BlockPageQuery { from_index: index, limit: None };
                 Some(describe_page(client.get_block_transactions(height, query).await?))
             }
-            Route::FinalBlocks => {
+            (Route::FinalBlocks, _) => {
                 client.stream_final_blocks(Some(height)).await?.try_next().await?.map(|block| json!(block.hash))
             }
-            Route::Events => {
-                let mut messages = client.stream_events(&EventsQuery { account: vec![*sender], cursor }).await?.skip(1);
+            (Route::Events, Some(transaction)) => {
+                let mut messages =
+                    client.stream_events(&EventsQuery { account: vec![*transaction.sender()], cursor }).await?.skip(1);
                 messages.try_next().await?.map(|message| json!(message.get_cursor()))
             }
-            Route::History => {
+            (Route::History, Some(transaction)) => {
                 let query = HistoryQuery { cursor, to_height: Some(height), limit: None };
-                let page = client.get_history(sender, query).await?;
+                let page = client.get_history(transaction.sender(), query).await?;
                 (page.freshness.final_height >= height && !page.has_more).then(|| describe_page(page))
             }
-            Route::Balances => Some(format!("{:?}", client.get_balances(sender, height).await?.balances).into()),
-            Route::Outcome => describe_status(client.get_transaction(id, WaitQuery::default()).await?)?,
-            Route::Resend => {
+            (Route::Balances, Some(transaction)) => {
+                Some(format!("{:?}", client.get_balances(transaction.sender(), height).await?.balances).into())
+            }
+            (Route::Outcome, Some(transaction)) => {
+                describe_status(client.get_transaction(transaction.id(), WaitQuery::default()).await?)?
+            }
+            (Route::Resend, Some(transaction)) => {
                 describe_status(client.submit_transactions(std::slice::from_ref(transaction)).await?.remove(0))?
             }
-            Route::Proof => Some(json!(client.get_transaction_proof(id).await?.merkle_path)),
+            (Route::Proof, Some(transaction)) => {
+                Some(json!(client.get_transaction_proof(transaction.id()).await?.merkle_path))
+            }
+            (Route::Checkpoint, _) => Some(json!(client.get_checkpoint(Some(height / self.epoch_length)).await?)),
+            (_, None) => None,
         })
     }
 }
