@@ -107,6 +107,10 @@ impl Harness {
         self.devnet.apply_fault(&fault).map(drop)
     }
 
+    pub fn end_network_faults(&self) -> Result<()> {
+        if self.has_proxy() { self.apply_fault(Fault::Heal) } else { Ok(()) }
+    }
+
     pub fn partition_network(&self, side: &[usize], one_way: bool) -> Result<()> {
         self.apply_fault(Fault::Partition { sides: vec![NodeSet(side.to_vec())], one_way })
     }

@@ -18,12 +18,14 @@ use super::{
     queries::QueryChecker,
     random,
 };
-use crate::Fault;
+use crate::{Fault, NodeSet};
 
 const STEP_COUNT: usize = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A wrong checksum in the state ends the process, and the service manager starts it again.
 const MAX_START_COUNT: usize = 3;
+/// Makes the download of a short history take seconds.
+const SLOW_LINK_RATE: &str = "5Mbit";
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -36,10 +38,16 @@ enum Step {
     KeyReplacement,
 }
 
-const STEPS: [Step; 10] = {
-    use Step::*;
-    [Faults, Outage, DiskReplacement, DiskReplacement, Damage, Damage, Damage, Deletion, WrongSetting, KeyReplacement]
-};
+/// With their weights.
+const STEPS: [(Step, u32); 7] = [
+    (Step::Faults, 1),
+    (Step::Outage, 2),
+    (Step::DiskReplacement, 2),
+    (Step::Damage, 3),
+    (Step::Deletion, 1),
+    (Step::WrongSetting, 2),
+    (Step::KeyReplacement, 1),
+];
 
 struct Operator<'a> {
     harness: &'a mut Harness,
@@ -61,12 +69,12 @@ impl Operator<'_> {
         self.configure_storage().await?;
         for _ in 0..STEP_COUNT {
             self.wait_until_ready().await?;
-            let step = *STEPS.choose(&mut self.harness.random).expect("the list is not empty");
+            let (step, _) = *STEPS.choose_weighted(&mut self.harness.random, |entry| entry.1)?;
             let node = self.harness.split_nodes(1).0[0];
             self.harness.log_step(&format!("Step {step:?}"));
             match step {
                 Step::Faults => random::inject_overlapping_faults(self.harness, 4).await?,
-                Step::Outage => self.isolate_node(node).await?,
+                Step::Outage => self.isolate_node(node, 60.0).await?,
                 Step::DiskReplacement => self.replace_disks().await?,
                 Step::Damage => self.restart_with_damage(node).await?,
                 Step::Deletion => {
@@ -123,10 +131,10 @@ impl Operator<'_> {
         self.harness.restart_nodes(&nodes, &[]).await
     }
 
-    /// Kills, pauses or partitions `node` for up to a minute.
-    async fn isolate_node(&mut self, node: usize) -> Result<()> {
+    /// Kills, pauses or partitions `node`.
+    async fn isolate_node(&mut self, node: usize, max_seconds: f64) -> Result<()> {
         let harness = &mut *self.harness;
-        let duration = Duration::from_secs_f64(harness.random.random_range(0.0..60.0));
+        let duration = Duration::from_secs_f64(harness.random.random_range(0.0..max_seconds));
         match harness.random.random_range(0..2 + u8::from(harness.has_proxy())) {
             0 => {
                 harness.kill_nodes(&[node])?;
@@ -147,7 +155,7 @@ impl Operator<'_> {
         }
     }
 
-    /// Erases or restores several disks in turn. A fault can interrupt each node's sync.
+    /// Erases or restores several disks in turn. Each node may sync over a slow link, and a fault may interrupt that.
     async fn replace_disks(&mut self) -> Result<()> {
         let count = self.harness.random.random_range(1..=3);
         let (nodes, _) = self.harness.split_nodes(count);
@@ -162,13 +170,18 @@ impl Operator<'_> {
                 self.harness.erase_disks(&[node])?;
                 fs::remove_dir_all(self.harness.get_backup_directory(node))?;
             }
+            if self.harness.has_proxy() && self.harness.random.random() {
+                let rate = SLOW_LINK_RATE.parse().expect("the text is a bit rate");
+                self.harness.apply_fault(Fault::Bandwidth { rate, nodes: vec![NodeSet(vec![node])] })?;
+            }
             self.harness.restart_nodes(&[node], &[]).await?;
             if self.harness.random.random_ratio(1, 3) {
-                self.harness.sleep_randomly(0.0..4.0).await;
-                random::inject_overlapping_faults(self.harness, 1).await?;
+                self.harness.sleep_randomly(0.0..8.0).await;
+                self.isolate_node(node, 20.0).await?;
             }
         }
-        Ok(())
+        self.wait_until_ready().await?;
+        self.harness.end_network_faults()
     }
 
     async fn restart_with_damage(&mut self, node: usize) -> Result<()> {

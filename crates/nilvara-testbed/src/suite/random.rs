@@ -68,7 +68,7 @@ pub(super) async fn inject_overlapping_faults(harness: &mut Harness, step_count:
         harness.check_exits()?;
     }
     harness.restart_nodes(&killed, &[]).await?;
-    if harness.has_proxy() { harness.apply_fault(Fault::Heal) } else { Ok(()) }
+    harness.end_network_faults()
 }
 
 pub(super) async fn run_last_scenario(harness: &mut Harness, rate: f64) -> Result<()> {
