@@ -5,7 +5,7 @@ use std::{
     hash::{BuildHasher, RandomState},
 };
 
-use nilvara_state::MemoryRange;
+use nilvara_state::prefetch_value;
 use nilvara_types::{Batch, Hash, PaymentId, PublicKey};
 
 use crate::hashed_slab::IndexTable;
@@ -43,13 +43,13 @@ pub struct BatchIndex {
 pub struct AccountHash(u32);
 
 impl BatchIndex {
-    pub fn locate_row(&self, index: u32) -> Option<MemoryRange> {
-        self.rows.get(index as usize).map(MemoryRange::from_value)
+    pub fn prefetch_row(&self, index: u32) {
+        self.rows.get(index as usize).into_iter().for_each(prefetch_value);
     }
 
-    pub fn locate_payments(&self, batch: &Batch) -> impl Iterator<Item = MemoryRange> {
+    pub fn prefetch_payments(&self, batch: &Batch) {
         let sender = self.hash_account(&batch.sender);
-        batch.payments.iter().map(move |payment| self.payments.locate_slots(self.hash_payment(sender, &payment.id)))
+        batch.payments.iter().for_each(|payment| self.payments.prefetch_slots(self.hash_payment(sender, &payment.id)));
     }
 
     /// `list` is that of the paying account of `batch`.

@@ -7,7 +7,7 @@
 use std::{hash::BuildHasher, time::Duration};
 
 use foldhash::quality::RandomState;
-use nilvara_state::MemoryRange;
+use nilvara_state::prefetch_value;
 use nilvara_types::{Amount, Hash, Priority, PublicKey, Transaction};
 
 /// The time constant of an account's recent bytes.
@@ -58,9 +58,10 @@ impl TrafficMeter {
         [hash, hash >> 32].map(|bits| bits as usize % COUNTER_COUNT)
     }
 
-    pub fn locate_counters(&self, payer: &PublicKey) -> impl Iterator<Item = MemoryRange> {
-        let list_counters = |index: usize| self.counters.get(index).into_iter().chain(self.usual_bytes.get(index));
-        self.list_counter_indexes(payer).into_iter().flat_map(list_counters).map(MemoryRange::from_value)
+    pub fn prefetch_counters(&self, payer: &PublicKey) {
+        for index in self.list_counter_indexes(payer) {
+            self.counters.get(index).into_iter().chain(self.usual_bytes.get(index)).for_each(prefetch_value);
+        }
     }
 
     /// Returns the payer's recent bytes with those of `transaction`, its bucket in each measure, and the priority.

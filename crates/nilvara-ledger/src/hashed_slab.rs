@@ -4,7 +4,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use nilvara_state::{MemoryRange, ProbingTable, prefetch_value};
+use nilvara_state::{ProbingTable, prefetch_value};
 
 /// An insertion prefetches the vacancy that this many insertions later will fill.
 const PREFETCH_DISTANCE: usize = 4;
@@ -44,15 +44,16 @@ impl<T> HashedSlab<T> {
         self.table.list_values(hash).copied()
     }
 
-    /// Returns what [`Self::list_indexes`] is likely to read.
+    /// The step before [`Self::prefetch_value`].
     #[inline]
-    pub fn locate_slots(&self, hash: u32) -> MemoryRange {
-        self.table.locate_slots(hash)
+    pub fn prefetch_slots(&self, hash: u32) {
+        self.table.prefetch_slots(hash);
     }
 
+    /// Prefetches the first value with `hash`, and returns its index.
     #[inline]
-    pub fn locate_value(&self, index: u32) -> MemoryRange {
-        MemoryRange::from_value(&self.values[index as usize])
+    pub fn prefetch_value(&self, hash: u32) -> Option<u32> {
+        self.list_indexes(hash).next().inspect(|&index| prefetch_value(&self.values[index as usize]))
     }
 
     pub fn insert_value(&mut self, hash: u32, value: T) -> u32 {

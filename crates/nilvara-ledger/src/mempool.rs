@@ -12,7 +12,6 @@ mod limits;
 use std::{collections::BTreeSet, hash::BuildHasher, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::quality::RandomState;
-use nilvara_state::prefetch_ranges;
 use nilvara_types::{
     Content, Genesis, Hash, LaneKey, Priority, PublicKey, Transaction, TransactionBody, TransactionId,
 };
@@ -144,28 +143,25 @@ impl Mempool {
     }
 
     pub fn prefetch_batch(&self, batch: &[Transaction], access: Access) {
-        let (entries, senders) = (&self.entries, &self.indexes.senders);
         let hashes = Vec::from_iter(batch.iter().map(|transaction| {
-            (self.hash_slot(get_slot(transaction.id())), self.hash_sender(transaction.get_paying_account()))
+            let payer = transaction.get_paying_account();
+            let (slot_hash, sender_hash) = (self.hash_slot(get_slot(transaction.id())), self.hash_sender(payer));
+            self.entries.prefetch_slots(slot_hash);
+            self.indexes.senders.prefetch_slots(sender_hash);
+            if let Some(batch) = transaction.as_batch().filter(|_| access >= Access::Payments) {
+                self.batches.prefetch_payments(batch);
+            }
+            if access >= Access::Admission {
+                self.traffic.prefetch_counters(payer);
+            }
+            (slot_hash, sender_hash)
         }));
-        for &(slot_hash, sender_hash) in &hashes {
-            entries.locate_slots(slot_hash).prefetch_lines();
-            senders.locate_slots(sender_hash).prefetch_lines();
+        for (slot_hash, sender_hash) in hashes {
+            if let Some(index) = self.entries.prefetch_value(slot_hash).filter(|_| access >= Access::Payments) {
+                self.batches.prefetch_row(index);
+            }
+            self.indexes.senders.prefetch_value(sender_hash);
         }
-        if access >= Access::Payments {
-            let batches = batch.iter().filter_map(Transaction::as_batch);
-            prefetch_ranges(batches.flat_map(|batch| self.batches.locate_payments(batch)));
-        }
-        if access >= Access::Admission {
-            prefetch_ranges(batch.iter().flat_map(|entry| self.traffic.locate_counters(entry.get_paying_account())));
-        }
-        let indexes = Vec::from_iter(hashes.iter().filter_map(|hashes| entries.list_indexes(hashes.0).next()));
-        indexes.iter().for_each(|&index| entries.locate_value(index).prefetch_lines());
-        if access >= Access::Payments {
-            prefetch_ranges(indexes.iter().filter_map(|&index| self.batches.locate_row(index)));
-        }
-        let sender_indexes = hashes.iter().filter_map(|hashes| senders.list_indexes(hashes.1).next());
-        prefetch_ranges(sender_indexes.map(|index| senders.locate_value(index)));
     }
 
     pub fn get_executable_payload_bytes(&self) -> u64 {

@@ -6,7 +6,7 @@
 use std::{cell::Cell, collections::VecDeque, hash::BuildHasher, sync::Arc};
 
 use foldhash::quality::RandomState;
-use nilvara_state::{Key, MemoryRange, Record, prefetch_ranges};
+use nilvara_state::{Key, Record};
 use nilvara_types::{Domain, Hash, PAYMENT_WINDOW_HEIGHTS, PaymentId, PublicKey, Transaction};
 
 use crate::{hashed_slab::IndexTable, records::create_window_part_key, tables::Tables};
@@ -102,7 +102,7 @@ impl PaymentWindow {
         for (height, records) in segments {
             for record in records {
                 let keys = record.value().as_chunks().0;
-                prefetch_ranges(keys.iter().map(|key| window.locate_key(key)));
+                keys.iter().for_each(|key| window.prefetch_key(key));
                 keys.iter().for_each(|&key| window.insert_key(key, height));
             }
             if let Some(segment) = window.close_segment() {
@@ -123,9 +123,9 @@ impl PaymentWindow {
 
     /// Prefetches what a look-up or an insertion of the payment ids of `transactions` reads.
     pub fn prefetch_keys<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>) {
-        prefetch_ranges(transactions.filter_map(Transaction::as_batch).flat_map(|batch| {
-            batch.payments.iter().map(|payment| self.locate_key(&self.compute_key(&batch.sender, &payment.id)))
-        }));
+        for batch in transactions.filter_map(Transaction::as_batch) {
+            batch.payments.iter().for_each(|payment| self.prefetch_key(&self.compute_key(&batch.sender, &payment.id)));
+        }
     }
 
     /// Returns the greatest height up to `max_height` at which `key` has an outcome. `max_height` is at least the final height.
@@ -232,7 +232,7 @@ impl PaymentWindow {
     fn update_shards(&mut self, first_serial: u64, segment: &Segment, update: impl Fn(&mut IndexTable, u32, u32)) {
         let mut serials = first_serial..;
         for keys in segment.list_parts() {
-            prefetch_ranges(keys.iter().map(|key| self.locate_key(key)));
+            keys.iter().for_each(|key| self.prefetch_key(key));
             for (key, serial) in keys.iter().zip(&mut serials) {
                 let (shard_index, hash) = self.hash_key(key);
                 update(&mut self.shards[shard_index], hash, serial as u32);
@@ -241,9 +241,9 @@ impl PaymentWindow {
     }
 
     #[inline]
-    fn locate_key(&self, key: &WindowKey) -> MemoryRange {
+    fn prefetch_key(&self, key: &WindowKey) {
         let (shard_index, hash) = self.hash_key(key);
-        self.shards[shard_index].locate_slots(hash)
+        self.shards[shard_index].prefetch_slots(hash);
     }
 
     /// Returns a shard index and a short hash. The last shard gets 3/2 of the keys of the first, so they grow at different times.

@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::{
     Change, ChangeList, Key, Node, Position, ProbingTable, Record, Result, Store, WriteBatch,
     commitment::Leaf,
-    prefetch_ranges, prefetch_value,
+    prefetch_value,
     record::{PREFETCH_COUNT, PositionedRecord, merge_records},
     run_concurrently,
 };
@@ -262,10 +262,12 @@ impl RecordCache {
     fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u64> {
         let hashes = Vec::from_iter(keys.map(|key| self.hasher.hash_one(key)));
         hashes.iter().for_each(|&hash| prefetch_value(self.get_shard(hash)));
-        prefetch_ranges(hashes.iter().map(|&hash| self.get_shard(hash).lock().entries.locate_slots(hash as u32)));
-        prefetch_ranges(hashes.iter().filter_map(|&hash| {
-            self.get_shard(hash).lock().entries.list_values(hash as u32).next().map(|entry| entry.record.locate_bytes())
-        }));
+        hashes.iter().for_each(|&hash| self.get_shard(hash).lock().entries.prefetch_slots(hash as u32));
+        for &hash in &hashes {
+            if let Some(entry) = self.get_shard(hash).lock().entries.list_values(hash as u32).next() {
+                entry.record.prefetch_bytes();
+            }
+        }
         hashes
     }
 

@@ -33,7 +33,7 @@ pub use disk::{DiskBackend, DiskCheckpoint, DiskOptions};
 pub use import::{BulkLoader, ChunkImporter, InvalidChunk};
 pub use manifest::{MAX_CHUNK_BYTES, Manifest};
 pub use memory::MemoryBackend;
-pub use memory_prefetch::{MemoryRange, prefetch_ranges, prefetch_value};
+pub use memory_prefetch::prefetch_value;
 pub use overlay::Overlay;
 pub use probing_table::ProbingTable;
 pub use record::{Change, ChangeList, Key, MAX_VALUE_BYTES, Record};

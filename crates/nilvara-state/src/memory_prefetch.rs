@@ -19,41 +19,17 @@ fn prefetch_line(address: *const u8) {
     let _ = address;
 }
 
-/// Bytes to prefetch. They need not stay allocated.
-#[derive(Clone, Copy)]
-pub struct MemoryRange {
-    pub(crate) start: *const u8,
-    /// Positive.
-    pub(crate) byte_count: usize,
+/// Has no branch that depends on the alignment of `start`. `byte_count` must be positive.
+#[inline(always)]
+pub(crate) fn prefetch_bytes(start: *const u8, byte_count: usize) {
+    for index in 0..(byte_count - 1).div_ceil(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_add(index * CACHE_LINE_BYTES));
+    }
+    prefetch_line(start.wrapping_add(byte_count - 1));
 }
 
-impl MemoryRange {
-    /// Does not follow the pointers in `value`.
-    #[inline(always)]
-    pub fn from_value<T: ?Sized>(value: &T) -> Self {
-        Self { start: std::ptr::from_ref(value).cast(), byte_count: size_of_val(value).max(1) }
-    }
-
-    /// Has no branch that depends on the alignment of `start`.
-    #[inline(always)]
-    pub fn prefetch_lines(self) {
-        for index in 0..(self.byte_count - 1).div_ceil(CACHE_LINE_BYTES) {
-            prefetch_line(self.start.wrapping_add(index * CACHE_LINE_BYTES));
-        }
-        prefetch_line(self.start.wrapping_add(self.byte_count - 1));
-    }
-}
-
+/// Does not follow the pointers in `value`.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    MemoryRange::from_value(value).prefetch_lines();
-}
-
-/// Computes all `ranges` before the first prefetch. A prefetch waits for its page table walk, and walks overlap only if no lock
-/// or long computation lies between them.
-#[inline]
-pub fn prefetch_ranges(ranges: impl Iterator<Item = MemoryRange>) {
-    let mut collected = Vec::with_capacity(2 * crate::record::PREFETCH_COUNT);
-    ranges.for_each(|range| collected.push(range));
-    collected.into_iter().for_each(MemoryRange::prefetch_lines);
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value).max(1));
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, hash::BuildHasher, sync::Arc};
 
 use foldhash::quality::RandomState;
 
-use crate::{Change, ChangeList, Key, ProbingTable, Record, prefetch_ranges, record::PREFETCH_COUNT};
+use crate::{Change, ChangeList, Key, ProbingTable, Record, record::PREFETCH_COUNT};
 
 struct Entry {
     /// At the tip.
@@ -80,8 +80,10 @@ impl Overlay {
     fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u32> {
         let hashes = Vec::from_iter(keys.map(|key| self.hash_key(key)));
         hashes.iter().for_each(|&hash| self.entries.prefetch_slots(hash));
-        let entries = hashes.iter().filter_map(|&hash| self.entries.list_values(hash).next());
-        prefetch_ranges(entries.map(|entry| entry.record.locate_bytes()));
+        hashes
+            .iter()
+            .filter_map(|&hash| self.entries.list_values(hash).next())
+            .for_each(|entry| entry.record.prefetch_bytes());
         hashes
     }
 

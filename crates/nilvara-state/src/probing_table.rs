@@ -3,7 +3,7 @@
 
 use std::num::NonZeroU32;
 
-use crate::MemoryRange;
+use crate::memory_prefetch::prefetch_bytes;
 
 const MIN_SLOT_COUNT: usize = 8;
 
@@ -36,16 +36,11 @@ impl<T> ProbingTable<T> {
         self.slots.iter().flatten().map(|slot| &slot.1)
     }
 
+    /// Prefetches the slots that an operation with `hash` is likely to read.
     #[inline]
     pub fn prefetch_slots(&self, hash: u32) {
-        self.locate_slots(hash).prefetch_lines();
-    }
-
-    /// Returns the slots that an operation with `hash` is likely to read.
-    #[inline]
-    pub fn locate_slots(&self, hash: u32) -> MemoryRange {
         let first_slot = self.slots.as_ptr().wrapping_add(self.get_first_index(normalize_hash(hash)));
-        MemoryRange { start: first_slot.cast(), byte_count: 40 + 3 * size_of::<Slot<T>>() }
+        prefetch_bytes(first_slot.cast(), 40 + 3 * size_of::<Slot<T>>());
     }
 
     /// Yields the values with `hash`, in no order.

@@ -11,7 +11,7 @@ use std::{
 
 use smallvec::SmallVec;
 
-use crate::{MemoryRange, Node, Position};
+use crate::{Node, Position, memory_prefetch::prefetch_bytes};
 
 pub const MAX_VALUE_BYTES: usize = 32 << 10;
 const MEMBER_FLAG: u8 = 0x80;
@@ -123,16 +123,10 @@ impl Record {
         Arc::ptr_eq(&self.0, &other.0) || self.key_bytes() == other.key_bytes()
     }
 
+    /// Prefetches the reference counts, and as many bytes as an ordinary account has.
     #[inline]
     pub fn prefetch_bytes(&self) {
-        self.locate_bytes().prefetch_lines();
-    }
-
-    /// Returns the reference counts, and as many bytes as an ordinary account has.
-    #[inline]
-    pub(crate) fn locate_bytes(&self) -> MemoryRange {
-        let start = self.0.as_ptr().wrapping_sub(HEADER_BYTES);
-        MemoryRange { start, byte_count: HEADER_BYTES + self.0.len().min(112) }
+        prefetch_bytes(self.0.as_ptr().wrapping_sub(HEADER_BYTES), HEADER_BYTES + self.0.len().min(112));
     }
 
     pub fn kind(&self) -> u8 {
