@@ -59,6 +59,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 ## Payments and clients
 
 - [A gateway without state](gateway.md)
+- [Absent keys, repeated cancellations and the gateway's start](absent-keys.md)
 - [Cancellation](cancellation.md)
 - [Known limits of the clients, judged by three rules](client-outcomes.md)
 - [Client retries, gaps and failover](client-retries.md)

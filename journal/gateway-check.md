@@ -42,15 +42,15 @@ Not covered: power losses, TLS, HTTP/2, a failing token, issued currencies, and 
 | `instruction post` exited with 1 and "the payment was not made" after the sender or a gateway had posted that amount | Fixed in `9a7b705c` |
 | The loser of two concurrent returns with different reasons reported a reused idempotency key | Fixed: it reports the return |
 | A token with `max_amount=USD:5,USD:900` was accepted | Fixed in `3f25f009` |
-| Cancelling a queued payment yields two `cancelled` events, and a cancellation can follow a rejection | Documented: refund once per `payment_id` |
-| A partly posted hold reads `final` without an amount. The manual said to repeat the permanent 409 `not_cancellable` | Documented |
-| A gateway exits if no node answers at its start, although the manual said to restart it at any time | Documented |
+| Cancelling a queued payment yields two `cancelled` events, and a cancellation can follow a rejection | The first is [fixed](absent-keys.md). Refund once per `payment_id` |
+| A partly posted hold reads `final` without an amount. The manual said to repeat the permanent 409 `not_cancellable` | [Fixed](absent-keys.md) |
+| A gateway exits if no node answers at its start, although the manual said to restart it at any time | [Fixed](absent-keys.md) |
 
 Four suspicions of an earlier review on paper:
 
 | Suspicion | Observation |
 |---|---|
-| A lagging node causes a wrong 404 | Only briefly. A gateway whose only node was cut off answered 404 for a final payment 2 s into the partition, and `unknown` from 8 s on. With a second node it answered `final`. Documented |
+| A lagging node causes a wrong 404 | Only briefly. A gateway whose only node was cut off answered 404 for a final payment 2 s into the partition, and `unknown` from 8 s on. With a second node it answered `final`. [Fixed](absent-keys.md) |
 | Event ids collide between accounts | They do, but the manual orders them per account, and `webhook-id` contains the network and the account |
 | A draft pays twice unless signing checks its ids | `draft sign` refused a paid file with a forged checked height. It signs such a draft of a single transfer, which only `draft check` refuses, as the manual says |
 | A stranger's unfunded transfer makes `pay_in` 0 | It does not |

@@ -79,6 +79,11 @@ The outcome chain had one link per payment, over its id, height, outcome and con
 rejections, so the batch itself is the record, and the ledger hashes once per batch instead of twice per payment. Only the block's hash remains unproven, and reads null.
 
 Fetching newest first would verify each page alone, but the peer would need the chain's hash at each page, and so a read per sender and block. We fetch oldest first, and limit a peer by the ledger's count and by time.
+
+That time was at first 3 s and 2 ms for each of the account's payments, which a liar could use up by sending almost nothing: 33 minutes for a million. Racing several peers would multiply the disk space of each honest fetch.
+A peer now earns 64 µs for each payment that it has sent, which needs about 15 Mbit/s. The allowance doubles with each peer that misses it, up to 2 ms, and such a peer gets another turn, so a slow link costs at most five turns.
+If only a liar answers, its six turns take up to twice as long as before.
+
 Plain transactions stay out of the chain, which would cost each of their senders 40 bytes of state.
 
 ### Dropping accounts
@@ -121,6 +126,19 @@ Two real nodes with two cores each carried 15,000 single payments/s for 20 s on 
 
 The two versions did not alternate, and had 17 and 9 tables after the build. A waiting client repeats its look-up at each block, which the cache confines to the new tables. The fingerprints are for the archive: with 35 bits of hash, one new id in 350
 collided, and needed an old block.
+
+### A cold page cache
+
+With the same 100 million ids, the first 20 s after a node's restart remained slow. Each new id needs one filter from each of 9 to 12 tables, 90,000 filters in all, and two threads read them from the disk one by one.
+Plain transactions wait in the same pool. One run per build, in this order, each with three new clients at 10,000/s, on four real nodes at a load average of 50 to 240:
+
+| Build | p99 (s) | Plain p99 (s) | CPU of the look-ups, µs per payment |
+|---|---|---|---|
+| **`fadvise` for all of a request's filters in a table** | 2.50, 2.47, 2.46 | 2.38, 2.36, 2.36 | 85, 79, 75 |
+| Before | **7.20**, 2.51, 2.50 | 5.70, 2.45, 2.38 | 90, 89, 80 |
+| `fadvise`, and four threads instead of two | 2.48, 2.43, 2.51 | 2.39, 2.36, 2.40 | 99, 80, 107 |
+
+An earlier run without it gave 6.86, 2.70 and 2.80 s. I expected the extra system call to cost time once the cache is warm, and the further threads to help. Neither shows. Filters in memory would take 3.6 bytes per payment of every account (computed).
 
 ### Headroom
 
