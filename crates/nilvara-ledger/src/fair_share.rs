@@ -64,6 +64,22 @@ impl TrafficMeter {
         }
     }
 
+    /// Returns the payer's recent bytes with those of `transaction`, and its usual bytes.
+    fn read_counters(&self, transaction: &Transaction, indexes: [usize; 2]) -> (f32, f32) {
+        let read_minimum = |values: &[f32]| {
+            let [first, second] = indexes.map(|index| values.get(index).copied().unwrap_or(0.0));
+            first.min(second)
+        };
+        (read_minimum(&self.counters) + transaction.encoded_length() as f32, read_minimum(&self.usual_bytes))
+    }
+
+    /// Returns whether the payer stays within a burst of its usual bytes with `transaction`.
+    pub fn is_usual_traffic(&self, transaction: &Transaction) -> bool {
+        let (bytes, usual_bytes) =
+            self.read_counters(transaction, self.list_counter_indexes(transaction.get_paying_account()));
+        bytes <= BURST_FACTOR * usual_bytes
+    }
+
     /// Returns the payer's recent bytes with those of `transaction`, its bucket in each measure, and the priority.
     fn measure_usage(
         &self,
@@ -71,12 +87,7 @@ impl TrafficMeter {
         indexes: [usize; 2],
         balance: Amount,
     ) -> (f32, [usize; 2], Priority) {
-        let read_minimum = |values: &[f32]| {
-            let [first, second] = indexes.map(|index| values.get(index).copied().unwrap_or(0.0));
-            first.min(second)
-        };
-        let bytes = read_minimum(&self.counters) + transaction.encoded_length() as f32;
-        let usual_bytes = read_minimum(&self.usual_bytes);
+        let (bytes, usual_bytes) = self.read_counters(transaction, indexes);
         let weights = [balance.max(1) as f32, usual_bytes + MIN_USUAL_BYTES];
         let buckets = weights.map(|weight| ((bytes / weight).to_bits() >> BUCKET_SHIFT) as usize);
         let is_favoured = bytes <= BURST_FACTOR * usual_bytes
