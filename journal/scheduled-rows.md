@@ -33,4 +33,11 @@ camt.053 has only booked entries, so it omits them.
 ## Measurements
 
 In [the same runs](iso-20022.md#measurements), queueing 200,000 rows took 10.1, 16.4 and 31.5 s, with 0, 200,000 and 400,000 of the account's instructions already open. The client's CPU time rose only from 6.3 to 8.8 s.
-The likely cause, not profiled, is the list of instructions: a node computes the account's positions for every page. A look-up by reference that covers open instructions would replace the list.
+A node computed the account's positions for every page of the list, so the time was quadratic. `pay` now asks for pages without totals. On four real nodes and a shared VM, one sequence each:
+
+| Rows, open instructions | 200,000, none | 200,000, 200,000 | 200,000, 400,000 | 1, 600,000 |
+|---|---|---|---|---|
+| With totals, s | 11.4 | 18.0 | 35.3 | 51.9, 50.1 |
+| Without, s | 10.2 | 12.2 | 13.7 | 11.9, 11.9, 12.0 |
+
+It still reads every open instruction of the account. A look-up by reference that covers them would replace the list.
