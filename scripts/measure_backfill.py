@@ -18,7 +18,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 from urllib.request import urlopen
 
-from measure_throughput import read_thread_ticks
+from measure_throughput import check_history, read_thread_ticks
 
 PAYMENT_RATE = 100
 PAYMENT_SECONDS = 20
@@ -80,6 +80,7 @@ def main() -> None:
         load += [f"--rate={PAYMENT_RATE}", f"--duration={PAYMENT_SECONDS}s"]
         report = json.loads(subprocess.check_output(load).splitlines()[-1])
         print(json.dumps({name: report[name] for name in ("latency_p50_seconds", "latency_p99_seconds")}), flush=True)
+        history_path = directory / "history.jsonl"
         os.kill(node["pid"], signal.SIGKILL)
         for megabits in options.megabits:
             time.sleep(1)
@@ -90,12 +91,12 @@ def main() -> None:
                 subprocess.Popen(node["command"], stderr=log) as process,
             ):
                 try:
-                    print(
-                        json.dumps(measure_backfill(node["api_url"], process.pid, load, megabits, options.max_seconds)),
-                        flush=True,
-                    )
+                    command = [*load, f"--history={history_path}"]
+                    result = measure_backfill(node["api_url"], process.pid, command, megabits, options.max_seconds)
                 finally:
                     process.kill()
+            print(json.dumps({**result, "history": check_history(options.binary, history_path)}), flush=True)
+            history_path.unlink()
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ import argparse
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -33,6 +34,10 @@ def read_thread_ticks(pids: list[int]) -> Counter[str]:
     return ticks
 
 
+def check_history(program: Path, path: Path) -> str:
+    return "failed" if subprocess.run([program, "check-history", path], stdout=sys.stderr).returncode else "passed"
+
+
 def measure_load(options: argparse.Namespace, load_options: list[str], directory: Path) -> dict[str, Any]:
     pids = [node["pid"] for node in json.loads((directory / "devnet.json").read_text())["nodes"]]
     cores = sorted(os.sched_getaffinity(0))
@@ -43,6 +48,8 @@ def measure_load(options: argparse.Namespace, load_options: list[str], directory
 
     command = [options.program, "load", "--devnet", directory, "--wait-for-finality", "--json", "--report-interval=1s"]
     command += [f"--rate={options.rate}", f"--duration={options.seconds}s", *load_options]
+    history_path = directory / "history.jsonl"
+    command += ["--history", history_path] if options.check_history else []
     start_ticks = read_thread_ticks(pids)
     report = json.loads(subprocess.check_output(command))
     ticks = read_thread_ticks(pids) - start_ticks
@@ -55,6 +62,7 @@ def measure_load(options: argparse.Namespace, load_options: list[str], directory
             name: report[name]
             for name in ("latency_p99_seconds", "pending_count", "refusals", "max_schedule_lag_seconds")
         },
+        "history": check_history(options.program, history_path) if options.check_history else "unchecked",
         "microseconds": {name: round(count * tick_cost, 2) for name, count in ticks.most_common()},
     }
 
@@ -67,6 +75,7 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of every node")
     parser.add_argument("--rate", type=int, required=True)
     parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--check-history", action="store_true", help="takes 1 KB of disk per payment")
     options, load_options = parser.parse_known_args()
     if len(os.sched_getaffinity(0)) <= options.cores * options.nodes:
         parser.error(f"{options.nodes} nodes need more than {options.cores * options.nodes} cores")
