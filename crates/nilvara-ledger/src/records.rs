@@ -1,4 +1,24 @@
-//! The kinds of record, their keys, and typed reads. `docs/ledger.md` has the formats.
+//! The kinds of record, their keys, and typed reads.
+//!
+//! # Snapshot format
+//!
+//! The state is a set of **records**. A key has a *group*, which starts with its kind, and a *member* `u32`. Values are Borsh, except that of an account,
+//! which the module `account` defines.
+//!
+//! | Kind | Rest of the group; member | Value |
+//! |---|---|---|
+//! | 0 | | The counts, the native supply, `U`, the fee schedule, the bounds of the retention queue and the instruction counts |
+//! | 1 | Address; 0 | The account: its first eight cells, outcome chain and policy |
+//! | 1 | Address; 1 + the cell's code | A further cell: its value, who paid how much for it, and its holder index |
+//! | 2 | The lane's 16 bytes in a transaction id | Address and lane |
+//! | 3; 4 | Currency; its index `u32` | The index; the currency and its holder count |
+//! | 5 | Currency index, holder index / 64; the remainder | Address |
+//! | 6 | Height, part | Up to 1,024 ids of the window, each as the first 16 bytes of `H(90, sender ‖ id)` |
+//! | 7 | Account and id | A retention record: lowest covered `C`, last outcome height and expiry |
+//! | 8 | Index / 64; the remainder | An entry of the queue through which each new retention record reclaims up to two expired ones |
+//! | 9; 10 | Number / 1,024, with the remainder as the member; sender and id | An instruction; its number |
+//! | 11; 12 | Address and asset; address | The sum of its holds; the first instruction number after its last change of keys |
+//! | 13 | Number / 1,024 | A bitmap of resolved instructions, and the next entry of a stack. Each block pops entries until it has removed 1,024 more instructions than it has queued |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_state::{Key, Record};

@@ -1,7 +1,7 @@
 //! Peer discovery, gossip, block relay and the encrypted transport.
 //!
 //! A node calls [`start`] and uses the [`Network`] handle. A simulation drives [`Protocol`], which does no I/O.
-//! `docs/network.md` describes the protocol and its limits, and `docs/wire-format.md` the bytes.
+//! `docs/network.md` describes the protocol and its limits, and the module `wire` the bytes.
 //!
 //! Each module uses only those of earlier lines:
 //!
