@@ -29,6 +29,18 @@ It also found a failed node's payments by scanning all pending ones under its on
 
 The question for separate machines: how much of the lost region's p99 does the rule remove? 32 nodes saturate one machine at this load, and then every request is late.
 
+Real processes: 32 nodes of `8871661` on a 2-core VM each, in four regions with 0.5% loss. The load is 10,000 payments/s for 40 s, with a burst of 30,000/s. A region is paused 1 s into the burst, so it is silent.
+Only `load` differs, and the two alternate on the same VMs and seeds. Nothing stayed pending, and every history passed.
+
+| `load` | p99 (s) | Maximum (s) | Resends |
+|---|---|---|---|
+| Consecutive nodes, and timeouts | 6.22, 4.47, 5.39 | 6.88, 5.75, 6.31 | 52,351; 23,751; 45,541 |
+| Nodes in different regions, and hedging | 3.65, 3.55, 3.85 | 3.99, 3.99, 4.76 | 16,937; 10,961; 13,115 |
+
+We did not separate the placement's gain from the rule's in these runs. The placement also changes which brokers the region hits, which the resends show. The table below has the rule alone.
+The load machine has no delay to any node, so a real client adds up to two round trips to its next node's region.
+An earlier pair, with 7.29 and 4.05 s, is left out because the script stopped the devnet before the last outcomes.
+
 The SDKs themselves: eight real nodes on a shared VM at a load average of 110 to 165. One client with three nodes pays 300/s for 8 s, and its current node is paused after 4 s. Rust runs inside `nilvara gateway`. The builds alternate, and p50 is 2.3 s throughout.
 
 | p99 (s) | Timeouts (`8871661`) | Hedged |
