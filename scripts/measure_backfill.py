@@ -38,6 +38,8 @@ def read_sample(url: str) -> tuple[float, int, float]:
 
 def measure_backfill(url: str, pid: int, load_command: list[str], megabits: int, max_seconds: int) -> dict[str, Any]:
     while json.loads(read_text(f"{url}/v1/status") or "{}").get("first_stored_height", 1) == 1:
+        if read_text(f"{url}/v1/ready"):
+            raise SystemExit("the node has replayed the history instead of a backfill; raise --seconds")
         time.sleep(0.05)
     start_time, start_height, start_bytes = end_time, end_height, end_bytes = read_sample(url)
     with subprocess.Popen(load_command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as load:
