@@ -141,7 +141,9 @@ def time_latency(devnet: Devnet, recipients: list[str]) -> None:
             latencies.append(math.inf if future.exception() else time.monotonic() - scheduled_time)
 
         for index in range(count := rate * LATENCY_DURATION):
-            time.sleep(max(0.0, start_time + index / rate - time.monotonic()))
+            # Even a sleep of 0 releases the GIL, so each overdue call would wait for the threads that a block woke.
+            if (delay := start_time + index / rate - time.monotonic()) > 0:
+                time.sleep(delay)
             start_call(str(next(key_numbers))).add_done_callback(partial(record_latency, start_time + index / rate))
         wait_until(lambda: len(latencies) == count, 400)
         p50, p99, slowest = (sorted(latencies)[index] for index in (count // 2, count * 99 // 100, -1))
