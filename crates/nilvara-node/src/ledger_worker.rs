@@ -33,9 +33,10 @@ const MAX_ADMISSION_PAUSE: Duration = Duration::from_millis(100);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader builds while its parent awaits a certificate or votes, if the mempool fills this fraction of a payload. A smaller
 /// payload is built quickly, and the transactions that arrive during that wait would lose a height. See `journal/early-payloads.md`.
-const EARLY_PAYLOAD_DIVISOR: u64 = 16;
-/// An older early payload lacks so many transactions that it is built again.
-const MAX_EARLY_PAYLOAD_AGE: Duration = Duration::from_secs(1);
+const EARLY_PAYLOAD_DIVISOR: u64 = 12;
+/// An early payload that has waited this multiple of its build time is built again. The transactions that it lacks would
+/// lose more time than that takes.
+const EARLY_PAYLOAD_AGE_FACTOR: u32 = 2;
 /// The network queues a request after the mempool has admitted it. Without this margin, the unsent rest of a partly sent
 /// request would be older than the backlog, and be proposed before any peer has it.
 const BACKLOG_MARGIN: Duration = Duration::from_millis(250);
@@ -219,9 +220,9 @@ impl LedgerWorker {
         let block_context =
             BlockContext { version, ..BlockContext::new(parent, height, self.context.read_clocks().wall_ms) };
         if self.context.ledger.get_executable_payload_bytes() >= min_bytes {
-            let mut result = None;
+            let (mut result, start_time) = (None, Instant::now());
             self.build_payload(block_context, &[], &content, |built| result = Some(built));
-            let expiry_time = self.get_time() + MAX_EARLY_PAYLOAD_AGE;
+            let expiry_time = self.get_time() + start_time.elapsed() * EARLY_PAYLOAD_AGE_FACTOR;
             self.early_payload = result.map(|built| EarlyPayload { content, built, expiry_time });
         }
     }
