@@ -222,6 +222,29 @@ fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds()
     }
 }
 
+/// The slowest of the fault schedules in `journal/attack-campaign.md` whose result does not depend on the seed.
+#[test]
+#[should_panic(expected = "known issue")]
+fn restored_nodes_recover_within_15_seconds_of_an_excess_delay_far_above_the_committed_block() {
+    let faults = [
+        "34523ms drop-commits",
+        "57075ms clock 4,3,5 40s",
+        "58611ms delay 5s",
+        "68195ms restart 2,0,5,1,4",
+        "68580ms heal",
+        "91706ms restart 1 old",
+        "91838ms delay 5s",
+        "94304ms restart 4 empty",
+        "105286ms heal",
+    ];
+    let mut options = create_honest_options(6, 150, &faults);
+    (options.parameters.epoch_length, options.parameters.snapshot_interval, options.transfer_rate) = (3_600, 16, 100);
+    let report = run_simulation(&options).unwrap();
+    let seconds = report.longest_recovery_seconds;
+    assert!(seconds < 40.0 && [report.conflict_count, report.halt_count] == [0; 2], "{report:?}");
+    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+}
+
 /// With drawn leaders and fixed timeouts, this seed had a p99 of 74 s.
 #[test]
 fn a_delay_near_the_bound_beside_a_withholding_attacker_keeps_the_p99_within_a_minute() {
