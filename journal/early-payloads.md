@@ -25,7 +25,20 @@ Real processes: 28 nodes in four regions with 0.5% loss, on one quiet 32-core AM
 
 The host withheld CPU time in the first run. The build and the median gain in every run, but the gain of p99 is within the noise: the slowest payments wait 1.0 to 2.1 s for a proposal in all variants.
 
-## Decision
+The last row landed first, with a threshold of 1.5 MiB and the former limit of 1 s on an early payload's age. A trace then showed its cost on a fast machine: the payload waited 0.1 s for votes, to save a build of 25 ms.
+So it is now built again once it has waited twice its build time, and the threshold is 2 MiB, or 8,192 payments. Three turns each, on a later commit with a faster ledger:
 
-The last row, because a later payload holds more transactions and rarely has the wrong parent. Its gain over the second row is not established.
-The threshold is 1.5 MiB, about 10,000 payments, and was not measured alone. A fast machine builds that many in 25 ms, and then waits for votes, during which an early payload would only miss transactions.
+| | 26 nodes as above: p50 (s) | p99 (s) | 8 nodes at a constant 30,000/s: p50 (s) | Mean wait and build (ms) |
+|---|---|---|---|---|
+| Never early | 4.29, 3.04, 3.00 | 6.4, 4.1, 4.1 | | |
+| 1.5 MiB, for up to 1 s | 3.30, 2.91, 2.93 | 5.0, 3.6, 3.9 | 2.64, 2.66, 2.64 | 311, 300, 339 |
+| **2 MiB, for twice the build time** | 3.27, 2.84, 3.20 | 4.5, 3.6, 4.6 | 2.55, 2.52, 2.55 | 207, 194, 195 |
+
+The host again withheld CPU time in the very first run, and the bursts of that VM do not separate the last two rows. The eight nodes ran with priority on a shared machine with IFMA, where the limit on the age gains 0.1 s.
+Starting at a third of the prepares was kept because such a payload is newer and rarely has the wrong parent. Its own gain is not established.
+
+## Examined, and left alone
+
+- **The network thread** takes a quarter of a core at 30,000/s, with a flat profile: the kernel 22%, the item cache 17%, the allocator 7%, SHA-256 5%, and matching a payload's keys 3%. Prefetching more cache entries could save about 1% of a node (estimated).
+- **The fetch of missing transactions** takes 7 ms on idle cores without loss, and 0.15 to 0.6 s on saturated ones, where gossip is late for up to a tenth of a block. An early payload is older, and so shortens it. Nothing else was tried.
+- **A restarted region's 17 s of `syncing`.** In the logs of 800 nodes, about 10 s is the download and replay of 35 large blocks, 3 s that of the blocks since, and 4 s the hold of rule F4. Sync verifies no transaction's signature, so there was no cheap step to remove.

@@ -18,6 +18,23 @@ The first signers of `X` switched to `Y` after `2d`, before the slowest had exec
 
 The engine tests in `late_blocks.rs` cover each case.
 
+## Real nodes
+
+23 honest nodes and the attacker in four regions with 0.5% loss, on one quiet 32-core AMD EPYC VM, which the bursts saturate. `b3427327` and `2755d758` differ only in this rule, and took turns. No history was checked.
+
+    scripts/measure_latency.py BINARY withhold --nodes 24 --seconds 60 --interval-seconds 12 --burst-interval 12s --loss 0.5% --settle-seconds 2 --no-history
+
+| | p50 (s) | p99 (s) | Longest stall (s) | Heights that the attacker won |
+|---|---|---|---|---|
+| Before | 6.1, 3.1, 3.1 | 20.3, 4.4, 5.9 | 11.3, 1.8, 3.3 | 5, 2, 0 |
+| After | 3.0, 3.2, 3.2 | 3.9, 6.5, 6.3 | 1.0, 3.3, 4.5 | 0, 1, 1 |
+
+The collapse of the first run did not recur, but the median p99 is no better, and three runs with different leader draws prove little.
+
+**What remains.** If over 8% of the honest weight prepares `Y` before it sees a third on `X`, the attacker's prepares give `Y` the exclusive third, and `Y` wins. The attacker then completes the certificate of `X`, which doubles the age of that height.
+Both slow runs withheld finality for `rival_votes`, which fits that, but their prepares were not traced. The best leader can always win with an empty block if it sends that early enough.
+Untried: a signer that is already fetching a due `X` could wait for it as for a supported one. That would force `Y` out before `X` has prepares, but lets an unavailable payload delay a better block.
+
 ## Simulator
 
 The simulator has no execution time, so it shows only what the new rules cost. Nine nodes, ordinary delays, ten seeds of 4 minutes each:
