@@ -162,6 +162,17 @@ Of 300 runs of `stall_schedules.py` from seed 730,000, none had a conflict or a 
 Seeds 730,025, 730,131 and 730,199 take 23.3, 39.0 and 15.8 s, exactly as at `dbbc2fc`. In 730,131 the network finalizes after 8 s, but one node whose clock is 80 s ahead stays `syncing`, probably until its next report request.
 Seed 730,029 takes 16.5 s instead of 6.1. That looked like a regression, but with 12 other seeds its schedule takes 4.6 to 26 s across both builds. No fix was tried.
 
+### The slow recoveries
+
+The same four of those 300 schedules exceed 15 s with the [rule for late blocks](late-blocks.md). Each was repeated with eight other seeds, and one run of each was read. None was fixed.
+
+| Schedule | Recovery with the other seeds (s) | Cause |
+|---|---|---|
+| 730,025 | 23, once 36 | The tip is 39 heights above the committed block, so rule C5 slows the heights that a restart must pass before a commit. That takes 11 s, and the node with the old disk another 12 s. It is the expected failure |
+| 730,029 | 5 to 20 | Also far above the committed block, and beyond an epoch's boundary |
+| 730,131 | 11 to 12, twice 39 | A node sends a report request with a clock that is 80 s ahead, and later ones 40 s ahead. Peers take those for replays, and relay none to all nodes until the timestamps have passed the first one |
+| 730,199 | 14.6 to 15.6 | The network resumes after 5 s, but two nodes with empty disks store nothing for at least another 4 s |
+
 ## The strategies' delays and counters
 
 | Attack | Strategy | With `--delays chosen`, holds for `Δ` | Counters |
