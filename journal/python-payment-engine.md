@@ -30,6 +30,22 @@ and nothing else over 15%.
   of all 125 running ones, for 14 ms of CPU. A wallet now skips the entries that it holds itself. The benchmark now also gives
   each call its own reference, so the table does not measure that change alone.
 
+## A thread per call at 1,200 per second
+
+Its p99 had once missed the margin of 0.3 s. Timing each stage of the slowest 3% of the calls, with real nodes at a load average of 140, put the loss before the call starts: 228 ms, against 42 ms with futures.
+The process is short of the GIL. A block wakes about 500 threads, a full garbage collection with 3,000 threads takes 150 ms, and the benchmark's `sleep(0)` released the GIL before each overdue call.
+[Hedging](client-failover.md) then added a thread to each request, and shortened the polls to 0.5 s, so a run made about seven requests.
+
+| Change | Result on the busy machine |
+|---|---|
+| The run yields the GIL after it wakes each caller | Worse: reporting a block took 1 to 3 s instead of 0.1 to 0.6 s. I had expected fewer waiters to help |
+| The benchmark sleeps only if a call is not due | Kept. At a load average of 260, the p99 fell from 12 to 18 s to 4.3 to 9.3 s |
+| No garbage collection | 3.1 s instead of 4.3 and 4.7 s. That is the application's setting, so the SDK leaves it |
+| **In a stream of runs, the first poll waits 2.5 s** | Kept. CPU time per 18,000 futures fell from 13.0 and 13.7 s to 7.6 and 8.0 s, and with threads from 22.6 and 20.7 s to 16.9 and 15.4 s |
+
+The variants ran concurrently, each with its own devnet. A long poll would delay a failover, so any run that leaves a node now makes the others hedge. With the node paused at 100 payments/s, the p99 was 2.85, 2.97 and 3.32 s, against 3.23, 3.11 and 3.24 s.
+The last runs of a stream have no later one, and can need 2 s longer to leave a silent node.
+
 ## Smaller decisions
 
 - `outcome.id` is a `str` that also carries the payment's index. Programs of the releases call `get_receipt(outcome.id)`,

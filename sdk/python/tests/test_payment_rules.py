@@ -5,9 +5,10 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
-from threading import get_ident
+from threading import Event, get_ident
 from typing import Any
 
 import pytest
@@ -308,3 +309,32 @@ def test_max_fee_factor_limits_a_payment_but_not_its_cancellation(node: Scripted
     assert [batch.fee for batch in node.batches] == [10 * 3, 10 * 65_536]
     with pytest.raises(InvalidInputError, match="max_fee_factor is 0"):
         Client(node.url, node.genesis, max_fee_factor=0)
+
+
+def test_long_poll_of_a_stream_ends_when_a_later_call_leaves_its_node(
+    node: ScriptedNode, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("nilvara._payment_engine.BUSY_DURATION", 1_000)
+    monkeypatch.setattr("nilvara._payment_engine.STREAM_POLL_WAIT", 200)
+    # Only a change of the node may hedge a request.
+    monkeypatch.setattr("nilvara._nodes.MIN_HEDGE_DELAY", 1_000)
+    monkeypatch.setattr("nilvara._nodes.MIN_RESPONSE_TIMEOUT", 1_000)
+    first_node, is_polling, is_released = ScriptedNode(node.genesis), Event(), Event()
+
+    def hold_long_poll(request: Request) -> None:
+        if "wait=200000ms" in request.path:
+            is_polling.set()
+            is_released.wait()
+        first_node.handle_request(request)
+
+    with run_server(hold_long_poll) as url, ExitStack() as stack:
+        stack.callback(is_released.set)
+        wallet = Wallet(Client([url, node.url], node.genesis, failover_timeout=1_000), KEY)
+        # The first call of a stream polls as a single one does, so it finds that finality is withheld.
+        calls = [wallet.start_transfer(TRANSFER, idempotency_key="a")]
+        wait_until(lambda: first_node.batches)
+        calls.append(wallet.start_transfer(TRANSFER, idempotency_key="b"))
+        wait_until(is_polling.is_set)
+        node.record_outcome("final", first_node.batches[0])
+        first_node.head["withheld_reason"] = "insufficient_signers"
+        assert all(call.result(100).is_final for call in calls)

@@ -99,6 +99,11 @@ class NodePool:
         """Moves on from `failed_node`, unless another thread already has."""
         if self.current_node is failed_node:
             self.current_node = self.nodes[(self.nodes.index(failed_node) + 1) % len(self.nodes)]
+            self._hedge_calls(failed_node)
+
+    def _hedge_calls(self, node: Node) -> None:
+        for callback in self.silence_callbacks[node].copy():
+            callback()
 
     def mark_silent(self, node: Node) -> None:
         """Keeps requests to all nodes from waiting for `node` until it answers one promptly."""
@@ -109,8 +114,7 @@ class NodePool:
         self.mark_silent(silent_node)
         if self.current_node is silent_node:
             self.current_node = node
-        for callback in self.silence_callbacks[silent_node].copy():
-            callback()
+        self._hedge_calls(silent_node)
 
     def fetch_from_any(
         self, path: str, query: Json | None = None, min_height: int = 0, body: Json | None = None

@@ -27,6 +27,9 @@ from .transaction import Transaction, sign_batch
 RUN_INTERVAL = 0.04
 # A run that has started within this time is still waiting for its outcomes.
 BUSY_DURATION = 0.2
+# The wait of the first poll in a stream of runs, which halves their requests. A newer run finds a failed node, and
+# then ends the polls of the others. See journal/python-payment-engine.md.
+STREAM_POLL_WAIT = 2.5
 UNKNOWN_HISTORY_MESSAGE = (
     "no node has the account's complete history, so an earlier attempt may have settled. Add a node that has it, or "
     "set from_height, which lets a key from below that height pay again"
@@ -74,9 +77,10 @@ class PaymentRun:
         calls: list[PaymentCall],
         sign_payments: Signer | None,
         is_busy: Callable[[], bool] = lambda: False,
+        is_in_stream: bool = False,
     ) -> None:
-        """`is_busy` returns whether later runs will follow."""
-        self._is_busy = is_busy
+        """`is_busy` returns whether later runs will follow. `is_in_stream` is set if another has just started."""
+        self._is_busy, self._poll_wait = is_busy, STREAM_POLL_WAIT if is_in_stream else POLL_WAIT
         self._pool, self._address, self._calls, self._sign_payments = pool, address, calls, sign_payments
         self._failover = Failover(pool)
         # The node of this round, and that of the last one if it has submitted everything.
@@ -144,7 +148,11 @@ class PaymentRun:
         """Returns whether the node is unfit, because it withholds finality or cannot answer for an id."""
         calls, ids = self._calls, list(dict.fromkeys(call.id.hex() for call in self._calls))
         remaining_time = min(call.get_end_time() for call in calls) - time.monotonic()
-        wait = max(0.0, min(POLL_WAIT, remaining_time)) if self._node is self._previous_node else 0.0
+        wait = 0.0
+        if self._node is self._previous_node:
+            close_time = min(call.deadline_ms or math.inf for call in calls) / 1000
+            wait = max(0.0, min(self._poll_wait, max(POLL_WAIT, close_time - time.time()), remaining_time))
+            self._poll_wait = POLL_WAIT
         body = {
             "ids": ids,
             "after_height": min(
@@ -297,6 +305,7 @@ class PaymentEngine:
     def _dispatch_queue(self) -> None:
         time.sleep(max(0.0, self._last_start_time + RUN_INTERVAL - time.monotonic()))
         with self._lock:
+            is_in_stream = time.monotonic() - self._last_start_time < BUSY_DURATION
             calls, self._queue, self._is_scheduled, self._last_start_time = self._queue, [], False, time.monotonic()
             start_time = self._last_start_time
 
@@ -310,7 +319,7 @@ class PaymentEngine:
         for group in groups.values():
             for start in range(0, len(group), MAX_BATCH_LENGTH):
                 run_calls = group[start : start + MAX_BATCH_LENGTH]
-                run = PaymentRun(self._pool, address, run_calls, self._sign_payments, is_busy)
+                run = PaymentRun(self._pool, address, run_calls, self._sign_payments, is_busy, is_in_stream)
                 if not _try_start_thread(run.complete_calls_in_background):
                     run.complete_calls_in_background()
 
