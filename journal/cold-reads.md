@@ -42,3 +42,30 @@ A third run failed in the script, which listed a deleted directory. The earlier 
 
 The loads lasted about a minute, so the cache was not full. A lone node's heights take 0.26 s. At a large network's 0.6 s, the replay has 720,000 payments, and the node would be ready after about 20 s (computed).
 A durable checkpoint between the snapshots would bound that.
+
+## On 8 GiB machines
+
+Real processes of `970580cb`: four nodes, each on a VM with 2 cores and 8 GiB, in four regions with 0.5% loss. Uniform senders make 10,000 payments/s. Networks of a million and of 100 million accounts take turns on the same VMs, so each run begins with a restart.
+Every payment became final. No history was checked, because `load` records none above 4 million accounts.
+
+| Run | p99 with a million (s) | With 100 million (s) | µs of CPU time per payment | Peak resident MB |
+|---|---|---|---|---|
+| 60 s | 2.93 | 23.97 | 46; 83 | 630; 1,040 |
+| 60 s | 2.99 | 3.07 | 42; 68 | 692; 684 |
+| 60 s | 4.27 | 3.03 | 45; 74 | 726; 652 |
+| 240 s, by minute | 2.90, 2.96, 2.90, 2.90 | 9.14, 4.06, 3.22, 3.01 | 48; 76 | 883; 1,494 |
+
+The median rises by about 0.1 s. The tail depends on the disk, from which a node reads about 8,000 blocks a second while its page cache is cold: 4.8 GB in a first minute, and 7.2 GB in four.
+In the first run, one VM's reads took about 10 ms each, against under 2 ms on the others. That node fell over 100 heights behind and refused its clients, who make the p99.
+We did not isolate the first two minutes of the long run. They followed the other network's four minutes, and two of the VMs had 13% and 27% steal time around then.
+
+A second network of four gave these:
+
+| Step | Result |
+|---|---|
+| Loading the genesis, on the eight VMs | 220 to 330 s |
+| Restart without load, after a clean stop | Answers after 0.5 s, and is ready after 5.9 s |
+| SIGKILL under load, 120 heights after a snapshot, with the page cache dropped | Answers after 9.5, 12.3 and 18.5 s. Ready after 19.9, 25.4 and 41.3 s, against a target of 15 s |
+| An empty node on 100 Mbit/s, without load | The snapshot of 5.04 GB takes that link 403 s. Stored after 451 s, and ready after 477 s, or 1.18 times the link's time |
+
+Half of a restart under load is the replay. The node then syncs the 30 to 60 heights that it has missed, at about twice the chain's speed, and holds finality for `2Δ`. A lone node has nothing to sync, which is why it looked faster.
