@@ -80,6 +80,15 @@ impl TrafficMeter {
         bytes <= BURST_FACTOR * usual_bytes
     }
 
+    /// Returns the priority that decides the margin above the base fee. Half of a flood has `Priority::Normal`, and without a margin
+    /// would drive the base fee above the maximum of every client that signs the same one.
+    pub fn get_fee_priority(&self, transaction: &Transaction, priority: Priority) -> Priority {
+        let (bytes, usual_bytes) =
+            self.read_counters(transaction, self.list_counter_indexes(transaction.get_paying_account()));
+        let other_bytes = bytes - transaction.encoded_length() as f32;
+        if other_bytes <= BURST_FACTOR * (usual_bytes + MIN_USUAL_BYTES) { priority } else { Priority::Excess }
+    }
+
     /// Returns the payer's recent bytes with those of `transaction`, its bucket in each measure, and the priority.
     fn measure_usage(
         &self,
@@ -264,6 +273,27 @@ mod tests {
     fn a_new_broker_has_priority_over_a_richer_spammer_with_a_history() {
         let [broker, _] = measure_priority_shares([(1, 250, 100_000, 22), (1, 5_000, 1 << 50, 0)]);
         assert!(broker > 0.99, "known issue: a share of {broker} has priority");
+    }
+
+    #[test]
+    fn only_a_light_or_established_sender_needs_no_margin_above_the_base_fee() {
+        let [established, new, light] = [1, 2, 3].map(|byte| {
+            let (sender, operations) = (PublicKey([byte; 32]), vec![Operation::Noop]);
+            let body =
+                TransactionBody { sender, lane: 0, sequence: 0, expiry_height: 1, fee: 1, operations, nonce: None };
+            Transaction::new(body, Signature::ZERO).unwrap()
+        });
+        let mut meter = TrafficMeter::default();
+        for step in 0..2_000 {
+            let time = step * Duration::from_millis(10);
+            meter.record_transaction(&established, 1, time);
+            if step >= 1_500 {
+                meter.record_congestion(time);
+                meter.record_transaction(&new, 1 << 50, time);
+            }
+        }
+        let priorities = [established, new, light].map(|entry| meter.get_fee_priority(&entry, Priority::Normal));
+        assert_eq!(priorities, [Priority::Normal, Priority::Excess, Priority::Normal]);
     }
 
     #[test]

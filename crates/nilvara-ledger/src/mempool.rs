@@ -189,7 +189,7 @@ impl Mempool {
         let sender_index = self.find_sender_index(transaction.get_paying_account());
         let sender = sender_index.map_or(&self.new_sender, |index| &self.indexes.senders[index]);
         let priority = self.traffic.predict_priority(transaction, state.native_balance);
-        self.indexes.fees.check_margin(transaction, priority, origin)?;
+        self.indexes.fees.check_margin(transaction, self.traffic.get_fee_priority(transaction, priority), origin)?;
         sender.check_funds(transaction, state, self.indexes.fees.base_fee)?;
         let is_executable = self.check_sender_capacity(transaction, sender, rival_count, state)?;
         if origin == Origin::Local {

@@ -261,7 +261,7 @@ impl LedgerReader {
         let is_pending = mempool.is_pending(transaction.id());
         if !is_pending {
             let (fees, priority) = (mempool.get_fees(), mempool.traffic.predict_priority(transaction, balance));
-            fees.check_margin(transaction, priority, Origin::Local)?;
+            fees.check_margin(transaction, mempool.traffic.get_fee_priority(transaction, priority), Origin::Local)?;
             // During a finalization the pending fees include some that `balance` has already paid, so only the
             // admission itself compares their sum.
             let fee = transaction.compute_charge(fees.base_fee);
