@@ -169,6 +169,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [A review of the rules of block version 4, before they were built](rule-review.md)
 - [The simulator: real engines on computed delays](simulator.md)
 - [One node under both drivers: deterministic replay](deterministic-replay.md)
+- [Random schedules of operations, and the reverted fixes that they detect](random-operations.md)
 - [The testbed: devnet, faults and load](testbed.md)
 
 ## Replaced designs

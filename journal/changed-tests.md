@@ -75,3 +75,23 @@ Commit c5fb9d80 added a third worker to this scenario's load. An independent, mo
 - The faults, seeds and timeouts are unchanged. The required evidence grew from 8 kinds to 12, and an unfinished round fails as a pending operation.
 - The checker gained one exception: a resolution may repeat `cancelled`. It covers no signed transaction, and `settlement_sets` replays every resolution.
 - The new worker alone can supply some of the earlier kinds of evidence. That hides nothing, because every worker must finish its first round.
+
+## Tests changed since `8871661`
+
+An independent, model-run check read every change that removed a line of a test, a fixture or a checker.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `only_the_leader_of_the_next_block_expects_a_proposal_and_only_once` | Ten nodes with delays replaced the four whose third and certificate arrive in one step | Narrower. That case is back, and allows no expectation, because the new rule then has no time to build early |
+| The simulator's attack `balance` | It signs its late block at every second height | Needed, because rule L4 now defeats the old form, which remains at the other heights. The tests' limits are unchanged |
+| `the_survivors_recover_at_every_offset_from_a_boundary`, and its expected failure | 1% at every position | Stricter |
+| `a_node_without_weight_waits_for_its_vote_risk` | An expected failure became a test that such a node finalizes, and states that it waits for no bound | It now tests the documented rule of section V. The limit itself remains |
+| `a_restored_node_resumes_beside_an_honest_key_with_a_third`, `copies_with_a_quorum_count_…` | Marked as known issues instead of assumptions | The same cases |
+| `the_solver_shortens_its_sets_after_a_long_one_has_not_settled` | Deleted with its rule | Stricter: a long set must now settle in parts, and another party's failing set must not shorten it |
+| `an_instruction_settles_only_from_its_earliest_time_to_its_deadline` | One instruction expires a block later | As strict about settlement. It accepts that delay of a leader's policy |
+| The tests of a receipt's `signer_risk`, in both SDKs | A risk of 1 must be a refusal | Stricter, with the same cases and two more in Python |
+| The gateway's events of a cancelled instruction | One `cancelled` instead of two | The second was a bug |
+| The gateway's 404 | The tests finalize blocks meanwhile, and `check_gateway.py` lost its 10 s of tolerance | Stricter |
+| `random_histories_keep_the_balances_…` | Also compares the incremental search with a whole one | Stricter |
+
+The other changes follow renamed functions and new fields.

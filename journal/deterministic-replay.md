@@ -56,4 +56,4 @@ Each row is one change to the node, on 4 nodes and seeds 1 to 3 of `random`, unl
 | A file is renamed before its sync | 0 |
 | Transactions are never gossiped again | 0 |
 
-So the runs detect three of eight reverted fixes, short of the ten that were the aim. Most of the others need a request that `load` does not send, such as a cursor or a payment from a newly funded account.
+So these runs detected three of eight reverted fixes, short of the ten that were the aim. [Wider schedules](random-operations.md) followed.

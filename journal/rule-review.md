@@ -132,7 +132,7 @@ Signing only at a height where the id has no outcome gives each key one outcome 
 ## The switch timeout of rule L4 (on paper)
 
 The change lengthens the timeout by the ledger's time, and lets signers follow a worse block with prepares of a third. Rules S1 and S2 are unchanged, and both liveness arguments hold.
-An attacker's worse block wins against the same share of slow signers as before, 42% of the weight.
+An attacker's worse block wins against the same share of slow signers as before, 42% of the weight. The first fix [was adopted](late-blocks.md).
 
 | Flaw of the draft | Proposed fix |
 |---|---|
