@@ -2,7 +2,7 @@
 """Empties one node's disk in a temporary devnet, and prints one JSON line per start of that node.
 
 All links have a round trip of 100 ms, and clients pay meanwhile. `link_seconds` is the time of that node's link for the
-state. The exit status is 1 if the clients' history has a violation.
+state. With `--check-history`, the exit status is 1 if the clients' history has a violation.
 """
 
 import argparse
@@ -20,6 +20,7 @@ from typing import Any
 
 from measure_latency import read_final_height, read_url, run_process
 from measure_restart import SNAPSHOT_INTERVAL, wait_until
+from measure_throughput import check_history
 
 
 def measure_join(node: dict[str, Any], log_path: Path, megabits: int) -> dict[str, Any]:
@@ -43,6 +44,7 @@ def main() -> int:
     parser.add_argument("--megabits", type=int, default=100)
     parser.add_argument("--rate", type=int, default=1_000)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--check-history", action="store_true", help="needs at most 4 million accounts")
     options = parser.parse_args()
     with TemporaryDirectory() as name:
         directory, history_path = Path(name, "devnet"), Path(name, "history.jsonl")
@@ -55,14 +57,17 @@ def main() -> int:
             load, fault = ([options.binary, name, f"--devnet={directory}", "--json"] for name in ("load", "fault"))
             subprocess.check_output([*fault, "delay", "50ms"])
             subprocess.check_output([*fault, "bandwidth", f"{options.megabits}Mbit", str(node["index"])])
-            load += [f"--rate={options.rate}", "--duration=1h", f"--history={history_path}"]
-            with run_process(load, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+            load += [f"--rate={options.rate}", "--duration=1h"]
+            load += [f"--history={history_path}"] if options.check_history else []
+            with run_process(load, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as clients:
                 time.sleep(2)
                 os.kill(node["pid"], signal.SIGKILL)
                 for _ in range(options.runs):
                     time.sleep(1)
                     print(json.dumps(measure_join(node, Path(name, "join.log"), options.megabits)), flush=True)
-        return subprocess.run([options.binary, "check-history", history_path], stdout=sys.stderr).returncode
+                if clients.poll() is not None:
+                    raise SystemExit(f"{load!r} exited with status {clients.returncode}")
+        return int(options.check_history and check_history(options.binary, history_path) == "failed")
 
 
 if __name__ == "__main__":
