@@ -128,3 +128,23 @@ fn a_block_at_its_limit_on_use_is_shared_among_payers() {
     assert_eq!(chain.check_settlement(BLOCK_VERSION, &flood), Err(PayloadError::Transaction { index: 8, cause }));
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, [&flood[..7], &[later]].concat());
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_flood_with_the_default_maximum_leaves_the_base_fee_below_that_maximum() {
+    const MAX_FEE: Amount = 1_024 * FEE;
+    let mut setup = Setup::new(&[0, 1].map(|account| (account, NATIVE_ASSET, 1 << 50)));
+    setup.genesis.target_rate = NonZeroU32::new(100);
+    let (mut chain, mut max_base_fee, mut first_ids) = (setup.create_chain(), 0, (0..).step_by(250));
+    // A height takes a second. The default mempool also holds about 35 s of the default target rate in batches.
+    for second in 0..100 {
+        if chain.ledger.reader().get_mempool_usage().pending_count == 0 {
+            let first_ids = first_ids.by_ref().take(14);
+            let flood = Vec::from_iter(first_ids.map(|id| create_batch_with_fee(0, id..id + 250, MAX_FEE)));
+            chain.ledger.admit_transactions(&flood, Origin::Local, Duration::from_secs(second));
+        }
+        chain.append_final(&[], WHOLE_MEMPOOL);
+        max_base_fee = max_base_fee.max(chain.ledger.reader().get_fees().base_fee);
+    }
+    assert!(max_base_fee <= MAX_FEE, "known issue: the base fee has reached {max_base_fee}");
+}
