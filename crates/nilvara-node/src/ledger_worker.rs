@@ -33,7 +33,7 @@ const MAX_ADMISSION_PAUSE: Duration = Duration::from_millis(100);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader builds while its parent awaits a certificate or votes, if the mempool fills this fraction of a payload. A smaller
 /// payload is built quickly, and the transactions that arrive during that wait would lose a height. See `journal/early-payloads.md`.
-const EARLY_PAYLOAD_DIVISOR: u64 = 12;
+pub const EARLY_PAYLOAD_DIVISOR: u64 = 12;
 /// An early payload that has waited this multiple of its build time is built again. The transactions that it lacks would
 /// lose more time than that takes.
 const EARLY_PAYLOAD_AGE_FACTOR: u32 = 2;
@@ -84,10 +84,10 @@ struct UncheckedBlock {
 }
 
 /// A payload without rewards, built before its request.
-struct EarlyPayload {
+pub struct EarlyPayload {
     content: PayloadContent,
     built: BuiltPayload,
-    expiry_time: Duration,
+    pub expiry_time: Duration,
 }
 
 pub struct LedgerWorker {
@@ -95,7 +95,7 @@ pub struct LedgerWorker {
     network: Network,
     ledger: Ledger,
     snapshots: SnapshotAssembler,
-    early_payload: Option<EarlyPayload>,
+    pub early_payload: Option<EarlyPayload>,
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
     regossip_policy: RegossipPolicy,
     excess_age_end_time: Duration,
@@ -158,7 +158,7 @@ impl LedgerWorker {
         self.context.started_at.elapsed()
     }
 
-    fn handle_task(&mut self, task: LedgerTask) -> anyhow::Result<()> {
+    pub fn handle_task(&mut self, task: LedgerTask) -> anyhow::Result<()> {
         match task {
             LedgerTask::BuildEarlyPayload { parent, height, content } => {
                 self.build_early_payload(parent, height, content)
@@ -366,7 +366,7 @@ impl LedgerWorker {
         self.execute_ready_blocks();
     }
 
-    fn admit_batch(&mut self, batch: Vec<Submission>) {
+    pub fn admit_batch(&mut self, batch: Vec<Submission>) {
         time_task("Admit", || batch.into_iter().for_each(|submission| self.admit_submission(submission)));
         self.last_admission_time = Instant::now();
     }

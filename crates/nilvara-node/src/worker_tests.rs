@@ -18,7 +18,7 @@ use crate::{
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
     engine_launcher::EngineLauncher,
-    ledger_worker::{LedgerTask, LedgerWorker},
+    ledger_worker::{EARLY_PAYLOAD_DIVISOR, LedgerTask, LedgerWorker},
     storage_worker::{BatchOrigin, StorageTask, StorageWorker},
     sync_worker::SyncWorker,
     verifier::{Submission, Submitter, run_verifier},
@@ -91,6 +91,13 @@ fn open_state(
 
 impl Node {
     fn start() -> Self {
+        let (node, ledger, tasks, submissions) = Self::start_without_ledger();
+        thread::spawn(move || ledger.run_tasks(&tasks, &submissions));
+        node
+    }
+
+    /// Also returns the ledger's worker, which has no thread, and its queues.
+    fn start_without_ledger() -> (Self, LedgerWorker, Receiver<LedgerTask>, Receiver<Vec<Submission>>) {
         let (history, directory, key) =
             (build_history(6, None), tempfile::tempdir().unwrap(), create_key().public_key());
         let genesis = history.genesis.clone();
@@ -128,8 +135,7 @@ impl Node {
             (gate_queue(queues.ledger), gate_queue(queues.storage));
         thread::spawn(move || consensus.run_tasks(&queues.consensus));
         thread::spawn(move || storage.run_tasks(&storage_tasks));
-        thread::spawn(move || ledger.run_tasks(&gated_tasks, &submission_receiver));
-        Self {
+        let node = Self {
             context,
             history,
             inputs,
@@ -140,7 +146,8 @@ impl Node {
             ledger_gate,
             storage_gate,
             _directory: directory,
-        }
+        };
+        (node, ledger, gated_tasks, submission_receiver)
     }
 
     fn wait_for_input(&self, is_expected: impl Fn(&Input) -> bool) {
@@ -544,9 +551,9 @@ async fn unfunded_gossip_exhausts_the_budget_of_its_peer_and_duplicates_do_not()
     }
 }
 
-#[tokio::test]
-async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an_equal_request() {
-    let node = Node::start();
+#[test]
+fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an_equal_request() {
+    let (node, mut worker, _tasks, _submissions) = Node::start_without_ledger();
     let (key, network_id) = (create_key(), node.context.network_id);
     let max_bytes = node.context.genesis.parameters.max_payload_bytes;
     let transfer =
@@ -556,17 +563,17 @@ async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an
     let body =
         TransactionBody { operations, fee, ..node.history.blocks[&1].payload[0].as_plain().unwrap().body.clone() };
     let sign_body = |sequence| TransactionBody { sequence, ..body.clone() }.sign(&network_id, &key).unwrap();
-    let transaction_count = max_bytes / 2 / sign_body(0).encoded_length() as u64 + 1;
-    let submit_transactions = async |sequences: std::ops::Range<u64>| {
-        let (transactions, (reply, results)) =
+    let transaction_count = (max_bytes / EARLY_PAYLOAD_DIVISOR).div_ceil(sign_body(0).encoded_length() as u64);
+    let submit_transactions = |worker: &mut LedgerWorker, sequences: std::ops::Range<u64>| {
+        let (transactions, (reply, mut results)) =
             (Vec::from_iter(sequences.map(sign_body)), tokio::sync::oneshot::channel());
         assert!(verify_transactions(&network_id, &transactions));
-        node.submissions.send(vec![Submission { transactions, submitter: Submitter::Client(reply) }]).unwrap();
-        assert!(results.await.unwrap().iter().all(Result::is_ok));
+        worker.admit_batch(vec![Submission { transactions, submitter: Submitter::Client(reply) }]);
+        assert!(results.try_recv().unwrap().iter().all(Result::is_ok));
     };
     let (parent, height) = (node.history.blocks[&1].block.parent(), 1);
     let content = PayloadContent::Mempool { max_bytes, extra_age: Duration::ZERO };
-    let assert_built_count = |content: &PayloadContent, expected: u64| {
+    let assert_built_count = |worker: &mut LedgerWorker, content: &PayloadContent, expected: u64| {
         let request = PayloadRequest {
             request_id: 0,
             parent,
@@ -577,33 +584,34 @@ async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an
             rewarded_miners: vec![key.public_key()],
             content: content.clone(),
         };
-        node.context.send_to_ledger(LedgerTask::BuildPayload(request));
+        worker.handle_task(LedgerTask::BuildPayload(request)).unwrap();
         node.wait_for_input(|input| {
             let Input::PayloadBuilt { commitment, .. } = input else { return false };
             assert_eq!(u64::from(commitment.transaction_count), expected);
             true
         });
     };
-    // The ledger answers the second task after it has completed the first.
-    let build_early_payload = || {
-        node.context.send_to_ledger(LedgerTask::BuildEarlyPayload { parent, height, content: content.clone() });
-        node.context.send_to_ledger(LedgerTask::PayloadVerified {
-            block: Hash::ZERO,
-            payload: Payload::default(),
-            is_valid: false,
-        });
-        node.wait_for_input(|input| matches!(input, Input::PayloadChecked { .. }));
+    let build_early_payload = |worker: &mut LedgerWorker| {
+        worker.handle_task(LedgerTask::BuildEarlyPayload { parent, height, content: content.clone() }).unwrap();
     };
 
-    submit_transactions(0..transaction_count - 1).await;
-    build_early_payload();
-    submit_transactions(transaction_count - 1..transaction_count).await;
-    assert_built_count(&content, transaction_count);
-    for (requested_content, expected) in
-        [(&PayloadContent::Given(Payload::default()), 0), (&content, transaction_count)]
-    {
-        build_early_payload();
-        assert_built_count(requested_content, expected);
+    submit_transactions(&mut worker, 0..transaction_count - 1);
+    build_early_payload(&mut worker);
+    assert!(worker.early_payload.is_none());
+    submit_transactions(&mut worker, transaction_count - 1..transaction_count);
+    // A further transaction follows each early payload, so only a payload that is built again has it.
+    let cases = [
+        (&content, Duration::MAX, transaction_count),
+        (&content, Duration::ZERO, transaction_count + 2),
+        (&PayloadContent::Given(Payload::default()), Duration::MAX, 0),
+    ];
+    for (sequence, (requested_content, expiry_time, expected)) in (transaction_count..).zip(cases) {
+        build_early_payload(&mut worker);
+        worker.early_payload.as_mut().unwrap().expiry_time = expiry_time;
+        submit_transactions(&mut worker, sequence..sequence + 1);
+        let (block, min_age) = (Arc::new(node.context.genesis.build_block()), Duration::ZERO);
+        worker.handle_task(LedgerTask::CheckOmissions { block, min_age }).unwrap();
+        assert_built_count(&mut worker, requested_content, expected);
     }
 }
 
