@@ -49,3 +49,8 @@ The SDKs themselves: eight real nodes on a shared VM at a load average of 110 to
 | Python | 3.48, 3.48, 3.50 | 3.13, 3.19, 3.08 |
 
 A first series showed no difference. It always paused the same node, which was still catching up from the previous run, so the clients had already left it.
+
+## A regression in long stalls
+
+In the fault suite's `old-disks-third` on 32 nodes and one machine, finality stalls for 100 s, and `load` then fell 24 s behind its schedule, against 0.9 s before. From the code, nodes that are late again and again
+passed their whole backlog to each other, under the tracker's lock. A transaction now leaves each late node at most once.

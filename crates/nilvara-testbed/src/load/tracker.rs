@@ -128,6 +128,8 @@ struct NodeState {
     is_available: bool,
     /// Whether a request has exceeded its hedge delay since the last status.
     is_late: bool,
+    /// The next serial number when the node last became late.
+    first_unhedged_number: u64,
     /// By serial number, so that the oldest goes first and each lane stays in order.
     queue: BTreeMap<u64, Transaction>,
     /// The unsettled transactions that have left `queue`, and have gone to no other node since.
@@ -377,7 +379,7 @@ impl Tracker {
         if let Some(end_time) = self.total_outage_end_time.take_if(|end_time| now >= *end_time + RETURN_TIMEOUT) {
             for index in 0..self.nodes.len() {
                 if !self.is_available(index) {
-                    self.move_clients(index, now);
+                    self.move_clients(index, 0, now);
                 }
             }
             self.resend_selected(|_, answer_time| answer_time < end_time);
@@ -387,24 +389,26 @@ impl Tracker {
     /// Moves the clients of a node that has stopped answering, or is syncing, to other nodes.
     pub fn mark_unavailable(&mut self, node_index: usize, now: Duration) {
         if std::mem::replace(&mut self.nodes[node_index].is_available, false) {
-            self.move_clients(node_index, now);
+            self.move_clients(node_index, 0, now);
         }
     }
 
-    /// Moves the clients of a node that is slow to answer, if their broker has a prompt one.
+    /// Moves the clients of a node that is slow to answer, if their broker has a prompt one. A transaction leaves each node
+    /// this way at most once, or a long stall would pass its whole backlog from one late node to the next.
     pub fn mark_late(&mut self, node_index: usize, now: Duration) {
         if !std::mem::replace(&mut self.nodes[node_index].is_late, true) && self.is_available(node_index) {
-            self.move_clients(node_index, now);
+            let first_number =
+                std::mem::replace(&mut self.nodes[node_index].first_unhedged_number, self.next_serial_number);
+            self.move_clients(node_index, first_number, now);
         }
     }
 
-    /// Chooses a node again for the node's transactions and its waiters. Clients also resend what it has accepted, because it
-    /// may not have relayed that.
-    fn move_clients(&mut self, node_index: usize, now: Duration) {
+    /// Chooses a node again for the node's waiters, and its transactions from the serial number `first_number`. Clients also
+    /// resend what it has accepted, because it may not have relayed that.
+    fn move_clients(&mut self, node_index: usize, first_number: u64, now: Duration) {
         let NodeState { sent, queue, .. } = &self.nodes[node_index];
-        for (serial_number, transaction) in
-            Vec::from_iter(sent.iter().chain(queue).map(|entry| (*entry.0, entry.1.clone())))
-        {
+        let transactions = sent.range(first_number..).chain(queue.range(first_number..));
+        for (serial_number, transaction) in Vec::from_iter(transactions.map(|entry| (*entry.0, entry.1.clone()))) {
             let entry = self.entries.find_entry(&transaction).filter(|entry| entry.serial_number == serial_number);
             let group =
                 entry.filter(|entry| entry.state != SendState::Outdated).map(|entry| entry.delivery.sender_nodes);
@@ -668,13 +672,24 @@ mod tests {
         tracker.mark_late(1, 2 * SECOND);
         assert_eq!(tracker.statistics.counts.resend_count, 1);
         // The request to node 1 is still unanswered when node 0 recovers.
-        [0, 1].into_iter().for_each(|index| tracker.mark_available(index, 3 * SECOND));
-        tracker.mark_late(1, 3 * SECOND);
+        tracker.mark_available(0, 3 * SECOND);
+        tracker.mark_unavailable(1, 3 * SECOND);
         assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, 3 * SECOND), [*transaction.id()]);
         tracker.record_final_height(0, 1, 5 * SECOND);
         tracker.settle_slot(&transaction, None, 1, 5 * SECOND);
         assert_eq!(get_max_latencies(&tracker)[0], Some(5.0));
         assert!(tracker.nodes.iter().all(|node| node.sent.is_empty() && node.queue.is_empty()));
+    }
+
+    #[test]
+    fn backlog_leaves_each_late_node_once() {
+        let mut tracker = create_tracker();
+        submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        for index in [0, 1].repeat(10) {
+            tracker.mark_late(index, SECOND);
+            tracker.mark_available(index, SECOND);
+        }
+        assert_eq!(tracker.statistics.counts.resend_count, 2);
     }
 
     #[test]
