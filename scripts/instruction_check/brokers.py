@@ -18,6 +18,7 @@ from xml.etree import ElementTree
 
 from payment_check.calls import Caller, run_concurrently
 from payment_check.chain import derive_payment_id
+from promise_check.network import wait_until
 
 from nilvara._address import parse_address
 
@@ -170,7 +171,10 @@ class Brokers(Caller):
     def _fund_account(self, account: Account, amount: int, asset: str) -> None:
         command = ["transfer", "--key", "devnet/account-keys/0.key", "--to", account.address, "--amount", amount]
         command += ["--asset", asset, "--idempotency-key", f"{account.key_file.stem}-{asset}"]
-        self.network.run_command(*command, "--devnet", "devnet").check_returncode()
+        # The command exits with 3 at once while no node runs.
+        is_final = wait_until(lambda: self.network.run_command(*command, "--devnet", "devnet").returncode == 0, 240)
+        if not is_final:
+            raise TimeoutError(f"`{command}` has not succeeded within 240 s")
 
     def _record_intent(self, name: str, sender: Account, is_certain: bool) -> None:
         self.recorder.write_entry(

@@ -41,7 +41,8 @@ def run_call(options: argparse.Namespace) -> tuple[int, nilvara.PaymentStatus | 
             timeout=timeout,
         )
     except nilvara.RejectedError as error:
-        return 1, error.status
+        # A rejected void does not show whether the instruction settles.
+        return 3 if options.subcommand == "void" else 1, error.status
     except nilvara.PaymentConflictError:
         return 1, None
     except (nilvara.AbandonedPaymentError, nilvara.AmbiguousRetryError):
