@@ -73,3 +73,26 @@ My wrong guess for the halt was state shared between two concurrent runs. The ri
 - The examples of the payment, bulk payment, exchange, account key and Python pages ran as written, except a statement of a future month.
   `transfer --queue` did not exist.
 - `scripts/check_promises.py --rate 100` passed its fault schedule at `9da46951` and `cc14badc`, with 25,160 and 24,792 transactions.
+
+## Repeated at `b89b1c6`
+
+A model that had changed some of the clients ran this, with a release build.
+
+`scripts/check_payments.py --seed 11` passed with 27 faults, 1,065 intents and 3,251 calls, 965 of them killed.
+
+Each release's own binary and SDK then left payments on its own devnet: paid, settled without a report, or sent only to a node that was cut off. They were transaction files and rows, and from `c5a38ba` on also keys, keyed rows and journal entries,
+from the CLI and Python. After the upgrade, each was repeated three or four times: with the new CLI or SDK, from a copy of the state directory, and, except for journal entries, without that directory and with the old client.
+
+| Release | Cases | Paid once | Paid twice | Unpaid |
+|---|---|---|---|---|
+| `9b2e6f3` | 6 | 6 | 0 | 0 |
+| `c5a38ba` | 29 | 29 | 0 | 0 |
+| `9d47542` | 29 | 28 | 0 | 1 |
+
+The unpaid one is a guarded transaction file that no block had, which `transfer` reports as never settling. An earlier series also had that case under `c5a38ba`.
+
+| Find | State |
+|---|---|
+| `9d47542` kept a reported journal entry while a retry of it had not learnt the outcome. The Rust client ignored that marker, so an identical call was a new payment. Found by comparing the two SDKs | Fixed in both |
+| The history checker reported four false violations for three concurrent runs of `pay` beside a recorded load | Fixed: it replays secondary ids, and passes that history |
+| The CLI of `9d47542` cannot connect to an upgraded node, because the parameters have new fields | Clients must upgrade with the nodes. So the last fields of the shared lanes were removed too, which ends the `balance` of `c5a38ba` as well |

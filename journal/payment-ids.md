@@ -78,7 +78,8 @@ Recording the repetitions at insertion and hashing a list first took finalizatio
 
 ## Whole nodes
 
-Release builds on a quiet 32-core VM (AMD EPYC without AVX-512 IFMA), with real nodes on loopback. [Performance](../docs/performance.md#payments-with-ids) has the clients' figures.
+Release builds on a quiet 32-core VM (AMD EPYC without AVX-512 IFMA), with real nodes on loopback. [Performance](../docs/performance.md#payments-with-ids) has the clients' present figures.
+At `c32df1d`, their p99 was 2.57 to 2.60 s with Python's futures, 2.67 to 2.82 s with its threads, and 2.65 to 2.72 s in Rust, against 2.47 to 2.53 s for plain transactions.
 
 In `nilvara fault-suite --nodes 32 --rate 10000 --scenario kill`, eight nodes are killed and restarted four times during 30 s of load. The builds alternate.
 Every history passed its check, and nothing stayed pending.

@@ -46,6 +46,20 @@ The process is short of the GIL. A block wakes about 500 threads, a full garbage
 The variants ran concurrently, each with its own devnet. A long poll would delay a failover, so any run that leaves a node now makes the others hedge. With the node paused at 100 payments/s, the p99 was 2.85, 2.97 and 3.32 s, against 3.23, 3.11 and 3.24 s.
 The last runs of a stream have no later one, and can need 2 s longer to leave a silent node.
 
+**The margin is still missed.** On a quiet 32-core VM at `b89b1c6`, with up to three other benchmarks beside it and about three cores busy on average, the p99 was 2.91, 2.49 and 2.68 s, against 2.36, 2.38 and 2.36 s for plain transactions.
+The script that times the stages ran there too. Each cell is the mean of the slowest 3% of the calls, in ms.
+
+| Run | p99 (s) | Until the call starts | Until it is signed | Longest garbage collection |
+|---|---|---|---|---|
+| Threads, while the pool starts them | 2.77 | 165 | 185 | 115 |
+| Threads, twice more | 2.54, 2.47 | 32, 31 | 77, 78 | 114, 113 |
+| Threads, with `sleep(0)` | 2.51 | 61 | 70 | 111 |
+| Threads, without garbage collection | 2.78 | 23 | 496 | |
+| Futures | 2.44 | 12 | 47 | 114 |
+
+So starting the threads explains the first run, and `sleep(0)` hardly matters on a quiet machine. The garbage collector is not the cause of the later misses: one run without it missed too, between the call's start and its signature.
+That stage starts three threads, for the dispatcher, the run and the look-up, and each start waits for the GIL. Long-lived threads are the next thing to try. We did not confirm that cause.
+
 ## Smaller decisions
 
 - `outcome.id` is a `str` that also carries the payment's index. Programs of the releases call `get_receipt(outcome.id)`,
