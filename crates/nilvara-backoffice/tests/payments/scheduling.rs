@@ -1,8 +1,17 @@
 //! Rows with a future value date, and instructions in statements.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
 use nilvara_backoffice::{IsoNames, prepare_return};
 use nilvara_ledger::SetFinder;
 use nilvara_types::{Decision, Instruction, Role, SignedBatch, Terms, Trade};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
 
 use super::{
     iso20022::{format_statement, list_texts},
@@ -189,4 +198,42 @@ async fn equal_rows_are_queued_only_if_keys_alone_identify_them() {
     let mut run = PaymentRun::prepare(create_client(&[&node]), derive_account_key(0), file, options).await.unwrap();
     settle_run(&node, &mut run).await;
     assert_eq!(list_statuses(&run), [RowStatus::Queued; 2]);
+}
+
+/// Returns the bytes that `node` sends while a run of one new row is prepared.
+async fn count_response_bytes(node: &TestNode) -> usize {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([format!("http://{}", listener.local_addr().unwrap())], node.genesis().clone()).unwrap();
+    let (byte_count, address) = (Arc::new(AtomicUsize::new(0)), node.url().replace("http://", ""));
+    let relay_connections = async {
+        loop {
+            let (mut requests, mut downstream) = listener.accept().await.unwrap().0.into_split();
+            let (mut responses, mut upstream) = TcpStream::connect(&address).await.unwrap().into_split();
+            let (byte_count, mut buffer) = (byte_count.clone(), Vec::new());
+            tokio::spawn(async move { tokio::io::copy(&mut requests, &mut upstream).await });
+            tokio::spawn(async move {
+                while let Ok(length @ 1..) = responses.read_buf(&mut buffer).await {
+                    byte_count.fetch_add(length, Ordering::Relaxed);
+                    downstream.write_all(&std::mem::take(&mut buffer)).await.ok();
+                }
+            });
+        }
+    };
+    let file = read_file(node, &format!("{HEADER}@,USD,5.00,NEW-1,new\n"), &FileOptions::default()).unwrap();
+    tokio::select! {
+        run = PaymentRun::prepare(client, derive_account_key(0), file, create_options()) => drop(run.unwrap()),
+        () = relay_connections => {}
+    }
+    byte_count.load(Ordering::Relaxed)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_run_of_one_row_does_not_read_every_open_instruction() {
+    let node = start_node_in_2100();
+    let initial_count = count_response_bytes(&node).await;
+    let rows = String::from_iter((0..200).map(|index| format!("@,USD,0.01,INV-{index},order-{index},2100-01-02\n")));
+    assert_eq!(schedule_rows(&node, &rows).await, [RowStatus::Queued; 200]);
+    let byte_count = count_response_bytes(&node).await;
+    assert!(byte_count < 4 * initial_count, "known issue: it has read {byte_count} bytes instead of {initial_count}");
 }
