@@ -88,11 +88,45 @@ Eight nodes at 10,000/s, with a region killed in a burst of 30,000/s (`scripts/m
 
 The first step alone had a p99 of 3.15 s and a stall of 0.8 s, in one run on the shared VM.
 
+## Two cores for a block
+
+Real nodes of two builds ran side by side in one network, which also shows that their state roots agree. Eight nodes on a quiet 32-core Zen 3 VM took 30,000 payments/s from a million accounts, in three runs with two nodes per build.
+Figures are the ranges of µs per payment. "Short-lived" is the hasher and the ledger's helper threads.
+
+| Build | Node | Ledger's thread | Short-lived | Payment index | Verifier | Network |
+|---|---|---|---|---|---|---|
+| `7e24b445` | 34.9 to 37.4 | 7.3 to 8.1 | 3.8 to 4.1 | 1.7 to 1.9 | 13.1 to 13.9 | 5.7 to 6.5 |
+| `b4630a99` | 33.2 to 35.8 | 6.4 to 6.9 | 3.9 to 4.3 | 1.0 to 1.1 | 13.0 to 13.8 | 5.7 to 6.5 |
+| The same, `codegen-units = 1` | 32.5 to 34.7 | 6.1 to 6.8 | 3.7 to 4.1 | 0.9 to 1.0 | 12.9 to 13.8 | 5.5 to 6.1 |
+| The same, `MIMALLOC_ALLOW_THP=2` | 31.7 to 34.1 | 5.9 to 6.4 | 3.7 to 4.1 | 0.9 to 1.0 | 13.0 to 14.0 | 5.2 to 5.8 |
+
+Three 6-core nodes settled 113,000, 109,000 and 118,000/s before, and 120,000, 118,000 and 122,000/s after. Four 2-core nodes settled 47,000, 82,000 and 79,000/s before, and 93,000, 83,000 and 73,000/s after, which is within the noise.
+
+`ledger_benchmark` as above separates the ledger's changes. The three builds ran at the same time, three times, on the shared VM. Figures are median µs per payment.
+
+| Version | Admit | Build | Check | Finalize |
+|---|---|---|---|---|
+| `7e24b445` | 2.43 | 3.12 | 3.50 | 1.68 |
+| Independent parts on a second thread | 2.40 | 2.86 | 2.78 | 1.36 |
+| Also all prefetches of a step in one loop | 2.50 | 3.10 | 2.96 | 1.39 |
+
+| Change | Result |
+|---|---|
+| From 2,048 transactions, the transactions root overlaps the execution, the mempool's updates those of the tip, and the write batch the cache | Kept. It moves about 1 µs off the thread, and saves no CPU time |
+| The index takes the last three final payloads from memory | Kept. It saves 0.8 µs of reading, decoding and hashing |
+| The keystream is added with VAES, without the `aes` crate's copies | Kept. The short-lived threads stayed equal although they took over that 1 µs. On Zen 5, where the crate has 512-bit vectors, its share of the profile did not change. The compiler had serialized the eight vectors behind a branch; the fix for that was not timed alone |
+| A batch is written without cloning its records | Kept, and not timed alone |
+| All prefetches of a step in one loop | Reverted. `perf` put 80% of three hot functions on their prefetch instructions, so we guessed that a lock or hash between two of them keeps their page walks from overlapping. The samples only moved to other functions |
+| Huge pages | Still off. They save 5% for 60 MB, but their effect on a burst's latency on VMs that get memory from the host lazily is not measured |
+| One codegen unit | Not adopted for 2%. The `production` profile has it |
+| Hashing several blocks' changes together | Not built. `load` draws recipients uniformly, so few changes would cancel |
+| Parallel execution | Not built. Execution up to the verdict is about 2 of the thread's 6.5 µs, and the target node's second core is busy in a burst |
+
 ## What stands in the way
 
 The aims of 4 µs on the thread, 120,000/s on two cores and 250,000/s on six are missed.
 
-- Two cores allow 16.7 µs per payment. Signatures take 9.6 without IFMA, the ledger's thread 7, the network thread 4.4, and the API and the index 3.
-- Six cores are not the limit. A block has at most 98,304 payments, and its building, spreading, execution, fsync and votes are in series, about 1 s. The thread alone, at 8.5 µs in overload, allows 118,000/s.
-  The next step would be a mempool with its own thread, and then pipelined heights.
-- The thread's profile is flat again: SHA-256 and the allocator have 8% each.
+- Two cores allow 16.7 µs per payment. Without IFMA, signatures take 9 in full batches, which leaves 7.7 for work that takes 16.
+- Six cores allow 24 µs, against 30. Before that, the ledger's thread limits them to 150,000/s at 6.7 µs, and the network thread to 260,000/s at 3.8 (computed).
+  A block's building, spreading, execution, fsync and votes are also in series. The next step would be a mempool with its own thread, and then pipelined heights.
+- The thread's profile is flat, and mostly waits for memory.
