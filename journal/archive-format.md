@@ -53,3 +53,16 @@ and about 700 per height, of which 410 are the certificate of every 128th. Votes
 
 The last column counts signatures, ids, nonces, and keys that never repeat. Votes add 12 bytes each: 0.55 GB a day with 800 signers. All are from generated blocks
 (`cargo run --release -p nilvara-storage --example archive_benchmark`).
+
+## Real nodes
+
+A lone node took 5,000 payments/s from `load`, with new seeds, `certificate_heights = 8`, `segment_bytes` of 32 MiB and `recent_bytes` of 100 MB. Each has an id and a reference, and a uniform recipient. One run each.
+
+| Accounts, senders | Archived payments | Bytes each, with the packs' indexes | Random bytes (computed) | Payment index |
+|---|---|---|---|---|
+| 1 million, skewed | 660,000 | 142 | About 120, and some senders' keys | 65 |
+| 4 million, uniform | 656,000 | 164 | 152 | 65 |
+| 20 million, uniform | 1,460,000 | 164 | 152 | 65 |
+
+That is 61 to 71% of the 231 bytes of `9d47542`, whose transfers had no id. So the half is missed, and uniform payments are within 8% of their floor. The first two histories were checked.
+The log stayed at 92 to 117 MB. The payment index is the part of the local disk that is not bounded, unless the node has served accounts.

@@ -33,3 +33,14 @@ With a twelfth of the window per piece and one range at the start, the window ne
 
 Concurrency competes with the ranges that their only holder prunes next, so the first four stay sequential. The faster search also exposed an old race: it discarded a staged range whose link had just
 arrived, and requested it again from a peer that had pruned it. The headers that link those ranges now come 48 requests at a time.
+
+## With enough CPU time
+
+The shares of 58 to 76% were the scheduler's. The backfill is unchanged in these runs, which had a history of a million transfers. The payments' p99 was 2.53 to 2.58 s, against 2.54 s without a backfill, and their histories passed.
+
+| Build and machine | Share of 100 Mbit/s | Share of 25 Mbit/s |
+|---|---|---|
+| `27a6ec52`, on 4 cores of a quiet VM | 86%, 86%, 80% | |
+| `b89b1c64`, on the shared VM | 80%, 87%, with a high priority | 95% |
+
+At 100 Mbit/s a run lasts only 11 s, which includes the window's slow start.

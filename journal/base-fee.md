@@ -35,6 +35,21 @@ scripts/measure_spam.py target/release/nilvara rising-fee --nodes 4 --spam-rate 
 From 30 s on, both together averaged 19,900/s against the target of 20,000. A spammer's maximum sets how long that takes: each doubling buys 400,000 more payments. With a maximum of 1,024 floors,
 an earlier build reached a fee of 505 after 100 s, at about 45,000/s, and the honest p99 was 8 to 19 s. That build lacked step 3 of [fair sharing](fair-sharing.md).
 
+## A flood with the default maximum
+
+`scripts/measure_spam.py BINARY rising-fee`: real processes, 8 nodes without a link cap, 1,000 honest payments/s, and 200,000/s of spam in batches from 100 accounts, for 90 s. Both sides sign 1,024 floors, or 10,240.
+The first 30 s let 3 to 5 million payments through, while the fee rises. No history was checked.
+
+| Build | Machine | Mean spam after 30 s, per second | Intervals of 10 s, of 9, with an honest p99 over 10 s | Worst honest p99, s |
+|---|---|---|---|---|
+| Only excess traffic needs a margin | Quiet | 14,000; 16,000 | 6; 5 | 29.6; 29.6 |
+| The same, on a starved VM, where the fee rose later | | 42,000 | 6 | 30.7 |
+| Every sender beyond its usual traffic needs it | Shared | 11,000; 11,000 | 3; 4 | 33.4; 33.7 |
+
+So the fee holds the use, but it overshoots the honest clients' maximum, and evicts their payments. Half of a flood has normal priority and needed no margin, so the spam went on up to the maximum itself.
+With the margin it is refused from 5,120 on. That helps less than we expected: the mempool holds about 35 s of the target rate in batches, which raises the fee by more than the margin's factor of two.
+The builds did not alternate. Not tried: a margin that grows with the mempool's backlog, or a limit on the waiting use units.
+
 ## What went wrong
 
 - `exchange accept` checked the offer's fee before it signed. Repeated after a timeout and a fee change, it exited with "not settled", although the first run's acceptance was valid again once the fee fell.

@@ -51,3 +51,15 @@ It passed two seeds of `empty-disk`, `old-disk` and `kill`, and five of `random`
 - The first version had no limit on a step. If one faulty peer alone offered a height of the node's log, it could send 64 MiB of metadata at 8 KiB per 14 s, and no hedge had another source. Steps now time out, and every second attempt skips those heights.
 - We first forced the phase under `nilvara-replay` with an environment variable. All runs passed, and had tested nothing, because the supervisor clears the environment.
 - Without a ledger, the node cannot save its closing state before it skips to a newer snapshot. Past balances that need that state wait for the backfill.
+
+## With a script
+
+`scripts/measure_join.py`: four real nodes, a round trip of 100 ms, and 100 Mbit/s for the emptied one. The link's time is now that of the snapshot's actual bytes.
+
+| Accounts | Build, machine and load | Link, s | Answers after, s | Ready after, s | Ratio |
+|---|---|---|---|---|---|
+| 10 million | `27a6ec52`, 4 cores of a quiet VM, none | 39.2 | 47.6, 44.0, 44.4 | 56.4, 52.7, 53.9 | 1.34 to 1.44 |
+| 10 million | `b89b1c64`, shared, 1,000/s | 39.2 | 45.5, 50.5 | 56.0, 64.2 | 1.43, 1.64 |
+| 4 million, with a checked history | The same | 16.3 | 21.5, 20.4, 20.2 | 27.2, 26.7, 26.3 | 1.61 to 1.67 |
+
+About 8 s are fixed: 2 until the first chunk, and 6 for the signers' reports and the first final block. The rest is about 1.15 times the link's time, so a small state misses the ratio and [a large one](cold-reads.md#on-8-gib-machines) meets it.

@@ -69,3 +69,9 @@ A second network of four gave these:
 | An empty node on 100 Mbit/s, without load | The snapshot of 5.04 GB takes that link 403 s. Stored after 451 s, and ready after 477 s, or 1.18 times the link's time |
 
 Half of a restart under load is the replay. The node then syncs the 30 to 60 heights that it has missed, at about twice the chain's speed, and holds finality for `2Δ`. A lone node has nothing to sync, which is why it looked faster.
+
+## Where the replay's time goes
+
+`perf` on a lone node with 20 million accounts and a cold page cache, which replayed 306,000 payments: 55% is the kernel, nearly all of it for reads, and 12% the search in the block index. The hasher has 6%.
+A replay of 720,000 payments reads 1.4 million blocks, so at about 10 µs of CPU time each, two cores need 7 s for the reads alone (computed).
+A genesis with a shorter `snapshot_interval` gives that today. A local checkpoint between the snapshots, or reads sorted across many blocks, are not built.

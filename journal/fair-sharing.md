@@ -38,3 +38,21 @@ The builds of the first and last rows alternated, apart from the runs with 29.3 
 
 A spammer that is richer than the brokers and has built up a history wins both measures. A broker with neither history nor balance is treated like spam. Untested:
 a spammer that only sends rivals, or one that runs its own node.
+
+## Thousands of accounts in the mempool
+
+Excess senders had 1/4,096 of the mempool each, so 2,700 accounts filled the clients' two thirds. In a test with 4,000 accounts and simulated time, 3,500 of 4,000 honest payments were refused during the flood.
+
+The first fix kept 1/12 from excess traffic. The test passed, and failed after a payment had grown by 16 bytes: part of a flood has normal priority, and filled the reserve too.
+Now half of that reserve is only for senders within four times their usual bytes. No honest payment is refused at 41 mempool sizes from 15 to 35 MB. A client without a history has no such protection.
+
+## On a quiet machine
+
+The same script with checked histories. Figures are the honest p99 of the worst 10 s in each run, against 2.6 to 2.7 s in the first 10 s.
+
+| Build and machine | One account | 1,000 accounts | Honest refusals |
+|---|---|---|---|
+| `27a6ec52`, on 12 cores of a quiet VM | 4.13, 4.45, 3.77 | 5.05, 5.37, 5.52 | 0 |
+| `b89b1c64`, with a high priority on the shared VM | 4.54 | 4.95, 5.27, 4.91 | 14 in one run |
+
+With 1,000 accounts that is 1.85 to 2.10 times the usual p99, so the target of 2 has no margin. The earlier 7.5 s came from the machine's load, as far as these runs show.

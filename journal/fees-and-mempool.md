@@ -46,7 +46,7 @@ fee, with a huge overdraft to the victim. A test reproduced that, and only settl
 | `PaymentsDecided`, `SequenceConsumed` | The transaction or a rival is final | Look it up |
 | `OutdatedBatch` | Fewer than 16 heights of its window would remain. A batch that expires unselected pays no fee | Look the ids up, and sign again |
 | `OutdatedFee` | It offers less than a raised `operation_fee` | Look it up, and sign again |
-| `BaseFeeTooHigh` | It offers less than the base fee. [Excess](../docs/ledger.md#fair-sharing) needs a margin of the fee's rise above its floor, or half of that in gossip, since spam that is priced out pays nothing | Resend later |
+| `BaseFeeTooHigh` | It offers less than the base fee. [Excess](../docs/ledger.md#fair-sharing), and any sender beyond four times its usual bytes, needs a margin of the fee's rise above its floor, or half of that in gossip, since spam that is priced out pays nothing | Resend later |
 | `FeeTooLow`, `UnknownAsset`, `InvalidKey`, `RetiredFormat`, `Unauthorized` | No block can contain it, or nobody controls a recipient | Correct it |
 | `CannotPayFee`, `CannotCoverReserve`, `UnknownSender` | The paying account's native balance is below its pending fees and reserve | Fund it, and resend |
 | `TooManyAttempts`, `TooManyConflicts` | 16 batches have one of its ids, or four transactions its slot. Cancellations have further space | Wait for their outcome |

@@ -105,3 +105,15 @@ So that thread needs half as much time again. A record is two dependent cache mi
 - The genesis loads on one thread.
 
 Later entries replace [the readers](cold-reads.md), and [the expansion and the hashing on the critical path](ledger-cpu.md).
+
+## Writes per snapshot on real nodes
+
+The bytes that the writer's thread wrote from one snapshot to the next, on a lone node with 128 heights between them. One run each, at 5,000 payments/s, or about 165,000 per snapshot.
+
+| Accounts, senders | State, MB | Without load, kB | Under load, MB | With a compaction, MB |
+|---|---|---|---|---|
+| 1 million, skewed | 65 | 6 | 19 to 20 | 91 |
+| 4 million, uniform | 258 | 6 | 30 to 31 | 301 |
+| 20 million, uniform | 1,247 | 7 | 32 | 82, 185 |
+
+A snapshot's own writes follow the changes. Every fourth one starts a compaction in the background, which rewrites the tree's first level. For a small state that level is the whole state.
