@@ -49,3 +49,21 @@ def test_refusal_of_the_next_node_leaves_the_first_request_running(pool: NodePoo
 
     assert Failover(pool).call_hedged(slow_node, 1, 0, call_node) == (slow_node, True)
     assert pool.current_node is slow_node
+
+
+def test_switch_by_another_call_leaves_the_hedge_delay_unchanged(pool: NodePool) -> None:
+    """The delay would overflow if it doubled in each round."""
+    (first_node, next_node), failover, is_finished = pool.nodes, Failover(pool), threading.Event()
+
+    def call_node(node: Node, wait: float) -> float:
+        if node is first_node:
+            pool.switch_node(first_node)
+            is_finished.wait()
+        return wait
+
+    try:
+        for _ in range(40):
+            pool.current_node = first_node
+            assert failover.call_hedged(first_node, 1, TIMEOUT, call_node) == (next_node, 0)
+    finally:
+        is_finished.set()

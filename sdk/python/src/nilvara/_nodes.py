@@ -254,7 +254,7 @@ class Failover:
     def __init__(self, pool: NodePool) -> None:
         self.response_timeout = MIN_RESPONSE_TIMEOUT
         self._pool, self._transport_failure_count = pool, 0
-        # Doubles with each hedged request that wins, so that a slow node can answer if the faster ones are unfit.
+        # Doubles with each win over an overdue request, so that a slow node can answer if the faster ones are unfit.
         self._hedge_factor = 1
         self.hedge_count = 0
         self.record_progress()
@@ -285,11 +285,14 @@ class Failover:
         callbacks.add(hedge_at_once)
         try:
             first_future, hedge_time = start_request(first_node, wait)
+            # A hedge that another call has caused shows nothing about the speed of `first_node`.
+            is_overdue = False
             while requests:
                 try:
                     future = messages.get(timeout=max(0.0, hedge_time - time.monotonic()) if next_nodes else None)
                 except Empty:
                     self.hedge_count += 1
+                    is_overdue |= hedge_time > -math.inf
                     _, hedge_time = start_request(next_nodes.pop(0), 0)
                     continue
                 if not future:
@@ -299,7 +302,7 @@ class Failover:
                 # After a halt, another node's outcome would be misleading.
                 if not isinstance(error, RequestError) or error.code == "halted":
                     value = future.result()
-                    if node is not first_node:
+                    if is_overdue and node is not first_node:
                         self._hedge_factor *= 2
                         self._pool.leave_silent_node(first_node, node)
                     return node, value
