@@ -57,6 +57,7 @@ type Result<T> = std::result::Result<T, RequestError>;
 pub struct Client {
     shared: Arc<Shared>,
     pub(crate) failover_timeout: Duration,
+    pub(crate) extra_hedge_delay: Duration,
     pub(crate) from_height: Option<u64>,
     pub(crate) max_fee_factor: Amount,
     pub(crate) rollback_check: Arc<RollbackCheck>,
@@ -116,6 +117,7 @@ impl Client {
         Self {
             shared: Arc::new(shared),
             failover_timeout: DEFAULT_FAILOVER_TIMEOUT,
+            extra_hedge_delay: Duration::ZERO,
             from_height: None,
             max_fee_factor: DEFAULT_MAX_FEE_FACTOR,
             rollback_check: Arc::default(),
@@ -125,6 +127,11 @@ impl Client {
     /// Sets how long a node may answer without making progress before the client tries the next. Default 20 s.
     pub fn with_failover_timeout(self, failover_timeout: Duration) -> Self {
         Self { failover_timeout, ..self }
+    }
+
+    /// Lets a payment's request wait this much longer than 0.5 s before the next node gets it too. Default 0.
+    pub fn with_extra_hedge_delay(self, extra_hedge_delay: Duration) -> Self {
+        Self { extra_hedge_delay, ..self }
     }
 
     /// Sets the highest base fee that a payment accepts, as a multiple of `operation_fee`, within 1 to 65,536. Default 1,024.

@@ -89,7 +89,7 @@ impl Failover {
             let value = call(failover.limit_request(&node, byte_count), wait).await.map_err(|error| (index, error))?;
             Ok::<_, (usize, RequestError)>((index, node, value))
         };
-        let delay = compute_hedge_delay(payment_count) * self.hedge_factor;
+        let delay = compute_hedge_delay(payment_count) * self.hedge_factor + client.extra_hedge_delay;
         let mut next_indexes = (first_index + 1..client.count_nodes()).chain(0..first_index).peekable();
         let (mut requests, mut first_error) = (FuturesUnordered::from_iter([call_node(first_index, wait)]), None);
         let mut hedge_time = Instant::now() + wait.unwrap_or_default() + delay;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
 use nilvara_client::{
-    Error, PaymentError, PaymentFailure, PaymentOptions, SettlementFailure, WaitOptions, Wallet,
+    Client, Error, PaymentError, PaymentFailure, PaymentOptions, SettlementFailure, WaitOptions, Wallet,
     api::{ErrorCode, PaymentState, Reason, Status},
     get_clock_ms,
     types::{Action, PAYMENT_WINDOW_HEIGHTS, Payment, PendingReason, SigningPolicy},
@@ -252,6 +252,11 @@ async fn policy_change_with_a_key_settles_alone_and_once() {
     }
 }
 
+/// Keeps a late answer on a busy machine from changing the order in which the client uses `nodes`.
+fn create_unhedged_client(nodes: &[&TestNode]) -> Client {
+    create_client(nodes).with_extra_hedge_delay(Duration::from_secs(600))
+}
+
 #[tokio::test]
 async fn payment_passes_over_dead_foreign_overloaded_and_stalled_nodes() {
     let [dead, overloaded, stalled, isolated, healthy] = [(); 5].map(|()| start_node());
@@ -259,7 +264,7 @@ async fn payment_passes_over_dead_foreign_overloaded_and_stalled_nodes() {
     dead.stop_server();
     overloaded.set_submit_hook(|_| Some(Err(SubmitError::Overloaded)));
     stalled.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
-    let client = create_client(&[&foreign, &dead, &overloaded, &stalled, &isolated, &healthy]);
+    let client = create_unhedged_client(&[&foreign, &dead, &overloaded, &stalled, &isolated, &healthy]);
     let wallet = Wallet::new(client.with_failover_timeout(Duration::from_secs(1)), derive_account_key(0));
     let outcome = healthy.finalize_until(wallet.send_payment(create_payment("a", 5), WAIT.into())).await.unwrap();
     assert_eq!(isolated.finalize_mempool().payload[0].id(), &outcome.id);
@@ -269,7 +274,7 @@ async fn payment_passes_over_dead_foreign_overloaded_and_stalled_nodes() {
 async fn halt_and_unreachable_risk_are_unresolved() {
     let [node, other_node] = [(); 2].map(|()| start_node());
     other_node.finalize_block(&node.finalize_transactions(&[node.sign_batch(0, 1, vec![create_payment("a", 5)])]));
-    let wallet = create_wallet(&[&node, &other_node]);
+    let wallet = Wallet::new(create_unhedged_client(&[&node, &other_node]), derive_account_key(0));
     let send_payment = |max_risk| wallet.send_payment(create_payment("a", 5), WaitOptions { max_risk, ..WAIT }.into());
     let expected = SettlementFailure::UnreachableRisk { max_risk: 1e-9, smallest_risk: BLOCK_RISK.signer_risk };
     assert_eq!(get_failure(send_payment(Some(1e-9)).await), expected.into());
