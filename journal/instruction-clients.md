@@ -34,7 +34,7 @@ Two of four seeds of `random` with `--account-workers` failed. Both had changed 
 
 ## Measurements
 
-[The manual](../docs/netting.md#measurements) has the runs. Two of six missed the target of 1.5 times the usual p99, each around the block with the large set.
+Six runs at `42cae46a`, on a shared VM, had a worst p99 of 2.8, 3.6, 2.8, 3.2, 4.2 and 3.1 s. Two missed the target of 1.5 times the usual p99, each around the block with the large set.
 A further run with debug logs and the million unfunded instructions had a worst p99 of 3.2 s. In it, building a set of 140,000 took the leader 0.44 s, and a second leader built a rival meanwhile. Executing it took 0.25 s.
 A search took up to 3.0 s, on its own thread. That suggests that the set's size delays payments, and that the unfunded instructions delay only the set. Nothing was changed.
 

@@ -30,7 +30,8 @@ In one process on a shared VM, selecting a part takes 5 to 20 ms, and 200,000 tr
 | One block | 0.51 s | 0.28 s | 3.20 s | 98.5% | 5.2 s |
 | Parts, and the solver that [restores trades](settlement-solver.md#restoring-removed-trades) | 0.12 s | 0.12 s | 2.56 s | 99.0% | 5.7 s |
 
-[The manual](../docs/netting.md#measurements) has the runs on a quiet machine.
+[The manual](../docs/netting.md#measurements) has the runs on a quiet machine. Their seeds, by row, were 3518, 9330 and 4933; 2353, 8194 and 7672; 1715, 6676 and 6353; 7478, 8391 and 2953; and 7342, 7231 and 2402.
+With a defaulter, one of them took 16.3 s. That was not examined. The likely cause is that searches after each final set found a little more, each one round of finality later.
 
 A new search on what the first parts have left can be worse than the rest of the old set: 85.2% instead of 87.8% of the value when all pay in half. So a node keeps that rest if it is longer and still feasible.
 Always extending the previous set was rejected on paper, because each node would then follow a plan of its own.

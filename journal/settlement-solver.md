@@ -62,7 +62,7 @@ Percentages of the bound, for seeds that were not used for tuning:
 | 200,000, ten defaulters | 312 | 97.1 | 98.2 | |
 | 200,000, all pay in half | 313 | 93.2 | 94.9 | |
 
-The small books take 5 to 30 ms, and the large ones 0.14 to 0.34 s instead of 0.07 to 0.18 s. Of the eight tuning seeds with 10,000 trades, the worst has 90.8% of the bound.
+The small books take 5 to 30 ms, and the large ones 0.14 to 0.34 s instead of 0.07 to 0.18 s. Of the eight tuning seeds with 10,000 trades, the worst has 90.8% of the bound, and one run on real nodes had 93.6%.
 
 | Tried on the tuning seeds | Result |
 |---|---|
