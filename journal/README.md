@@ -158,6 +158,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Fuzzing the decoders](fuzzing.md)
 - [An independent check of the gateway, banking files and instructions](gateway-check.md)
 - [Replaying block version 3 in the history check](history-replay.md)
+- [Installing from a clone, an archive and a git URL](installation.md)
 - [Intermittent test failures](intermittent-failures.md)
 - [Liveness check](liveness-check.md)
 - [Checking the real signing code exhaustively](model-check.md)

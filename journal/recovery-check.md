@@ -95,3 +95,34 @@ Another model, which had written none of the recovery, the key handover or the s
 | An upgrade from copies waits for every signer | Only by counting old backups too. Running the old release on the copies ends it: three of four then upgraded in 8.3 s | Known issue |
 | A key that retired in a log which no later release has opened | No: no other file has changed | Known issue |
 | A node that retired on a copy refuses balances | Only by serving those of an old backup too | Known issue |
+
+### Attempts at two histories
+
+Release build `b89b1c64`, one run each, at a load average of 270 to 760. The development build had given the same results. A script compared every node's final hash five times a second, and about 430 of them per run with the nodes' blocks.
+Each run had a load of 100 transfers/s with double spends, whose history passed its check. The script is not kept.
+
+| Attempt | Result |
+|---|---|
+| Three of four nodes replace their keys while the fourth is cut off. Two then return beside it: from backups before and after the handover, from empty directories, and from ones marked for a new key, in eight combinations with the old and new keys | All stayed `syncing` and untrusted, and `recovery begin` gave no proposal. The originals then resumed. Half of that load stayed pending, because it ended during the outage |
+| Five nodes replace their keys, and split 3:2 at the boundary that moves the weight. Both sides begin a recovery | Both refused without the confirmation. The three resumed 4.8 s after theirs |
+| A survivor's old key and backup return beside the two lost nodes | Nothing became final |
+| Lost nodes without their snapshots fetch one after the recovery | They did not pass it until their operators had confirmed it |
+| Three of five nodes return from backups without snapshots, and fetch one from a stale peer | They stayed untrusted, also after a second start |
+| Trusted disks without snapshots start beside that peer, or are killed three times in the first 1.2 s | They stayed trusted, and lost no block |
+| Both sides of a partition confirm falsely. A node of the smaller side then loses its snapshots, and meets the larger | Two histories, as documented. The node installed no snapshot of the other side, kept its blocks, and logged the rival recovery |
+
+### The upgrade
+
+Four nodes were upgraded one by one, with a kill of the second just after its first start. The pause runs from the third node's start to a new final block on all three, with no load. Three runs each of `b89b1c64`.
+
+| From | Pause (s) |
+|---|---|
+| `9b2e6f3` | 12.1, 12.3, 10.5 |
+| `c5a38ba` | 6.6, 5.6, 5.7 |
+| `9d47542` | 6.5, 6.2, 7.3 |
+
+In every run, all old block hashes, balances and statement rows were equal. Old receipts verified from the genesis and from an old checkpoint, with their old risk. A transaction file, a payment file, an offer, and from the two later releases
+a draft and keyed transfers, paid nothing again: also without the client's state, and through a node with an empty disk.
+
+In five more runs per release, four of them with the development build, each node was killed eight times between 6 ms and 4.5 s after a start. All disks stayed trusted, and three nodes resumed in 5.3 to 7.4 s.
+Successors of `c5a38ba` and `9d47542` resumed in 5.0 to 6.7 s.
