@@ -76,7 +76,10 @@ class Checks:
                 if verb in ("cancel", "withdraw", "void"):
                     is_success = not amounts
                 elif "--hold" in call["options"]:
-                    is_success = self._has_status(name, "queued")
+                    # A killed call may have queued a hold that has expired by the reported height.
+                    height = call["outcome"]["height"] if exit_code and call["outcome"] else 0
+                    outcomes = [outcome for outcome in self._get_outcomes(name) if outcome["height"] > height]
+                    is_success = bool(amounts) or any(outcome["status"] == "queued" for outcome in outcomes)
                 else:
                     is_success = 100 * call["amount"] in amounts
                 if is_success != (exit_code == 0):
