@@ -15,13 +15,16 @@ loses its disk, or the network is split in halves. In half of its starts, one ga
 | 2 | `7da8fd74` | 3,160 | 2,287 | 543 | 183 | 147 | 14 | 41 | 3,668 | 0 |
 | 3 | `7da8fd74` | 3,410 | 2,401 | 650 | 208 | 151 | 14 | 45 | 3,984 | 0 |
 | 4 | `8c494adc` | 3,353 | 2,387 | 604 | 240 | 122 | 14 | 40 | 3,984 | 0 |
+| 5, `--tls` | `88716611` | 2,031 | 1,503 | 348 | 105 | 75 | 7 | 19 | 2,438 | 0 |
+| 4 | `970580cb` | 3,561 | 2,584 | 635 | 201 | 141 | 14 | 41 | 4,325 | 0 |
+| 7, `--tls` | `b89b1c64` | 2,663 | 1,915 | 479 | 147 | 122 | 14 | 38 | 3,219 | 0 |
 
 Each response matched the raw blocks. The events, the CSV statement and camt.053 had the blocks' USD movements in order, and the balances added up to the cent. Each gateway's webhooks were signed and complete.
 Each of the 11 checks must also detect a falsified copy of the record, in every run.
 
 Two mistakes were the script's. It first counted a cancellation after a rejection as a second outcome, 21 times in seed 1. And it did not restart a gateway that had exited, so seed 2 needed one start by hand.
 
-Not covered: power losses, TLS, HTTP/2, a failing token, issued currencies, and instructions or files under faults. The block decoder skips recipients and assets. No run got a 404, so that was tried by hand.
+Not covered: power losses, HTTP/2 under faults, a failing token and issued currencies. [Instructions and files](payment-check.md#instructions-and-files-under-faults) have their own script. No run got a 404, so that was tried by hand.
 
 ## Tried by hand
 
@@ -33,6 +36,21 @@ Not covered: power losses, TLS, HTTP/2, a failing token, issued currencies, and 
 | Returns | Repeated, concurrent, by a stranger, of an open and of a partly posted hold | At most once, with the settled amount |
 | Holds and trades, in the CLI, Python and the gateway | Four decisions at once, one-sided voids and cancellations, rival offers, key rotation, deadlines | As documented |
 | Tokens | Limits through lists, holds, queues, decisions, offers and acceptances; 20 irregular token files | No limit or scope exceeded |
+
+## TLS
+
+Tried once at `88716611` with curl and OpenSSL, on an address other than loopback in a network namespace.
+
+| Input | Result |
+|---|---|
+| RSA, ECDSA and Ed25519 keys, in PKCS#8 and the traditional forms; a chain; key and chain in one file | Served |
+| A mismatched, encrypted or swapped key; a reversed, empty or missing chain; no TLS; a short token; a plaintext webhook | Refused at the start |
+| An expired certificate; a key file of mode 644 | Accepted without a warning |
+| HTTP/1.1, HTTP/2 and TLS 1.2; TLS 1.1 and plaintext | Paid; refused |
+| 100 stalled handshakes | Closed after 30 s. A payment beside them took 2.2 s |
+| 400 connections against a limit of 200; 300 concurrent requests for 151 keys | 429, and paid afterwards; each key paid once |
+| SIGTERM during a waiting request | 202 `pending`, and exit code 0 |
+| An HTTPS webhook with a trusted, an untrusted and an expired certificate | Delivered only to the first |
 
 ## Findings
 

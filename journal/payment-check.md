@@ -96,3 +96,43 @@ The unpaid one is a guarded transaction file that no block had, which `transfer`
 | `9d47542` kept a reported journal entry while a retry of it had not learnt the outcome. The Rust client ignored that marker, so an identical call was a new payment. Found by comparing the two SDKs | Fixed in both |
 | The history checker reported four false violations for three concurrent runs of `pay` beside a recorded load | Fixed: it replays secondary ids, and passes that history |
 | The CLI of `9d47542` cannot connect to an upgraded node, because the parameters have new fields | Clients must upgrade with the nodes. So the last fields of the shared lanes were removed too, which ends the `balance` of `c5a38ba` as well |
+
+## Instructions and files under faults
+
+Queued transfers, trades, holds and ISO 20022 files had never run while clients and nodes were killed. `scripts/check_instructions.py` runs them under the same faults and kill timers,
+through the CLI, the Python SDK and the gateway. A model that had written none of the product wrote it from the manual. Each intent has new accounts, so their balances show exactly what it has moved.
+
+| Race | Promise |
+|---|---|
+| Three queueings of one key, its funding and its cancellation; a queue of 3 s against its funding | It settles at most once, and never after a cancellation |
+| A cycle of up to five accounts without funds | Netting settles all of it |
+| Two offers with one key, against the funding, a withdrawal, one or two voids, or the deadline | Both legs of one offer move, or none |
+| Three posts and a void of one hold, against its expiry and the sender's spending | One decision takes effect, and no balance is negative |
+| 300 rows as pain.001 twice, as CSV and as a transfer; scheduled rows around their execution time; a cancelled row | Each row pays once, and every pain.002 or results file is true |
+| Two returns of a queued transfer | One pays |
+
+Exit codes, outcomes, the balances on all nodes, the CSV and camt.053 statements and a sample of receipts are compared with the raw blocks. Each of the 9 checks must also detect a falsified copy of the record.
+These are all runs, at load averages of 20 to 770, except one that was stopped because the script could not parse the gateway's address.
+
+| Seed | Build | Faults | Intents | Calls | Result |
+|---|---|---|---|---|---|
+| 1, without the gateway | `88716611` | 9 | 86 | 917 | One error of the script (1) |
+| 2 | `88716611` | 27 | 250 | 2,833 | Passed |
+| 3, from here with receipts | Development | 18 | 175 | 2,180 | **4 wrong exit codes of `return`** |
+| 4 | `970580cb` | 36 | 265 | 3,224 | Passed |
+| 7 | `b89b1c64` | 27 | 217 | 2,708 | Two errors of the script (2, 3) |
+| 7 | `b89b1c64` | 27 | 215 | 2,838 | One error of the script (4). The corrected check passes on the same record |
+
+1. It expected `void` to exit with 0 only for a cancellation. Its help says that 0 means that no funds move, which includes an expiry.
+2. It did not repeat a funding that had exited with 3 while all nodes were down. One queued transfer therefore stayed open. The raw blocks showed that its account was never funded.
+3. It read the SDK's `RejectedError` for the void of a hold that was past its deadline as "settled".
+4. A killed call had queued a hold of 6 s. The next call reported its expiry with exit code 1, which is true, and the check expected 0.
+
+| Find | State |
+|---|---|
+| `pay` and `return` exited with 1 if no node answered, also after a killed run had paid. The other payment commands exit with 3 | Fixed in `6d8158f9` |
+| `pay` compared its rows with a balance from before its node had caught up, and reported insufficient funds in 2 of 156 runs | Fixed in `b3427327` |
+
+No run paid twice or moved a lone leg. Not covered: drafts, issued currencies, key changes, and sets of over a few hundred instructions.
+
+`check_payments.py` passed unchanged at `970580cb` (seed 4; 1,146 intents, 3,010 calls) and at `b89b1c64` (seed 7; 1,151 intents, 3,345 calls), with 27 faults each.

@@ -303,3 +303,52 @@ and archive files were damaged, deleted or replaced by older ones. No node gave 
 | A joiner installs snapshots without end if all peers prune faster than one download | Seen with `retained_heights = 30`, 45 MB of state and 15 Mbit/s |
 
 At `e33eeee`, the schedules `maintenance` and `degradation` passed on 8 real nodes, one run each.
+
+## Operators' procedures
+
+The S3 archive, the snapshot fetch at a start and the key handover had only their authors' tests. A model that had written none of the product ran `scripts/check_operations.py` at `88716611`: four real nodes with
+epochs of 20 heights, at 200 transfers/s, and load averages near 100. Every completed run's history passed `check-history`.
+
+| Scenario | Faults | Promise that held |
+|---|---|---|
+| `archive`, on SeaweedFS behind a proxy | 404, 503, disconnections, 256 bytes/s, no answer; flipped, truncated, swapped and unranged bodies; two of these with an empty disk | The node starts and finalizes. Blocks, events, proofs, statements and look-ups equal those of an intact node, or fail. A served account's statement never fails, and no repeated key pays again |
+| | A changed byte in every stored object, also with an empty disk; all packs deleted | The node repairs the bucket from its peers |
+| `snapshot`, with 300,000 accounts | Deleted or damaged states on 1, 3 and all nodes, also without peers; kills of the fetching node and of its sources, at 25 Mbit/s | The node fetches or replays, and keeps its disk's trust |
+| `handover` | Two and all keys at once; no hash rate; eight kills; a partition over several epochs; going back after 3, 6 and 20 s; a lost disk | Each of the nine ends. The current keys have all the weight, each at least 20% |
+
+| Run | Result |
+|---|---|
+| `archive`, seed 0 | Stopped: the script misread the look-up's response |
+| `archive`, seed 0; seed 3, with damage to the stored objects | 41 of 41 expectations; 53 of 53 |
+| `snapshot`, seed 0 | **2 failed**, and the kills came after the fetch |
+| `snapshot`, seed 2, with earlier kills | 23 of 23 |
+| `handover`, seed 0 | 29 of 29 |
+
+The two failures were a wrong test. For the first 0.1 s of its API, a node reports no signers and `is_disk_trusted: false`, as four further starts showed. Its log had no warning about the disk. The script now waits for the signers.
+
+Not covered: a real S3 service, HTTPS to it, a bucket that loses an acknowledged write, a lying snapshot source, and a handover at the default epoch length.
+
+## After the switch timeout and the clients' hedging
+
+These are all runs of `check_promises.py` on those changes. Every check passed, and no history had a warning.
+
+| Build | Options | Transactions | Longest recovery |
+|---|---|---|---|
+| `970580cb` | `--seed 4` | 248,291 | 7 s |
+| `970580cb` | `--seed 5 --rate 300`, `maintenance`, upgrade from `9d47542` | 41,240 | 7 s |
+| `970580cb` | `--seed 6 --rate 300`, `degradation` | 39,255 | 8 s |
+| `b89b1c64` | `--seed 7` | 247,846 | 6 s |
+| `b89b1c64` | `--seed 8 --rate 300`, `maintenance`, upgrade from `9d47542` | 42,164 | 7 s |
+
+`balance` of each of the three releases fails against a node of `b89b1c64`. The changelog says that earlier clients' reads can fail.
+
+## Long runs
+
+`scripts/check_soak.py` runs 8 real nodes with the default parameters on a disk, at 500 transfers/s with double spends, resends, overdrafts and two account workers. Faults of 10 to 35 s follow each other after 10 to 50 s:
+kills of two or seven nodes, pauses, partitions, a delay of 5 s, 10% loss, and old or empty disks. Node 0 is never restarted, and the log is limited to 64 MiB so that the archive works.
+
+**40 minutes at `88716611`**, at load averages of 56 to 485: 40 faults and 1,223,301 transactions, with no violation, no warning and nothing pending. The longest recovery took 6.8 s.
+The worst minute had a p99 of 38.9 s, during a fault that stops finality, and the best ones 2.4 s. No node exceeded 384 MiB of memory, 343 MiB of disk, 134 open files or 63 threads.
+
+Node 0's memory rose from 72 to 357 MiB and had not levelled off, which looked like a leak. Two runs of 30 minutes, on 2 nodes of a development build without faults, did not confirm that.
+At 3,000 transfers/s and with a state cache of 16 MiB, anonymous memory stayed between 193 and 223 MiB from the eighth minute on. Without load it rose from 26 to 43 MiB, and was level in the second half.
