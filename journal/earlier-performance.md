@@ -2,6 +2,54 @@
 
 The manual had these figures until [newer ones](../docs/performance.md) replaced them. All are from real processes on AMD EPYC VMs, with AVX-512 IFMA unless marked otherwise.
 
+## Before hedged failover
+
+The load and the links are [those of the manual](../docs/performance.md#latency).
+
+### 800 nodes at `3f25f00`
+
+One run of `3f25f00`, with 4 million accounts and four nodes per 8-core VM **without IFMA**. In the second burst a region loses power for 20 s.
+
+| Minute | p99 (s) | Target |
+|---|---|---|
+| No fault | **5.3** | 3.3 |
+| With the power loss | **8.5** | 4.0 |
+
+Overall p50 was 3.2 s, and the maximum 14.1 s. The slowest payments are those whose clients fail over, which `load` sends to a single node. A node used 0.84 core, sent 31 Mbit/s, and took at most 1 GB.
+
+### 32 nodes at `b85e65b`
+
+Commit `b85e65b`, with a million accounts and a 2-core VM per node. A region is killed 1 s into the second burst. Each position in a list is one set of VMs, on which the builds took turns. Resources are per node.
+
+| Build | p50 (s) | p99 without a fault | Target | p99 with the kill | Target | Cores | Mbit/s sent |
+|---|---|---|---|---|---|---|---|
+| `9d47542` | 3.2, 3.3, 3.2 | 4.3, 4.1, 3.9 | | 7.3, 5.8, 5.7 | | 0.28 | 20 |
+| `delay_bound` | 2.8, 2.8, 2.8 | **3.7, 4.1, 3.6** | 2.8 | **4.3, 5.9, 5.4** | 3.2 | 0.53 | 27 |
+| `vote_bound` | 1.6, 1.5 | **3.7, 2.6** | 1.5 | **5.7, 4.3** | 2.0 | 0.54 | 27 |
+| `certificate` | 1.1, 1.2 | 1.7, 2.4 | | 3.1, 3.5 | | 0.54 | 27 |
+
+A payment takes 40 µs of CPU time per node, against 22 µs. Beside a 25% attacker, in one run of a minute each, the target is 6 s:
+
+| p50, p99 (s) | `withhold` | `combined` |
+|---|---|---|
+| `9d47542` | 3.6, 7.6 | 4.8, 9.1 |
+| `delay_bound` | 2.9, **9.5** (no history check) | 3.4, **7.5** |
+
+### Slow links at `b85e65b`
+
+Twelve nodes and a constant load of 4,000/s share one 8-core VM. Every link has a delay of 1.8 s. Lists are three VMs.
+
+```sh
+scripts/measure_latency.py BINARY slow-links --seconds 45    # or slow-links-withhold
+```
+
+| Attacker | Build | p50 (s) | p99 (s) | Target | Cores (target 0.25) |
+|---|---|---|---|---|---|
+| None | `9d47542` | 19.0, 18.7, 23.3 | 32.6, 25.2, 34.2 | | 0.17, 0.15, 0.13 |
+| | `b85e65b` | 13.4, 13.1, 13.3 | **15.9, 16.1, 15.4** | 15 | **0.29**, 0.22, 0.23 |
+| `withhold`, 25% | `9d47542` | 24.1, 26.2, 25.0 | 34.3, 42.2, 41.4 | | 0.17, 0.14, 0.12 |
+| | `b85e65b` | 16.8, 16.8, 17.1 | **26.2, 27.5**, 22.8 | 25 | **0.29**, 0.22, 0.25 |
+
 ## The first builds of block version 4
 
 Release builds on loopback, on a quiet VM with 32 virtual cores (AMD EPYC **without AVX-512 IFMA**). Builds alternate, and lists are three runs in their order.

@@ -31,7 +31,85 @@ which needs those of three regions. The default level then waits for the age of 
 
 Cores, links and disks add nothing to that. A burst needs half a core at the 17 µs per payment of `9d47542`, and an uncontended fsync takes under 1 ms on these disks.
 
-## The current table: `3f25f00`
+## The current table: `b89b1c64`
+
+One run of 120 s, on VMs with AVX-512 IFMA and more steal time than those of the second table. The region was cut off 1 to 2 s into the burst. The history of 1,402,816 transactions had no violation, and nothing stayed pending. Times are in milliseconds unless marked.
+
+| | Steady, 5 to 27 s | A burst, 27 to 42 s | The region is down, 89 to 107 s |
+|---|---|---|---|
+| Limit, s | 2.15 to 2.29 | The same | 2.31 |
+| **p99 of that minute, s** | | **5.17** | **6.11** |
+| *Payments, at the sender's node* | *Median / slowest 1%* | | |
+| Client to node | 18 / 192 | 38 / 478 | 28 / 414 |
+| Admission | 16 / 165 | 34 / 213 | 28 / 301 |
+| Transaction spread to the leader | 210 / 286 | 325 / 764 | 294 / 878 |
+| Wait for a proposal | 263 / 454 | 403 / 869 | 447 / 1,125 |
+| Build | 20 / 26 | 101 / 112 | 72 / 190 |
+| Block spread: header | 150 / 217 | 170 / 179 | 181 / 220 |
+| Block spread: payload | 82 / 166 | 163 / 228 | 136 / 346 |
+| Execution, with its queue | 20 / 38 | 69 / 118 | 67 / 256 |
+| fsync of the prepare | 21 / 45 | 42 / 73 | 58 / 84 |
+| Prepare quorum | 233 / 91 | 267 / 237 | 431 / 467 |
+| fsync of the commit | 12 / 62 | 11 / 11 | 8 / 10 |
+| Commit quorum | 229 / 193 | 262 / 282 | 339 / 379 |
+| Votes | 691 / 877 | 778 / 654 | 1,505 / 1,612 |
+| Age wait | 1,067 / 880 | 939 / 1,055 | 148 / 0 |
+| fsync of the final block | 9 / 305 | 10 / 14 | 11 / 15 |
+| Applying it to the state | 17 / 37 | 52 / 105 | 49 / 97 |
+| Answer | 22 / 12 | 24 / 23 | 20 / 18 |
+| Submission to final | 3,191 / 4,055 | 3,918 / 5,420 | 3,950 / 6,415 |
+| *Nodes, since the median block's proposal* | *50% / 90% / last* | | |
+| Transaction spread, since the first admission | 214 / 329 / 1,171 | 370 / 643 / 2,024 | 318 / 520 / 1,604 |
+| Block spread: header | 143 / 217 / 626 | 152 / 234 / 847 | 181 / 228 / 764 |
+| Block spread: payload | 223 / 365 / 1,004 | 250 / 381 / 2,441 | 274 / 394 / 1,408 |
+| Execution, with its queue | 247 / 402 / 1,294 | 275 / 422 / 3,219 | 305 / 433 / 1,669 |
+| fsync of the prepare | 273 / 446 / 1,500 | 298 / 465 / 2,147 | 339 / 495 / 2,101 |
+| Prepare quorum | 518 / 557 / 1,319 | 542 / 587 / 3,227 | 711 / 776 / 1,743 |
+| Commit quorum | 758 / 818 / 1,319 | 783 / 842 / 3,227 | 1,067 / 1,133 / 1,897 |
+| Votes | 1,453 / 1,658 / 2,586 | 1,489 / 1,704 / 5,011 | 2,409 / 2,620 / 4,740 |
+| Age wait | 2,519 / 2,560 / 3,390 | 2,542 / 2,590 / 5,652 | 2,717 / 2,777 / 4,740 |
+| Applying it to the state | 2,547 / 2,637 / 3,716 | 2,567 / 2,652 / 5,934 | 2,755 / 2,845 / 5,366 |
+| *Nodes by their time to the prepare quorum* | *First 90% / last 10%* | | |
+| Cores running | 0.60 / 0.64 | 0.80 / 0.80 | 0.92 / 0.95 |
+| Threads waiting for a core | 0.51 / 1.90 | 0.97 / 2.73 | 1.02 / 2.51 |
+| Idle share of their VM | 0.42 / 0.24 | 0.34 / 0.17 | 0.31 / 0.17 |
+| Steal time, as a share | 0.14 / 0.36 | 0.10 / 0.33 | 0.09 / 0.24 |
+
+Failover is no longer the cause: the slowest payments reach a node after 0.4 s instead of 1.6 s, and the leader after 0.9 s instead of 3.3 s. The minute without a fault is as slow as before. What remains:
+
+1. **Heights of 1.2 to 1.7 s while the burst lasts,** with 26,000 to 45,000 payments each, against 0.7 s afterwards. The quorum then needs 534 of 600 signers, which is nearly all but the slowest tenth. Spread, execution and the prepare's fsync take 0.7 to 0.95 s of such a height.
+2. **A busy broker's payments miss a block.** 16 of the 22 slowest samples of that minute went through one node. Transaction spread takes 0.9 s for the slowest, who then wait 1.1 s for a proposal.
+3. **The votes.** With three quarters of the hash rate they outlast the age for large blocks, so the slowest payments have no age wait.
+
+That is also why `vote_bound` did not help with the region down. Its run had a p50 of 2.28 s, and p99s of 4.28 and 7.36 s. We have no table of that run, and one run each cannot say whether 7.4 against 6.1 s is chance.
+
+### An attacker, and a recovery
+
+One minute each on the same VMs, with a million accounts. Both histories passed, and nothing stayed pending. Beside `combined`, p99 was 8.13 s and the longest stall 4.6 s.
+
+For the recovery, 80 of the 200 VMs were destroyed about 7 s into the load: one region, and 60% of another. Its `load` was that of `358d18c8`. Nodes refused 4.1 million submissions as overloaded, and the p99 was 39.6 s.
+
+| Seconds of the load: first / median / last | 480 survivors |
+|---|---|
+| `recovery begin` | 10.7 / 10.8 / 12.7 |
+| A VM's four nodes show the proposal, all with one hash | 19.0 / 20.4 / 28.4 |
+| `recovery approve`, after the hashes were compared | 36.4 / 36.6 / 38.2 |
+| Finality advances for good | 45.2 / 45.4 / 65.8 |
+
+The rehearsal on 32 nodes needed 5 s for the proposal, and 6 s after the approvals.
+
+### The same build on 32 nodes
+
+[The manual](../docs/performance.md#32-nodes) has the comparison. Its six networks ran at once, on VMs with much steal time: 5 to 16% for most nodes, and up to 64% for a network's last one, which then had almost no idle time.
+Hours earlier, with 8% for most nodes and 12% for the last, `f4dd2b7f` had p99s of 3.01 s and, with a power loss, 3.64 s. The builds differ too, so we have not shown that the VMs explain all of the difference.
+
+- At `8871661` with hedging, a quarter was killed in each of two bursts and restarted 20 s later. The minutes had p99s of 3.73 and 3.25 s, and the history of 1,402,720 transactions passed.
+- In the `combined` run with a p99 of 18 s, the attacker's empty blocks won heights 87 to 92, from 28.3 to 35.4 s. The next block with payments came at 39.3 s, and three large ones cleared the backlog.
+- In the `withhold` run with 8.0 s, the burst's last block had 51,526 payments. It was proposed 1.3 s into its height, and was final 5.2 s later.
+- The script stopped the `combined` run of `9d47542` while 8 payments were pending.
+- On slow links, `certificate` beside `withhold` once stalled for 42 s, on a VM whose load fell 1.1 s behind its schedule. We have not found the cause.
+
+## The second table: `3f25f00`
 
 One run. **Its VMs differ from those of the first table below:** they lack AVX-512 IFMA, and steal time was only 2% at the median VM, 12% at the 90th percentile, and at most 39%.
 So the two tables do not separate the gain of the code from that of quieter hosts. The history of 1,452,931 transactions had no violation, and nothing stayed pending. Times are in milliseconds unless marked.
@@ -211,7 +289,7 @@ A region is killed in a burst, with a million accounts and loads of 45 s. Each c
 
 At `afa41c7` the ledger thread took 40% less CPU time at 10,000/s, but the capacity was the same: 30,000/s had a p99 of 4.6 s, and 45,000, 60,000 and 80,000/s all settled about 25,000/s. Later builds were not driven to saturation.
 
-[The manual](../docs/performance.md#32-nodes) has the comparison of `b85e65b` with `9d47542`. We also guessed that leaders include payments too early, which would explain the payload's fetch and the duplicates.
+[Another entry](earlier-performance.md#32-nodes-at-b85e65b) has the comparison of `b85e65b` with `9d47542`. We also guessed that leaders include payments too early, which would explain the payload's fetch and the duplicates.
 With `min_transaction_age` at 100 ms, p99 was 4.0 and 4.1 s without a fault (default: 3.7 and 4.1), and 6.1 and 4.9 s with the kill (4.3 and 5.9). Copies per payment stayed at 1.2, so the default stays 0.
 
 Three runs on the third set of VMs were discarded. One VM was so slow that the load started late, and the measuring script stopped the devnet before the load had its outcomes. Their first minutes had a p99 of 6.3 s for `9d47542`,
