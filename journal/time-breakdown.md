@@ -107,7 +107,15 @@ Hours earlier, with 8% for most nodes and 12% for the last, `f4dd2b7f` had p99s 
 - In the `combined` run with a p99 of 18 s, the attacker's empty blocks won heights 87 to 92, from 28.3 to 35.4 s. The next block with payments came at 39.3 s, and three large ones cleared the backlog.
 - In the `withhold` run with 8.0 s, the burst's last block had 51,526 payments. It was proposed 1.3 s into its height, and was final 5.2 s later.
 - The script stopped the `combined` run of `9d47542` while 8 payments were pending.
-- On slow links, `certificate` beside `withhold` once stalled for 42 s, on a VM whose load fell 1.1 s behind its schedule. We have not found the cause.
+
+### The stall on slow links
+
+The cause of the 42 s stall of `certificate` beside `withhold` is unknown, because the run kept only its summary: pass `--output-directory` next time.
+**Recorded:** of 1,190 sampled statuses that withheld finality, 1,003 awaited a block or a certificate, 135 said `delay_exceeded` (about 6 s per node), 43 `insufficient_signers`, and 9 awaited votes. The samples have no times.
+The load fell 1.1 s behind its schedule, against at most 0.34 s in the other 23 runs on slow links.
+**Inferred:** the VM was briefly starved, and heartbeats exceeded `Δ`, which is only 0.2 s above the links' delay. Suspended nodes sign nothing (rule S4), and each restarts its view timeouts when it resumes, so the following heights may have been split and uncommitted.
+The [switch rule](late-blocks.md) of `2755d758` is neither implicated nor excluded. It defers a better block by at most 5 s per round, but also changes which block a signer prepares. `9d47542` lacks it, and stalled for 15 to 26 s.
+The default run with a p99 of 30.9 s differs: it stalled for 17 s, no sample showed a suspension, and 321 of 367 awaited votes, probably for the vote bound.
 
 ## The second table: `3f25f00`
 
