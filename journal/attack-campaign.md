@@ -162,9 +162,48 @@ Of 300 runs of `stall_schedules.py` from seed 730,000, none had a conflict or a 
 Seeds 730,025, 730,131 and 730,199 take 23.3, 39.0 and 15.8 s, exactly as at `dbbc2fc`. In 730,131 the network finalizes after 8 s, but one node whose clock is 80 s ahead stays `syncing`, probably until its next report request.
 Seed 730,029 takes 16.5 s instead of 6.1. That looked like a regression, but with 12 other seeds its schedule takes 4.6 to 26 s across both builds. No fix was tried.
 
+## The campaign with the rule for late blocks
+
+135 simulated runs met every limit, which were unchanged. They are two seeds of each scenario, and one of `hour`, `one-block` and `k51`: under a fifth of the default campaign's blocks, and a seed fewer than some scenarios above.
+The build had the engine and the simulator of `b89b1c64`, which repeated three runs with equal transcripts.
+
+| Attack | Final blocks | Conflicts | Reverted | Halts | Honest penalties | Weight (%) |
+| --- | --- | --- | --- | --- | --- | --- |
+| `silent` | 18,165 | 0 | 0 | 0 | 0 | 24.0 |
+| `private-fork` | 17,929 | 0 | 0 | 0 | 0 | 24.8 |
+| `withhold` | 17,601 | 0 | 0 | 0 | 0 | 25.0 |
+| `balance` | 17,700 | 0 | 0 | 0 | 0 | 25.3 |
+| `equivocate` | 19,236 | 0 | 0 | 0 | 0 | 26.0 |
+| `bounce` | 17,628 | 0 | 0 | 0 | 0 | 24.9 |
+| `censor` | 17,765 | 0 | 0 | 0 | 0 | 25.5 |
+| `cold-block` | 17,368 | 0 | 0 | 0 | 0 | 25.4 |
+| `combined` | 17,286 | 0 | 0 | 0 | 0 | 25.0 |
+
+| Scenario | Worst run | silent | private-fork | withhold | balance | equivocate | bounce | censor | cold-block | combined |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ordinary` | p50 (s) | 3.3 | 3.4 | 3.4 | 3.3 | 3.0 | 3.4 | 3.3 | 3.3 | 3.3 |
+| `ordinary` | p99 (s) | 4.0 | 5.0 | 5.8 | 6.0 | 3.9 | 5.8 | 5.0 | 5.3 | 5.2 |
+| `ordinary` | Stall (s) | 6.5 | 6.1 | 6.0 | 6.4 | 5.4 | 6.2 | 5.8 | 6.4 | 6.5 |
+| `chosen` | p50 (s) | 13.9 | 14.0 | 14.3 | 10.7 | 9.4 | 14.1 | 7.5 | 11.5 | 12.2 |
+| `chosen` | p99 (s) | 18.0 | 18.4 | 22.6 | 24.8 | 17.8 | 21.4 | 20.4 | 17.8 | 27.6 |
+| `chosen` | Stall (s) | 26.4 | 26.8 | 26.8 | 29.8 | 24.1 | 26.8 | 15.2 | 22.9 | 25.0 |
+| `chosen` | Censorship (s) | 4.5 | 5.0 | 8.7 | 19.2 | 7.8 | 9.2 | 28.8 | 7.0 | 24.9 |
+| `partition` | Recovery (s) | 5.1 | 6.2 | 6.9 | 6.7 | 5.9 | 7.6 | 4.5 | 4.7 | 6.7 |
+| `partition-chosen` | Recovery (s) | 24.6 | 25.2 | 22.9 | 29.9 | 24.1 | 24.6 | 18.6 | 39.5 | 34.8 |
+| `hour` | Recovery (s) | 4.3 | 4.7 | 4.3 | 4.5 | 6.7 | 4.7 | 4.4 | 4.5 | 4.5 |
+| `restart` | Recovery (s) | 5.9 | 6.5 | 6.4 | 6.8 | 6.0 | 7.4 | 5.4 | 5.6 | 5.6 |
+| `miner` | Stall (s) | 11.3 | 11.0 | 15.8 | 10.0 | 6.1 | 10.0 | 5.9 | 7.5 | 8.1 |
+| `one-block` | p50 (s) | 25.0 | 34.6 | 34.6 | 27.3 | 24.7 | 32.4 | 39.3 | 26.4 | 34.4 |
+| `one-block` | p99 (s) | 40.5 | 66.5 | 97.3 | 79.6 | 33.5 | 58.3 | 171.8 | 53.9 | 81.8 |
+| `k51` | p50 (s) | 65.3 | 74.5 | 77.5 | 49.0 | 48.0 | 71.0 | 65.8 | 47.9 | 56.7 |
+| `k51` | p99 (s) | 107.8 | 123.8 | 153.5 | 131.4 | 79.8 | 122.8 | 233.6 | 88.3 | 109.9 |
+
+At `b89b1c64`, none of 500 runs of `stall_schedules.py` from seed 730,000 had a conflict or a halt, and four exceeded their limit. All 100 with `--network links` from seed 740,000 passed.
+The [six largest models](model-check.md#the-models-and-their-weakenings-with-immediate-commits) of the signing rules were safe again, with the same numbers of states.
+
 ### The slow recoveries
 
-The same four of those 300 schedules exceed 15 s with the [rule for late blocks](late-blocks.md). Each was repeated with eight other seeds, and one run of each was read. None was fixed.
+They are the same four as before [that rule](late-blocks.md). Each was repeated with eight other seeds, and one run of each was read. None was fixed.
 
 | Schedule | Recovery with the other seeds (s) | Cause |
 |---|---|---|

@@ -16,7 +16,7 @@ The first signers of `X` switched to `Y` after `2d`, before the slowest had exec
 | Follow such an `X` at any time | Failed the test of a delayed block (rule C7), whose signer followed a worse block after 15 s. A signer now follows only during its switch timeout |
 | **`ledger_time` applies only while `X` has a third** | Kept, after a model-run review: an attacker could otherwise disqualify its own first candidate with a twin, and get the longer timeout |
 
-The engine tests in `late_blocks.rs` cover each case.
+The engine tests in `late_blocks.rs` cover each case. Four of the five fail with the earlier rule, and the fifth checks that an exclusive third still ends the wait.
 
 ## Real nodes
 
@@ -34,6 +34,12 @@ The collapse of the first run did not recur, but the median p99 is no better, an
 **What remains.** If over 8% of the honest weight prepares `Y` before it sees a third on `X`, the attacker's prepares give `Y` the exclusive third, and `Y` wins. The attacker then completes the certificate of `X`, which doubles the age of that height.
 Both slow runs withheld finality for `rival_votes`, which fits that, but their prepares were not traced. The best leader can always win with an empty block if it sends that early enough.
 Untried: a signer that is already fetching a due `X` could wait for it as for a supported one. That would force `Y` out before `X` has prepares, but lets an unavailable payload delay a better block.
+
+Two later runs of `b89b1c64` on 32 VMs show both costs:
+
+- Beside `withhold`, p99 was 8.0 s. At one height rank 1 waited 1.1 s for the attacker. Its 51,526 payments won, but were final only 5.2 s after the proposal, which fits a contested height.
+- Beside `combined`, p99 was 18 s. The attacker won six heights in a row, through a whole burst, with empty blocks that it released when the honest rival appeared. We did not trace which were drawn.
+  The deadline for an approval includes `ledger_time`, so late empty blocks may have been re-elected. Excluding it for blocks without transactions is untried.
 
 ## Simulator
 

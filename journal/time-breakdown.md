@@ -329,5 +329,5 @@ The attacker was the best leader at 91 and 92. It hides an empty block until a r
 
 `9d47542` has neither the switch timeout nor the time for the ledger. The third item accounts for about 1.4 s of the difference of 1.9 s, but that release logs no phases, and one run each cannot separate a regression from the leader draws.
 
-Not tried: adding `ledger_time` to the switch timeout, which by these times would have just covered both certificates, and letting a third of the prepares override that timeout only if the first candidate has less.
+The [rule for late blocks](late-blocks.md) has since addressed the first item. The first ideas were adding `ledger_time` to the switch timeout, which by these times would have just covered both certificates, and letting a third of the prepares override that timeout only if the first candidate has less.
 Both lengthen heights that honest rivals split, so they need the simulator's attacks, and real nodes for the execution times.
