@@ -93,5 +93,9 @@ An independent, model-run check read every change that removed a line of a test,
 | The gateway's events of a cancelled instruction | One `cancelled` instead of two | The second was a bug |
 | The gateway's 404 | The tests finalize blocks meanwhile, and `check_gateway.py` lost its 10 s of tolerance | Stricter |
 | `random_histories_keep_the_balances_…` | Also compares the incremental search with a whole one | Stricter |
+| `a_trade_binds_its_maker_…` | The disguised offer also omits the new field | As strict |
+| `an_early_payload_is_built_only_…` | Calls the worker without a thread | Stricter: it has the exact threshold, and tells a reused payload from a rebuilt one |
+| `payment_passes_over_…`, `halt_and_unreachable_risk_…` | Their clients do not hedge | As strict as before hedging existed. No test covers a halted first node that answers late, which a hedging client passes over |
+| The load's test of an unanswered request, and `check_instructions.py` | An unavailable node instead of a late one; a hold that has expired by the reported height is no success | Both are new since that commit, and follow the corrected rules |
 
-The other changes follow renamed functions and new fields.
+The other changes, up to `ef16e314`, follow renamed functions and new fields.

@@ -67,8 +67,20 @@ So 14 of 25 are detected, among them four of the earlier eight. These 11 passed 
 | [A cut-off node refuses for good](bugs/http-cut-off-node-refuses-resend.md) | A payment within 2 s of its account's funding, at a node that lacks that |
 | [An accepted transfer becomes unknown](bugs/holdout-accepted-transfer-becomes-unknown.md), [a conflict's loser is unknown after a restart](bugs/http-conflict-loser-unknown-after-restart.md) | A check that forbids `unknown` for a transaction in no block |
 
+## Results without a revert
+
+All 76 runs of `b89b1c64` passed, with seeds 1000 to 1075. They simulated 5.2 hours, with 1,589 power losses and 415 failed syncs, and took 35 minutes on six cores of a shared machine. So did 40 runs of `8334e945`.
+
+| Scenario | Runs |
+|---|---|
+| `random-operations` | 48, of which 11 had two account workers |
+| `random-upgrade` | 11 from `9d47542`, and 6 from `c5a38ba` |
+| `random`, with two account workers, which now follow a change of the fee | 11 |
+
+They found no new bug. One run of `random-operations` on 8 real processes at 1,000 transfers/s passed too. CI runs only `random`, because of the time. `9b2e6f3` was not tried.
+
 ## Wrong guesses
 
-- At first a disk replacement had no slow link. The backfill of a short history then ended during `syncing`, and over ten runs missed the early readiness.
+- At first a disk replacement had no slow link. Over ten runs missed the early readiness, probably because the backfill of a short history ended during `syncing`.
 - At first a wrong setting spared one node, from which the old directories caught up, so they finalized no second history.
 - The first switch for the missing segment also disabled the backfill of gaps, and was "detected" for that reason. The narrower one is not.
