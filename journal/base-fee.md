@@ -42,7 +42,7 @@ The first 30 s let 3 to 5 million payments through, while the fee rises. No hist
 
 | Build | Machine | Mean spam after 30 s, per second | Intervals of 10 s, of 9, with an honest p99 over 10 s | Worst honest p99, s |
 |---|---|---|---|---|
-| Only excess traffic needs a margin | Quiet | 14,000; 16,000 | 6; 5 | 29.6; 29.6 |
+| Only excess traffic needs a margin | Quiet | 18,000; 17,000 | 6; 5 | 29.6; 29.6 |
 | The same, on a starved VM, where the fee rose later | | 42,000 | 6 | 30.7 |
 | Every sender beyond its usual traffic needs it | Shared | 11,000; 11,000 | 3; 4 | 33.4; 33.7 |
 
