@@ -122,6 +122,17 @@ Three 6-core nodes settled 113,000, 109,000 and 118,000/s before, and 120,000, 1
 | Hashing several blocks' changes together | Not built. `load` draws recipients uniformly, so few changes would cancel |
 | Parallel execution | Not built. Execution up to the verdict is about 2 of the thread's 6.5 µs, and the target node's second core is busy in a burst |
 
+### Against the last release
+
+`scripts/measure_throughput.py` with new seeds, alternately on a 32-core VM without IFMA. The host was busy: the VM's cores waited for it as listed, so only the second run of `b89b1c64` and the third of `9d47542` are nearly undisturbed.
+
+| Build | Waiting for the host, core-seconds | 2 cores, per second | 6 cores, per second |
+|---|---|---|---|
+| `9d47542` | 245; 61; 1 | 58,000; 79,000; 114,000 | 103,000; 145,000; 134,000 |
+| `b89b1c64` | 607; 4; 11 | 58,000; 86,000; 70,000 | 57,000; 139,000; 106,000 |
+
+In the first 6-core run of `b89b1c64`, the load generator lagged by 16 s. These runs recorded no history. One that did, of 1.2 million payments offered at 60,000/s on 2 cores, passed its check. It settled 31,000/s, with a lagging generator too.
+
 ## What stands in the way
 
 The aims of 4 µs on the thread, 120,000/s on two cores and 250,000/s on six are missed.
