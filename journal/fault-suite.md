@@ -344,3 +344,71 @@ Each cell has the longest recovery, the longest stall and the p99, in seconds.
 
 Under `nilvara-replay`, `random` with power losses passed 45 seeds from 101 at the first commit, and 22 from 201 at the second.
 `check_promises.py` and `check_payments.py` passed at the first, one run each.
+
+### With the switch timeout, the clients' hedging and sets in parts
+
+A model that had written none of the product ran release builds on a 32-core VM, at load averages of 25 to 770. **No history had a violation, those of the failed runs included.**
+Each cell lists all runs in order, with the longest recovery, the longest stall and the p99 in seconds. † marks a higher scheduling priority. The 32 nodes of `b89b1c64` stored their data on tmpfs, where `fsync` is free.
+
+| Scenario | `88716611`, 32 nodes, 1,000/s, seed 1 | `b89b1c64`, 8 nodes, 1,000/s, seed 3 | The same, 32 nodes | The same, 32 nodes, 4,000/s |
+|---|---|---|---|---|
+| `account-operations` | 14.1 / 10.7 / 32.0 | 6.4 / 12.7 / 19.4 | 7.8 / 12.7 / 21.2† |  |
+| `bandwidth` | 2.6 / 3.8 / 11.0 | 2.7 / 3.8 / 3.1 | 4.6 / 0.9 / 7.8† |  |
+| `block-version` | 6.2 / 3.8 / 3.2 | 6.9 / 3.8 / 3.2 | 6.9 / 3.7 / 3.2† |  |
+| `catch-up` | 15.2 / 1.6 / 5.9 | 5.2 / 3.8 / 3.0 | 6.3 / 3.8 / 3.0† |  |
+| `clock-ahead` | 6.5 / 3.8 / 3.6 | 5.6 / 3.9 / 3.4 | 5.3 / 0.5 / 2.4† |  |
+| `clock-step` | 7.4 / 1.0 / 3.0 | 5.5 / 3.6 / 3.2 | 5.5 / 3.8 / 3.3† |  |
+| `delay` | 5.8 / 38.4 / 40.8 | 5.1 / 38.5 / 40.2 | 4.7 / 38.0 / 39.8† |  |
+| `empty-disk` | 7.3 / 0.5 / 2.9 | 6.9 / 3.8 / 3.5 | 6.2 / 3.8 / 3.5† | **Failed**; 6.2 / 3.8 / 3.5† |
+| `empty-disks-third` | 9.7 / 10.5 / 13.7 | 8.6 / 9.3 / 11.4 | 9.4 / 10.7 / 13.3† |  |
+| `full-disk` | 5.2 / 0.8 / 2.8 | 5.1 / 3.8 / 3.6 | 4.8 / 3.8 / 3.6† | **Failed**; 4.9 / 3.8 / 3.6† |
+| `isolated-pair` | 10.2 / 3.7 / 3.5 | 6.7 / 3.8 / 3.1 | 6.2 / 0.4 / 2.4† |  |
+| `kill` | 5.0 / 3.7 / 3.5 | 5.3 / 3.9 / 3.6 | **Failed**; 5.4 / 3.8 / 3.5† | 8.1 / 3.7 / 7.0 |
+| `kill-all` | 6.7 / 6.9 / 11.0 | 5.8 / 5.5 / 8.1 | **Failed**; 5.9 / 6.3 / 8.9† | **Failed**; 6.2 / 6.7 / 9.9† |
+| `loss` | 3.0 / 3.8 / 3.7 | 2.1 / 2.7 / 2.8 | 2.5 / 0.3 / 2.4† |  |
+| `old-disk` | 5.3 / 0.5 / 2.8 | 5.5 / 3.9 / 3.8 | 8.6 / 0.8 / 4.0; 5.3 / 3.8 / 3.7† | **Failed**; 4.9 / 3.9 / 3.7† |
+| `old-disks-most` | 7.3 / 90.2 / 103.9 | 6.2 / 86.4 / 90.6 | 8.5 / 92.4 / 108.4; 6.2 / 89.4 / 93.8† | 7.2 / 90.5 / 99.2†; 8.2 / 91.5 / 99.5† |
+| `old-disks-third` | 30.5 / 117.2 / 146.4 | 14.8 / 104.9 / 128.8 | **Failed**; 8.7 / 100.2 / 126.7† | 20.9 / 103.5 / 135.4† |
+| `parameter-change` | 6.9 / 3.8 / 3.3 | 6.7 / 3.8 / 3.4 | 6.3 / 0.4 / 2.5† |  |
+| `partition-flapping` | 4.4 / 12.1 / 23.5 | 3.1 / 14.8 / 20.4 | 3.6 / 14.2 / 19.5† |  |
+| `partition-half` | 18.4 / 40.0 / 44.8 | 5.1 / 33.9 / 39.4 | 5.8 / 34.9 / 39.5† | 4.7 / 33.2 / 39.3† |
+| `partition-minority` | 8.3 / 1.1 / 36.2 | 5.6 / 3.8 / 24.1 | 5.1 / 3.8 / 27.3† |  |
+| `partition-one-node` | 5.8 / 3.8 / 3.8 | 5.7 / 3.8 / 24.1 | 24.1 / 11.8 / 56.5; 5.0 / 3.8 / 3.7† | **Failed**; 5.1 / 3.8 / 3.7† |
+| `partition-one-way` | 5.3 / 37.4 / 40.0 | 5.2 / 37.5 / 40.2 | 9.9 / 41.4 / 43.2† |  |
+| `pause` | 10.2 / 32.1 / 41.0 | 8.3 / 37.2 / 40.8 | 7.4 / 33.7 / 40.3† |  |
+| `pruning` | 13.1 / 1.3 / 3.4 | 8.4 / 3.9 / 2.6 | 24.1 / 7.9 / 242.9 |  |
+| `random` | 9.4 / 7.6 / 9.1 | 6.7 / 5.0 / 7.8 | 6.7 / 4.9 / 9.0† |  |
+| `random-operations` |  | 6.9 / 12.2 / 20.2 | **Failed** |  |
+| `random-upgrade` |  | 6.7 / 26.2 / 26.8 |  |  |
+| `recovery` | 6.6 / 10.7 / 13.2 | 4.5 / 10.4 / 14.8 | 6.1 / 12.5 / 15.6† |  |
+| `recovery-interrupted` | 7.2 / 21.0 / 35.3 | 7.0 / 20.3 / 31.9 | 7.4 / 21.5 / 38.0† |  |
+| `recovery-old-disks` | 5.6 / 14.9 / 17.8 | 5.6 / 11.4 / 14.6 | 6.1 / 13.3 / 16.3† |  |
+| `recovery-refused` | 6.9 / 12.9 / 18.2 | 5.6 / 12.6 / 17.2 | 5.1 / 12.0 / 17.6† |  |
+| `strong-miner` | 12.2 / 19.9 / 42.7 | 8.1 / 3.9 / 8.3 |  |  |
+| `upgrade` | 7.6 / 7.1 / 23.0 | 5.7 / 5.1 / 18.7 | 7.4 / 7.8 / 22.1† |  |
+| `vote-rate` | 6.8 / 0.8 / 2.9 | 6.7 / 3.8 / 3.4 | 6.2 / 0.9 / 2.8† |  |
+
+**The machine could not carry 32 nodes at the normal priority.** With priority, they used about 5.6 cores at 1,000/s. The failed runs got 1.2 to 3 cores, partly because I started three at once, and most fell behind before their fault.
+All left transfers pending, `old-disks-third` also missed its 60 s, and `partition-one-node` had a warning about a block that the generator had not read. No limit was changed, and each repetition differs in its CPU time. Empty cells were not run.
+
+`970580cb` passed all 35 scenarios on 8 nodes with seed 2. On 32 nodes at 4,000/s it passed `partition-half` with a recovery of 40 s, and failed two scenarios. So those were compared with the earlier build, once each:
+
+| Scenario | `970580cb` | `970580cb` † | `88716611` † |
+|---|---|---|---|
+| `old-disks-most` | **1,189 pending** | Recovery 7.9 s | 7.2 s |
+| `old-disks-third` | **2,039 pending** | 14.9 s | 15.7 s |
+
+That showed no regression of the node, but one of the generator. With 300,000 transfers pending, it fell 23.9 s behind its schedule, against 0.9 s before its hedging. `358d18c8` limits its failovers, and has not been run in this scenario.
+Both builds resent 17 to 23 million times there, because the generator repeats a refused request after 100 ms.
+
+**The failure of `random-operations` exposed a bug in sync.** A restored node needed 130 s for one block of 6,138 transfers, on a link of 50 Mbit/s, and then fetched 43 blocks in 10 s.
+The downloader takes a piece's duration beyond the peer's shortest one for transfer time, and that minimum never ages. So once the round trip has risen by over 0.5 s, pieces shrink to 8 KiB and stay there.
+The failed run has no log of its piece sizes, but four nodes with enough CPU time show the effect. One of them was 100,000 transfers behind, on a link of 25 Mbit/s:
+
+| `fault delay 400ms` | Time to catch up, one run each |
+|---|---|
+| Never | 15 s |
+| From before the node's start | 25 s |
+| From 2 s after it | Over 150 s |
+
+My first guess, that a long round trip alone causes it, was wrong, as the second row shows.
