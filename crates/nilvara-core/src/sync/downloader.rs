@@ -386,3 +386,27 @@ impl Attempt {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn pieces_grow_again_after_the_round_trip_has_risen() {
+        let mut downloader = Downloader::new(0);
+        downloader.add_source(PeerId(0));
+        let source = downloader.sources.get_mut(&PeerId(0)).unwrap();
+        // The link carries 25 Mbit/s.
+        let mut fetch_pieces = |round_trip: Duration| {
+            for _ in 0..100 {
+                let byte_count = source.piece_bytes;
+                source.record_piece(round_trip + Duration::from_nanos(320) * byte_count, byte_count as usize);
+            }
+            source.piece_bytes
+        };
+        assert!(fetch_pieces(Duration::from_millis(10)) > 1 << 20);
+        let piece_bytes = fetch_pieces(Duration::from_millis(810));
+        assert!(piece_bytes > 1 << 20, "known issue: pieces have {piece_bytes} bytes");
+    }
+}
