@@ -56,3 +56,11 @@ A first series showed no difference. It always paused the same node, which was s
 
 In the fault suite's `old-disks-third` on 32 nodes and one machine, finality stalls for 100 s, and `load` then fell 24 s behind its schedule, against 0.9 s before. From the code, nodes that are late again and again
 passed their whole backlog to each other, under the tracker's lock. A transaction now leaves each late node at most once.
+
+## An overflow in Python
+
+A model that read the code found that Python doubled its hedge delay after every hedge that won, also after one that another call's change of the node had started. Such a hedge always beats a long poll.
+After 35 of them the timeout overflowed, and the waiting calls ended as unresolved. A cap would have hidden the cause. Now only a request that was overdue lengthens the delay, or marks its node as silent.
+The fix follows `b89b1c64`, so the figures of that commit and the check scripts' runs lack it.
+
+By reading, a halted node that answers later than the hedge is passed over, like one that is down. The call then reports the next node's outcome.
