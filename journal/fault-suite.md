@@ -378,13 +378,13 @@ Each cell lists all runs in order, with the longest recovery, the longest stall 
 | `pause` | 10.2 / 32.1 / 41.0 | 8.3 / 37.2 / 40.8 | 7.4 / 33.7 / 40.3† |  |
 | `pruning` | 13.1 / 1.3 / 3.4 | 8.4 / 3.9 / 2.6 | 24.1 / 7.9 / 242.9 |  |
 | `random` | 9.4 / 7.6 / 9.1 | 6.7 / 5.0 / 7.8 | 6.7 / 4.9 / 9.0† |  |
-| `random-operations` |  | 6.9 / 12.2 / 20.2 | **Failed** |  |
-| `random-upgrade` |  | 6.7 / 26.2 / 26.8 |  |  |
+| `random-operations` |  | 6.9 / 12.2 / 20.2 | **Failed**; 6.4 / 20.0 / 20.3 |  |
+| `random-upgrade` |  | 6.7 / 26.2 / 26.8 | 4.9 / 16.7 / 19.2 |  |
 | `recovery` | 6.6 / 10.7 / 13.2 | 4.5 / 10.4 / 14.8 | 6.1 / 12.5 / 15.6† |  |
 | `recovery-interrupted` | 7.2 / 21.0 / 35.3 | 7.0 / 20.3 / 31.9 | 7.4 / 21.5 / 38.0† |  |
 | `recovery-old-disks` | 5.6 / 14.9 / 17.8 | 5.6 / 11.4 / 14.6 | 6.1 / 13.3 / 16.3† |  |
 | `recovery-refused` | 6.9 / 12.9 / 18.2 | 5.6 / 12.6 / 17.2 | 5.1 / 12.0 / 17.6† |  |
-| `strong-miner` | 12.2 / 19.9 / 42.7 | 8.1 / 3.9 / 8.3 |  |  |
+| `strong-miner` | 12.2 / 19.9 / 42.7 | 8.1 / 3.9 / 8.3 | 10.6 / 4.1 / 9.3 |  |
 | `upgrade` | 7.6 / 7.1 / 23.0 | 5.7 / 5.1 / 18.7 | 7.4 / 7.8 / 22.1† |  |
 | `vote-rate` | 6.8 / 0.8 / 2.9 | 6.7 / 3.8 / 3.4 | 6.2 / 0.9 / 2.8† |  |
 
@@ -403,7 +403,7 @@ Both builds resent 17 to 23 million times there, because the generator repeats a
 
 **The failure of `random-operations` exposed a bug in sync.** A restored node needed 130 s for one block of 6,138 transfers, on a link of 50 Mbit/s, and then fetched 43 blocks in 10 s.
 The downloader takes a piece's duration beyond the peer's shortest one for transfer time, and that minimum never ages. So once the round trip has risen by over 0.5 s, pieces shrink to 8 KiB and stay there.
-The failed run has no log of its piece sizes, but four nodes with enough CPU time show the effect. One of them was 100,000 transfers behind, on a link of 25 Mbit/s:
+The scenario passed when the machine was idle enough, which does not clear the bug. The failed run has no log of its piece sizes, but four nodes with enough CPU time show the effect. One of them was 100,000 transfers behind, on a link of 25 Mbit/s:
 
 | `fault delay 400ms` | Time to catch up, one run each |
 |---|---|
