@@ -398,7 +398,7 @@ All left transfers pending, `old-disks-third` also missed its 60 s, and `partiti
 | `old-disks-most` | **1,189 pending** | Recovery 7.9 s | 7.2 s |
 | `old-disks-third` | **2,039 pending** | 14.9 s | 15.7 s |
 
-That showed no regression of the node, but one of the generator. With 300,000 transfers pending, it fell 23.9 s behind its schedule, against 0.9 s before its hedging. `358d18c8` limits its failovers, and has not been run in this scenario.
+That showed no regression of the node, but one of the generator. With 300,000 transfers pending, it fell 23.9 s behind its schedule, against 0.9 s before its hedging. `358d18c8` limits its failovers, but a passing run of it still lagged 26.6 s, so the cause is unknown.
 Both builds resent 17 to 23 million times there, because the generator repeats a refused request after 100 ms.
 
 **The failure of `random-operations` exposed a bug in sync.** A restored node needed 130 s for one block of 6,138 transfers, on a link of 50 Mbit/s, and then fetched 43 blocks in 10 s.

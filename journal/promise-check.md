@@ -352,3 +352,7 @@ The worst minute had a p99 of 38.9 s, during a fault that stops finality, and th
 
 Node 0's memory rose from 72 to 357 MiB and had not levelled off, which looked like a leak. Two runs of 30 minutes, on 2 nodes of a development build without faults, did not confirm that.
 At 3,000 transfers/s and with a state cache of 16 MiB, anonymous memory stayed between 193 and 223 MiB from the eighth minute on. Without load it rose from 26 to 43 MiB, and was level in the second half.
+
+**An hour at `b89b1c64`**, at load averages of 26 to 766: 60 faults and 1,834,728 transactions, with no violation, no warning and nothing pending. The longest recovery took 6.7 s.
+The worst minute had a p99 of 38.8 s, during a fault that stops finality, and the best ones 2.4 s. No node exceeded 385 MiB of memory, 592 MiB of disk, 127 open files or 57 threads.
+Node 0's memory still rose slowly: its peaks in the last three periods of five minutes were 357, 374 and 385 MiB. An hour cannot tell a filling cache from a small leak.
