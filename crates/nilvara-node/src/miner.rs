@@ -73,7 +73,8 @@ mod tests {
 
     #[test]
     fn one_attempt_in_work_is_a_vote() {
-        assert!((900..1_100).contains(&count_votes(6_400.0, 64, (0..=10_000).step_by(20))));
+        // The nonces are random, and the range is seven standard deviations.
+        assert!((9_300..10_700).contains(&count_votes(64_000.0, 64, (0..=10_000).step_by(20))));
     }
 
     #[test]
