@@ -55,7 +55,7 @@ A first series showed no difference. It always paused the same node, which was s
 ## A regression in long stalls
 
 In the fault suite's `old-disks-third` on 32 nodes and one machine, finality stalls for 100 s, and `load` then fell 24 s behind its schedule, against 0.9 s before. From the code, nodes that are late again and again
-passed their whole backlog to each other, under the tracker's lock. A transaction now leaves each late node at most once.
+passed their whole backlog to each other, under the tracker's lock. A transaction now leaves each late node at most once. That was a wrong guess: a later run still lagged 26.6 s, and the cause is unknown.
 
 ## An overflow in Python
 
