@@ -48,10 +48,15 @@ pub fn run(
         let state_bytes =
             nilvara_node::is_state_out_of_space(&error).then_some(config.ledger.state_cache_bytes as u64 / 2);
         let required_bytes = RESTART_FREE_BYTES + state_bytes.unwrap_or(0);
+        // Space can return while the node stops, so the free bytes only decide about other errors, such as a quota's.
+        let was_disk_full = matches!(
+            error.downcast_ref(),
+            Some(StorageError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::StorageFull
+        );
         // A node that prunes for space frees it only while it runs, so it must not wait.
         let is_disk_full = config.storage.min_free_bytes.unwrap_or(0) == 0
             && (state_bytes.is_some() || error.downcast_ref().is_some_and(StorageError::is_out_of_space))
-            && read_available_bytes(&config.data_directory)? < required_bytes;
+            && (was_disk_full || read_available_bytes(&config.data_directory)? < required_bytes);
         if is_disk_full {
             tracing::error!("the node has stopped, and restarts once data_directory has {required_bytes} bytes free");
         }
@@ -83,14 +88,17 @@ async fn ignore_hangup() -> std::io::Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn restart_with_space(config: &NodeConfig, required_bytes: u64) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    while read_available_bytes(&config.data_directory)? < required_bytes {
+    // The first wait paces the restarts if the disk has free bytes and lacks something else, such as inodes.
+    loop {
         tokio::select! {
             _ = terminate.recv() => return Ok(()),
             _ = interrupt.recv() => return Ok(()),
             () = tokio::time::sleep(Duration::from_secs(1)) => {}
         }
+        if read_available_bytes(&config.data_directory)? >= required_bytes {
+            return restart_process();
+        }
     }
-    restart_process()
 }
 
 fn restart_process() -> anyhow::Result<()> {
