@@ -27,11 +27,22 @@ pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result
     Ok((asset, amount))
 }
 
-pub(crate) fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
+/// In a currency without decimals, the comma of `150,000` is a thousands separator.
+fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
+    parse_table_amount(currency, text, || false)
+}
+
+/// Like [`parse_major_units`], but `150,000` is ambiguous in every currency if `may_have_decimal_commas`.
+pub(crate) fn parse_table_amount(
+    currency: &Currency,
+    text: &str,
+    may_have_decimal_commas: impl FnOnce() -> bool,
+) -> Result<Amount, ParseError> {
     let text = strip_currency(currency.code.split_once(':').map_or(&currency.code, |(code, _issuer)| code), text)?;
     let plain = match (normalize_decimal(text, '.'), normalize_decimal(text, ',')) {
-        (Some(point), _) if currency.decimals == 0 && !point.contains('.') => Some(point),
-        (Some(point), Some(comma)) if point != comma => {
+        (Some(point), Some(comma))
+            if point != comma && (currency.decimals > 0 || point.contains('.') || may_have_decimal_commas()) =>
+        {
             let (integer, decimal) = if point.contains('.') { (comma, point) } else { (point, comma) };
             let cause = format!("{text:?} is ambiguous; write {integer} or {decimal}0");
             return Err(ParseError::new("amount", cause));
@@ -39,6 +50,16 @@ pub(crate) fn parse_major_units(currency: &Currency, text: &str) -> Result<Amoun
         (point, comma) => point.or(comma),
     };
     currency.parse_amount(plain.as_deref().unwrap_or(text))
+}
+
+/// Returns the decimal mark of the amount `text`, if it is well formed with only one.
+pub(crate) fn find_decimal_mark(text: &str) -> Option<char> {
+    let number = text.trim_matches(|character: char| !character.is_ascii_digit());
+    match (normalize_decimal(number, '.'), normalize_decimal(number, ',')) {
+        (Some(_), None) => Some('.'),
+        (None, Some(_)) => Some(','),
+        _ => None,
+    }
 }
 
 fn strip_currency<'a>(code: &str, text: &'a str) -> Result<&'a str, ParseError> {

@@ -4,13 +4,26 @@ use std::{collections::BTreeMap, path::Path};
 
 use nilvara_types::{Amount, Asset, Currency, Genesis, OpeningBalance, PublicKey, Signer};
 
-use crate::{FileError, TableFormat, TableRow, TextEncoding, amount_text::parse_major_units, parse_written_amount};
+use crate::{FileError, TableFormat, TableRow, TextEncoding, amount_text::parse_table_amount, parse_written_amount};
 
 impl TableRow<'_> {
     /// Parses the cell of `column` as an address that exactly one key can spend from.
     pub fn parse_address(&self, column: &str) -> Result<PublicKey, String> {
         let address: PublicKey = self.parse_cell(column)?;
         address.check_validity().map(|()| address).map_err(|error| error.to_string())
+    }
+
+    /// Like [`parse_written_amount`] for the columns `asset` and `amount`, but refuses `150,000` in any currency if the table
+    /// may have decimal commas.
+    pub fn parse_funds(&self, genesis: &Genesis) -> Result<(Asset, Amount), String> {
+        let asset = genesis.parse_asset(self.get_text("asset")).map_err(|error| error.to_string())?;
+        let amount = self.parse_amount("amount", &genesis.get_currency(&asset))?;
+        Ok((asset, amount))
+    }
+
+    fn parse_amount(&self, column: &str, currency: &Currency) -> Result<Amount, String> {
+        parse_table_amount(currency, self.get_text(column), || self.may_have_decimal_commas())
+            .map_err(|error| error.to_string())
     }
 
     /// Returns whether [`Self::get_joined_text`] gives an amount, its asset, and an address in `address_column`.
@@ -34,7 +47,7 @@ pub fn read_founders_table(path: &Path, encoding: TextEncoding) -> Result<Vec<Si
 fn parse_weight(row: &TableRow) -> Result<u64, String> {
     if row.has_column("weight") {
         let text = row.get_text("weight");
-        let weight = parse_major_units(&Currency { code: "weight".into(), decimals: 0 }, text);
+        let weight = row.parse_amount("weight", &Currency { code: "weight".into(), decimals: 0 });
         return weight.map_err(|_| format!("weight is {text:?}, expected a whole number such as 1000"));
     }
     let is_number = |cell: &str| cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic);
@@ -63,8 +76,7 @@ pub fn read_balances_table(
             row.report_split_amount();
         }
         let (account, code) = (row.parse_address("address")?, row.get_text("asset"));
-        let (asset, amount) =
-            parse_written_amount(genesis, code, row.get_text("amount")).map_err(|error| error.to_string())?;
+        let (asset, amount) = row.parse_funds(genesis)?;
         let Asset::Genesis(asset) = asset else {
             return Err(format!("{code} is an issued currency, which only its issuer can create, after the genesis"));
         };

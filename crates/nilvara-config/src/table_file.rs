@@ -1,11 +1,18 @@
 //! CSV files with named columns, as people and spreadsheets save them.
 
-use std::{cell::Cell, fmt::Display, fs::File, io::Read, path::Path, str::FromStr};
+use std::{
+    cell::{Cell, OnceCell},
+    fmt::Display,
+    fs::File,
+    io::Read,
+    path::Path,
+    str::FromStr,
+};
 
 use csv::StringRecord;
 use encoding_rs::Encoding;
 
-use crate::{FileError, access_file, strip_byte_order_mark, table_syntax::RowReader};
+use crate::{FileError, access_file, amount_text::find_decimal_mark, strip_byte_order_mark, table_syntax::RowReader};
 
 const MAX_FILE_BYTES: u64 = 1 << 30;
 const SEPARATORS: [u8; 3] = *b",;\t";
@@ -61,9 +68,14 @@ struct Header<'a> {
     number: usize,
     record: StringRecord,
     columns: Vec<(&'a str, usize)>,
+    may_have_decimal_commas: OnceCell<bool>,
 }
 
 impl Header<'_> {
+    fn find_amount_index(&self) -> Option<usize> {
+        AMOUNT_COLUMNS.iter().find_map(|column| self.find_index(column))
+    }
+
     fn find_index(&self, column: &str) -> Option<usize> {
         self.columns.iter().find(|(name, _)| *name == column).map(|(_, index)| *index)
     }
@@ -87,6 +99,22 @@ impl TableRow<'_> {
     /// the shorter rows.
     pub fn has_padded_header(&self) -> bool {
         self.header.record.iter().any(|name| name.trim_end().ends_with([',', ';']))
+    }
+
+    /// Returns whether an amount of the table has a decimal comma. If none shows its decimal mark, the separator decides,
+    /// because spreadsheets with a decimal comma use another one.
+    pub(crate) fn may_have_decimal_commas(&self) -> bool {
+        *self.header.may_have_decimal_commas.get_or_init(|| {
+            let (mut reader, mut has_point) = (RowReader::new(self.reader.text, self.header.separator), false);
+            while reader.read_row() == Ok(true) {
+                let cell = self.header.find_amount_index().and_then(|index| reader.record.get(index));
+                match cell.filter(|_| reader.number > self.header.number).and_then(find_decimal_mark) {
+                    Some(',') => return true,
+                    mark => has_point |= mark.is_some(),
+                }
+            }
+            !has_point && self.header.separator != b','
+        })
     }
 
     /// Parses the cell of `column`. The error names the column and the value.
@@ -130,7 +158,7 @@ impl TableRow<'_> {
 
     /// Yields the name and the cell of each column that the format does not list.
     pub fn list_ignored_cells(&self) -> impl Iterator<Item = (&str, &str)> {
-        let cells = self.header.record.iter().zip(&self.reader.record).enumerate();
+        let cells = self.header.record.iter().zip(self.reader.record.iter().chain(std::iter::repeat(""))).enumerate();
         cells.filter(|(index, _)| self.header.is_ignored(*index)).map(|(_, (name, cell))| (name.trim(), cell.trim()))
     }
 }
@@ -177,8 +205,10 @@ impl<'a> TableFormat<'a> {
         header: &Header,
         mut parse_row: impl FnMut(&TableRow) -> Result<T, String>,
     ) -> Result<Vec<T>, String> {
-        let min_cell_count = header.columns.iter().map(|(_, index)| index + 1).max().unwrap_or_default();
-        let amount_index = AMOUNT_COLUMNS.iter().find_map(|column| header.find_index(column));
+        // A row may omit its last optional cells. A stray quotation mark in a second cell implies a separator.
+        let required_indexes = self.required_columns.iter().filter_map(|column| header.find_index(column));
+        let min_cell_count = required_indexes.map(|index| index + 1).fold(header.columns.len().min(2), usize::max);
+        let amount_index = header.find_amount_index();
         let (mut reader, mut values, mut errors) =
             (RowReader::new(text, header.separator), Vec::new(), RowErrors::default());
         while reader.read_row()? {
@@ -229,7 +259,8 @@ impl<'a> TableFormat<'a> {
                 missing.retain(|column| self.find_column_indexes(&reader.record, column).is_empty());
                 if missing.is_empty() {
                     let columns = self.locate_columns(&reader.record)?;
-                    return Ok(Header { separator, number: reader.number, record: reader.record, columns });
+                    let (number, record, may_have_decimal_commas) = (reader.number, reader.record, OnceCell::new());
+                    return Ok(Header { separator, number, record, columns, may_have_decimal_commas });
                 }
                 if missing.len() < fewest_missing.len() {
                     fewest_missing = missing;
@@ -261,15 +292,19 @@ impl<'a> TableFormat<'a> {
     }
 
     fn find_column_indexes(self, header: &StringRecord, column: &str) -> Vec<usize> {
-        fn normalize_name(name: &str) -> impl Iterator<Item = char> {
-            name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
-        }
-        let find_name =
-            |name| (0..header.len()).filter(move |&index| normalize_name(&header[index]).eq(normalize_name(name)));
+        let find_name = |name| {
+            (0..header.len())
+                .filter(move |&index| normalize_column_name(&header[index]).eq(normalize_column_name(name)))
+        };
         let indexes: Vec<_> = find_name(column).collect();
         let aliases = self.aliases.iter().filter(|(name, _)| *name == column);
         if indexes.is_empty() { aliases.flat_map(|(_, alias)| find_name(alias)).collect() } else { indexes }
     }
+}
+
+/// Yields the letters and digits of `name`, in lower case.
+pub fn normalize_column_name(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
 }
 
 #[derive(Default)]
@@ -341,7 +376,11 @@ mod tests {
 
     #[test]
     fn ambiguous_files_are_refused() {
-        let cases: [(&[u8], &str); 17] = [
+        let cases: [(&[u8], &str); 18] = [
+            (
+                b"account_index,amount,note,reference\n1,2,\"\n3,4,\"\n",
+                "row 2: a quotation mark is not closed on its line",
+            ),
             (b"account_index,amount,branch\n1,3000,7\n2,20,250\n", "row 3: 20,250 may be one amount"),
             (b"account_index,amount,reference,note\n1,5,2027,a\n1,1,250,INV-2\n", "row 3: 1,250 may be one amount"),
             (b"account_index,amount,note\n1,1,250.00,\n", "row 2: 4 cells, but the header has 3"),

@@ -4,7 +4,7 @@ use csv::StringRecord;
 
 /// Yields each record with its line number and its text.
 pub(crate) struct RowReader<'a> {
-    text: &'a str,
+    pub text: &'a str,
     separator: char,
     reader: csv::Reader<&'a [u8]>,
     start_offset: usize,

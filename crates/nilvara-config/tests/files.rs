@@ -203,3 +203,25 @@ fn a_duration_that_overflows_is_an_error() {
         assert!(error.to_string().contains("digits per integer"), "{error}");
     }
 }
+
+#[test]
+fn comma_before_three_digits_is_ambiguous_in_a_table_that_may_have_decimal_commas() {
+    let ((_directory, path), (mut genesis, _)) = (create_path("amounts.csv"), create_genesis(Profile::ALL[0]));
+    genesis.currencies.push(Currency { code: "JPY".into(), decimals: 0 });
+    for (content, expected) in [
+        ("asset;amount\nJPY;500,000\n", None),
+        ("asset\tamount\nJPY\t500,250\nUSD\t12\n", None),
+        ("asset,amount\nJPY,\"500,000\"\nUSD,\"1250,500\"\n", None),
+        ("asset;amount\nJPY;500,000\nUSD;12.50\nUSD;12,50\n", None),
+        ("asset,amount\nJPY,\"500,000\"\n", Some(500_000)),
+        ("asset\tamount\nJPY\t500,000\nUSD\t$1,250.50\n", Some(500_000)),
+        ("asset;amount\nJPY;150000,000\n", Some(150_000)),
+    ] {
+        fs::write(&path, content).unwrap();
+        let result = read_table(&path, &["asset", "amount"], &[], |row| row.parse_funds(&genesis));
+        match expected {
+            Some(amount) => assert_eq!(result.unwrap()[0].1, amount, "{content}"),
+            None => assert_error(result, &path, "is ambiguous; write 500"),
+        }
+    }
+}
