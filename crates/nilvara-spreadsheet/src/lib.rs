@@ -149,7 +149,8 @@ fn is_digits(text: &str) -> bool {
 /// How a CSV output file spells references.
 #[derive(Clone, Copy, Debug)]
 pub enum ReferenceFormat {
-    /// Adds one apostrophe before any reference that a spreadsheet could read as a formula, number, date or boolean.
+    /// Adds one apostrophe before any reference that a spreadsheet could read as a formula, number, date or boolean, and before
+    /// each part that is a formula if the file is split at other separators than commas.
     Spreadsheet,
     Raw,
 }
@@ -159,8 +160,27 @@ impl ReferenceFormat {
         let is_text = || {
             reference.chars().next().is_none_or(char::is_alphabetic) && find_value_kind(reference.trim_end()).is_none()
         };
-        if matches!(self, Self::Raw) || is_text() { reference.into() } else { format!("'{reference}").into() }
+        if matches!(self, Self::Raw) || (is_text() && !reference.contains(is_other_separator)) {
+            return reference.into();
+        }
+        let mut output = String::new();
+        for (index, part) in reference.split_inclusive(is_other_separator).enumerate() {
+            let needs_apostrophe = if index == 0 { !is_text() } else { may_be_formula(part) };
+            output.extend([if needs_apostrophe { "'" } else { "" }, part]);
+        }
+        output.into()
     }
+}
+
+/// The quotation marks around a reference have no effect in a spreadsheet that does not split at commas.
+fn is_other_separator(character: char) -> bool {
+    character.is_control() || matches!(character, ';' | '\u{2028}' | '\u{2029}')
+}
+
+/// An import may drop the spaces, quotation marks and invisible characters before the symbol.
+fn may_be_formula(cell: &str) -> bool {
+    let is_symbol = |character: char| "=+-@＝＋－＠".contains(character);
+    cell.chars().find(|&character| character.is_alphanumeric() || is_symbol(character)).is_some_and(is_symbol)
 }
 
 #[cfg(test)]
@@ -244,9 +264,23 @@ mod tests {
     }
 
     #[test]
+    fn no_part_of_an_output_reference_is_a_formula() {
+        for (reference, expected) in [
+            ("INV-1;=1+1;x", "INV-1;'=1+1;x"),
+            ("INV-2\n=2+2\r\n@A1", "INV-2\n'=2+2\r\n'@A1"),
+            ("\t=1", "'\t'=1"),
+            ("a; \"+1\";\u{feff}-1", "a;' \"+1\";'\u{feff}-1"),
+            ("INV-1; INV-2;", "INV-1; INV-2;"),
+        ] {
+            assert_eq!(ReferenceFormat::Spreadsheet.format_reference(reference), expected);
+            assert_eq!(ReferenceFormat::Raw.format_reference(reference), reference);
+        }
+    }
+
+    #[test]
     fn output_references_stay_text() {
         for reference in
-            ["=1+1", "+1", "-1", "@A1", "\t=1", " =1", "007", "1E5", "May-27", "März 27", "окт.27", "TRUE", "'a", "＝1"]
+            ["=1+1", "+1", "-1", "@A1", " =1", "007", "1E5", "May-27", "März 27", "окт.27", "TRUE", "'a", "＝1"]
         {
             assert_eq!(ReferenceFormat::Spreadsheet.format_reference(reference), format!("'{reference}"));
             assert_eq!(ReferenceFormat::Raw.format_reference(reference), reference);
