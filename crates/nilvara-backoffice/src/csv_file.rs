@@ -2,15 +2,16 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
-use nilvara_config::{TableFormat, TableRow, parse_written_amount};
+use nilvara_config::{TableFormat, TableRow};
 use nilvara_spreadsheet::check_stability;
 use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey, TransactionFormatError, Transfer};
 
 use crate::{
     FileOptions, PaymentFile, PaymentRow,
+    ignored_columns::IgnoredColumns,
     payment_file::{MAX_ROW_COUNT, parse_reference},
     truncation::find_truncation,
 };
@@ -46,6 +47,8 @@ struct RowParser<'a> {
     reference_indexes: HashMap<PaymentId, usize>,
     /// Those of [`VALUE_DATE_COLUMNS`] that the header has. Set by the first row.
     date_columns: Option<Vec<&'static str>>,
+    /// Set by the first row.
+    ignored_columns: Option<IgnoredColumns>,
     /// By their text. Validating an address costs more than the rest of a row.
     recipients: HashMap<String, PublicKey>,
 }
@@ -59,15 +62,21 @@ pub(crate) fn read_rows(path: &Path, options: &FileOptions, genesis: &Genesis) -
         aliases: &COLUMN_ALIASES,
         encoding: options.encoding,
     };
-    let (file, reference_indexes, date_columns, recipients) = Default::default();
-    let mut parser = RowParser { genesis, options, file, reference_indexes, date_columns, recipients };
+    let (file, reference_indexes, date_columns, ignored_columns, recipients) = Default::default();
+    let mut parser = RowParser { genesis, options, file, reference_indexes, date_columns, ignored_columns, recipients };
     let add_row = |row: &TableRow| if parser.file.rows.len() == MAX_ROW_COUNT { Ok(()) } else { parser.add_row(row) };
-    let (row_count, path) = (format.read_file(path, add_row)?.len(), path.display());
+    let (result, path) = (format.read_file(path, add_row), path.display());
+    let IgnoredColumns { error, date_column, .. } = parser.ignored_columns.unwrap_or_default();
+    if let Some(cause) = error {
+        bail!("{path}: {cause}");
+    }
+    let row_count = result?.len();
     ensure!(
         (1..=MAX_ROW_COUNT).contains(&row_count),
         "{path}: the file has {row_count} payments, expected 1 to {MAX_ROW_COUNT}"
     );
-    Ok(parser.file)
+    let has_date_column = parser.date_columns.is_some_and(|columns| !columns.is_empty());
+    Ok(PaymentFile { ignored_date_column: date_column.filter(|_| !has_date_column), ..parser.file })
 }
 
 impl RowParser<'_> {
@@ -76,6 +85,7 @@ impl RowParser<'_> {
             row.report_split_amount();
         }
         let (transfer, key) = (self.parse_transfer(row)?, row.get_text(KEY_COLUMN));
+        self.ignored_columns.get_or_insert_with(|| IgnoredColumns::new(row)).check_row(row);
         let key_id = (!key.is_empty()).then(|| PaymentId::from_idempotency_key(key)).transpose();
         let payment_row = PaymentRow::new(row.number, KEY_COLUMN, key_id.map_err(|error| error.to_string())?, transfer);
         let PaymentRow { keyless_id, has_key, ref transfer, .. } = payment_row;
@@ -126,9 +136,9 @@ fn is_joined_row_a_payment(row: &TableRow, genesis: &Genesis) -> bool {
 }
 
 fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), String> {
-    match parse_written_amount(genesis, row.get_text("asset"), row.get_text("amount")) {
+    match row.parse_funds(genesis) {
         Ok((_, 0)) => Err(TransactionFormatError::ZeroAmount.to_string()),
-        funds => funds.map_err(|error| error.to_string()),
+        funds => funds,
     }
 }
 

@@ -5,6 +5,7 @@ mod draft_rows;
 mod file_draft;
 mod funds_check;
 mod history_scan;
+mod ignored_columns;
 mod iso_names;
 mod pain_file;
 mod payment_file;

@@ -42,6 +42,8 @@ struct RowParser<'a> {
     /// By their text. Validating an address costs more than the rest of a row.
     addresses: HashMap<String, Option<PublicKey>>,
     debtor: Option<PublicKey>,
+    /// The first clearing system of each account that `--accounts` lists without one.
+    clearing_systems: HashMap<AccountId, String>,
 }
 
 pub(crate) fn open_document(path: &Path) -> Result<File> {
@@ -51,7 +53,8 @@ pub(crate) fn open_document(path: &Path) -> Result<File> {
 }
 
 pub(crate) fn read_rows(path: &Path, options: &FileOptions, genesis: &Genesis) -> Result<PaymentFile> {
-    let mut parser = RowParser { genesis, names: &options.iso_names, addresses: HashMap::default(), debtor: None };
+    let (addresses, debtor, clearing_systems) = Default::default();
+    let mut parser = RowParser { genesis, names: &options.iso_names, addresses, debtor, clearing_systems };
     let (mut file, mut ids, mut errors) = (PaymentFile::default(), Vec::new(), RowErrors::default());
     let result = pain001::read_message(open_document(path)?, &options.time_zone, |group, transfer| {
         ensure!(ids.len() < MAX_ROW_COUNT, "the file has more than {MAX_ROW_COUNT} payments");
@@ -119,9 +122,10 @@ impl RowParser<'_> {
         })
     }
 
-    fn resolve_account(&mut self, Account { id, proxy, .. }: &Account) -> Result<PublicKey> {
+    fn resolve_account(&mut self, Account { id, clearing_system, proxy, .. }: &Account) -> Result<PublicKey> {
         let other_id = if let Some(AccountId::Other { id, .. }) = id { Some(id) } else { None };
-        let listed_address = id.as_ref().and_then(|id| self.names.find_address(id));
+        let listed_address = id.as_ref().map(|id| self.find_listed_address(id, clearing_system.as_deref()));
+        let listed_address = listed_address.transpose()?.flatten();
         let mut addresses = [other_id, proxy.as_ref()]
             .into_iter()
             .flatten()
@@ -133,6 +137,22 @@ impl RowParser<'_> {
         };
         ensure!(addresses.all(|other| other == address), "its id and its proxy name different addresses");
         Ok(address)
+    }
+
+    fn find_listed_address(&mut self, id: &AccountId, clearing_system: Option<&str>) -> Result<Option<PublicKey>> {
+        let Some(system) = clearing_system else { return Ok(self.names.find_address(id)) };
+        let qualified_id = AccountId::Other { agent: Some(system.into()), id: id.to_string() };
+        if let Some(address) = self.names.find_address(&qualified_id) {
+            return Ok(Some(address));
+        }
+        let Some(address) = self.names.find_address(id) else { return Ok(None) };
+        let first_system = self.clearing_systems.entry(id.clone()).or_insert_with(|| system.into());
+        ensure!(
+            first_system == system,
+            "the file has {id} in the clearing systems {first_system:.35} and {system:.35}; list each in --accounts, as in \
+             {qualified_id:.100}"
+        );
+        Ok(Some(address))
     }
 
     fn parse_address(&mut self, text: &str) -> Option<PublicKey> {

@@ -129,6 +129,8 @@ pub struct PaymentFile {
     pub(crate) indexes: HashMap<PaymentId, usize>,
     /// Present for pain.001.
     pub(crate) initiation: Option<Initiation>,
+    /// The name of a column with dates, in a CSV file without a column of value dates.
+    pub(crate) ignored_date_column: Option<String>,
 }
 
 impl PaymentFile {

@@ -5,11 +5,11 @@ use std::{fmt, io::Write};
 use anyhow::Result;
 use nilvara_api::{Position, Reason, Risk};
 use nilvara_types::{Genesis, PaymentId, PublicKey, TransactionId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{PaymentFile, PaymentRow, ReferenceFormat};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RowStatus {
     /// Neither settled nor sent by this run.

@@ -87,6 +87,9 @@ impl PaymentRun {
             Payer::Draft(draft) => draft.get_first_batch()?.sender,
         };
         file.check_debtor(&sender)?;
+        if let (Some(name), Some(_)) = (&file.ignored_date_column, options.queue_duration) {
+            bail!("the file has no column value_date, but dates in {name:?}; rename that column, or omit --schedule");
+        }
         // A later balance could lack the amounts of rows that the look-up still shows as unpaid.
         let (start_time, account) =
             (options.start_time.unwrap_or_else(Instant::now), client.get_account(&sender).await?);

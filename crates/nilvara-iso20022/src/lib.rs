@@ -14,7 +14,7 @@ pub use xml_reader::{MAX_DOCUMENT_BYTES, is_xml};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum AccountId {
     Iban(String),
-    /// Unique only at its `agent`, which is a clearing member id or a BIC.
+    /// Unique only at its `agent`, which is a clearing member id or a BIC, followed by `/` and any branch.
     Other {
         agent: Option<String>,
         id: String,

@@ -45,6 +45,8 @@ pub struct Group {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Account {
     pub id: Option<AccountId>,
+    /// The system within which the agent of `id` is unique, if that is a member id.
+    pub clearing_system: Option<String>,
     pub proxy: Option<String>,
     pub currency: Option<String>,
 }
@@ -234,25 +236,39 @@ fn parse_transfer(element: &Element) -> Result<CreditTransfer> {
 
 fn parse_account(parent: &Element, account_name: &str, agent_name: &str) -> Result<Account> {
     let account = parent.get_element(account_name)?;
+    let mut clearing_system = None;
     let id = match (account.find_text("Id/IBAN")?, account.find_text("Id/Othr/Id")?) {
         (Some(_), Some(_)) => bail!("{account_name} has both IBAN and Othr"),
         (Some(iban), None) => Some(AccountId::Iban(iban.into())),
         (None, Some(id)) => {
-            let agent = parent.find_element(agent_name)?.map(parse_agent).transpose()?.flatten();
+            let agent;
+            (agent, clearing_system) =
+                parent.find_element(agent_name)?.map(parse_agent).transpose()?.unwrap_or_default();
             Some(AccountId::Other { agent, id: id.into() })
         }
         (None, None) => None,
     };
     let (proxy, currency) = (account.find_text("Prxy/Id")?, account.find_text("Ccy")?);
     ensure!(id.is_some() || proxy.is_some(), "{account_name} has no Id/IBAN, Id/Othr/Id or Prxy/Id");
-    Ok(Account { id, proxy: proxy.map(Into::into), currency: currency.map(Into::into) })
+    Ok(Account { id, clearing_system, proxy: proxy.map(Into::into), currency: currency.map(Into::into) })
 }
 
-fn parse_agent(agent: &Element) -> Result<Option<String>> {
+/// Returns the institution's id, followed by that of any branch, and the clearing system of a member id.
+fn parse_agent(agent: &Element) -> Result<(Option<String>, Option<String>)> {
+    agent.children.iter().try_for_each(|child| check_child(agent, child, "FinInstnId BrnchId"))?;
     let institution = agent.get_element("FinInstnId")?;
-    for path in ["ClrSysMmbId/MmbId", "BICFI", "BIC", "Othr/Id", "LEI", "Nm"] {
-        if let Some(id) = institution.find_text(path)?.filter(|&id| id != "NOTPROVIDED") {
-            return Ok(Some(id.into()));
+    let institution_id = find_first_text(institution, "ClrSysMmbId/MmbId BICFI BIC Othr/Id LEI Nm")?;
+    let branch = agent.find_element("BrnchId")?.filter(|branch| !branch.children.is_empty());
+    let branch_id = branch.map(|branch| find_first_text(branch, "Id LEI Nm PstlAdr/TwnNm")).transpose()?.flatten();
+    let ids = Vec::from_iter(institution_id.into_iter().chain(branch_id));
+    let clearing_system = find_first_text(institution, "ClrSysMmbId/ClrSysId/Cd ClrSysMmbId/ClrSysId/Prtry")?;
+    Ok(((!ids.is_empty()).then(|| ids.join("/")), clearing_system.map(Into::into)))
+}
+
+fn find_first_text<'a>(element: &'a Element, paths: &str) -> Result<Option<&'a str>> {
+    for path in paths.split(' ') {
+        if let Some(text) = element.find_text(path)?.filter(|&text| text != "NOTPROVIDED") {
+            return Ok(Some(text));
         }
     }
     Ok(None)

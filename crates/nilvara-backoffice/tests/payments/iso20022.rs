@@ -160,3 +160,32 @@ async fn issued_currency_appears_only_under_its_listed_code_and_adds_up_in_five_
     assert_eq!(list_texts(&statement, "EndToEndId"), ["A-1", "A-2", "A-3"]);
     assert_eq!(list_texts(&statement, "IBAN"), [[CREDITOR_IBAN; 3], [DEBTOR_IBAN; 3]].concat());
 }
+
+#[tokio::test]
+async fn accounts_of_other_branches_and_clearing_systems_are_distinct() {
+    let (node, other_address) = (start_node(), derive_address(RECIPIENT + 1));
+    let rows = format!(
+        "0005/123,{0}\n0005/0001/123,{other_address}\nATBLZ/0005/123,{other_address}\n",
+        derive_address(RECIPIENT)
+    );
+    let options = FileOptions { iso_names: read_names(&node, &rows, &[]).unwrap(), ..FileOptions::default() };
+    let prepare_agents = async |agents: [(&str, &str); 2]| {
+        let mut document = format_document("1970-01-01", &[("A-1", "a"), ("A-2", "b")]);
+        for (system, branch) in agents {
+            let creditor = format!(
+                "<CdtrAgt><FinInstnId><ClrSysMmbId><ClrSysId><Cd>{system}</Cd></ClrSysId><MmbId>0005</MmbId></ClrSysMmbId>\
+                 </FinInstnId>{branch}</CdtrAgt><CdtrAcct><Id><Othr><Id>123</Id></Othr>"
+            );
+            document = document.replacen(&format!("<CdtrAcct><Id><IBAN>{CREDITOR_IBAN}</IBAN>"), &creditor, 1);
+        }
+        prepare_file(&node, &document, &options).await
+    };
+    let (first, format_branch) = (("JPZGN", ""), |id| format!("<BrnchId><Id>{id}</Id></BrnchId>"));
+    assert_refused(prepare_agents([first, ("JPZGN", &format_branch("0002"))]).await, "\"0005/0002/123\" is neither");
+    assert_refused(prepare_agents([first, ("DEBLZ", "")]).await, "in the clearing systems JPZGN and DEBLZ");
+    for second in [("JPZGN", &*format_branch("0001")), ("ATBLZ", "")] {
+        let run = prepare_agents([first, second]).await.unwrap();
+        let recipients = Vec::from_iter(run.file().rows().iter().map(|row| row.transfer.recipient));
+        assert_eq!(recipients, [derive_address(RECIPIENT), other_address]);
+    }
+}

@@ -1,5 +1,6 @@
 //! Bulk payments and statements, against servers whose blocks each test controls.
 
+mod columns;
 mod concurrency;
 mod drafts;
 mod funds;

@@ -1,0 +1,68 @@
+//! Columns that are not read, but may decide when or whether a row is paid.
+
+use nilvara_backoffice::ReferenceFormat;
+
+use super::*;
+
+fn format_file(column: &str, cell: &str) -> String {
+    format!("recipient,asset,amount,reference,{column}\n@,USD,1.00,INV-1\n@,USD,1.00,INV-2,{cell}\n")
+}
+
+#[tokio::test]
+async fn column_that_may_be_a_value_date_or_a_key_is_refused() {
+    let (node, options) = (start_node(), FileOptions::default());
+    for (columns, cells, expected) in [
+        (
+            "Value date (YYYY-MM-DD)|Execution date [ISO]|Value Dt|Valuta-Datum (JJJJ-MM-TT)|ReqdExctnDt|Date of payment",
+            "2100-01-02|02/01/2100|73052|2 Jan 2100",
+            "may be the value_date",
+        ),
+        ("Pay on|Not before|Valuta (ISO)|Scheduled for", "2100-01-02|2.1.00|20990102", "may be the value_date"),
+        (
+            "Idempotency key (optional)|IdempotencyId|Key|Key [unique]|EndToEndId",
+            "order-1",
+            "may be the idempotency_key",
+        ),
+    ] {
+        for column in columns.split('|') {
+            for cell in cells.split('|') {
+                assert_refused(prepare_file(&node, &format_file(column, cell), &options).await, expected);
+            }
+            assert!(prepare_file(&node, &format_file(column, ""), &options).await.is_ok(), "{column}");
+        }
+    }
+    for (column, cell) in [
+        ("Invoice date", "2100-01-02"),
+        ("Approval date", "2100-01-02"),
+        ("Payment terms", "30 days"),
+        ("Value", "12.50"),
+        ("Bank key", "10020030"),
+        ("status,payment_id", "pending,17"),
+    ] {
+        assert!(prepare_file(&node, &format_file(column, cell), &options).await.is_ok(), "{column}");
+    }
+}
+
+#[tokio::test]
+async fn scheduling_refuses_dates_in_an_unknown_column() {
+    let (node, options) = (start_node(), RunOptions { queue_duration: Some(scheduling::DAY), ..create_options() });
+    let prepare_schedule = async |column, cell| {
+        let file = read_file(&node, &format_file(column, cell), &FileOptions::default())?;
+        PaymentRun::prepare(create_client(&[&node]), derive_account_key(0), file, options).await
+    };
+    assert_refused(prepare_schedule("振込日", "2100/1/2").await, "no column value_date, but dates in");
+    assert!(prepare_schedule("note", "none").await.is_ok());
+    assert!(prepare_schedule("Invoice date,value_date", "2100-01-02").await.is_ok());
+}
+
+#[tokio::test]
+async fn results_file_is_refused() {
+    let node = start_node();
+    let run = prepare_run(&node, "@,USD,1.00,INV-1,order-1\n").await.unwrap();
+    let mut results = Vec::new();
+    run.file().write_results(&mut results, node.genesis(), ReferenceFormat::Spreadsheet).unwrap();
+    let results = String::from_utf8(results).unwrap();
+    for content in [results.clone(), results.replace("reason", "a"), results.replace("payment_id", "a")] {
+        assert_refused(prepare_file(&node, &content, &FileOptions::default()).await, "this is a results file");
+    }
+}
