@@ -9,6 +9,7 @@ mod backfill;
 mod background_window;
 mod client_proofs;
 mod downloader;
+mod engine_progress;
 mod epoch_repair;
 mod fork;
 mod history;

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     task::{Poll, ready},
 };
 
@@ -48,7 +49,7 @@ impl CertifiedRange {
 pub enum ReplayOutput {
     Batch(CommittedBatch),
     Conflict(Conflict),
-    /// No peer delivers the next block.
+    /// No peer delivers the next block, or the engine has committed it.
     End,
 }
 
@@ -60,6 +61,9 @@ pub struct Replay {
     pub probed_peer: Option<PeerId>,
     /// Each range ends at the next of these, so that no block of another branch is stored below the highest.
     pub required_hashes: AncestorHashes,
+    /// From the engine's committed height to the one that it is about to reach. While `proven_height` is among them, no block is
+    /// fetched, because a block from sync pauses finality. The replay ends once the engine has committed all proven blocks.
+    pub engine_heights: RangeInclusive<u64>,
     /// Of the epoch that contains the height after `proven_height`.
     checkpoint: Checkpoint,
     /// A verified proof of the next range. At an epoch boundary it waits here for the next signer table.
@@ -83,6 +87,7 @@ impl Replay {
             checkpoint: read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?,
             probed_peer: None,
             required_hashes: AncestorHashes::default(),
+            engine_heights: 0..=0,
             next_proof: None,
             is_exhausted: false,
             ranges: VecDeque::new(),
@@ -126,6 +131,10 @@ impl Replay {
         }
         if self.ranges.is_empty() {
             return if self.is_exhausted { Poll::Ready(ReplayOutput::End) } else { Poll::Pending };
+        }
+        if self.proven_height <= *self.engine_heights.end() {
+            let is_overtaken = self.proven_height <= *self.engine_heights.start();
+            return if is_overtaken { Poll::Ready(ReplayOutput::End) } else { Poll::Pending };
         }
         let is_available = self.poll_blocks(setup, downloader);
         match self.blocks.contains_key(&self.next_height) {

@@ -17,7 +17,7 @@ use super::{
 pub const MAX_ENGINE_LAG: u64 = 24;
 /// How long the engine may stay below a peer's stored height without a commit. While it advances, sync would only download
 /// the same transactions a second time.
-const ENGINE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const ENGINE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 enum Query {

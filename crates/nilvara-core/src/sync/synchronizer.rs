@@ -15,6 +15,7 @@ use super::{
     backfill::Backfill,
     client_proofs::ClientProofs,
     downloader::Downloader,
+    engine_progress::EngineProgress,
     epoch_repair::EpochRepair,
     fork::{GapCheck, check_old_certificate},
     history::{History, read_checkpoint, read_hash},
@@ -87,6 +88,9 @@ pub struct Synchronizer {
     proven_height: u64,
     /// When `own_height` last advanced, or was not below `proven_height`.
     progress_time: Duration,
+    /// When `own_height` was last at or above the height that clients have proven.
+    client_lag_time: Duration,
+    engine_progress: EngineProgress,
     /// The result of [`Downloader::compute_network_height`] at the last start of a job, and since when it has been that.
     network_height: (u64, Duration),
     /// The jobs that have ended since `own_height` last advanced.
@@ -127,6 +131,8 @@ impl Synchronizer {
             own_height: 0,
             proven_height: 0,
             progress_time: Duration::ZERO,
+            client_lag_time: Duration::ZERO,
+            engine_progress: EngineProgress::default(),
             network_height: (0, Duration::ZERO),
             failed_job_count: 0,
             preferred_snapshot: false,
@@ -169,6 +175,10 @@ impl Synchronizer {
         if own_height > self.own_height || own_height >= self.proven_height {
             self.progress_time = now;
         }
+        if own_height >= self.client_proofs.get_required_height(&self.setup) {
+            self.client_lag_time = now;
+        }
+        self.engine_progress.record_heights(now, &self.setup.genesis.parameters, committed_height, stored_height);
         if own_height > std::mem::replace(&mut self.own_height, own_height) {
             (self.failed_job_count, self.has_switched_job, self.has_unproven_ancestry) = (0, false, false);
         }
@@ -208,9 +218,11 @@ impl Synchronizer {
             self.proven_height = self.proven_height.min(own_height);
         }
 
+        let is_behind = |lag_time, height| own_height.max(self.get_engine_height(lag_time)) < height;
+        let required_height = self.client_proofs.get_required_height(&self.setup);
         let is_syncing = self.checkpoint_height.is_none()
-            || own_height.max(self.recovery_base_height) < self.client_proofs.get_required_height(&self.setup)
-            || own_height < self.proven_height && !self.is_lag_left_to_engine();
+            || self.recovery_base_height < required_height && is_behind(self.client_lag_time, required_height)
+            || is_behind(self.progress_time, self.proven_height) && !self.is_lag_left_to_engine();
         // A driver stops the engine by itself before it passes a stored proof.
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) || has_new_proof {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
@@ -239,6 +251,11 @@ impl Synchronizer {
         self.backfill.state
     }
 
+    /// Returns the height up to which sync leaves the blocks to the engine, after a lag since `lag_time`.
+    fn get_engine_height(&self, lag_time: Duration) -> u64 {
+        if self.is_syncing { 0 } else { self.engine_progress.get_reachable_height(self.downloader.now, lag_time) }
+    }
+
     /// Returns whether the engine must sign despite `proven_height`. A faulty peer can withhold the blocks of a certificate that it
     /// alone has assembled, or claim those of a peer that has left. Most peers are then level, and wait for this node.
     fn is_lag_left_to_engine(&self) -> bool {
@@ -256,7 +273,7 @@ impl Synchronizer {
             _ => None,
         };
         let Self { own_height: height, proven_height, has_unproven_ancestry, .. } = *self;
-        (height < proven_height).then_some(SyncProgress {
+        (height.max(self.get_engine_height(self.progress_time)) < proven_height).then_some(SyncProgress {
             height,
             proven_height,
             missing_chunk_count,
@@ -348,6 +365,7 @@ impl Synchronizer {
         if !ready!(self.poll_boundary_ancestors(history)) {
             self.end_job();
         }
+        let engine_height = self.get_engine_height(self.progress_time);
         let (setup, downloader) = (&self.setup, &mut self.downloader);
         match &mut self.job {
             Job::Idle => match self.select_job(history) {
@@ -355,6 +373,7 @@ impl Synchronizer {
                 None => return Poll::Pending,
             },
             Job::Replay(replay) => {
+                replay.engine_heights = self.own_height.min(engine_height)..=engine_height;
                 let polled = replay.poll_output(setup, history, downloader, self.unapplied_count < MAX_UNAPPLIED_COUNT);
                 self.proven_height = self.proven_height.max(replay.proven_height);
                 match ready!(polled) {

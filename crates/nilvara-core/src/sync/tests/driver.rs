@@ -82,7 +82,17 @@ impl<'a> Driver<'a> {
 
     /// Returns whether `is_met` holds before the clock passes `end_seconds`.
     pub fn run_until(&mut self, end_seconds: u64, is_met: impl Fn(&Self) -> bool) -> bool {
-        while self.now <= Duration::from_secs(end_seconds) {
+        self.run_until_time(Duration::from_secs(end_seconds), is_met)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.now + duration;
+        self.run_until_time(end_time, |_| false);
+        self.now = end_time;
+    }
+
+    fn run_until_time(&mut self, end_time: Duration, is_met: impl Fn(&Self) -> bool) -> bool {
+        while self.now <= end_time {
             while let Some(entry) = self.responses.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let ((_, id), body) = entry.remove_entry();
                 self.synchronizer.handle_input(self.now, SyncInput::Response { id, body });

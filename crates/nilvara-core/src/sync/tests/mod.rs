@@ -4,7 +4,7 @@ mod driver;
 mod faulty_peers;
 mod state_fetch;
 
-use std::time::Duration;
+use std::{cell::Cell, ops::Range, time::Duration};
 
 use driver::*;
 use nilvara_fuzz::{Format, fuzz_decoder};
@@ -134,6 +134,60 @@ fn a_small_lag_is_left_to_the_engine_until_three_seconds_after_its_last_commit()
     }
     driver.reach_height(20, 9);
     assert_eq!(driver.syncing_changes, [true, false]);
+}
+
+/// The engine commits a height every 250 ms, and the node stores it 8 heights later. `send_input` runs before each commit.
+fn follow_engine(
+    driver: &mut Driver,
+    source: &TestHistory,
+    heights: Range<u64>,
+    send_input: impl Fn(&mut Driver, u64),
+) {
+    for height in heights {
+        send_input(driver, height);
+        driver.run_for(Duration::from_millis(250));
+        assert!(driver.history.get_stored_height() < height - 8, "sync has stored a block at height {height}");
+        driver.committed_height = height;
+        driver.history.proofs =
+            source.proofs.range(..=height - 8).map(|(height, proof)| (*height, proof.clone())).collect();
+        driver.history.epoch_proofs = source.epoch_proofs[..(height as usize - 8) / 64].to_vec();
+        driver.run_for(Duration::ZERO);
+    }
+}
+
+#[test]
+fn true_proofs_of_fresh_commits_neither_stop_a_level_node_nor_replace_its_engine() {
+    let source = TestHistory::new(64, 16, 1).with_blocks(140, None);
+    for is_client in [false, true] {
+        let committed_height = Cell::new(10);
+        // The peer claims 30 heights too many, and holds each proof until just before the engine commits its block.
+        let peer: Peer = Box::new(|request| match request.item {
+            Item::Status { .. } => {
+                let status = PeerStatus { stored_height: committed_height.get() + 30, ..PeerStatus::default() };
+                (Duration::ZERO, encode(&Some(Piece::from_item(&encode(&status), 0..64))))
+            }
+            Item::Proof { last_height, .. } if request.offset == 0 => {
+                let delay_ms = (250 * last_height.saturating_sub(committed_height.get())).saturating_sub(240);
+                (Duration::from_millis(delay_ms), read_response(&source, request))
+            }
+            _ => (Duration::ZERO, read_response(&source, request)),
+        });
+        let own = TestHistory::new(64, 16, 1).with_blocks(1, None);
+        let mut driver = Driver::new(own, Vec::from_iter((!is_client).then_some(peer)), |_| ());
+        driver.committed_height = 10;
+        follow_engine(&mut driver, &source, 11..100, |driver, height| {
+            committed_height.set(height - 1);
+            if is_client {
+                driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(source.proofs[&height].clone()));
+            }
+        });
+        assert!(!driver.syncing_changes.contains(&true), "is_client: {is_client}");
+        if is_client {
+            driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(source.proofs[&101].clone()));
+            driver.run_for(Duration::from_secs(2));
+            assert_eq!(driver.syncing_changes.last(), Some(&true));
+        }
+    }
 }
 
 #[test]
