@@ -5,35 +5,63 @@ use unicode_normalization::UnicodeNormalization;
 /// Removes the differences that editors and spreadsheets introduce: Unicode normalization form, invisible characters,
 /// typographic dashes and quotation marks, letter case, repeated whitespace, leading apostrophes and leading zeros.
 pub fn normalize_reference(reference: &str) -> String {
+    trim_reference(&normalize_words(reference)).into()
+}
+
+/// Returns the words of `reference` with single spaces between them. This changes no part of its own result that ends at
+/// ASCII characters. A sender chooses the text, which NFKC can expand 18 times, so nothing here is done twice.
+fn normalize_words(reference: &str) -> String {
     let visible = reference.chars().filter(|&character| !is_invisible(character));
     let text: String = if reference.is_ascii() {
         visible.collect()
     } else {
         visible.nfkc().map(replace_typographic_character).collect()
     };
-    let words: Vec<_> = text.split_whitespace().collect();
-    let text = words.join(" ").trim_start_matches(['\'', ' ']).to_lowercase();
-    if is_number(&text) {
-        text.trim_start_matches('0').into()
-    } else if text.is_ascii() {
-        text
-    } else {
-        // Some letters have a composed form in lower case only.
-        text.nfkc().collect()
+    let mut words = String::with_capacity(text.len());
+    for word in text.split_whitespace() {
+        if !words.is_empty() {
+            words.push(' ');
+        }
+        let start = words.len();
+        if word.is_ascii() {
+            words.push_str(word);
+            words[start..].make_ascii_lowercase();
+            continue;
+        }
+        match word.to_lowercase() {
+            lowercase if lowercase == word => words.push_str(word),
+            // Some letters have a composed form in lower case only.
+            lowercase => words.extend(lowercase.nfkc()),
+        }
     }
+    words
+}
+
+/// `words` is a part of a result of [`normalize_words`].
+fn trim_reference(words: &str) -> &str {
+    let text = words.trim_start_matches(['\'', ' ']).trim_end_matches(' ');
+    if is_number(text) { text.trim_start_matches('0') } else { text }
 }
 
 /// Normalizes the text that a spreadsheet shows for `reference`, which differs for a text formula such as `="00123"`, and
 /// for quotation marks that a CSV parser has kept. Searches compare this form. Lanes and locks do not.
 pub fn unquote_reference(reference: &str) -> String {
-    let text = normalize_reference(reference);
-    let quoted = text.strip_prefix('=').unwrap_or(&text).trim_start();
+    unquote_words(&normalize_words(reference), reference)
+}
+
+/// `words` is the result of [`normalize_words`] for `reference`.
+fn unquote_words(words: &str, reference: &str) -> String {
+    let text = trim_reference(words);
+    let quoted = text.strip_prefix('=').unwrap_or(text).trim_start();
     match quoted.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')) {
         // Each level doubles the quotation marks, so the depth is logarithmic in the length.
-        Some(inner) if !inner.replace("\"\"", "").contains('"') => unquote_reference(&inner.replace("\"\"", "\"")),
+        Some(inner) if !inner.replace("\"\"", "").contains('"') => {
+            let inner = inner.replace("\"\"", "\"");
+            unquote_words(&inner, &inner)
+        }
         // The number 0 is a reference, unlike the empty text.
         _ if text.is_empty() && reference.contains(char::is_numeric) => "0".into(),
-        _ => text,
+        _ => text.into(),
     }
 }
 
@@ -74,4 +102,82 @@ fn replace_typographic_character(character: char) -> char {
 /// Returns whether `text` has only ASCII digits.
 pub fn is_number(text: &str) -> bool {
     text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+    use super::*;
+
+    /// The stored format, as release 1e56fed8 defines it.
+    fn normalize_directly(reference: &str) -> String {
+        let visible = reference.chars().filter(|&character| !is_invisible(character));
+        let text: String = visible.nfkc().map(replace_typographic_character).collect();
+        let text = Vec::from_iter(text.split_whitespace()).join(" ").trim_start_matches(['\'', ' ']).to_lowercase();
+        if is_number(&text) { text.trim_start_matches('0').into() } else { text.nfkc().collect() }
+    }
+
+    fn unquote_directly(reference: &str) -> String {
+        let text = normalize_directly(reference);
+        let quoted = text.strip_prefix('=').unwrap_or(&text).trim_start();
+        match quoted.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')) {
+            Some(inner) if !inner.replace("\"\"", "").contains('"') => unquote_directly(&inner.replace("\"\"", "\"")),
+            _ if text.is_empty() && reference.contains(char::is_numeric) => "0".into(),
+            _ => text,
+        }
+    }
+
+    fn quote_text(text: &str) -> String {
+        format!("\"{}\"", text.replace('"', "\"\""))
+    }
+
+    fn check_reference(reference: &str) {
+        let expected = (normalize_directly(reference), unquote_directly(reference));
+        assert_eq!((normalize_reference(reference), unquote_reference(reference)), expected, "{reference:?}");
+    }
+
+    #[test]
+    fn every_character_and_random_texts_normalize_as_in_the_stored_format() {
+        let mut changing_characters = Vec::new();
+        for character in char::MIN..=char::MAX {
+            let text = character.to_string();
+            check_reference(&text);
+            check_reference(&quote_text(&text));
+            if normalize_directly(&text) != text || text.nfd().count() > 1 {
+                changing_characters.push(character);
+            }
+        }
+        changing_characters.retain(|character| !('\u{ac20}'..='\u{d7a3}').contains(character));
+        let marks = Vec::from_iter(('\u{300}'..='\u{36f}').chain(['\u{1161}', '\u{11a8}', '\u{3099}']));
+        let special = Vec::from_iter("  \t\u{a0}''\"\"“’==0001IJHΣΑΩİſ.·-–\u{2800}\u{200b}".chars());
+        let mut random = StdRng::seed_from_u64(0);
+        for _ in 0..300_000 {
+            let mut text = String::new();
+            for _ in 0..random.random_range(1..8) {
+                let alphabet = [&changing_characters, &marks, &special, &special][random.random_range(0..4)];
+                text.extend(alphabet.choose(&mut random));
+                if random.random_bool(0.2) {
+                    text = format!("{}{}", ["", "=", "'= "].choose(&mut random).unwrap(), quote_text(&text));
+                }
+            }
+            check_reference(&text);
+        }
+    }
+
+    #[test]
+    fn levels_of_quotation_marks_do_not_multiply_the_cost() {
+        let plain = "\u{fdfa}".repeat(36);
+        let quoted = (0..4).fold(plain.clone(), |text, _| quote_text(&text));
+        let mut min_durations = [Duration::MAX; 2];
+        // The shortest of many runs is independent of the machine's load.
+        for index in (0..2_000).map(|run| run % 2) {
+            let start_time = Instant::now();
+            std::hint::black_box(unquote_reference([&plain, &quoted][index]));
+            min_durations[index] = min_durations[index].min(start_time.elapsed());
+        }
+        assert!(min_durations[1] < 2 * min_durations[0], "{min_durations:?}");
+    }
 }

@@ -162,7 +162,12 @@ fn main() -> Result<()> {
                 database.create_view(options.derive_sender(number)),
                 [TransferKey::from_reference(recipient, &asset, &reference)],
             );
-            !view.create_reader(None, u64::MAX).list_transfers(&keys, 0, usize::MAX).unwrap().unwrap()[0].is_empty()
+            let mut reader = view.create_reader(None, u64::MAX);
+            let mut search = nilvara_index::TransferSearch::start(&reader, &keys, 0, usize::MAX).unwrap().unwrap();
+            while !search.is_finished() {
+                search.read_transactions(&mut reader, &keys, std::time::Instant::now()).unwrap();
+            }
+            search.entry_count > 0
         });
     }
     Ok(())

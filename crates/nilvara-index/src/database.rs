@@ -18,11 +18,11 @@ use nilvara_types::PublicKey;
 use parking_lot::Mutex;
 
 use crate::{
-    AccountView, Result, TableBuilder,
+    AccountView, IndexError, Result, TableBuilder,
     absence_cache::AbsenceCache,
     keys::{AccountHash, Key, KeyHasher},
-    manifest::{AccountMark, Coverage, Manifest, remove_other_files},
-    table::{Table, TableWriter, scan_tables},
+    manifest::{AccountMark, Coverage, Manifest, discard_files, update_ranges},
+    table::{Table, TableInfo, TableWriter, scan_tables},
 };
 
 const MIN_FREE_BYTES: u64 = 8 << 20;
@@ -62,6 +62,11 @@ impl IndexOptions {
             initialize_thread: store_options.initialize_thread,
         }
     }
+
+    /// Returns whether the tables may have the only copy of a transaction, from this run or from an earlier one.
+    pub(crate) fn has_bodies(&self) -> io::Result<bool> {
+        Ok(self.stores_bodies || Manifest::has_copy(&self.directory)?)
+    }
 }
 
 struct State {
@@ -92,12 +97,16 @@ pub struct IndexDatabase {
     pub(crate) options: IndexOptions,
     hasher: KeyHasher,
     served_hash: u64,
+    /// See [`IndexOptions::has_bodies`].
+    has_bodies: bool,
     state: Mutex<State>,
     absences: Arc<AbsenceCache>,
     /// Held during a write. A reader never waits for it.
     manifest_lock: Mutex<()>,
     /// Ends the merges and the fetches.
     pub(crate) is_closed: AtomicBool,
+    /// Whether a table has been found damaged since the last attempt to recover the damaged tables.
+    pub(crate) has_new_damage: AtomicBool,
 }
 
 /// The inputs of a merge, and the accounts that it retains at `dropped_heights`.
@@ -120,22 +129,42 @@ pub(crate) fn select_similar_tables<'a>(tables: impl Iterator<Item = &'a Arc<Tab
     classes.filter(|class| class.1.len() >= MERGE_FACTOR).min_by_key(|class| class.0).map(|class| class.1)
 }
 
+fn log_damaged_table(TableInfo { first_height, last_height, .. }: TableInfo, error: &IndexError) {
+    tracing::warn!(%error, first_height, last_height, "replacing a table from its intact pages, the blocks and the peers");
+}
+
 impl IndexDatabase {
     pub fn open(options: IndexOptions) -> Result<Self> {
         fs::create_dir_all(&options.directory)?;
-        let manifest = Manifest::read(&options.directory)?;
-        let manifest = manifest.filter(|manifest| manifest.stores_bodies || !options.stores_bodies);
-        remove_other_files(&options.directory, manifest.as_ref())?;
+        let mut has_bodies = options.has_bodies()?;
+        let manifest = Manifest::read(&options.directory, has_bodies)?;
+        match &manifest {
+            Some(manifest) => manifest.remove_other_files(&options.directory)?,
+            None => discard_files(&options.directory, has_bodies)?,
+        }
         let hasher = manifest.as_ref().map_or_else(|| KeyHasher(rand::random()), |manifest| manifest.hasher);
         let served_hash = options.served_accounts.iter().fold(0, |hash, account| hash ^ hasher.hash_value(account));
         let (mut coverage, mut tables) = (Coverage::default(), Vec::new());
         if let Some(manifest) = manifest {
-            let open_table = |info| Table::open(&options.directory, info).map(Arc::new);
-            (coverage, tables) = (manifest.coverage, manifest.tables.into_iter().map(open_table).try_collect()?);
+            coverage = manifest.coverage;
+            has_bodies |= coverage.has_bodies();
             if manifest.served_hash != served_hash {
                 coverage.forget_dropped_heights();
             }
+            if options.stores_bodies {
+                coverage.remove_pointer_heights();
+            }
+            for info in manifest.tables {
+                match Table::open(&options.directory, info) {
+                    Err(error @ IndexError::Damaged(_)) => {
+                        log_damaged_table(info, &error);
+                        coverage.add_damaged_table(info);
+                    }
+                    table => tables.push(Arc::new(table?)),
+                }
+            }
         }
+        let has_new_damage = (!coverage.damaged_tables.is_empty()).into();
         let state = State {
             stored_coverage: coverage.clone(),
             coverage,
@@ -147,6 +176,8 @@ impl IndexDatabase {
             options,
             hasher,
             served_hash,
+            has_bodies,
+            has_new_damage,
             state: state.into(),
             absences: Arc::default(),
             manifest_lock: ().into(),
@@ -219,9 +250,9 @@ impl IndexDatabase {
         let mut state = self.state.lock();
         state.add_tables(table);
         let coverage = &mut state.coverage;
-        let mut heights = coverage.list_indexed_heights();
-        heights.extend(is_covered.then_some(block.height..block.height + 1));
-        coverage.ranges = heights.into_iter().collect();
+        let heights = is_covered.then_some(block.height..block.height + 1);
+        update_ranges(&mut coverage.ranges, |set| set.extend(heights.clone()));
+        update_ranges(&mut coverage.pointer_ranges, |set| set.extend(heights.filter(|_| !self.options.stores_bodies)));
         if block.height > coverage.height {
             (coverage.height, coverage.hash) = (block.height, block.hash);
         }
@@ -237,6 +268,45 @@ impl IndexDatabase {
         state.add_tables(tables);
         self.update_mark(&mut state.coverage, view.account, mark);
         true
+    }
+
+    /// Stops using each table whose failed read fails again. Returns whether there is one.
+    pub(crate) fn exclude_damaged_tables(&self) -> bool {
+        let tables = self.state.lock().tables.clone();
+        let damaged = Vec::from_iter(tables.iter().filter_map(|table| Some((table, table.confirm_damage()?))));
+        for (table, error) in &damaged {
+            let (_guard, state) = (self.manifest_lock.lock(), &mut *self.state.lock());
+            let Some(index) = state.tables.iter().position(|other| Arc::ptr_eq(table, other)) else { continue };
+            log_damaged_table(table.info, error);
+            self.has_new_damage.store(true, Ordering::SeqCst);
+            state.edit_tables().remove(index);
+            state.coverage.add_damaged_table(table.info);
+            state.stored_coverage.add_damaged_table(table.info);
+            state.discard_count += 1;
+        }
+        !damaged.is_empty()
+    }
+
+    /// Stores `tables`, which have entries of the damaged table `info`. If `is_replaced`, the manifest no longer lists that as
+    /// damaged.
+    pub(crate) fn add_recovered_tables(
+        &self,
+        info: TableInfo,
+        tables: Vec<Arc<Table>>,
+        is_replaced: bool,
+    ) -> Result<()> {
+        let _guard = self.manifest_lock.lock();
+        let state = self.state.lock();
+        let files = Vec::from_iter(state.tables.iter().filter(|table| table.is_listed()).chain(&tables).cloned());
+        let mut coverage = state.stored_coverage.clone();
+        drop(state);
+        let is_kept = |other: &TableInfo| !is_replaced || *other != info;
+        coverage.damaged_tables.retain(is_kept);
+        self.write_manifest(coverage, &files, &[], None)?;
+        let mut state = self.state.lock();
+        state.coverage.damaged_tables.retain(is_kept);
+        state.add_tables(tables);
+        Ok(())
     }
 
     pub(crate) fn count_memory_bytes(&self) -> u64 {
@@ -302,10 +372,9 @@ impl IndexDatabase {
         inputs: &[Arc<Table>],
         output: Option<Arc<Table>>,
     ) -> Result<()> {
-        let (hasher, served_hash, stores_bodies) = (self.hasher, self.served_hash, self.options.stores_bodies);
         let tables = files.iter().map(|table| table.info).collect();
-        let manifest = Manifest { hasher, stores_bodies, served_hash, coverage, tables };
-        manifest.write(&self.options.directory)?;
+        let manifest = Manifest { hasher: self.hasher, served_hash: self.served_hash, coverage, tables };
+        manifest.write(&self.options.directory, self.has_bodies)?;
         let generation = inputs.iter().map(|table| table.generation.load(Ordering::SeqCst)).max().unwrap_or(0);
         output.iter().for_each(|table| table.generation.store(generation, Ordering::SeqCst));
         let mut state = self.state.lock();
@@ -346,6 +415,10 @@ impl IndexDatabase {
         let output = self.write_table(merge)?;
         let _guard = self.manifest_lock.lock();
         let state = self.state.lock();
+        // A recovery can list the file of a damaged input again, so this merge must not delete it.
+        if !merge.tables.iter().all(|input| state.tables.iter().any(|table| Arc::ptr_eq(input, table))) {
+            return Ok(());
+        }
         let is_kept =
             |table: &&Arc<Table>| table.is_listed() && !merge.tables.iter().any(|input| Arc::ptr_eq(input, table));
         let files = Vec::from_iter(state.tables.iter().filter(is_kept).chain([&output]).cloned());

@@ -5,8 +5,9 @@
 //! come only from the node's own blocks, and are complete if their number is that of the ledger.
 
 use std::{
+    cmp::Reverse,
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -14,35 +15,34 @@ use std::{
 use foldhash::HashMap;
 use nilvara_ledger::{LedgerReader, OutcomeState};
 use nilvara_storage::{AccountSet, allow_archive_reads};
-use nilvara_types::{OutcomeChain, PeerId, PublicKey};
+use nilvara_types::{PeerId, PublicKey};
 use rand::seq::SliceRandom;
 
 use crate::{
-    AccountView, IndexDatabase, IndexError, Location, Result, TableBuilder,
-    database::{FLUSH_BYTES, Merge, select_similar_tables},
+    AccountView, IndexDatabase, IndexError, Location, Result,
+    account_copy::{AccountCopy, append_batch},
     handle::SharedState,
     manifest::AccountMark,
-    peer_protocol::request_batches,
+    peer_protocol::{TransferEnd, request_batches},
     record::Record,
-    table::{Table, TableWriter},
+    table::TableWriter,
 };
 
 const MAX_THREAD_COUNT: usize = 8;
 /// Accounts with more payments share a quarter of the threads, so that they delay no others.
 const MAX_SMALL_PAYMENT_COUNT: u64 = 10_000;
 const MAX_QUEUE_LENGTH: usize = 256;
-/// A failed account is fetched again after this time, plus [`RETRY_FACTOR`] times the duration of the failure.
+/// A failed account is fetched again after this time, plus [`RETRY_FACTOR`] times the time that the answering sources took.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_FACTOR: u32 = 10;
 const MAX_FAILURE_COUNT: usize = 4_096;
 /// A peer gets this time, plus a time for each payment that it has sent. Only the last one reveals a lie, so that time starts
-/// near an honest peer's, and doubles with each peer that exceeds it. Such a peer gets another turn, up to the maximum.
+/// near an honest peer's, and doubles with each peer that exceeds it. Beyond the maximum, it gets a last turn at half of
+/// its own rate, after all faster peers.
 const MIN_PEER_TIME: Duration = Duration::from_secs(3);
 const MIN_TIME_PER_PAYMENT: Duration = Duration::from_micros(64);
 const MAX_TIME_PER_PAYMENT: Duration = Duration::from_micros(2_048);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
-/// What a fetch that needs files leaves to the log, beyond `storage.min_free_bytes`.
-const FREE_SPACE_MARGIN: u64 = 1 << 30;
 const HEIGHTS_PER_READ: usize = 1_024;
 
 /// What the ledger counts of one account, at one final height.
@@ -67,10 +67,23 @@ impl AccountCounts {
 pub enum FetchState {
     /// A thread has been fetching the account since this time, and no attempt has failed.
     Running(Instant),
-    /// All threads are busy.
+    /// All threads are busy, or some source has not answered at the last attempt.
     Waiting,
-    /// No source had the account at the last attempt.
+    /// Every source has answered at the last attempt, and none had the account.
     Failed,
+}
+
+/// An attempt that has not completed the account.
+pub(crate) struct Failure {
+    retry_time: Instant,
+    /// The peers that were asked. `None` unless every source has answered.
+    answered_peers: Option<Vec<PeerId>>,
+}
+
+impl Failure {
+    fn new(work_duration: Duration, answered_peers: Option<Vec<PeerId>>) -> Self {
+        Self { retry_time: Instant::now() + MIN_RETRY_INTERVAL + work_duration * RETRY_FACTOR, answered_peers }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -85,7 +98,7 @@ pub(crate) struct FetchQueue {
     waiting: VecDeque<Job>,
     running: HashMap<PublicKey, (Job, Instant)>,
     /// By account and `needs_plain`.
-    retry_times: HashMap<(PublicKey, bool), Instant>,
+    failures: HashMap<(PublicKey, bool), Failure>,
     /// The peer that has supplied the last account.
     preferred_peer: Option<PeerId>,
 }
@@ -100,14 +113,13 @@ impl FetchQueue {
         Some(job)
     }
 
-    fn finish_job(&mut self, Job { account, needs_plain, .. }: Job, is_complete: bool) {
-        let duration = self.running.remove(&account).map_or(Duration::ZERO, |(_, start_time)| start_time.elapsed());
-        if self.retry_times.len() >= MAX_FAILURE_COUNT {
-            self.retry_times.clear();
+    fn finish_job(&mut self, Job { account, needs_plain, .. }: Job, failure: Option<Failure>) {
+        self.running.remove(&account);
+        if self.failures.len() >= MAX_FAILURE_COUNT {
+            self.failures.clear();
         }
-        self.retry_times.remove(&(account, needs_plain));
-        let retry_time = Instant::now() + MIN_RETRY_INTERVAL + duration * RETRY_FACTOR;
-        self.retry_times.extend((!is_complete).then_some(((account, needs_plain), retry_time)));
+        self.failures.remove(&(account, needs_plain));
+        self.failures.extend(failure.map(|failure| ((account, needs_plain), failure)));
     }
 }
 
@@ -115,10 +127,15 @@ impl SharedState {
     /// Starts to fetch `account`, unless that is under way or has just failed.
     pub(crate) fn request_account(self: &Arc<Self>, account: PublicKey, needs_plain: bool) -> FetchState {
         let is_large = needs_plain || self.ledger.get_outcome_state(&account).chain.count > MAX_SMALL_PAYMENT_COUNT;
+        let peers = self.peers.list_peers();
         let mut queue = self.fetch_queue.lock();
-        let retry_time = queue.retry_times.get(&(account, needs_plain)).copied();
+        let failure = queue.failures.get(&(account, needs_plain));
+        let is_due = failure.is_none_or(|failure| failure.retry_time <= Instant::now());
+        let has_failed = failure.is_some();
+        let answered_peers = failure.and_then(|failure| failure.answered_peers.as_ref());
+        let lacks_source = answered_peers.is_some_and(|answered| peers.iter().all(|peer| answered.contains(peer)));
         let is_known = queue.running.contains_key(&account) || queue.waiting.iter().any(|job| job.account == account);
-        if !is_known && queue.waiting.len() < MAX_QUEUE_LENGTH && retry_time.is_none_or(|time| time <= Instant::now()) {
+        if !is_known && queue.waiting.len() < MAX_QUEUE_LENGTH && is_due {
             queue.waiting.push_back(Job { account, needs_plain, is_large });
         }
         if let Some(first_job) = queue.start_job() {
@@ -128,10 +145,10 @@ impl SharedState {
                 queue.running.remove(&first_job.account);
             }
         }
-        match (retry_time, queue.running.get(&account)) {
-            (Some(_), _) => FetchState::Failed,
-            (None, Some(&(_, start_time))) => FetchState::Running(start_time),
-            (None, None) => FetchState::Waiting,
+        match queue.running.get(&account) {
+            _ if lacks_source => FetchState::Failed,
+            Some(&(_, start_time)) if !has_failed => FetchState::Running(start_time),
+            _ => FetchState::Waiting,
         }
     }
 
@@ -139,29 +156,34 @@ impl SharedState {
         (self.options.initialize_thread)();
         let mut next_job = Some(first_job);
         while let Some(job) = next_job {
-            let is_complete = self.complete_account(job.account, job.needs_plain);
+            let failure = self.complete_account(job.account, job.needs_plain);
             let mut queue = self.fetch_queue.lock();
-            queue.finish_job(job, is_complete);
+            queue.finish_job(job, failure);
             next_job = queue.start_job();
             drop(queue);
             self.state.send_modify(|_| {});
         }
     }
 
-    /// Returns whether the index now has all batches of `account`, and if `needs_plain`, all its plain transactions.
-    pub(crate) fn complete_account(&self, account: PublicKey, needs_plain: bool) -> bool {
+    /// Returns `None` if the index now has all batches of `account`, and if `needs_plain`, all its plain transactions.
+    pub(crate) fn complete_account(&self, account: PublicKey, needs_plain: bool) -> Option<Failure> {
         let (counts, deadline) = (AccountCounts::read(&self.ledger, &account), Instant::now() + INDEX_TIMEOUT);
         while self.state.borrow().height < counts.outcomes.final_height && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(2));
         }
-        let Some(database) = self.state.borrow().database.clone() else { return false };
+        let Some(database) = self.state.borrow().database.clone() else {
+            return Some(Failure::new(Duration::ZERO, None));
+        };
         database.record_use(account, counts.outcomes.chain.count + counts.plain_count);
-        let fetch = Fetch { shared: self, view: database.create_view(account), database: &database, counts };
-        let result = fetch.try_sources(needs_plain).inspect_err(|error| {
+        let start_time = Instant::now();
+        let may_recover = database.has_new_damage.load(Ordering::SeqCst);
+        let fetch =
+            Fetch { shared: self, view: database.create_view(account), database: &database, counts, may_recover };
+        fetch.try_sources(needs_plain).unwrap_or_else(|error| {
             tracing::warn!(%account, %error, "cannot complete the payment index of an account");
-            self.report_error(error);
-        });
-        result.unwrap_or(false)
+            self.report_error(&error);
+            Some(Failure::new(start_time.elapsed(), None))
+        })
     }
 }
 
@@ -169,8 +191,17 @@ impl SharedState {
 enum Source {
     /// The transactions that the index has in spite of its gaps. It may have all, as for a new account.
     Index,
-    Peer(PeerId),
+    /// With the time per payment of its last turn, if that has exceeded the maximum.
+    Peer(PeerId, Option<Duration>),
     Store,
+}
+
+enum SourceResult {
+    /// What the source's transactions have proven, which may be nothing.
+    Answered(AccountMark),
+    /// The peer has exceeded its time, at this time per payment.
+    Late(Duration),
+    NoAnswer,
 }
 
 struct Fetch<'a> {
@@ -178,14 +209,16 @@ struct Fetch<'a> {
     database: &'a IndexDatabase,
     view: AccountView,
     counts: AccountCounts,
+    /// Whether `view` may lack entries that the index is about to recover from a damaged table.
+    may_recover: bool,
 }
 
 impl Fetch<'_> {
-    fn try_sources(&self, needs_plain: bool) -> Result<bool> {
+    fn try_sources(&self, needs_plain: bool) -> Result<Option<Failure>> {
         let AccountCounts { outcomes: OutcomeState { final_height, chain, last_legacy_height }, plain_count } =
             self.counts;
         if self.view.height() < final_height {
-            return Ok(false);
+            return Ok(Some(Failure::new(Duration::ZERO, None)));
         }
         let batch_heights = last_legacy_height.unwrap_or(final_height) + 1..=final_height;
         let mut batch_gap = self.view.find_batch_gap(batch_heights).filter(|_| chain.count > 0);
@@ -194,63 +227,69 @@ impl Fetch<'_> {
         peers.shuffle(&mut rand::rng());
         let preferred_peer = self.shared.fetch_queue.lock().preferred_peer;
         peers.sort_by_key(|peer| Some(*peer) != preferred_peer);
-        let mut sources = VecDeque::from_iter(peers.into_iter().map(Source::Peer).chain([Source::Store]));
-        sources.push_front(Source::Index);
-        let mut time_per_payment = MIN_TIME_PER_PAYMENT;
-        while let Some(source) = sources.pop_front() {
-            let is_peer = matches!(source, Source::Peer(_));
+        let peer_sources = peers.iter().map(|peer| Source::Peer(*peer, None));
+        let mut sources = VecDeque::from_iter([Source::Index].into_iter().chain(peer_sources).chain([Source::Store]));
+        let (mut time_per_payment, mut slow_peers) = (MIN_TIME_PER_PAYMENT, Vec::new());
+        let (mut work_duration, mut have_all_answered) = (Duration::ZERO, !self.may_recover);
+        while let Some(source) = sources.pop_front().or_else(|| slow_peers.pop().map(|(_, source)| source)) {
+            let is_peer = matches!(source, Source::Peer(..));
             let Some(last_height) = batch_gap.max(plain_gap.filter(|_| !is_peer)) else { continue };
-            let mark = match self.try_source(source, last_height, time_per_payment) {
-                Ok(Some(mark)) => mark,
-                Ok(None) if time_per_payment < MAX_TIME_PER_PAYMENT => {
+            let start_time = Instant::now();
+            let result = self.try_source(source, last_height, time_per_payment);
+            if !matches!(result, Ok(SourceResult::NoAnswer) | Err(IndexError::Store(_))) {
+                work_duration += start_time.elapsed();
+            }
+            let mark = match (result, source) {
+                (Ok(SourceResult::Answered(mark)), _) => mark,
+                (Ok(SourceResult::Late(_)), Source::Peer(_, None)) if time_per_payment < MAX_TIME_PER_PAYMENT => {
                     time_per_payment *= 2;
                     sources.push_back(source);
                     continue;
                 }
-                Ok(None) | Err(IndexError::MissingBlock(_) | IndexError::Store(_)) => continue,
-                Err(error) => return Err(error),
+                (Ok(SourceResult::Late(own_time)), Source::Peer(peer, None)) => {
+                    slow_peers.push((Reverse(own_time), Source::Peer(peer, Some(own_time))));
+                    slow_peers.sort_by_key(|entry| entry.0);
+                    continue;
+                }
+                (Err(IndexError::MissingBlock(_)), _) => continue,
+                (Err(IndexError::Store(error)), _) => {
+                    tracing::warn!(account = %self.view.account, %error, "cannot read an account's stored transactions");
+                    have_all_answered = false;
+                    continue;
+                }
+                (Ok(_), _) => {
+                    have_all_answered = false;
+                    continue;
+                }
+                (Err(error), _) => return Err(error),
             };
             self.shared.state.send_if_modified(|_| mark != AccountMark::default());
             batch_gap.take_if(|height| *height <= mark.batch_height);
             plain_gap.take_if(|height| *height <= mark.plain_height);
-            if let Source::Peer(peer) = source {
+            if let Source::Peer(peer, _) = source {
                 self.shared.fetch_queue.lock().preferred_peer = batch_gap.is_none().then_some(peer);
             }
         }
-        Ok(batch_gap.is_none() && plain_gap.is_none())
+        Ok(batch_gap.or(plain_gap).map(|_| Failure::new(work_duration, have_all_answered.then_some(peers))))
     }
 
-    /// Returns what the transactions of `source` up to `last_height` have proven, or `None` if a peer is too slow.
-    fn try_source(&self, source: Source, last_height: u64, time_per_payment: Duration) -> Result<Option<AccountMark>> {
-        let (Self { shared, view, counts, .. }, mut copy) = (self, AccountCopy::new(self));
+    /// Verifies the transactions of `source` up to `last_height`, and adds them to the index.
+    fn try_source(&self, source: Source, last_height: u64, time_per_payment: Duration) -> Result<SourceResult> {
+        let Self { shared, view, counts, .. } = self;
+        let mut copy = AccountCopy::new(self.database, counts.outcomes.last_legacy_height);
         let expected_chain = counts.outcomes.chain;
         let reader = view.create_reader(Some(&shared.store), counts.outcomes.final_height);
         let mut first_indexed_height = last_height + 1;
         match source {
-            // A merge may be dropping what the index has of any other account.
             Source::Index if view.is_retained => first_indexed_height = 0,
-            Source::Index => {}
-            Source::Peer(peer) => {
-                // After a short outage the gap is a small part of a large account.
-                let first_height = self.find_first_gap_height().min(last_height);
-                view.create_reader(Some(&shared.store), first_height - 1).scan_batches(
-                    Location::default(),
-                    |record| {
-                        append_batch(&mut copy.chain, &record);
-                        Ok(self.database.check_open().is_ok())
-                    },
-                )?;
-                let (mut deadline, mut is_late) = (Instant::now() + MIN_PEER_TIME, false);
-                let add_batch = |record| {
-                    let (start_time, previous_count) = (Instant::now(), copy.chain.count);
-                    copy.add_record(&record)?;
-                    // This node's own work, such as a merge, does not count.
-                    deadline += start_time.elapsed() + time_per_payment * (copy.chain.count - previous_count) as u32;
-                    is_late = Instant::now() >= deadline;
-                    Ok(copy.chain.count <= expected_chain.count && !is_late)
-                };
-                if !request_batches((&*shared.peers, peer), view.account, first_height..=last_height, add_batch)? {
-                    return Ok((!is_late).then(AccountMark::default));
+            // A merge may be dropping what the index has of any other account, so that is copied.
+            Source::Index => view
+                .create_reader(Some(&shared.store), last_height)
+                .scan_batches(Location::default(), |record| copy.add_record(&record).map(|()| true))?,
+            Source::Peer(peer, own_time) => {
+                let time_per_payment = own_time.map_or(time_per_payment, |time| 2 * time);
+                if let Some(result) = self.copy_peer_batches(peer, last_height, time_per_payment, &mut copy)? {
+                    return Ok(result);
                 }
             }
             Source::Store => self.copy_stored_transactions(last_height, &mut copy)?,
@@ -263,8 +302,8 @@ impl Fetch<'_> {
             && copy.plain_count + reader.count_plain_transactions(first_indexed_height)? == counts.plain_count;
         let has_batches = copy.chain == expected_chain;
         // Only the chain makes a peer's batches trustworthy.
-        if !has_batches && (!has_plain || matches!(source, Source::Peer(_))) {
-            return Ok(Some(AccountMark::default()));
+        if !has_batches && (!has_plain || matches!(source, Source::Peer(..))) {
+            return Ok(SourceResult::Answered(AccountMark::default()));
         }
         let mark = AccountMark {
             batch_height: if has_batches { last_height } else { 0 },
@@ -273,7 +312,50 @@ impl Fetch<'_> {
             ..AccountMark::default()
         };
         copy.tables.extend(copy.builder.take_table(TableWriter::create(None, 0)?)?);
-        Ok(Some(if self.database.add_account(view, copy.tables, mark) { mark } else { AccountMark::default() }))
+        let is_added = self.database.add_account(view, copy.tables, mark);
+        Ok(if is_added { SourceResult::Answered(mark) } else { SourceResult::NoAnswer })
+    }
+
+    /// Returns `None` if `peer` has sent its last page.
+    fn copy_peer_batches(
+        &self,
+        peer: PeerId,
+        last_height: u64,
+        time_per_payment: Duration,
+        copy: &mut AccountCopy,
+    ) -> Result<Option<SourceResult>> {
+        let Self { shared, view, counts, .. } = self;
+        // After a short outage the gap is a small part of a large account.
+        let mut first_height = self.find_first_gap_height().min(last_height);
+        let result =
+            view.create_reader(Some(&shared.store), first_height - 1).scan_batches(Location::default(), |record| {
+                append_batch(&mut copy.chain, &record);
+                Ok(self.database.check_open().is_ok())
+            });
+        match result {
+            Err(IndexError::MissingBlock(_) | IndexError::Store(_)) => {
+                (first_height, copy.chain) = (1, Default::default())
+            }
+            result => result?,
+        }
+        let (first_count, mut receive_time, mut peer_time) = (copy.chain.count, Instant::now(), Duration::ZERO);
+        let mut late_result = None;
+        let add_batch = |record| {
+            // This node's own work, such as a merge, does not count.
+            peer_time += receive_time.elapsed();
+            copy.add_record(&record)?;
+            receive_time = Instant::now();
+            let payment_count = (copy.chain.count - first_count) as f64;
+            if peer_time >= MIN_PEER_TIME + time_per_payment.mul_f64(payment_count) {
+                late_result = Some(SourceResult::Late(peer_time.div_f64(payment_count.max(1.0))));
+            }
+            Ok(copy.chain.count <= counts.outcomes.chain.count && late_result.is_none())
+        };
+        Ok(match request_batches((&*shared.peers, peer), view.account, first_height..=last_height, add_batch)? {
+            TransferEnd::LastPage => None,
+            TransferEnd::NoAnswer => Some(SourceResult::NoAnswer),
+            TransferEnd::Aborted => late_result.or(Some(SourceResult::Answered(AccountMark::default()))),
+        })
     }
 
     /// Returns the first height at which the index may lack a batch of the account, now or after a running merge.
@@ -301,62 +383,6 @@ impl Fetch<'_> {
                         })?;
                     }
                 }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn append_batch(chain: &mut OutcomeChain, Record { location, transaction, rejections }: &Record) {
-    chain.append_batch(location.height, location.transaction_index, transaction, rejections);
-}
-
-/// The unverified transactions of one source. No reader sees its tables, and dropping them removes their files.
-struct AccountCopy<'a> {
-    database: &'a IndexDatabase,
-    last_legacy_height: u64,
-    builder: TableBuilder,
-    tables: Vec<Arc<Table>>,
-    chain: OutcomeChain,
-    plain_count: u64,
-}
-
-impl<'a> AccountCopy<'a> {
-    fn new(&Fetch { database, counts, .. }: &Fetch<'a>) -> Self {
-        let (builder, last_legacy_height) =
-            (database.create_builder(), counts.outcomes.last_legacy_height.unwrap_or(u64::MAX));
-        Self {
-            database,
-            last_legacy_height,
-            builder,
-            tables: Vec::new(),
-            chain: OutcomeChain::default(),
-            plain_count: 0,
-        }
-    }
-
-    /// The index's own limit is half of the one below which the store deletes blocks, and a fetch must never cause that.
-    fn check_free_space(&self, byte_count: u64) -> std::io::Result<()> {
-        self.database
-            .check_free_space(self.database.options.min_free_bytes.saturating_add(FREE_SPACE_MARGIN + byte_count))
-    }
-
-    fn add_record(&mut self, record: &Record) -> Result<()> {
-        self.database.check_open()?;
-        match record.transaction.as_batch() {
-            Some(_) => append_batch(&mut self.chain, record),
-            None => self.plain_count += 1,
-        }
-        let is_legacy = record.location.height <= self.last_legacy_height;
-        self.builder.add_transaction(record.location, record.get_result(), is_legacy, true);
-        if self.builder.count_bytes() >= FLUSH_BYTES {
-            self.check_free_space(FLUSH_BYTES)?;
-            self.tables
-                .extend(self.builder.take_table(TableWriter::create(Some(&self.database.options.directory), 0)?)?);
-            while let Some(merge) = select_similar_tables(self.tables.iter()).map(Merge::new) {
-                self.check_free_space(merge.tables.iter().map(|table| table.byte_count).sum())?;
-                self.tables.retain(|table| !merge.tables.iter().any(|input| Arc::ptr_eq(input, table)));
-                self.tables.push(self.database.write_table(&merge)?);
             }
         }
         Ok(())

@@ -92,7 +92,7 @@ impl PaymentIndex {
         peer_protocol::answer_request(database.as_deref(), &self.shared.store, body)
     }
 
-    /// Starts a rebuild if `error`, from an [`AccountReader`](crate::AccountReader), shows damage.
+    /// Starts a repair if `error`, from an [`AccountReader`](crate::AccountReader), shows damage.
     pub fn report_error(&self, error: &IndexError) {
         self.shared.report_error(error);
         self.thread.unpark();

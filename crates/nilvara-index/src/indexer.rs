@@ -1,7 +1,7 @@
 //! One thread follows the final height. Another fills the gaps below it from the store, and may wait for the archive.
 
 use std::{
-    fs,
+    fs, io,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -18,7 +18,7 @@ use rangemap::RangeSet;
 
 use crate::{
     IndexDatabase, IndexError, IndexState, Location, Result, TableBuilder, database::FLUSH_BYTES, handle::SharedState,
-    manifest::remove_other_files,
+    manifest::discard_files,
 };
 
 /// An index that is further behind jumps to the final height, so that it answers for most accounts at once.
@@ -36,14 +36,15 @@ impl SharedState {
     /// No error stops the node, because finality does not depend on the index.
     pub fn run_until_stopped(&self) {
         (self.options.initialize_thread)();
-        let (mut is_damaged, mut retry_time) = (false, Instant::now());
+        let (mut is_unusable, mut retry_time, mut failure_time) = (false, Instant::now(), None::<Instant>);
         while !self.is_stopping.load(Ordering::SeqCst) {
             if Instant::now() < retry_time {
                 thread::park_timeout(SCAN_INTERVAL);
-            } else if let Err(error) = self.run_database(is_damaged) {
-                let was_damaged = std::mem::replace(&mut is_damaged, matches!(error, IndexError::Damaged(_)));
-                tracing::warn!(%error, is_rebuilding = is_damaged, "payment look-ups answer unknown until the index reopens");
-                if was_damaged || !is_damaged {
+            } else if let Err(error) = self.run_database(is_unusable) {
+                is_unusable = matches!(error, IndexError::Damaged(_));
+                tracing::warn!(%error, is_rebuilding = is_unusable, "payment look-ups answer unknown until the index reopens");
+                // Only a repeated failure lets the store prune blocks that the index lacks.
+                if failure_time.replace(Instant::now()).is_some_and(|time| time.elapsed() < 2 * RETRY_INTERVAL) {
                     self.store.set_pruning_limit(None);
                     retry_time = Instant::now() + RETRY_INTERVAL;
                 }
@@ -51,13 +52,13 @@ impl SharedState {
         }
     }
 
-    fn run_database(&self, is_damaged: bool) -> Result<()> {
+    /// Returns damage only if no table is usable: the manifest is lost, or the index is of another history.
+    fn run_database(&self, is_unusable: bool) -> Result<()> {
         self.store.set_pruning_limit(Some(0));
-        if is_damaged && fs::exists(&self.options.directory)? {
-            remove_other_files(&self.options.directory, None)?;
+        if is_unusable && fs::exists(&self.options.directory)? {
+            discard_files(&self.options.directory, self.options.has_bodies()?)?;
         }
         let database = Arc::new(IndexDatabase::open(self.options.clone())?);
-        self.is_damaged.store(false, Ordering::SeqCst);
         let indexer =
             Indexer { shared: self, database: &database, is_flush_failing: false.into(), gaps: Mutex::default() };
         thread::scope(|scope| {
@@ -69,6 +70,8 @@ impl SharedState {
                 let (indexer, waiting_threads) = (&indexer, [thread::current(), threads[0].clone()]);
                 let fill_gaps = move || allow_archive_reads(|| indexer.fill_gaps(&waiting_threads));
                 threads.push(create_builder("payment-gaps").spawn_scoped(scope, fill_gaps)?.thread().clone());
+                let recover_tables = || self.recover_tables(&database);
+                threads.push(create_builder("payment-repair").spawn_scoped(scope, recover_tables)?.thread().clone());
                 if !self.options.served_accounts.is_empty() {
                     let complete_accounts = || self.complete_served_accounts(&database);
                     threads
@@ -103,8 +106,9 @@ impl Indexer<'_> {
         let Self { shared, database, .. } = *self;
         let mut scan_time = Instant::now();
         while !shared.is_stopping.load(Ordering::SeqCst) {
-            if shared.is_damaged.load(Ordering::SeqCst) {
-                return Err(IndexError::Damaged("a read of a table has failed".into()));
+            if shared.is_damaged.swap(false, Ordering::SeqCst) && database.exclude_damaged_tables() {
+                *self.gaps.lock() = self.find_gaps();
+                gap_thread.unpark();
             }
             let is_flush_failing = self.is_flush_failing.load(Ordering::SeqCst);
             if database.count_memory_bytes() > MAX_MEMORY_BYTES {
@@ -122,7 +126,7 @@ impl Indexer<'_> {
             let has_jumped = self.get_height() > height + 1;
             if Instant::now() >= scan_time || has_jumped {
                 if !fs::exists(&shared.options.directory)? {
-                    return Err(IndexError::Damaged(format!("{} was deleted", shared.options.directory.display())));
+                    return Err(io::Error::other(format!("{} was deleted", shared.options.directory.display())).into());
                 }
                 if has_jumped || self.gaps.lock().is_empty() {
                     let gaps = self.find_gaps();
@@ -221,15 +225,19 @@ impl Indexer<'_> {
         let (summary, mut builder) =
             (store.read_payload_summary(height).ok()?.into_option()?, self.database.create_builder());
         let is_legacy = ledger.get_last_legacy_height().is_none_or(|legacy_height| height <= legacy_height);
-        let mut add_transaction = |transaction_index, result: TransactionResult| {
+        let add_result = |builder: &mut TableBuilder, location, result: TransactionResult| {
             let stores_body = options.stores_bodies || options.served_accounts.contains(result.transaction.sender());
-            builder.add_transaction(Location { height, transaction_index }, result, is_legacy, stores_body);
+            builder.add_transaction(location, result, is_legacy, stores_body);
         };
+        let locate = |transaction_index| Location { height, transaction_index };
         if let Some(payload) = ledger.take_recent_payload(&summary.hash) {
-            for (index, transaction) in (0..).zip(split_batches(&payload.transactions).flatten()) {
-                let rejections = payload.rejections.select_transaction(index);
-                add_transaction(index, TransactionResult { transaction, rejections });
-            }
+            let results = (0..).zip(split_batches(&payload.transactions).flatten()).map(|(index, transaction)| {
+                (
+                    locate(index),
+                    TransactionResult { transaction, rejections: payload.rejections.select_transaction(index) },
+                )
+            });
+            builder.add_results(&Vec::from_iter(results), add_result);
             return Some((summary, builder));
         }
         for first_index in (0..summary.transaction_count).step_by(CHUNK_LENGTH as usize) {
@@ -237,9 +245,8 @@ impl Indexer<'_> {
             else {
                 return None;
             };
-            for (index, (transaction, rejections)) in (first_index..).zip(&chunk) {
-                add_transaction(index, TransactionResult { transaction, rejections });
-            }
+            let results = chunk.iter().map(|(transaction, rejections)| TransactionResult { transaction, rejections });
+            builder.add_results(&Vec::from_iter((first_index..).map(locate).zip(results)), add_result);
         }
         Some((summary, builder))
     }

@@ -90,7 +90,7 @@ impl Prefix {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) struct AccountHash(u32);
 
 impl AccountHash {
@@ -134,6 +134,11 @@ pub enum TransferKey {
 impl TransferKey {
     pub fn from_reference(recipient: PublicKey, asset: &Asset, reference: &str) -> Self {
         Self::Reference { recipient, asset: asset.clone(), reference: unquote_reference(reference) }
+    }
+
+    pub(crate) fn get_recipient(&self) -> &PublicKey {
+        let (Self::Reference { recipient, .. } | Self::Amount { recipient, .. }) = self;
+        recipient
     }
 }
 

@@ -4,6 +4,7 @@
 //! the tables, and further ones fetch the accounts that the index lacks. Readers get an immutable [`AccountView`].
 
 mod absence_cache;
+mod account_copy;
 mod database;
 mod fetcher;
 mod handle;
@@ -13,10 +14,12 @@ mod maintenance;
 mod manifest;
 mod peer_protocol;
 mod record;
+mod repair;
 mod table;
 mod table_builder;
 #[cfg(test)]
 mod tests;
+mod transfer_search;
 mod view;
 
 use std::io;
@@ -28,7 +31,8 @@ pub use keys::{Location, TransferKey, has_reference_key, select_retired_lane};
 use nilvara_storage::StorageError;
 pub use peer_protocol::Peers;
 pub use table_builder::TableBuilder;
-pub use view::{AccountReader, AccountView, OutcomeEntry, TransferEntry};
+pub use transfer_search::{TransferEntry, TransferSearch};
+pub use view::{AccountReader, AccountView, OutcomeEntry};
 
 pub type Result<T> = std::result::Result<T, IndexError>;
 
@@ -40,7 +44,7 @@ pub enum IndexError {
     Store(#[from] StorageError),
     #[error("the payment index refers to the block at height {0}, which the store lacks")]
     MissingBlock(u64),
-    /// Starts a rebuild.
+    /// Starts a repair.
     #[error("the payment index is damaged: {0}")]
     Damaged(String),
 }

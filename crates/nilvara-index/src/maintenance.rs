@@ -80,7 +80,7 @@ impl SharedState {
             if std::mem::replace(&mut last_gap, gap) != gap {
                 (accounts, retry_interval) = (self.options.served_accounts.iter().copied().collect(), RETRY_INTERVAL);
             }
-            let is_complete = |account| allow_archive_reads(|| self.complete_account(account, false));
+            let is_complete = |account| allow_archive_reads(|| self.complete_account(account, false).is_none());
             accounts.retain(|&account| database.check_open().is_ok() && !is_complete(account));
             thread::park_timeout(if accounts.is_empty() { POLL_INTERVAL } else { retry_interval });
             retry_interval = (2 * retry_interval).min(10 * MERGE_RETRY_INTERVAL);

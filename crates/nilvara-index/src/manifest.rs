@@ -1,9 +1,9 @@
 //! The file that lists the stored tables, and what they are complete for. It is replaced atomically.
 
-use std::{collections::BTreeMap, fs, ops::Range, path::Path};
+use std::{collections::BTreeMap, fs, io, ops::Range, path::Path, time::UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_storage::{read_optional_value_file, write_value_file};
+use nilvara_storage::{StorageError, read_optional_value_file, write_value_file};
 use nilvara_types::{Hash, PublicKey};
 use rangemap::RangeSet;
 
@@ -13,8 +13,13 @@ use crate::{
     table::{TableInfo, get_table_path},
 };
 
-/// The name has the format's version. The index deletes the files of any other, and rebuilds them.
-const FILE_NAME: &str = "manifest-1";
+/// The name has the format's version.
+const FILE_NAME: &str = "manifest-2";
+/// Exists once the tables may have the only copy of a transaction, because they are unreadable without the manifest's hasher.
+const COPY_NAME: &str = "manifest-2-copy";
+/// Of release 1e56fed8.
+const VERSION_1_NAME: &str = "manifest-1";
+const DISCARDED_DIRECTORY: &str = "discarded";
 
 /// Retains one account, and states how much of it the tables have beyond the covered heights.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -41,9 +46,49 @@ pub(crate) struct Coverage {
     /// At these heights the tables may lack every account that is neither served nor marked.
     pub dropped_heights: Range<u64>,
     pub marks: BTreeMap<PublicKey, AccountMark>,
+    /// The heights at which the tables may refer to the store's blocks.
+    pub pointer_ranges: Vec<Range<u64>>,
+    /// No reader uses these tables, and no field above relies on them. Their files are kept.
+    pub damaged_tables: Vec<TableInfo>,
+}
+
+/// Applies `update` to the heights of `ranges`.
+pub(crate) fn update_ranges(ranges: &mut Vec<Range<u64>>, update: impl FnOnce(&mut RangeSet<u64>)) {
+    let mut heights = RangeSet::from_iter(ranges.drain(..));
+    update(&mut heights);
+    ranges.extend(heights);
 }
 
 impl Coverage {
+    /// Withdraws every claim about `heights`. The entries stay, so a fetch can verify an account from them again.
+    fn remove_heights(&mut self, heights: Range<u64>) {
+        if heights.is_empty() {
+            return;
+        }
+        update_ranges(&mut self.ranges, |set| set.remove(heights.clone()));
+        let last_height = heights.start.saturating_sub(1);
+        for mark in self.marks.values_mut() {
+            (mark.batch_height, mark.plain_height) =
+                (mark.batch_height.min(last_height), mark.plain_height.min(last_height));
+        }
+    }
+
+    /// Turns the heights with pointers into gaps, so that the index copies their transactions before the store prunes them.
+    pub fn remove_pointer_heights(&mut self) {
+        std::mem::take(&mut self.pointer_ranges).into_iter().for_each(|heights| self.remove_heights(heights));
+    }
+
+    /// Returns whether the tables have copied the transactions of some indexed height.
+    pub fn has_bodies(&self) -> bool {
+        let pointer_heights = RangeSet::from_iter(self.pointer_ranges.iter().cloned());
+        self.ranges.iter().any(|heights| pointer_heights.gaps(heights).next().is_some())
+    }
+
+    pub fn add_damaged_table(&mut self, info: TableInfo) {
+        self.remove_heights(info.first_height..info.last_height + 1);
+        self.damaged_tables.push(info);
+    }
+
     pub fn list_indexed_heights(&self) -> RangeSet<u64> {
         self.ranges.iter().cloned().collect()
     }
@@ -75,36 +120,118 @@ impl Coverage {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     pub hasher: KeyHasher,
-    /// Whether no table refers to the store's blocks.
-    pub stores_bodies: bool,
     /// Identifies the set of served accounts.
     pub served_hash: u64,
     pub coverage: Coverage,
     pub tables: Vec<TableInfo>,
 }
 
-impl Manifest {
-    pub fn read(directory: &Path) -> Result<Option<Self>> {
-        read_optional_value_file(&directory.join(FILE_NAME))
-            .map_err(|error| if error.is_damage() { IndexError::Damaged(error.to_string()) } else { error.into() })
-    }
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version1Manifest {
+    pub hasher: KeyHasher,
+    /// Whether no table refers to the store's blocks.
+    pub stores_bodies: bool,
+    pub served_hash: u64,
+    pub last_block: (u64, Hash),
+    pub ranges: Vec<Range<u64>>,
+    pub dropped_heights: Range<u64>,
+    pub marks: BTreeMap<PublicKey, AccountMark>,
+    pub tables: Vec<TableInfo>,
+}
 
-    /// Also makes the names of the tables durable.
-    pub fn write(&self, directory: &Path) -> Result<()> {
-        Ok(write_value_file(&directory.join(FILE_NAME), self)?)
+impl From<Version1Manifest> for Manifest {
+    fn from(old: Version1Manifest) -> Self {
+        let Version1Manifest {
+            hasher,
+            served_hash,
+            last_block: (height, hash),
+            ranges,
+            dropped_heights,
+            mut marks,
+            tables,
+            ..
+        } = old;
+        // A peer could forge a batch in these heights, so each account is verified again at its next look-up.
+        marks.values_mut().for_each(|mark| mark.batch_height = 0);
+        let pointer_ranges = if old.stores_bodies { Vec::new() } else { ranges.clone() };
+        let coverage =
+            Coverage { height, hash, ranges, dropped_heights, marks, pointer_ranges, damaged_tables: Vec::new() };
+        Self { hasher, served_hash, coverage, tables }
     }
 }
 
-/// Removes everything in `directory` but `manifest` and its tables.
-pub(crate) fn remove_other_files(directory: &Path, manifest: Option<&Manifest>) -> Result<()> {
-    let tables = manifest.iter().flat_map(|manifest| &manifest.tables);
-    let paths = tables.map(|table| get_table_path(directory, table.number));
-    let paths = Vec::from_iter(paths.chain(manifest.map(|_| directory.join(FILE_NAME))));
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if !paths.contains(&path) {
-            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
-        }
+fn remove_optional_file(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+impl Manifest {
+    /// If `has_bodies`, the tables may have the only copy of a transaction, and only wrong bytes count as damage.
+    pub fn read(directory: &Path, has_bodies: bool) -> Result<Option<Self>> {
+        let read_file = |name| read_optional_value_file::<Self>(&directory.join(name));
+        let result = match read_file(FILE_NAME) {
+            Ok(Some(manifest)) => Ok(Some(manifest)),
+            Err(error) if !error.is_damage() => Err(error),
+            first => match read_file(COPY_NAME) {
+                Ok(None) => first,
+                Err(error) if error.is_damage() && first.is_err() => first,
+                second => second,
+            },
+        };
+        let read_version_1 = || read_optional_value_file::<Version1Manifest>(&directory.join(VERSION_1_NAME));
+        let result = result.transpose().or_else(|| read_version_1().map(|old| old.map(Self::from)).transpose());
+        result.transpose().map_err(|error| match error {
+            StorageError::Io { .. } if has_bodies => error.into(),
+            error if error.is_damage() => IndexError::Damaged(error.to_string()),
+            error => error.into(),
+        })
     }
-    Ok(())
+
+    /// Returns whether an earlier run has copied transactions into the tables in `directory`.
+    pub fn has_copy(directory: &Path) -> io::Result<bool> {
+        fs::exists(directory.join(COPY_NAME))
+    }
+
+    /// Also makes the names of the tables durable.
+    pub fn write(&self, directory: &Path, keeps_copy: bool) -> Result<()> {
+        if keeps_copy {
+            write_value_file(&directory.join(COPY_NAME), self)?;
+        }
+        write_value_file(&directory.join(FILE_NAME), self)?;
+        Ok(remove_optional_file(&directory.join(VERSION_1_NAME))?)
+    }
+
+    /// Removes what an interrupted flush, merge or fetch has left in `directory`.
+    pub fn remove_other_files(&self, directory: &Path) -> Result<()> {
+        let tables = self.tables.iter().chain(&self.coverage.damaged_tables);
+        let own_paths = [FILE_NAME, COPY_NAME, VERSION_1_NAME].map(|name| directory.join(name));
+        let paths = Vec::from_iter(tables.map(|table| get_table_path(directory, table.number)).chain(own_paths));
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            if !paths.contains(&path) && !path.is_dir() {
+                tracing::info!("deleting {}, which the payment index does not list", path.display());
+                remove_optional_file(&path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Clears `directory` for a new index. If `has_bodies`, its files move to a subdirectory instead of being deleted.
+pub(crate) fn discard_files(directory: &Path, has_bodies: bool) -> io::Result<()> {
+    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| !path.is_dir());
+    // After a crash, no manifest lists a removed table.
+    paths.sort_by_key(|path| path.extension().is_some());
+    if paths.is_empty() {
+        return Ok(());
+    }
+    if !has_bodies {
+        tracing::warn!("deleting the files of {}, which are rebuilt from the blocks", directory.display());
+        return paths.iter().try_for_each(|path| remove_optional_file(path));
+    }
+    let time_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+    let target = directory.join(DISCARDED_DIRECTORY).join(time_ns.to_string());
+    tracing::warn!("moving an unusable payment index to {}; delete it if a peer has the history", target.display());
+    fs::create_dir_all(&target)?;
+    paths.iter().try_for_each(|path| fs::rename(path, target.join(path.file_name().unwrap_or_default())))
 }

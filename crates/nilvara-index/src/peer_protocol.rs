@@ -1,7 +1,7 @@
 //! The request for an account's batches, on the network's request channel. The wire version of the link covers it.
 //!
 //! A request is [`REQUEST_TAG`] and a [`Request`], and a response an `Option<Page>`, in Borsh. A peer sends what it has, and only
-//! the account's outcome chain shows whether that is everything.
+//! the account's outcome chain shows whether that is everything. `None` means that it cannot answer now.
 
 use std::{
     io,
@@ -14,7 +14,7 @@ use nilvara_storage::StoreReader;
 use nilvara_types::{PeerId, PublicKey, encode};
 
 use crate::{
-    IndexDatabase, Location, Result,
+    IndexDatabase, IndexError, Location, Result,
     record::{Record, StoredRecord, borrow_record},
 };
 
@@ -69,37 +69,54 @@ pub(crate) fn answer_request(
             page.records.push((record.location, value));
             Ok(true)
         };
-        view.create_reader(Some(store), last_height).scan_batches(first, add_batch).ok()?;
-        Some(page)
+        match view.create_reader(Some(store), last_height).scan_batches(first, add_batch) {
+            // A repetition would end at the same batch.
+            Ok(()) | Err(IndexError::MissingBlock(_)) => Some(page),
+            Err(_) => None,
+        }
     };
     Some(borsh::from_slice(body.strip_prefix(&[REQUEST_TAG])?).map(|request| encode(&read_page(request))))
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum TransferEnd {
+    LastPage,
+    /// The peer has not answered, or cannot answer now.
+    NoAnswer,
+    /// A response was invalid, or `visit_batch` has returned `false`.
+    Aborted,
+}
+
 /// Calls `visit_batch` with what `peer` sends as the batches of `account` at `heights`, until it returns `false`.
-/// Returns whether the peer has sent its last page.
 pub(crate) fn request_batches(
     (peers, peer): (&dyn Peers, PeerId),
     account: PublicKey,
     heights: RangeInclusive<u64>,
     mut visit_batch: impl FnMut(Record) -> Result<bool>,
-) -> Result<bool> {
+) -> Result<TransferEnd> {
     let (mut next, last_height) = (Some(Location::first_at(*heights.start())), *heights.end());
     while let Some(first) = next {
         let request = encode(&(REQUEST_TAG, Request { account, first, last_height }));
-        let response =
-            peers.send_request(peer, request, RESPONSE_TIMEOUT).filter(|body| body.len() <= MAX_RESPONSE_BYTES);
-        let page = response.and_then(|body| borsh::from_slice::<Option<Page>>(&body).ok()?);
-        let Some(page) = page.filter(|page| page.next.is_none() || !page.records.is_empty()) else { return Ok(false) };
+        let Some(response) = peers.send_request(peer, request, RESPONSE_TIMEOUT) else {
+            return Ok(TransferEnd::NoAnswer);
+        };
+        let page = match (response.len() <= MAX_RESPONSE_BYTES).then(|| borsh::from_slice::<Option<Page>>(&response)) {
+            Some(Ok(None)) => return Ok(TransferEnd::NoAnswer),
+            Some(Ok(Some(page))) if page.next.is_none() || !page.records.is_empty() => page,
+            _ => return Ok(TransferEnd::Aborted),
+        };
         for (location, value) in page.records {
             let record =
                 borsh::from_slice::<StoredRecord>(&value).ok().and_then(|stored| Record::from_stored(location, stored));
-            let record =
-                record.filter(|record| record.transaction.as_batch().is_some() && heights.contains(&location.height));
-            if !record.map_or(Ok(false), &mut visit_batch)? {
-                return Ok(false);
+            let is_requested = |record: &Record| {
+                record.transaction.as_batch().is_some_and(|batch| batch.sender == account)
+                    && heights.contains(&location.height)
+            };
+            if !record.filter(is_requested).map_or(Ok(false), &mut visit_batch)? {
+                return Ok(TransferEnd::Aborted);
             }
         }
         next = page.next;
     }
-    Ok(true)
+    Ok(TransferEnd::LastPage)
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_api::{Leg, TransactionResult, strip_non_ascii};
 use nilvara_types::{
-    Approval, ApprovalList, Batch, Operation, PublicKey, RETIRED_LANES, Rejection, RejectionReason, Signature,
+    Amount, Approval, ApprovalList, Batch, Operation, PublicKey, RETIRED_LANES, Rejection, RejectionReason, Signature,
     SignedBatch, Transaction, Transfer,
 };
 
@@ -37,14 +37,32 @@ impl StoredRecord {
     pub fn is_plain(value: &[u8]) -> bool {
         matches!(value.first(), Some(1 | 3))
     }
+
+    /// Returns whether `value` is the outline of a resolution. Release 1e56fed8 stored those when a peer forged them.
+    pub fn is_outline(value: &[u8]) -> bool {
+        // The tag and the batch's fields up to its payment count exclude nearly all other records without an allocation.
+        type Head = (u8, PublicKey, Option<PublicKey>, u64, Amount, u64, [bool; 2], u32);
+        let is_outline = |batch: Batch| Transaction::from_batch(batch.into()).is_ok_and(|batch| batch.is_outline());
+        value.len() > size_of::<PublicKey>()
+            && value[0] == 2
+            && matches!(Head::deserialize(&mut &*value), Ok((_, _, None, _, 0, 0, _, 1)))
+            && Batch::deserialize(&mut &value[1..]).is_ok_and(is_outline)
+    }
+
+    /// Of two values with one key, that with the higher rank has the transaction if either has.
+    pub fn rank_value(value: &[u8]) -> usize {
+        if Self::is_outline(value) { 0 } else { value.len() }
+    }
 }
 
 impl Record {
-    /// Returns `None` if `stored` is a pointer, or malformed.
+    /// Returns `None` if `stored` is a pointer, or malformed. The id of a returned transaction is the hash of its content.
     pub fn from_stored(location: Location, stored: StoredRecord) -> Option<Self> {
         let (transaction, reasons) = match stored {
             StoredRecord::BatchPointer | StoredRecord::PlainPointer(_) => return None,
-            StoredRecord::Plain(transaction, reasons) => (transaction, reasons),
+            StoredRecord::Plain(transaction, reasons) => {
+                (transaction.as_plain().is_some().then_some(transaction)?, reasons)
+            }
             StoredRecord::Batch(batch, reasons) if batch.is_resolution() => {
                 (Transaction::from_batch(batch.into()).ok().filter(|full| !full.is_outline())?, reasons)
             }
@@ -104,8 +122,10 @@ pub(crate) fn find_legacy_item(result: TransactionResult<'_>) -> Option<(Item<'s
 pub(crate) fn list_transfer_keys(
     result: TransactionResult<'_>,
     is_legacy: bool,
+    includes_recipient: impl Fn(&PublicKey) -> bool,
 ) -> impl Iterator<Item = (TransferKey, Leg<'_>, bool)> {
-    let legs = result.list_settled_legs().filter(move |leg| has_reference_key(result.transaction, leg));
+    let is_selected = move |leg: &Leg| includes_recipient(&leg.recipient) && has_reference_key(result.transaction, leg);
+    let legs = result.list_settled_legs().filter(is_selected);
     legs.flat_map(move |leg| {
         let Leg { recipient, asset, amount, reference, .. } = leg;
         let exact_key = TransferKey::from_reference(recipient, asset, reference);

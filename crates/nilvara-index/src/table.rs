@@ -16,9 +16,9 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     num::NonZeroU64,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -29,11 +29,14 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
+use nilvara_storage::is_data_loss;
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     IndexError, Result,
     keys::{Fingerprint, Key, Prefix},
+    record::StoredRecord,
 };
 
 const PAGE_BYTES: usize = 4_000;
@@ -66,7 +69,7 @@ impl Extent {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TableInfo {
     /// Random, so that no file name recurs after a rebuild.
     pub number: u64,
@@ -81,6 +84,8 @@ struct TableFile {
     file: File,
     path: PathBuf,
     is_listed: AtomicBool,
+    /// The last extent at which a read has found damage.
+    suspect_extent: Mutex<Option<Extent>>,
 }
 
 impl Drop for TableFile {
@@ -120,21 +125,34 @@ fn split_summary(summary: &[u8]) -> (&[[u8; 8]], &[[u8; EXTENT_BYTES]]) {
     (filter.as_chunks().0, extents.as_chunks().0)
 }
 
+fn convert_read_error(path: &Path, offset: u64, error: io::Error) -> IndexError {
+    if is_data_loss(&error) || error.kind() == io::ErrorKind::UnexpectedEof {
+        return IndexError::Damaged(format!("cannot read {} at offset {offset}: {error}", path.display()));
+    }
+    error.into()
+}
+
+/// Returns whether `result` is damage. Other errors remain errors.
+pub(crate) fn detect_damage<T>(result: Result<T>) -> Result<bool> {
+    match result {
+        Err(IndexError::Damaged(_)) => Ok(true),
+        result => result.map(|_| false),
+    }
+}
+
 impl Table {
     pub fn open(directory: &Path, info: TableInfo) -> Result<Self> {
         let path = get_table_path(directory, info.number);
-        let create_error = || IndexError::Damaged(format!("{} is missing or truncated", path.display()));
-        if !fs::exists(&path)? {
-            return Err(create_error());
-        }
-        let (file, mut footer) = (File::open(&path)?, [0; 8]);
+        let create_error = || IndexError::Damaged(format!("{} is truncated", path.display()));
+        let (file, mut footer) = (File::open(&path).map_err(|error| convert_read_error(&path, 0, error))?, [0; 8]);
         let byte_count = file.metadata()?.len();
         let checksum_offset = byte_count.checked_sub(8 + CHECKSUM_BYTES as u64).ok_or_else(create_error)?;
-        file.read_exact_at(&mut footer, byte_count - 8)?;
+        file.read_exact_at(&mut footer, byte_count - 8)
+            .map_err(|error| convert_read_error(&path, byte_count - 8, error))?;
         let offset = u64::from_le_bytes(footer);
         let length = checksum_offset.checked_sub(offset).and_then(|length| u32::try_from(length).ok());
         let extent = Extent { first_key: Key(0), offset, length: length.ok_or_else(create_error)? };
-        let file = Some(TableFile { file, path, is_listed: true.into() });
+        let file = Some(TableFile { file, path, is_listed: true.into(), suspect_extent: None.into() });
         let mut table = Self { info, byte_count, generation: 0.into(), file, bytes: Vec::new(), summaries: Vec::new() };
         table.summaries = table.read_extent(extent)?.as_chunks().0.iter().map(Extent::from_bytes).collect();
         Ok(table)
@@ -152,21 +170,62 @@ impl Table {
         self.file.iter().for_each(|file| file.is_listed.store(is_listed, Ordering::SeqCst));
     }
 
-    fn read_extent(&self, Extent { offset, length, .. }: Extent) -> Result<Cow<'_, [u8]>> {
+    fn read_extent(&self, extent @ Extent { offset, length, .. }: Extent) -> Result<Cow<'_, [u8]>> {
         let length = length as usize;
-        let Some(TableFile { file, path, .. }) = &self.file else {
+        let Some(TableFile { file, path, suspect_extent, .. }) = &self.file else {
             return Ok(self.bytes[offset as usize..][..length].into());
         };
-        let create_error = |cause: &dyn std::fmt::Display| {
-            IndexError::Damaged(format!("cannot read {} at offset {offset}: {cause}", path.display()))
-        };
         let mut bytes = vec![0; length + CHECKSUM_BYTES];
-        file.read_exact_at(&mut bytes, offset).map_err(|error| create_error(&error))?;
-        if xxh3_64_with_seed(&bytes[..length], self.info.number ^ offset).to_le_bytes() != bytes[length..] {
-            return Err(create_error(&"the checksum differs"));
+        let error = match file.read_exact_at(&mut bytes, offset) {
+            Err(error) => convert_read_error(path, offset, error),
+            Ok(())
+                if xxh3_64_with_seed(&bytes[..length], self.info.number ^ offset).to_le_bytes() != bytes[length..] =>
+            {
+                IndexError::Damaged(format!("{} has a wrong checksum at offset {offset}", path.display()))
+            }
+            Ok(()) => {
+                bytes.truncate(length);
+                return Ok(bytes.into());
+            }
+        };
+        if matches!(error, IndexError::Damaged(_)) {
+            *suspect_extent.lock() = Some(extent);
         }
-        bytes.truncate(length);
-        Ok(bytes.into())
+        Err(error)
+    }
+
+    /// Repeats the last read that has found damage, and returns its error if that is damage again.
+    pub fn confirm_damage(&self) -> Option<IndexError> {
+        let extent = self.file.as_ref()?.suspect_extent.lock().take()?;
+        self.read_extent(extent).err().filter(|error| matches!(error, IndexError::Damaged(_)))
+    }
+
+    /// Calls `visit_entry` with the entries of the intact pages, ascending. Returns ranges that contain all other keys.
+    pub fn scan_intact_pages(
+        &self,
+        mut visit_entry: impl FnMut(Key, &[u8]) -> Result<()>,
+    ) -> Result<Vec<RangeInclusive<Key>>> {
+        let (mut cursor, mut damaged_ranges) = (self.create_cursor(), Vec::new());
+        for (group_index, group) in self.summaries.iter().enumerate() {
+            let group_end = self.summaries.get(group_index + 1).map_or(Key(u128::MAX), |next| next.first_key);
+            if detect_damage(cursor.load_group(group_index))? {
+                damaged_ranges.push(group.first_key..=group_end);
+                continue;
+            }
+            let first_keys = split_summary(&cursor.summary).1.iter().map(|bytes| Extent::from_bytes(bytes).first_key);
+            let bounds = Vec::from_iter(first_keys.chain([group_end]));
+            for (page_index, (&first_key, &end_key)) in bounds.iter().tuple_windows().enumerate() {
+                if detect_damage(cursor.load_page(page_index))? {
+                    damaged_ranges.push(first_key..=end_key);
+                    continue;
+                }
+                while cursor.value.end < cursor.page.len() {
+                    cursor.advance()?;
+                    visit_entry(cursor.key.expect("the page has another entry"), cursor.value())?;
+                }
+            }
+        }
+        Ok(damaged_ranges)
     }
 
     /// Starts to read the summaries of the ascending `prefixes` into the page cache, so that the disk works on all at once.
@@ -293,7 +352,7 @@ impl Cursor<'_> {
 }
 
 /// Calls `visit_entry` with the entries of `tables` from `first_key` on, ascending, until it returns `false`. Of equal keys
-/// it gets the one with the longest value, which has the transaction if any has.
+/// it gets the value with the highest [rank](StoredRecord::rank_value).
 pub(crate) fn scan_tables(
     tables: &[Arc<Table>],
     first_key: Key,
@@ -301,8 +360,9 @@ pub(crate) fn scan_tables(
 ) -> Result<()> {
     let mut cursors = Vec::from_iter(tables.iter().map(|table| table.create_cursor()));
     cursors.iter_mut().try_for_each(|cursor| cursor.seek_key(first_key))?;
-    let rank_cursor =
-        |cursor: &Cursor, index: usize| Some(Reverse((cursor.key?, Reverse(cursor.value.len() as u32), index as u32)));
+    let rank_cursor = |cursor: &Cursor, index: usize| {
+        Some(Reverse((cursor.key?, Reverse(StoredRecord::rank_value(cursor.value()) as u32), index as u32)))
+    };
     let mut heap = BinaryHeap::from_iter(cursors.iter().zip(0..).filter_map(|entry| rank_cursor(entry.0, entry.1)));
     let mut last_key = None;
     while let Some(mut first) = heap.peek_mut() {
@@ -336,7 +396,7 @@ impl TableWriter {
             TableInfo { number: rand::random(), first_height: u64::MAX, last_height: 0, first_unfiltered_height };
         let create_file = |path| {
             let file = File::options().read(true).write(true).create_new(true).open(&path);
-            file.map(|file| TableFile { file, path, is_listed: false.into() })
+            file.map(|file| TableFile { file, path, is_listed: false.into(), suspect_extent: None.into() })
         };
         let file = directory.map(|directory| create_file(get_table_path(directory, info.number))).transpose()?;
         let table = Table { info, byte_count: 0, generation: 0.into(), file, bytes: Vec::new(), summaries: Vec::new() };

@@ -1,10 +1,15 @@
 //! Derives the entries of transactions, and sorts them into a table.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+    thread,
+};
 
 use borsh::BorshSerialize;
 use nilvara_api::TransactionResult;
 use nilvara_storage::BlockSummary;
+use parking_lot::Mutex;
 
 use crate::{
     Location, Result,
@@ -12,6 +17,12 @@ use crate::{
     record::{StoredRecord, borrow_record, find_legacy_item, list_transfer_keys},
     table::{Table, TableWriter},
 };
+
+/// Normalizing one reference can take 40 µs, so a large block is spread over several threads.
+const MIN_OPERATIONS_PER_THREAD: usize = 1_024;
+const MAX_THREAD_COUNT: usize = 16;
+const TRANSACTIONS_PER_TASK: usize = 4;
+static CORE_COUNT: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
 
 pub struct TableBuilder {
     hasher: KeyHasher,
@@ -56,16 +67,50 @@ impl TableBuilder {
         for (_, payment, outcome) in result.list_outcomes() {
             add_item(&Item::Payment(&payment.id), !outcome.is_terminal());
         }
-        list_transfer_keys(result, is_legacy).for_each(|(key, ..)| add_item(&Item::Transfer(&key), false));
+        list_transfer_keys(result, is_legacy, |_| true).for_each(|(key, ..)| add_item(&Item::Transfer(&key), false));
         let legacy_item = find_legacy_item(result).inspect(|(item, _)| add_item(item, false));
         // Every look-up by reference reads the cancellations.
         let stores_body = stores_body || matches!(legacy_item, Some((Item::LegacyCancellation, _)));
         let record = match result.transaction.as_batch() {
-            _ if stores_body && self.entries.len() > first_index => borrow_record(result),
+            // The outcome chain also covers a batch without an entry.
+            batch if stores_body && (batch.is_some() || self.entries.len() > first_index) => borrow_record(result),
             Some(_) => StoredRecord::BatchPointer,
             None => StoredRecord::PlainPointer(self.hasher.hash_sender(result.transaction.sender())),
         };
         self.add_value(account, location, &record);
+    }
+
+    /// Calls `add_result` with a builder and each of `results`, in any order and on several threads, and keeps all entries.
+    pub(crate) fn add_results(
+        &mut self,
+        results: &[(Location, TransactionResult)],
+        add_result: impl Fn(&mut Self, Location, TransactionResult) + Sync,
+    ) {
+        let operation_count: usize = results.iter().map(|(_, result)| result.transaction.count_operations()).sum();
+        let thread_count = (operation_count / MIN_OPERATIONS_PER_THREAD).min(MAX_THREAD_COUNT).min(*CORE_COUNT);
+        let (hasher, tasks) = (self.hasher, Mutex::new(results.chunks(TRANSACTIONS_PER_TASK)));
+        let run_tasks = |builder: &mut Self| {
+            let results = std::iter::from_fn(|| tasks.lock().next()).flatten();
+            results.for_each(|&(location, result)| add_result(builder, location, result));
+        };
+        let build_part = || {
+            let mut part = Self::new(hasher);
+            run_tasks(&mut part);
+            part
+        };
+        thread::scope(|scope| {
+            let spawn_thread =
+                |_| thread::Builder::new().name("payment-keys".into()).spawn_scoped(scope, build_part).ok();
+            let threads = Vec::from_iter((1..thread_count).filter_map(spawn_thread));
+            run_tasks(self);
+            for thread in threads {
+                let (part, offset) = (thread.join().expect("a builder does not panic"), self.values.len() as u32);
+                self.entries.extend(
+                    part.entries.into_iter().map(|(key, range)| (key, offset + range.start..offset + range.end)),
+                );
+                self.values.extend(part.values);
+            }
+        });
     }
 
     /// Returns `None` if there is no entry. Leaves the builder empty.

@@ -1,6 +1,6 @@
 //! Random blocks, look-ups, merges and crashes against a model: wherever a view claims an account, it has all its payments.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, fs, sync::Arc};
 
 use nilvara_api::TransactionResult;
 use nilvara_storage::{BlockSummary, StoreOptions};
@@ -11,9 +11,9 @@ use crate::{
     AccountView, IndexDatabase, IndexOptions, Location, TableBuilder,
     database::Merge,
     keys::{Item, KeyHasher},
-    manifest::AccountMark,
+    manifest::{AccountMark, Manifest, Version1Manifest},
     record::{Record, StoredRecord},
-    table::TableWriter,
+    table::{TableWriter, get_table_path},
 };
 
 const ACCOUNT_COUNT: u8 = 6;
@@ -197,4 +197,170 @@ fn a_record_has_at_most_one_reason_per_payment() {
         let stored = StoredRecord::Batch(transaction.as_batch().unwrap().clone(), reasons);
         assert_eq!(Record::from_stored(location, stored).is_some(), is_valid, "{indexes:?}");
     }
+}
+
+/// Returns an outline whose id is that of `transaction`, and whose record is longer.
+fn forge_outline(transaction: &Transaction) -> Transaction {
+    let outline = Outline { digest: transaction.id().digest, numbers: (0..100).collect() };
+    let payment = Payment::new(PaymentId([0; 16]), None, Action::Outline(outline.into()));
+    Transaction::from_batch(Batch::from_resolutions(*transaction.sender(), 1, vec![payment]).into()).unwrap()
+}
+
+#[test]
+fn no_form_of_a_record_accepts_an_outline() {
+    let (location, transaction) = create_batch(0, 1);
+    let outline = forge_outline(&transaction);
+    assert_eq!(outline.id(), transaction.id());
+    let batch = outline.as_batch().unwrap().clone();
+    for stored in [StoredRecord::Batch(batch, Vec::new()), StoredRecord::Plain(outline, Vec::new())] {
+        assert!(Record::from_stored(location, stored).is_none());
+    }
+}
+
+#[test]
+fn an_index_of_release_1e56fed8_keeps_its_entries_but_claims_no_fetched_batch() {
+    let directory = tempfile::tempdir().unwrap();
+    let add_batches = |database: &IndexDatabase, batches: Vec<(Location, Transaction)>| {
+        let table = build_table(database, batches.into_iter()).take_table(TableWriter::create(None, 0).unwrap());
+        let mark = AccountMark { batch_height: 2, ..AccountMark::default() };
+        assert!(database.add_account(&database.create_view(derive_address(0)), Vec::from_iter(table.unwrap()), mark));
+    };
+    let (database, (location, hidden_batch)) = (open_database(&directory, 0), create_batch(0, 2));
+    add_block(&database, 3);
+    add_batches(&database, vec![create_batch(0, 1), (location, forge_outline(&hidden_batch))]);
+    database.flush_tables(0..0).unwrap();
+    assert_eq!(compare_claims(&database, 0), [(true, true), (true, false), (true, true)]);
+    let path = database.options.directory.clone();
+    drop(database);
+    let Manifest { hasher, served_hash, coverage, tables } = Manifest::read(&path, true).unwrap().unwrap();
+    ["manifest-2", "manifest-2-copy"].iter().for_each(|name| fs::remove_file(path.join(name)).unwrap());
+    let (last_block, ranges, marks) = ((coverage.height, coverage.hash), coverage.ranges, coverage.marks);
+    let old = Version1Manifest {
+        hasher,
+        stores_bodies: true,
+        served_hash,
+        last_block,
+        ranges,
+        dropped_heights: 0..0,
+        marks,
+        tables,
+    };
+    nilvara_storage::write_value_file(&path.join("manifest-1"), &old).unwrap();
+
+    let database = open_database(&directory, 0);
+    assert_eq!(compare_claims(&database, 0), [(false, true), (false, false), (true, true)]);
+    add_batches(&database, vec![(location, hidden_batch.clone())]);
+    assert_eq!(compare_claims(&database, 0), [(true, true); 3]);
+    let (view, mut ids) = (database.create_view(derive_address(0)), Vec::new());
+    let add_id = |record: Record| {
+        ids.push(*record.transaction.id());
+        Ok(true)
+    };
+    view.create_reader(None, 3).scan_batches(Location::default(), add_id).unwrap();
+    assert_eq!(ids, [1, 2, 3].map(|height| *create_batch(0, height).1.id()));
+}
+
+/// Returns a database whose only table has 400 blocks, and that table's path.
+fn create_large_table(directory: &tempfile::TempDir) -> (IndexDatabase, std::path::PathBuf) {
+    let options = IndexOptions::new(directory.path(), &StoreOptions::default());
+    let database = IndexDatabase::open(IndexOptions { stores_bodies: true, ..options }).unwrap();
+    (1..=400).for_each(|height| add_block(&database, height));
+    database.flush_tables(0..0).unwrap();
+    let path =
+        get_table_path(&database.options.directory, database.create_view(derive_address(0)).tables[0].info.number);
+    (database, path)
+}
+
+/// Reads every page, and returns whether that fails.
+fn detect_failed_read(database: &IndexDatabase) -> bool {
+    let tables = database.create_view(derive_address(0)).tables;
+    crate::table::scan_tables(&tables, crate::keys::Key(0), |_, _| Ok(true)).is_err()
+}
+
+#[test]
+fn a_read_that_fails_once_discards_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let (database, path) = create_large_table(&directory);
+    let content = fs::read(&path).unwrap();
+    fs::write(&path, "").unwrap();
+    assert!(detect_failed_read(&database));
+    fs::write(&path, content).unwrap();
+    assert!(!database.exclude_damaged_tables());
+    assert_eq!(compare_claims(&database, 0), [(true, true); 400]);
+}
+
+#[test]
+fn a_damaged_page_loses_only_its_own_transactions_until_the_file_is_restored() {
+    for percentage in (5..95).step_by(8) {
+        let directory = tempfile::tempdir().unwrap();
+        let (database, path) = create_large_table(&directory);
+        let content = fs::read(&path).unwrap();
+        let mut flipped = content.clone();
+        flipped[content.len() * percentage / 100] ^= 1;
+        fs::write(&path, flipped).unwrap();
+        assert!(detect_failed_read(&database) && database.exclude_damaged_tables());
+        let count_found = |database: &IndexDatabase| {
+            let info = database.read_coverage(|coverage| coverage.damaged_tables[0]);
+            database.recover_table(info, Some(0), &mut Default::default()).unwrap();
+            let mut found_count = 0;
+            for account in 0..ACCOUNT_COUNT {
+                let (view, mut record_count) = (database.create_view(derive_address(account)), 0);
+                let count_record = |_| {
+                    record_count += 1;
+                    Ok(true)
+                };
+                view.create_reader(None, 400).scan_batches(Location::default(), count_record).unwrap();
+                let claims = compare_view(&view);
+                assert!(claims.iter().all(|claim| !claim.0));
+                // A fetch verifies only the records, so each must have its entries.
+                assert_eq!(claims.iter().filter(|claim| claim.1).count(), record_count);
+                found_count += record_count;
+            }
+            found_count
+        };
+        // A page has about 40 records. A damaged summary costs its 64 pages.
+        let found_count = count_found(&database);
+        assert!(found_count >= 2_350 || percentage > 60, "{found_count} at {percentage}%");
+        let options = database.options.clone();
+        drop(database);
+        fs::write(&path, content).unwrap();
+        assert_eq!(count_found(&IndexDatabase::open(options).unwrap()), 2_400);
+    }
+}
+
+#[test]
+fn a_search_decodes_each_transaction_once_for_all_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let (database, recipient) = (open_database(&directory, 0), derive_address(1));
+    let create_transfers = |height| {
+        let (location, transaction) = create_batch(0, height);
+        let Content::Batch(mut signed) = transaction.content().clone() else { unreachable!() };
+        let create_payment = |index: u64| {
+            let transfer = Transfer { recipient, asset: Asset::NATIVE, amount: height, reference: format!("a{index}") };
+            Payment::new(derive_id(1_000 * height + index), None, Action::Transfer(transfer))
+        };
+        signed.batch.payments = (0..8).map(create_payment).collect();
+        (location, Transaction::from_batch(signed).unwrap())
+    };
+    let table =
+        build_table(&database, (1..=70).map(create_transfers)).take_table(TableWriter::create(None, 0).unwrap());
+    database.add_account(
+        &database.create_view(derive_address(0)),
+        Vec::from_iter(table.unwrap()),
+        AccountMark::default(),
+    );
+    let keys =
+        [7, 0, 9].map(|index| crate::TransferKey::from_reference(recipient, &Asset::NATIVE, &format!("A{index}")));
+    let view = database.create_view(derive_address(0));
+    let start_search =
+        |max_count| crate::TransferSearch::start(&view.create_reader(None, 70), &keys, 2, max_count).unwrap();
+    assert!(start_search(2 * 69 - 1).is_none());
+    let (mut search, mut step_count) = (start_search(2 * 69).unwrap(), 0);
+    // After its deadline, a step reads one transaction.
+    while !search.is_finished() {
+        search.read_transactions(&mut view.create_reader(None, 70), &keys, std::time::Instant::now()).unwrap();
+        step_count += 1;
+    }
+    let amounts = search.entries.iter().map(|entries| Vec::from_iter(entries.iter().map(|entry| entry.amount)));
+    assert_eq!((step_count, Vec::from_iter(amounts)), (69, vec![(2..=70).collect(), (2..=70).collect(), Vec::new()]));
 }

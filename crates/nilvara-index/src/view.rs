@@ -1,7 +1,7 @@
 //! Reads of one account.
 
 use std::{
-    cell::OnceCell,
+    io,
     num::NonZeroUsize,
     ops::RangeInclusive,
     rc::Rc,
@@ -17,11 +17,11 @@ use nilvara_types::{Action, Amount, ContentHash, InstructionResult, Outcome, Pay
 use rangemap::RangeSet;
 
 use crate::{
-    IndexError, Location, Result, TransferKey,
+    IndexError, Location, Result,
     absence_cache::AbsenceCache,
     keys::{ANY_FINGERPRINT, AccountHash, Fingerprint, Item, Key, KeyHasher},
     manifest::AccountMark,
-    record::{Record, StoredRecord, find_legacy_item, list_transfer_keys},
+    record::{Record, StoredRecord, find_legacy_item},
     table::{Table, scan_tables},
 };
 
@@ -39,19 +39,6 @@ pub struct OutcomeEntry {
     pub content_hash: ContentHash,
     /// What a hold has paid.
     pub posted_amount: Option<Amount>,
-}
-
-/// A settled transfer.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TransferEntry {
-    pub location: Location,
-    pub transaction_id: TransactionId,
-    pub payment_id: Option<PaymentId>,
-    pub secondary_id: Option<PaymentId>,
-    pub amount: Amount,
-    pub reference: String,
-    /// Whether the key is that of `reference` without its non-ASCII characters.
-    pub is_lossy: bool,
 }
 
 /// An immutable state of the index, as it concerns one account.
@@ -105,17 +92,16 @@ impl AccountView {
         {
             let mut cursor = table.create_cursor();
             cursor.seek_key(key)?;
-            if cursor.key == Some(key) && value.as_ref().is_none_or(|value| value.len() < cursor.value().len()) {
+            if cursor.key == Some(key)
+                && value
+                    .as_ref()
+                    .is_none_or(|value| StoredRecord::rank_value(value) < StoredRecord::rank_value(cursor.value()))
+            {
                 value = Some(cursor.value().into());
             }
         }
         Ok(value)
     }
-}
-
-struct CachedRecord {
-    record: Record,
-    transfers: OnceCell<HashMap<TransferKey, Vec<TransferEntry>>>,
 }
 
 /// Its methods block.
@@ -125,13 +111,13 @@ pub struct AccountReader<'a> {
     account_hash: AccountHash,
     last_height: u64,
     /// `None` for a transaction of another account with the same hash.
-    records: LruCache<Location, Option<Rc<CachedRecord>>>,
+    records: LruCache<Location, Option<Rc<Record>>>,
     summaries: HashMap<u64, Option<BlockSummary>>,
 }
 
 impl AccountReader<'_> {
     /// Returns the candidates for each of `items`, ascending.
-    fn find_keys<'i>(&self, items: impl Iterator<Item = Item<'i>>) -> Result<Vec<Vec<Key>>> {
+    pub(crate) fn find_keys<'i>(&self, items: impl Iterator<Item = Item<'i>>) -> Result<Vec<Vec<Key>>> {
         let (prefixes, fingerprints): (Vec<_>, Vec<_>) =
             items.map(|item| self.view.hasher.hash_item(self.account_hash, &item)).unzip();
         let AccountView { tables, generation, absences, .. } = self.view;
@@ -160,9 +146,12 @@ impl AccountReader<'_> {
         Ok(lists.into_iter().zip(fingerprints).map(select_keys).collect())
     }
 
-    /// Returns `None` if the transaction is of another account.
+    /// Returns `None` if the transaction is of another account, or forged.
     fn decode_record(&self, location: Location, value: &[u8]) -> Result<Option<Record>> {
-        let create_error = || IndexError::Damaged(format!("the transaction at {location:?} is missing or malformed"));
+        if StoredRecord::is_outline(value) {
+            return Ok(None);
+        }
+        let create_error = || io::Error::other(format!("the transaction at {location:?} is missing or malformed"));
         let record = match borsh::from_slice(value).map_err(|_| create_error())? {
             StoredRecord::BatchPointer | StoredRecord::PlainPointer(_) => {
                 let Location { height, transaction_index: index } = location;
@@ -176,13 +165,13 @@ impl AccountReader<'_> {
         Ok(Some(record.ok_or_else(create_error)?).filter(|record| *record.transaction.sender() == self.view.account))
     }
 
-    fn read_record(&mut self, location: Location) -> Result<Option<Rc<CachedRecord>>> {
+    pub(crate) fn read_record(&mut self, location: Location) -> Result<Option<Rc<Record>>> {
         if let Some(cached) = self.records.get(&location) {
             return Ok(cached.clone());
         }
         let value = self.view.read_value(self.account_hash.get_record_prefix().build_key(false, location))?;
         let record = self.decode_record(location, &value.unwrap_or_default())?;
-        let cached = record.map(|record| Rc::new(CachedRecord { record, transfers: OnceCell::new() }));
+        let cached = record.map(Rc::new);
         self.records.put(location, cached.clone());
         Ok(cached)
     }
@@ -194,7 +183,7 @@ impl AccountReader<'_> {
         select_entry: impl Fn(&Record) -> Option<OutcomeEntry>,
     ) -> Result<Option<OutcomeEntry>> {
         for key in keys {
-            let entry = self.read_record(key.location())?.and_then(|cached| select_entry(&cached.record));
+            let entry = self.read_record(key.location())?.and_then(|record| select_entry(&record));
             if entry.is_some_and(|entry| entry.outcome.is_terminal() != key.is_rejection()) {
                 return Ok(entry);
             }
@@ -205,7 +194,7 @@ impl AccountReader<'_> {
     /// Returns for each of `ids` its first settlement or cancellation in a batch, and otherwise its latest outcome.
     pub fn find_outcomes(&mut self, ids: &[PaymentId]) -> Result<Vec<Option<OutcomeEntry>>> {
         let lists = self.find_keys(ids.iter().map(Item::Payment))?;
-        let find_outcome = |(id, keys): (&PaymentId, Vec<Key>)| {
+        let mut find_outcome = |id: &PaymentId, keys: &[Key]| {
             let (terminal_keys, rejection_keys) = keys.split_at(keys.partition_point(|key| !key.is_rejection()));
             self.find_entry(terminal_keys.iter().chain(rejection_keys.iter().rev()), |record| {
                 let payments = &record.transaction.as_batch()?.payments;
@@ -217,7 +206,14 @@ impl AccountReader<'_> {
                 Some(create_outcome(record, payment_index as u8, outcome, action))
             })
         };
-        ids.iter().zip(lists).map(find_outcome).collect()
+        // In the order of their transactions, so that each is decoded once.
+        let get_first_read =
+            |keys: &[Key]| keys.first().filter(|key| !key.is_rejection()).or(keys.last()).map(|key| key.location());
+        let mut entries = vec![None; ids.len()];
+        for index in (0..ids.len()).sorted_by_key(|&index| get_first_read(&lists[index])) {
+            entries[index] = find_outcome(&ids[index], &lists[index])?;
+        }
+        Ok(entries)
     }
 
     /// Returns for each of `ids` the settlement of a plain transaction with the idempotency key behind it.
@@ -233,39 +229,13 @@ impl AccountReader<'_> {
         ids.iter().zip(lists).map(find_outcome).collect()
     }
 
-    /// Returns the settled transfers with each of `keys` from `first_height` on, oldest first. Returns `None` if there are
-    /// over `max_count` in all.
-    pub fn list_transfers(
-        &mut self,
-        keys: &[TransferKey],
-        first_height: u64,
-        mut max_count: usize,
-    ) -> Result<Option<Vec<Vec<TransferEntry>>>> {
-        let mut lists = Vec::with_capacity(keys.len());
-        for (transfer_key, candidates) in keys.iter().zip(self.find_keys(keys.iter().map(Item::Transfer))?) {
-            let mut entries = Vec::new();
-            for location in candidates.into_iter().map(Key::location).filter(|location| location.height >= first_height)
-            {
-                let Some(cached) = self.read_record(location)? else { continue };
-                let transfers = cached.transfers.get_or_init(|| collect_transfers(&cached.record));
-                entries.extend(transfers.get(transfer_key).into_iter().flatten().cloned());
-                if entries.len() > max_count {
-                    return Ok(None);
-                }
-            }
-            max_count -= entries.len();
-            lists.push(entries);
-        }
-        Ok(Some(lists))
-    }
-
     /// Returns the lanes in which an earlier release has cancelled a payment from `first_height` on, ascending.
     pub fn list_cancelled_lanes(&mut self, first_height: u64) -> Result<Vec<u16>> {
         let (keys, mut lanes) = (self.find_keys([Item::LegacyCancellation].into_iter())?.remove(0), Vec::new());
         for location in keys.into_iter().map(Key::location).filter(|location| location.height >= first_height) {
-            let Some(cached) = self.read_record(location)? else { continue };
-            if let Some((Item::LegacyCancellation, _)) = find_legacy_item(cached.record.get_result()) {
-                lanes.extend(cached.record.transaction.as_plain().map(|plain| plain.body.lane));
+            let Some(record) = self.read_record(location)? else { continue };
+            if let Some((Item::LegacyCancellation, _)) = find_legacy_item(record.get_result()) {
+                lanes.extend(record.transaction.as_plain().map(|plain| plain.body.lane));
             }
         }
         lanes.sort_unstable();
@@ -339,20 +309,4 @@ fn create_outcome(record: &Record, payment_index: u8, outcome: Outcome, action: 
             _ => None,
         },
     }
-}
-
-fn collect_transfers(record: &Record) -> HashMap<TransferKey, Vec<TransferEntry>> {
-    let (mut transfers, batch) = (HashMap::<_, Vec<_>>::default(), record.transaction.as_batch());
-    for (key, leg, is_lossy) in list_transfer_keys(record.get_result(), batch.is_none()) {
-        transfers.entry(key).or_default().push(TransferEntry {
-            location: record.location,
-            transaction_id: *record.transaction.id(),
-            payment_id: leg.payment_id,
-            secondary_id: batch.and_then(|batch| batch.payments[leg.operation_index].secondary_id),
-            amount: leg.amount,
-            reference: leg.reference.into(),
-            is_lossy,
-        });
-    }
-    transfers
 }

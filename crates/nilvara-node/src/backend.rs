@@ -210,7 +210,13 @@ impl Backend for NodeBackend {
     }
 
     fn encode_metrics(&self) -> String {
-        encode_metrics(&self.context, &self.network, self.is_congested() || self.ledger().limits_any_sender())
+        let indexed_height = self.payment_index.watch_state().borrow().height;
+        encode_metrics(
+            &self.context,
+            &self.network,
+            self.is_congested() || self.ledger().limits_any_sender(),
+            indexed_height,
+        )
     }
 }
 

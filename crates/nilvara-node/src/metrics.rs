@@ -53,13 +53,18 @@ impl Histograms {
     }
 }
 
-pub fn encode_metrics(context: &Context, network: &Network, is_congested: bool) -> String {
+pub fn encode_metrics(context: &Context, network: &Network, is_congested: bool, indexed_height: u64) -> String {
     let status = context.get_current_status();
     let (signing, traffic, mempool) = (&status.signing, network.get_statistics(), context.ledger.get_mempool_usage());
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let rival_count = status.blocks.iter().filter(|block| !block.is_on_best_chain).count();
     let available_bytes = nilvara_storage::read_available_bytes(&context.config.data_directory);
     let gauges = [
+        (
+            "nilvara_payment_index_height",
+            "Look-ups answer unknown while this is below the final height",
+            indexed_height as f64,
+        ),
         ("nilvara_archived_height", "The highest height in the archive", context.store.get_archived_height() as f64),
         (
             "nilvara_archive_failing",

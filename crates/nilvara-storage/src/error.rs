@@ -41,12 +41,21 @@ pub enum StorageError {
     Poisoned(String),
 }
 
+/// Returns whether `error` shows a missing file or unreadable sectors, as opposed to a failure that a retry may not have.
+pub fn is_data_loss(error: &io::Error) -> bool {
+    // ext4 and XFS report a wrong checksum of their metadata as EBADMSG, and a corrupt structure as EUCLEAN.
+    #[cfg(target_os = "linux")]
+    if matches!(Errno::from_io_error(error), Some(Errno::BADMSG | Errno::UCLEAN)) {
+        return true;
+    }
+    matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::IO))
+}
+
 impl StorageError {
     /// Returns whether a file has lost data, as opposed to a failure that a retry may not have.
     pub fn is_damage(&self) -> bool {
-        let is_lost = |cause: &io::Error| matches!(Errno::from_io_error(cause), Some(Errno::NOENT | Errno::IO));
         matches!(self, Self::Corrupt { .. } | Self::MissingSegment { .. })
-            || matches!(self, Self::Io { cause, .. } if is_lost(cause))
+            || matches!(self, Self::Io { cause, .. } if is_data_loss(cause))
     }
 
     pub fn is_out_of_space(&self) -> bool {

@@ -70,7 +70,7 @@ pub use archive::{
     ArchiveOptions, BucketLocation, S3Credentials, S3Location, allow_archive_reads, try_without_archive,
 };
 pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, read_legacy_creation_time_ms};
-pub use error::{Result, StorageError};
+pub use error::{Result, StorageError, is_data_loss};
 pub use fetched::FetchedWriter;
 pub use first_start::initialize_signing_state;
 pub use identity::get_key_state_path;

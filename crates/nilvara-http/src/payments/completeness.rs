@@ -68,7 +68,13 @@ impl AccountIndex {
         let mut states = index.watch_state();
         while self.unknown_reason.is_none() && (!self.has_all_batches() || lacks_plain(self)) {
             let has_changed = match index.request_account(self.account, lacks_plain(self)) {
-                FetchState::Failed => return,
+                FetchState::Failed => {
+                    // The peers that have the account may be cut off.
+                    if context.get_withheld_reason().is_some() {
+                        self.incomplete_reason = Reason::Syncing;
+                    }
+                    return;
+                }
                 FetchState::Waiting => false,
                 FetchState::Running(start_time) => {
                     matches!(timeout_at((start_time + FETCH_TIMEOUT).into(), states.changed()).await, Ok(Ok(())))

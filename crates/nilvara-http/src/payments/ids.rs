@@ -10,7 +10,7 @@ use nilvara_storage::BlockSummary;
 use nilvara_types::{Action, BlockRisk, Outcome, Payment, PaymentId, PublicKey};
 use tokio::time::{Instant, sleep_until};
 
-use super::{completeness::AccountIndex, convert_index_error, create_position};
+use super::{STEP_DURATION, completeness::AccountIndex, convert_index_error, create_position};
 use crate::{
     context::{Context, Pool},
     error::Result,
@@ -19,6 +19,9 @@ use crate::{
 
 /// The stored risk of a block that the node lacks. The epoch's proof and the later blocks supply its bounds.
 const MISSING_BLOCK_RISK: BlockRisk = BlockRisk { vote_risk: None, signer_risk: 0.0 };
+
+/// Each id can be in another batch of 256 payments, and decoding this many takes about 70 ms.
+const IDS_PER_READ: usize = 512;
 
 /// What this node knows about one id.
 #[derive(Clone)]
@@ -113,16 +116,33 @@ async fn read_answer(
     let lacks_lane =
         |index: &AccountIndex| open_ids.iter().any(|id| !index.has_retired_lane(context, select_retired_lane(id)));
     index.complete_account(context, lacks_lane).await;
-    let read_records = move |context: &Context| {
-        let open_records = read_records(context, &index, &open_ids, attempts, after_height);
-        let open_records = open_records.map_err(|error| convert_index_error(context, error))?;
-        records.iter_mut().filter(|record| !record.is_terminal()).zip(open_records).for_each(|(old, new)| *old = new);
-        // 0 lets no deadline pass.
-        let ledger_time_ms = context.read_timestamp_ms(index.checked_height).unwrap_or(0);
-        let (checked_height, outcome_count) = (index.checked_height, index.ledger.chain.count);
-        Ok(Answer { records, checked_height, ledger_time_ms, outcome_count })
+    let (checked_height, outcome_count) = (index.checked_height, index.ledger.chain.count);
+    let (inputs, mut open_records) = (Arc::new((index, open_ids, attempts)), Vec::new());
+    let ledger_time_ms = loop {
+        let (inputs, first_index) = (inputs.clone(), open_records.len());
+        let run_step = move |context: &Context| {
+            let ((index, ids, attempts), start_time, mut records) = (&*inputs, Instant::now(), Vec::new());
+            for (ids, attempts) in
+                ids[first_index..].chunks(IDS_PER_READ).zip(attempts[first_index..].chunks(IDS_PER_READ))
+            {
+                let found = read_records(context, index, ids, attempts.to_vec(), after_height);
+                records.extend(found.map_err(|error| convert_index_error(context, error))?);
+                if start_time.elapsed() >= STEP_DURATION {
+                    break;
+                }
+            }
+            // 0 lets no deadline pass.
+            let is_finished = first_index + records.len() == ids.len();
+            Ok((records, is_finished.then(|| context.read_timestamp_ms(checked_height).unwrap_or(0))))
+        };
+        let (step_records, ledger_time_ms) = context.run_blocking(Pool::PointReads, run_step).await?;
+        open_records.extend(step_records);
+        if let Some(ledger_time_ms) = ledger_time_ms {
+            break ledger_time_ms;
+        }
     };
-    context.run_blocking(Pool::PointReads, read_records).await
+    records.iter_mut().filter(|record| !record.is_terminal()).zip(open_records).for_each(|(old, new)| *old = new);
+    Ok(Answer { records, checked_height, ledger_time_ms, outcome_count })
 }
 
 /// `attempts` has the pending attempts of each of `ids`.

@@ -4,7 +4,7 @@ mod completeness;
 mod ids;
 mod references;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use ids::wait_for_payments;
 use nilvara_api::Position;
@@ -13,6 +13,9 @@ use nilvara_storage::BlockSummary;
 pub use references::find_references;
 
 use crate::{context::Context, error::HttpError};
+
+/// A longer look-up continues in another job, behind those of other clients.
+const STEP_DURATION: Duration = Duration::from_millis(20);
 
 /// Lets the index follow the reported final height, so that it never holds a block that the node has not reported.
 pub async fn forward_final_heights(context: Arc<Context>) {

@@ -1,17 +1,19 @@
 //! Finds an account's settled and pending transfers by recipient, asset and reference.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{
     ErrorCode, MAX_REFERENCE_MATCHES, Reason, ReferenceList, ReferenceLookupRequest, ReferenceMatch, ReferenceQuery,
     UnstableTransfer, list_legs, strip_placeholders,
 };
-use nilvara_index::{AccountCounts, AccountReader, TransferEntry, TransferKey, has_reference_key};
+use nilvara_index::{AccountCounts, AccountReader, TransferEntry, TransferKey, TransferSearch, has_reference_key};
 use nilvara_ledger::PendingTransaction;
 use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey};
+use parking_lot::Mutex;
 
 use super::{
+    STEP_DURATION,
     completeness::{AccountIndex, create_unknown_error},
     convert_index_error, create_position,
 };
@@ -82,48 +84,62 @@ pub async fn find_references(
     let (inputs, AccountCounts { outcomes, plain_count }) = context.run_job(Pool::Scans, read_mempool).await?;
     let mut index = AccountIndex::open(context, account, outcomes, from_height).await;
     index.complete_account(context, |index| !index.has_plain_transactions(plain_count)).await;
-    let read_matches = move |context: &Context| {
-        let (Some(view), None) = (&index.view, index.unknown_reason) else {
-            return Err(create_unknown_error(context, index.unknown_reason.unwrap_or(Reason::Syncing)));
-        };
-        if !(index.has_plain_transactions(plain_count) && index.has_all_batches()) {
-            return Err(create_unknown_error(context, index.incomplete_reason));
-        }
-        let mut reader = view.create_reader(Some(context.backend.store()), index.checked_height);
-        let list = build_list(&mut reader, &inputs.0, &inputs.1, from_height.unwrap_or(0));
-        let list = list.map_err(|error| convert_index_error(context, error))?.ok_or_else(create_limit_error)?;
-        context.check_not_withdrawn(index.checked_height)?;
-        Ok(ReferenceList {
-            checked_height: index.checked_height,
-            withheld_reason: context.get_withheld_reason(),
-            ..list
-        })
+    let (Some(view), None) = (&index.view, index.unknown_reason) else {
+        return Err(create_unknown_error(context, index.unknown_reason.unwrap_or(Reason::Syncing)));
     };
-    context.run_blocking(Pool::Scans, read_matches).await
+    if !(index.has_plain_transactions(plain_count) && index.has_all_batches()) {
+        return Err(create_unknown_error(context, index.incomplete_reason));
+    }
+    let (view, checked_height, first_height) = (view.clone(), index.checked_height, from_height.unwrap_or(0));
+    let progress = Arc::new(Mutex::new(None::<TransferSearch>));
+    // Yields `None` while the search continues, and `Some(None)` if there are too many matches.
+    let advance_search = move |reader: &mut AccountReader| {
+        let ((query_keys, pending), mut progress) = (&*inputs, progress.lock());
+        if progress.is_none() {
+            *progress = TransferSearch::start(reader, &query_keys.keys, first_height, MAX_REFERENCE_MATCHES)?;
+        }
+        let Some(search) = &mut *progress else { return Ok(Some(None)) };
+        search.read_transactions(reader, &query_keys.keys, Instant::now() + STEP_DURATION)?;
+        if search.entry_count > MAX_REFERENCE_MATCHES {
+            return Ok(Some(None));
+        }
+        search.is_finished().then(|| build_list(reader, query_keys, &search.entries, pending, first_height)).transpose()
+    };
+    let run_step = move |context: &Context| {
+        let mut reader = view.create_reader(Some(context.backend.store()), checked_height);
+        advance_search(&mut reader).map_err(|error| convert_index_error(context, error))
+    };
+    loop {
+        if let Some(list) = context.run_blocking(Pool::Scans, run_step.clone()).await? {
+            let list = list.ok_or_else(create_limit_error)?;
+            context.check_not_withdrawn(checked_height)?;
+            return Ok(ReferenceList { checked_height, withheld_reason: context.get_withheld_reason(), ..list });
+        }
+    }
 }
 
-/// Returns `None` if there are too many matches.
+/// `entries` has the settled transfers of each key. Returns `None` if there are too many matches.
 fn build_list(
     reader: &mut AccountReader,
     QueryKeys { keys, reference_indexes, amount_indexes }: &QueryKeys,
+    entries: &[Vec<TransferEntry>],
     pending: &PendingMatches,
     first_height: u64,
 ) -> nilvara_index::Result<Option<ReferenceList>> {
-    let Some(entries) = reader.list_transfers(keys, first_height, MAX_REFERENCE_MATCHES)? else { return Ok(None) };
-    let pending = remove_decided(reader, keys, &entries, pending)?;
+    let pending = remove_decided(reader, keys, entries, pending)?;
     let mut list = ReferenceList { cancelled_lanes: reader.list_cancelled_lanes(first_height)?, ..Default::default() };
     let mut match_count = 0;
     for &[exact_index, lossy_index] in reference_indexes {
-        let mut list_settled = |index: usize, is_lossy: bool| {
+        let list_settled = |index: usize, is_lossy: bool| {
             let entries = entries[index].iter().filter(|entry| entry.is_lossy == is_lossy);
             let convert_entry =
-                |&TransferEntry { location, transaction_id, payment_id, secondary_id, amount, .. }| {
-                    let position = Some(create_position(location, reader.read_summary(location.height)?));
-                    Ok(ReferenceMatch { payment_id, secondary_id, transaction_id, amount, position })
+                |&TransferEntry { location, block, transaction_id, payment_id, secondary_id, amount, .. }| {
+                    let position = Some(create_position(location, block));
+                    ReferenceMatch { payment_id, secondary_id, transaction_id, amount, position }
                 };
-            entries.map(convert_entry).collect::<nilvara_index::Result<Vec<_>>>()
+            Vec::from_iter(entries.map(convert_entry))
         };
-        let (mut matches, lossy_matches) = (list_settled(exact_index, false)?, list_settled(lossy_index, true)?);
+        let (mut matches, lossy_matches) = (list_settled(exact_index, false), list_settled(lossy_index, true));
         matches.extend_from_slice(&pending[exact_index]);
         match_count += matches.len() + lossy_matches.len();
         if match_count > MAX_REFERENCE_MATCHES {
@@ -184,6 +200,6 @@ fn remove_decided(
 }
 
 fn create_limit_error() -> HttpError {
-    let message = format!("the queries match over {MAX_REFERENCE_MATCHES} transfers; send fewer, or pass from_height");
+    let message = format!("the queries match over {MAX_REFERENCE_MATCHES} transfers; send fewer");
     HttpError::new(ErrorCode::RequestTooLarge, message)
 }

@@ -171,3 +171,57 @@ async fn an_account_comes_from_a_peer_at_once_if_it_is_served_and_otherwise_from
     index.request_account(derive_address(0), false);
     check_outcomes(&node, &wait_for_view(&node, &index).await, true);
 }
+
+/// Returns a node that lacks the blocks which the index in `directory` has copied.
+async fn start_pruned_node(directory: &TempDir) -> TestNode {
+    let (source, node) = (TestNode::start(), TestNode::start());
+    finalize_outcomes(&source, 3 * EPOCH_LENGTH);
+    check_index(&source, IndexOptions { stores_bodies: true, ..create_options(directory) }).await;
+    node.install_snapshot(&source);
+    node
+}
+
+/// Checks that the index completes account 0 from its own tables.
+async fn check_own_copy(node: &TestNode, options: IndexOptions) {
+    let index = start_index(node, options);
+    let request_account = async {
+        loop {
+            index.request_account(derive_address(0), false);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        view = wait_for_view(node, &index) => check_outcomes(node, &view, true),
+        () = request_account => {}
+    }
+}
+
+#[tokio::test]
+async fn the_only_copy_of_pruned_payments_survives_changed_settings() {
+    let directory = TempDir::new().unwrap();
+    let node = start_pruned_node(&directory).await;
+    for stores_bodies in [false, true, false, true] {
+        finalize_outcomes(&node, 3);
+        check_index(&node, IndexOptions { stores_bodies, ..create_options(&directory) }).await;
+    }
+}
+
+#[tokio::test]
+async fn the_only_copy_of_pruned_payments_survives_a_lost_manifest_and_a_table_that_returns() {
+    for served_accounts in [Arc::default(), Arc::new([derive_address(1)].into_iter().collect())] {
+        let directory = TempDir::new().unwrap();
+        let node = start_pruned_node(&directory).await;
+        let options = IndexOptions { stores_bodies: true, served_accounts, ..create_options(&directory) };
+        fs::write(options.directory.join("manifest-2"), "damaged").unwrap();
+        let path = list_files(&directory).into_iter().find(|path| path.extension().is_some()).unwrap();
+        let content = fs::read(&path).unwrap();
+        fs::write(&path, "").unwrap();
+        finalize_outcomes(&node, 3);
+        let (index, height) = (start_index(&node, options.clone()), node.store().get_stored_height());
+        index.watch_state().wait_for(|state| state.height == height).await.unwrap();
+        index.watch_state().borrow().database.as_ref().unwrap().record_use(derive_address(0), 1);
+        drop(index);
+        fs::write(&path, content).unwrap();
+        check_own_copy(&node, options).await;
+    }
+}

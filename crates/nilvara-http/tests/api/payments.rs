@@ -301,6 +301,41 @@ async fn a_peer_that_alters_or_omits_batches_changes_no_answer() {
 }
 
 #[tokio::test]
+async fn a_peer_cannot_hide_a_batch_behind_an_outline_with_its_id() {
+    let ((source, _), (node, client)) = (start_node(), start_node());
+    let batch = source.sign_batch(0, 0, vec![pay(0, 5)]);
+    source.finalize_transactions(std::slice::from_ref(&batch));
+    finalize_until_height(&source, EPOCH_LENGTH);
+    node.install_snapshot(&source);
+    let outline = Outline { digest: batch.id().digest, numbers: vec![0] };
+    let payment = Payment::new(PaymentId([0; 16]), None, Action::Outline(outline.into()));
+    let forged = Transaction::from_batch(Batch::from_resolutions(derive_address(2), 1, vec![payment]).into()).unwrap();
+    // A last page with one record of a plain transaction without rejections, at height 1 and index 0.
+    let response = encode(&Some((vec![(1_u64, 0_u32, encode(&(3_u8, forged, 0_u32)))], None::<u8>)));
+    node.index_peers().add_peer(move |_| Some(response.clone()));
+    assert_eq!(read_states(&client, 0, &[0]).await, ["unknown history_unavailable"]);
+}
+
+#[tokio::test]
+async fn the_history_is_unavailable_only_after_every_peer_has_answered() {
+    let (source, node, client) = start_joined_node().await;
+    assert_eq!(read_states(&client, 0, &[0]).await, ["unknown history_unavailable"]);
+    let request_count = Arc::new(AtomicU64::new(0));
+    let peer_count = request_count.clone();
+    node.index_peers().add_peer(move |_| {
+        peer_count.fetch_add(1, Ordering::SeqCst);
+        None
+    });
+    while request_count.load(Ordering::SeqCst) < 2 {
+        let list = client.look_up_payments(&derive_address(0), &build_lookup(&[0]), WaitQuery::default()).await;
+        assert_eq!(describe_states(&list.unwrap()), ["unknown syncing"]);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    node.index_peers().add_node(&source, |_| {});
+    assert_eq!(read_states(&client, 0, &[0]).await, ["final"]);
+}
+
+#[tokio::test]
 async fn a_slow_peer_that_lies_gets_time_only_for_the_payments_that_it_sends() {
     let (source, node, client) = start_joined_node().await;
     // The order of the two peers is random, so the first that gets a request is the one that lies.
