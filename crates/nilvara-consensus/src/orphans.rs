@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use nilvara_types::{Block, Hash, PeerId};
 
+use crate::inbox::{MAX_PEER_BYTES, estimate_memory_bytes};
+
 #[derive(Default)]
 pub(crate) struct Orphans {
     /// By height and hash.
@@ -19,10 +21,15 @@ impl Orphans {
         self.blocks.insert((block.height(), block.hash()), (source, block));
     }
 
-    /// Keeps the highest `limit` of the evictable blocks from `source`.
+    /// Keeps the highest `limit` of the evictable blocks from `source`, as far as they fit into [`MAX_PEER_BYTES`].
     pub fn evict_blocks(&mut self, source: PeerId, limit: usize, is_evictable: impl Fn(&Block) -> bool) {
         let evictable = self.blocks.iter().rev().filter(|(_, entry)| entry.0 == source && is_evictable(&entry.1));
-        for key in Vec::from_iter(evictable.skip(limit).map(|(key, _)| *key)) {
+        let mut byte_count = 0;
+        let excess = evictable.enumerate().filter(|(index, (_, (_, block)))| {
+            byte_count += estimate_memory_bytes(block);
+            *index >= limit || byte_count > MAX_PEER_BYTES
+        });
+        for key in Vec::from_iter(excess.map(|(_, (key, _))| *key)) {
             self.blocks.remove(&key);
         }
     }

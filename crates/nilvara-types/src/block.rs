@@ -302,7 +302,7 @@ impl BorshDeserialize for Block {
             (body.handover, body.pruned_signatures_hash) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if header.version >= LEDGER_TIME_BLOCK_VERSION {
-            body.operations = BorshDeserialize::deserialize_reader(reader)?;
+            body.operations = ChainOperation::decode_list(reader)?;
         }
         Self::new(header, body, signature).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }

@@ -19,7 +19,16 @@ pub enum ChainOperation {
     Handover(SignedHandover),
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("a block has {0} operations, the limit is {MAX_CHAIN_OPERATION_COUNT}")]
+struct OperationCountError(usize);
+
 impl ChainOperation {
+    /// Decodes the operations of one block. An operation can take 35 times its encoded size in memory.
+    pub fn decode_list(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Self>> {
+        crate::decoding::decode_list(reader, MAX_CHAIN_OPERATION_COUNT, OperationCountError)
+    }
+
     /// Returns what an old block keeps of the operation.
     pub(crate) fn prune_readings(&self) -> Self {
         match self {

@@ -91,7 +91,16 @@ pub struct VoteEcho {
     /// The lowest byte of the nonce.
     pub counter: u8,
     /// Of the prepares on the vote's block, and then of late ones on each next ancestor. At most [`MAX_ECHO_DIGESTS`].
+    #[borsh(deserialize_with = "decode_digests")]
     pub digests: Vec<PrepareDigest>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("an echo has {0} digests, the limit is {MAX_ECHO_DIGESTS}")]
+struct DigestCountError(usize);
+
+fn decode_digests(reader: &mut impl std::io::Read) -> std::io::Result<Vec<PrepareDigest>> {
+    crate::decoding::decode_list(reader, MAX_ECHO_DIGESTS, DigestCountError)
 }
 
 impl VoteEcho {

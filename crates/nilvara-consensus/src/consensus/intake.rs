@@ -12,7 +12,8 @@ impl Consensus {
         let (mut attestations, mut heartbeats, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         for received in mem::take(&mut self.inbox.ready) {
             if self.is_early(&received.message) || self.awaits_recovery(&received.message) {
-                self.inbox.defer_message(received);
+                let is_connected = self.repair.has_peer(received.source);
+                self.inbox.defer_message(received, is_connected);
                 continue;
             }
             let Received { source, message, .. } = received;

@@ -30,6 +30,10 @@ impl RepairSchedule {
         !self.peers.is_empty()
     }
 
+    pub fn has_peer(&self, peer: PeerId) -> bool {
+        self.peers.contains_key(&peer)
+    }
+
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
     }

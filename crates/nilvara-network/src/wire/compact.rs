@@ -33,6 +33,7 @@ pub struct CompactBlock {
     pub uncle_headers: Vec<BlockHeader>,
     pub certificates: Vec<CompactCertificate>,
     pub handover: Option<KeyHandover>,
+    #[borsh(deserialize_with = "ChainOperation::decode_list")]
     pub operations: Vec<ChainOperation>,
 }
 

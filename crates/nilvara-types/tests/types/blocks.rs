@@ -62,3 +62,13 @@ fn a_block_of_version_2_keeps_its_body_hash_and_its_signatures() {
     let block = create_block(2, Hash::compute(Domain::BlockBody, &fields), body).unwrap();
     assert_eq!(block.prune_signatures(), block);
 }
+
+#[test]
+fn a_block_with_too_many_operations_does_not_decode() {
+    for count in [MAX_CHAIN_OPERATION_COUNT, MAX_CHAIN_OPERATION_COUNT + 1] {
+        let operations = vec![ChainOperation::UpgradeHistory(UpgradeHistory::default()); count];
+        let body = BlockBody { operations, ..create_body() };
+        let bytes = encode(&create_block(BLOCK_VERSION, body.compute_hash(), body).unwrap());
+        assert_eq!(borsh::from_slice::<Block>(&bytes).is_ok(), count == MAX_CHAIN_OPERATION_COUNT);
+    }
+}
