@@ -8,7 +8,7 @@ use nilvara_types::{
     Signature, SignerIndex, Statement, is_quorum,
 };
 
-use crate::Keyring;
+use crate::{Keyring, consensus::MAX_UNSTORED_HEIGHTS};
 
 /// Attestations count within this many heights of the highest certificate.
 const TALLY_HEIGHTS: u64 = 6;
@@ -208,6 +208,21 @@ impl CertificatePool {
         })
     }
 
+    /// Returns whether some node may need more commits than a quorum (rule F1).
+    pub(crate) fn needs_late_commits(&self) -> bool {
+        self.relayed_commit_weight > 0
+    }
+
+    /// Returns whether attestations over `statement` count at its height. A commit certificate stays open for as long as its
+    /// block can stay unstored, because the signer that a raised threshold needs may be a round trip and a payload behind.
+    fn is_tally_retained(&self, statement: &Statement) -> bool {
+        let is_late_commit = || {
+            statement.phase == Phase::Commit && self.needs_late_commits() && self.certificates.contains_key(statement)
+        };
+        let distance = statement.height.abs_diff(self.highest_height);
+        distance <= TALLY_HEIGHTS || (distance <= MAX_UNSTORED_HEIGHTS && is_late_commit())
+    }
+
     /// Returns whether `attestation` is new and may enter a certificate. `is_requested` tells whether this node has
     /// requested the payload of its block.
     pub(crate) fn is_useful_attestation(&self, attestation: &Attestation, is_requested: bool) -> bool {
@@ -223,7 +238,7 @@ impl CertificatePool {
         is_open
             && statement.epoch == self.checkpoint().epoch
             && self.find_checkpoint(statement).is_some()
-            && statement.height.abs_diff(self.highest_height) <= TALLY_HEIGHTS
+            && self.is_tally_retained(statement)
             && !self.tallies.get(statement).is_some_and(|tally| tally.signatures.contains_key(signer_index))
             && (is_requested || unknown_count() < MAX_UNKNOWN_ATTESTATIONS)
     }
@@ -310,7 +325,9 @@ impl CertificatePool {
     /// `skipped_heights`.
     pub(crate) fn prune_heights(&mut self, lowest_height: u64, skipped_heights: &std::ops::Range<u64>) {
         let lowest_open_height = self.highest_height.saturating_sub(TALLY_HEIGHTS);
-        self.tallies.retain(|statement, _| statement.height >= lowest_open_height);
+        let mut tallies = std::mem::take(&mut self.tallies);
+        tallies.retain(|statement, _| self.is_tally_retained(statement));
+        self.tallies = tallies;
         self.unknown_counts.retain(|(height, _), _| *height >= lowest_open_height);
         self.replaced_checkpoints.retain(|checkpoint| checkpoint.get_end_height() >= lowest_height);
         self.checkpoints.retain(|_, checkpoint| checkpoint.get_end_height() >= lowest_height);

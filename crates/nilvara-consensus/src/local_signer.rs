@@ -84,8 +84,8 @@ impl LocalSigner {
     /// Rules S1 and S2. Records and returns the height, the block and the phase of each new signature.
     pub fn select_statements(&mut self, chain: &mut LocalChain, candidate: Option<Hash>) -> Vec<(u64, Hash, Phase)> {
         let (tip_height, tip_hash) = (chain.tree.tip().height(), chain.tree.tip().hash());
-        // A node that is catching up would only sign what already has a certificate.
-        if chain.pool.highest_height() > tip_height + 2 {
+        // A node that is catching up would only sign what already has a certificate, which helps only a raised threshold.
+        if chain.pool.highest_height() > tip_height + 2 && !chain.pool.needs_late_commits() {
             return Vec::new();
         }
         let mut signed = Vec::new();

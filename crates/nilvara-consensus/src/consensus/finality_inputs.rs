@@ -31,7 +31,10 @@ impl Consensus {
 
     /// Returns whether the epoch's boundary, which `certificate` commits, waits for further commits.
     pub(super) fn poll_boundary_wait(&mut self, certificate: &Certificate) -> bool {
-        let deadline = self.finality.start_boundary_wait(self.now.monotonic, &self.chain.pool, certificate);
+        let keys = self.table().signers.iter().map(|signer| signer.key);
+        let signing_keys = Vec::from_iter(keys.filter(|key| self.is_signing(key)));
+        let deadline =
+            self.finality.start_boundary_wait(self.now.monotonic, &self.chain.pool, certificate, &signing_keys);
         !self.poll_timer(deadline)
     }
 

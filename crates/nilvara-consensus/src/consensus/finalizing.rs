@@ -8,7 +8,7 @@ use super::Consensus;
 use crate::{
     Conflict, Effect, Finalization, Variant,
     finality::vote_bound::{VoteRequirement, VoteRiskTracker},
-    finality::{Target, list_targets},
+    finality::{Target, find_target},
 };
 
 /// Committed blocks that are not final go to the store once there are this many.
@@ -93,8 +93,9 @@ impl Consensus {
             let obstacle = self.find_next_obstacle();
             let lacks_weight = obstacle == Some((Duration::MAX, PendingReason::InsufficientSigners));
             self.finality.lacks_commit_weight |= lacks_weight;
-            // A later certificate may have the weight, and then makes these blocks final as its ancestors.
-            let is_skipped = is_overdue || (lacks_weight && self.is_next_target_superseded());
+            // A closed epoch gets no further commits. A later certificate may make these blocks final as its ancestors.
+            let is_epoch_closed = self.chain.tree.stored().height() / self.parameters().epoch_length < self.epoch();
+            let is_skipped = is_overdue || (lacks_weight && is_epoch_closed);
             if let Some((time, _)) = obstacle.filter(|_| !is_skipped) {
                 self.poll_timer(time);
                 return;
@@ -112,15 +113,11 @@ impl Consensus {
         }
     }
 
+    /// Prefers a certificate with the required weight, since the receipts of the blocks below it need that one.
     fn find_next_target(&self) -> Option<Target<'_>> {
-        list_targets(&self.chain.tree, &self.chain.pool, self.parameters()).next()
-    }
-
-    fn is_next_target_superseded(&self) -> bool {
-        self.find_next_target().is_some_and(|Target { certificate, .. }| {
-            certificate.statement.epoch < self.epoch()
-                || certificate.statement.height < self.chain.tree.committed().height()
-        })
+        let (tree, pool, parameters) = (&self.chain.tree, &self.chain.pool, self.parameters());
+        find_target(tree, pool, parameters, |certificate| self.finality.has_required_weight(pool, certificate))
+            .or_else(|| find_target(tree, pool, parameters, |_| true))
     }
 
     /// Returns what the next committed block waits for, and until when if that is known.

@@ -47,26 +47,29 @@ pub(crate) struct Target<'a> {
     pub last_index: usize,
 }
 
-/// Returns the targets by ascending height (rule F1).
-pub(crate) fn list_targets<'a>(
+/// Returns the lowest target whose certificate `is_selected` (rule F1).
+pub(crate) fn find_target<'a>(
     tree: &'a BlockTree,
     pool: &'a CertificatePool,
     parameters: &Parameters,
-) -> impl Iterator<Item = Target<'a>> + use<'a> {
+    is_selected: impl Fn(&Certificate) -> bool,
+) -> Option<Target<'a>> {
     let stored = tree.stored();
     let epoch = stored.height() / parameters.epoch_length;
     let end_height = (epoch + 1) * parameters.epoch_length;
-    pool.list_commits(epoch, stored.height() + 1).rev().filter_map(move |certificate| {
-        let ancestors = tree.list_ancestors(certificate.statement.block);
-        let mut path: Vec<_> = ancestors.take_while(|block| block.height() > stored.height()).collect();
-        let certified = *path.first()?;
-        path.reverse();
-        let last_index = path.iter().rposition(|block| block.height() <= end_height)?;
-        let is_target = (certified.epoch, certified.height()) == (epoch, certificate.statement.height)
-            && certified.get_prepare_time().is_some()
-            && tree.is_descendant(tree.committed().hash(), path[last_index]);
-        is_target.then_some(Target { certificate, path, last_index })
-    })
+    pool.list_commits(epoch, stored.height() + 1).rev().filter(|certificate| is_selected(certificate)).find_map(
+        |certificate| {
+            let ancestors = tree.list_ancestors(certificate.statement.block);
+            let mut path: Vec<_> = ancestors.take_while(|block| block.height() > stored.height()).collect();
+            let certified = *path.first()?;
+            path.reverse();
+            let last_index = path.iter().rposition(|block| block.height() <= end_height)?;
+            let is_target = (certified.epoch, certified.height()) == (epoch, certificate.statement.height)
+                && certified.get_prepare_time().is_some()
+                && tree.is_descendant(tree.committed().hash(), path[last_index]);
+            is_target.then_some(Target { certificate, path, last_index })
+        },
+    )
 }
 
 /// Returns whether another block of the height of `block` has a certificate or `k` votes.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use nilvara_types::{Certificate, Parameters, PublicKey, TableBounds};
+use nilvara_types::{Certificate, Checkpoint, Parameters, PublicKey, TableBounds};
 
 use super::{
     Finality,
@@ -18,13 +18,13 @@ pub(crate) struct Thresholds {
     /// By epoch, from that of the stored block's child to the current one.
     table_bounds: BTreeMap<u64, TableBounds>,
     pub ambiguous_boundaries: AmbiguousBoundaries,
-    /// When the current epoch ends although its boundary has too few commits.
-    boundary_deadline: Option<Duration>,
+    /// When the current epoch's boundary was first committed with too few commits.
+    boundary_time: Option<Duration>,
 }
 
 impl Thresholds {
     pub fn new(epoch_length: u64, ambiguous_boundaries: AmbiguousBoundaries) -> Self {
-        Self { epoch_length, table_bounds: BTreeMap::new(), ambiguous_boundaries, boundary_deadline: None }
+        Self { epoch_length, table_bounds: BTreeMap::new(), ambiguous_boundaries, boundary_time: None }
     }
 }
 
@@ -49,7 +49,7 @@ impl Finality {
         let boundaries = &mut self.thresholds.ambiguous_boundaries;
         boundaries.prune_boundaries(self.height);
         boundaries.record_boundary(parameters, pool.checkpoint(), signed_share, intersection_share);
-        self.thresholds.boundary_deadline = None;
+        self.thresholds.boundary_time = None;
     }
 
     /// Returns the share of the weight that a commit certificate of `epoch` by `keys` must exceed to make its block final.
@@ -65,22 +65,33 @@ impl Finality {
         let epoch = certificate.statement.epoch;
         self.get_required_commit_share(epoch, &[]) <= 2.0 / 3.0
             || pool.find_checkpoint(&certificate.statement).is_some_and(|checkpoint| {
-                let keys = list_signer_keys(&checkpoint.table, certificate);
-                pool.compute_signed_share(certificate) > self.get_required_commit_share(epoch, &keys)
+                let signed_share = pool.compute_signed_share(certificate);
+                // The first comparison spares a stalled node the keys of all its weak certificates in each poll.
+                signed_share > self.thresholds.table_bounds[&epoch].get_intersection_share()
+                    && signed_share
+                        > self.get_required_commit_share(epoch, &list_signer_keys(&checkpoint.table, certificate))
             })
     }
 
     /// Returns until when the epoch's boundary, which `certificate` commits, waits for further commits. The old signers
-    /// send none once they have left the epoch.
+    /// send none once they have left the epoch. If the weight of `signing_keys` suffices, the wait covers a round trip and a
+    /// payload.
     pub fn start_boundary_wait(
         &mut self,
         now: Duration,
         pool: &CertificatePool,
         certificate: &Certificate,
+        signing_keys: &[PublicKey],
     ) -> Duration {
-        match self.has_required_weight(pool, certificate) {
-            true => now,
-            false => *self.thresholds.boundary_deadline.get_or_insert(now + self.timing.delay_bound),
+        if self.has_required_weight(pool, certificate) {
+            return now;
         }
+        let Checkpoint { epoch, table, .. } = pool.checkpoint();
+        let indexes = signing_keys.iter().filter_map(|key| table.find_index(key));
+        let signing_weight: f64 = indexes.map(|index| table.signers[usize::from(index)].weight as f64).sum();
+        let required_weight =
+            self.get_required_commit_share(*epoch, signing_keys) * table.compute_total_weight() as f64;
+        let delay_count = if signing_weight > required_weight { 3 } else { 1 };
+        *self.thresholds.boundary_time.get_or_insert(now) + delay_count * self.timing.delay_bound
     }
 }
