@@ -1,7 +1,7 @@
 //! Measures how much of the signer weight reaches this node within the delay bound (rules S4 and F4).
 //!
 //! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. A heartbeat's delay
-//! is its age by the two wall clocks, less their offset, and never negative. Only a round trip measures that offset. It
+//! is its age by the two wall clocks, less their [offset](crate::clock_offset). Only a round trip measures that. It
 //! enlarges every heartbeat, so a node requests one only if its quorum depends on the result. See `journal/delay-monitor.md`.
 
 use std::time::Duration;
@@ -9,13 +9,17 @@ use std::time::Duration;
 use foldhash::HashMap;
 use nilvara_types::{Heartbeat, PendingReason, PublicKey, Signer, SignerTable, is_quorum};
 
-use crate::{Now, timing::Timing};
+use crate::{Now, clock_offset::ClockOffset, timing::Timing};
 
 /// More consecutive late heartbeats than this indicate a slow clock. A slow network suspends the monitor sooner.
 const MAX_LATE_COUNT: u8 = 2;
 
 /// Delays of up to `Δ` can bunch this many heartbeats of an honest signer.
 const HEARTBEAT_BURST: u32 = 3;
+
+/// A run of a signer starts with a random `instance`, and increments it at each step of its clock. Two instances within this
+/// distance belong to one run.
+const MAX_INSTANCE_DISTANCE: u32 = 255;
 
 /// A signer's latest heartbeat.
 #[derive(Clone, Copy, Default)]
@@ -24,19 +28,18 @@ struct Sample {
     /// When the signer's token bucket is full again.
     full_time: Duration,
     instance: u32,
-    /// When `instance` replaced another.
+    /// When this run replaced another.
     restart_time: Option<Duration>,
     sequence: u32,
     timestamp_ms: u64,
-    /// The local clock's estimated lead over the signer's.
-    clock_offset_ms: i128,
+    clock_offset: ClockOffset,
     delay: Duration,
     /// What `delay` lacks if the clocks agree, and the heartbeat took most of the last round trip. It suspends nobody.
     asymmetry: Duration,
     /// The consecutive late heartbeats during which the signer signed and the monitor was timely.
     late_count: u8,
-    /// Whether only a round trip can tell a slow clock from a delay: `instance` has been late from its first heartbeat on,
-    /// or `clock_offset_ms` is presumed.
+    /// Whether only a round trip can tell a slow clock from a delay: this run has been late from its first heartbeat on,
+    /// or `clock_offset` is presumed.
     is_unmeasured: bool,
     is_trusted: bool,
     is_signing: bool,
@@ -45,6 +48,18 @@ struct Sample {
     lag_time: Option<Duration>,
     /// When the signer last ended an absence before which it did not lag. All are absent until their first heartbeat.
     return_time: Option<Duration>,
+}
+
+impl Sample {
+    fn is_same_run(&self, heartbeat: &Heartbeat) -> bool {
+        let step_count = heartbeat.instance.wrapping_sub(self.instance);
+        step_count == 0 || (step_count <= MAX_INSTANCE_DISTANCE && heartbeat.sequence > self.sequence)
+    }
+
+    /// Returns whether the signer has sent `heartbeat` in the same run, and before a step of its clock.
+    fn is_after_step(&self, heartbeat: &Heartbeat) -> bool {
+        self.instance.wrapping_sub(heartbeat.instance) <= MAX_INSTANCE_DISTANCE && heartbeat.sequence < self.sequence
+    }
 }
 
 /// Sums of signer weight, this node's included.
@@ -89,15 +104,23 @@ impl DelayMonitor {
         self.lag_end_time = now + self.timing.heartbeat_interval;
     }
 
+    /// Records that the local clock has stepped forward by `step_ms`.
+    pub fn record_own_clock_step(&mut self, step_ms: i128) {
+        self.samples.values_mut().for_each(|sample| sample.clock_offset.add_step(step_ms));
+    }
+
     /// Returns whether `heartbeat` replaces its signer's sample, in which case it is verified and relayed.
     pub fn is_useful(&self, now: Now, heartbeat: &Heartbeat) -> bool {
         let Some(sample) = self.samples.get(&heartbeat.key) else { return true };
         // An older timestamp that is closer to the local clock comes from a corrected clock.
-        let is_newer = if heartbeat.instance == sample.instance {
+        let is_newer = if sample.is_same_run(heartbeat) {
             heartbeat.sequence > sample.sequence
+        } else if self.find_present_sample(now.monotonic, &heartbeat.key).is_none() {
+            true
+        } else if sample.is_after_step(heartbeat) {
+            false
         } else {
             heartbeat.timestamp_ms > sample.timestamp_ms
-                || self.find_present_sample(now.monotonic, &heartbeat.key).is_none()
                 || heartbeat.timestamp_ms.abs_diff(now.wall_ms) < sample.timestamp_ms.abs_diff(now.wall_ms)
         };
         // Replayed heartbeats must not use up the rate limit of the signer's current ones.
@@ -109,22 +132,32 @@ impl DelayMonitor {
 
     fn create_sample(&self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) -> Sample {
         let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, is_lagging, .. } = *heartbeat;
-        let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.instance == instance);
+        let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.is_same_run(heartbeat));
         let age_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
         let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
         let bound_ms = self.timing.delay_bound.as_millis() as i128;
-        let apparent_delay_ms = age_ms - previous.map_or(0, |sample| sample.clock_offset_ms);
-        let (delay_ms, is_unmeasured) = match round_trip.map(|duration| duration.as_millis() as i128 / 2) {
-            // The clocks may agree, and the request may have been the slower direction.
-            Some(mean_delay_ms) if (0..mean_delay_ms).contains(&age_ms) => (age_ms, false),
-            Some(mean_delay_ms) => (mean_delay_ms, false),
-            None if apparent_delay_ms > bound_ms && late_count >= MAX_LATE_COUNT => (0, true),
-            None => (
-                apparent_delay_ms.clamp(0, u64::MAX.into()),
-                previous.map_or(apparent_delay_ms > bound_ms, |sample| sample.is_unmeasured),
-            ),
+        let mut clock_offset = previous.map_or(ClockOffset::new(age_ms), |sample| sample.clock_offset);
+        if let Some(sample) = previous {
+            // The signer's clock has stepped, which changes no delay.
+            if sample.instance != instance {
+                clock_offset.add_step(age_ms - clock_offset.estimate_ms - sample.delay.as_millis() as i128);
+            }
+            clock_offset.record_age(&self.timing, age_ms, now.monotonic - sample.arrival_time);
+        }
+        let is_late = age_ms - clock_offset.estimate_ms > bound_ms;
+        let is_unmeasured = match round_trip {
+            Some(round_trip) => {
+                clock_offset.record_round_trip(&self.timing, age_ms, round_trip);
+                false
+            }
+            None if is_late && late_count >= MAX_LATE_COUNT => {
+                clock_offset.estimate_ms = age_ms;
+                true
+            }
+            None => previous.map_or(is_late, |sample| sample.is_unmeasured),
         };
+        let delay_ms = (age_ms - clock_offset.estimate_ms).clamp(0, u64::MAX.into());
         let delay = Duration::from_millis(delay_ms as u64);
         let full_time = self.samples.get(&heartbeat.key).map_or(Duration::ZERO, |sample| sample.full_time);
         let interval = self.timing.min_heartbeat_interval;
@@ -143,7 +176,7 @@ impl DelayMonitor {
             },
             sequence,
             timestamp_ms,
-            clock_offset_ms: age_ms - delay_ms,
+            clock_offset,
             delay,
             asymmetry: round_trip.map_or(previous.map_or(Duration::ZERO, |sample| sample.asymmetry), |round_trip| {
                 let age = Duration::from_millis(age_ms.try_into().unwrap_or(0));
@@ -353,6 +386,9 @@ mod tests {
         }
         // With equal clocks, a delay of 1.9 s in each direction leaves no offset that would hide a rise to 2.2 s.
         let now = Now { wall_ms: 1_900, ..now };
-        assert_eq!(monitor.create_sample(now, &heartbeat, Some(Duration::from_millis(3_800))).clock_offset_ms, 0);
+        assert_eq!(
+            monitor.create_sample(now, &heartbeat, Some(Duration::from_millis(3_800))).clock_offset.estimate_ms,
+            0
+        );
     }
 }

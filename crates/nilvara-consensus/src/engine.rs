@@ -20,6 +20,13 @@ pub struct Now {
     pub wall_ms: u64,
 }
 
+impl Now {
+    /// Returns the wall clock at the origin of `monotonic`. Only a step of the wall clock changes it.
+    pub(crate) fn get_origin_ms(&self) -> i128 {
+        i128::from(self.wall_ms) - self.monotonic.as_millis() as i128
+    }
+}
+
 /// The mining key and the signature scheme. The simulator substitutes a cheap scheme.
 pub trait Keyring: Send + Sync {
     fn public_key(&self) -> PublicKey;

@@ -3,6 +3,7 @@
 
 mod certificates;
 pub mod chain;
+mod clock_offset;
 mod consensus;
 mod delay_monitor;
 mod engine;

@@ -26,6 +26,8 @@ pub(crate) struct Timing {
     pub vote_expiry_timeout: Duration,
     /// That delay, within which the block of another leader is prepared.
     pub expired_block_delay: Duration,
+    /// A smaller change between the two clocks is an error of reading them.
+    pub min_clock_step: Duration,
     pub heartbeat_interval: Duration,
     /// The shortest time between two heartbeats of one signer.
     pub min_heartbeat_interval: Duration,
@@ -70,6 +72,7 @@ impl Timing {
             vote_omission_timeout: stall_timeout,
             vote_expiry_timeout: stall_timeout + 2 * delay_bound,
             expired_block_delay: 6 * delay_bound,
+            min_clock_step: (delay_bound / 32).max(Duration::from_millis(10)),
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
             report_timeout: delay_bound * 5 / 2,

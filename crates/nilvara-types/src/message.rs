@@ -44,9 +44,9 @@ pub struct EchoedNonce {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
     pub key: PublicKey,
-    /// Random for each start of the signer.
+    /// Random for each start of the signer, and incremented at each step of its clock.
     pub instance: u32,
-    /// Counts the heartbeats of `instance`.
+    /// Counts the heartbeats since that start.
     pub sequence: u32,
     /// The signer's wall clock, in milliseconds since the Unix epoch.
     pub timestamp_ms: u64,

@@ -75,6 +75,9 @@ pub struct Consensus {
     entropy: ([u8; 32], u64),
     start: Now,
     now: Now,
+    /// [`Now::get_origin_ms`] after the latest step of the wall clock.
+    clock_origin_ms: i128,
+    clock_step_count: u32,
     /// The time of the next poll, and of the next run of the periodic tasks.
     deadline: Duration,
     next_tick_time: Duration,
@@ -172,6 +175,8 @@ impl Consensus {
             entropy: (seed, 0),
             start: now,
             now,
+            clock_origin_ms: now.get_origin_ms(),
+            clock_step_count: 0,
             deadline: time,
             next_tick_time: time,
             effects: Vec::new(),
@@ -271,10 +276,15 @@ impl Consensus {
         !self.repair.has_peers() && self.chain.get_weight_share(&self.key) <= 2.0 / 3.0
     }
 
-    /// The engine reads the wall clock only at its start, so a later step has no effect.
-    fn set_time(&mut self, monotonic: Duration) {
-        self.now =
-            Now { monotonic, wall_ms: self.start.wall_ms + (monotonic - self.start.monotonic).as_millis() as u64 };
+    /// Takes the driver's clocks. The delay monitors, here and at the peers, must learn of a step of the wall clock.
+    fn set_time(&mut self, now: Now) {
+        self.now = now;
+        let step_ms = now.get_origin_ms() - self.clock_origin_ms;
+        if step_ms.unsigned_abs() > self.timing.min_clock_step.as_millis() {
+            self.clock_origin_ms += step_ms;
+            self.clock_step_count = self.clock_step_count.wrapping_add(1);
+            self.monitor.record_own_clock_step(step_ms);
+        }
     }
 
     fn draw_entropy(&mut self) -> Hash {
@@ -335,7 +345,7 @@ fn to_remote_peer(source: PeerId) -> Option<PeerId> {
 
 impl Engine for Consensus {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.set_time(now.monotonic);
+        self.set_time(now);
         match input {
             Input::VoteMined(vote, salt) => {
                 self.record_own_vote(vote);
@@ -352,6 +362,8 @@ impl Engine for Consensus {
                 self.repair.remove_peer(peer);
                 self.recovery.remove_peer(peer);
                 self.chain.evict_waiting_blocks(peer, 0);
+                // Its deferred messages move to the common queue of the peers that have left.
+                self.inbox.release_deferred();
                 self.signer.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
             }
             Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
@@ -365,7 +377,7 @@ impl Engine for Consensus {
     }
 
     fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
-        self.set_time(now.monotonic);
+        self.set_time(now);
         if now.monotonic >= self.next_tick_time {
             self.run_periodic_tasks();
             self.throttle_transactions();

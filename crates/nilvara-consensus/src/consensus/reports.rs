@@ -17,7 +17,7 @@ use crate::{
 };
 
 impl Consensus {
-    fn get_instance(&self) -> u32 {
+    fn get_first_instance(&self) -> u32 {
         Hash::compute(Domain::Nonce, &self.entropy.0).get_prefix() as u32
     }
 
@@ -39,7 +39,7 @@ impl Consensus {
         let (has_waiver, (Term(epoch), height)) = (needs_waiver && self.signer.rules.try_waive(position), position);
         let mut heartbeat = Heartbeat {
             key: self.key,
-            instance: self.get_instance(),
+            instance: self.get_first_instance().wrapping_add(self.clock_step_count),
             sequence,
             timestamp_ms: self.now.wall_ms,
             epoch,
@@ -78,7 +78,8 @@ impl Consensus {
         let is_useful = heartbeat.nonces.len() <= MAX_HEARTBEAT_NONCES
             && self.table().find_index(&heartbeat.key).is_some()
             && self.monitor.is_useful(self.now, heartbeat)
-            && (heartbeat.key != self.key || heartbeat.instance != self.get_instance());
+            && (heartbeat.key != self.key
+                || heartbeat.instance.wrapping_sub(self.get_first_instance()) > self.clock_step_count);
         is_useful.then(|| SignatureClaim {
             key: heartbeat.key,
             message: heartbeat.compute_signing_hash(&self.chain.pool.checkpoint().network_id),
@@ -174,7 +175,9 @@ impl Consensus {
 
     /// Rules R2 and R3, with this node's tip as `H`.
     pub(super) fn try_resume(&mut self) {
-        if !self.is_syncing && self.signer.can_resume(&self.build_report_context()) {
+        // The first block cannot have an earlier ledger time than the genesis (rule T4).
+        let is_before_genesis = self.chain.tree.tip().height() == 0 && self.now.wall_ms < self.genesis.timestamp_ms;
+        if !self.is_syncing && !is_before_genesis && self.signer.can_resume(&self.build_report_context()) {
             self.resume_signing();
         }
         if self.signer.can_remove_lock(&self.build_report_context()) {

@@ -36,7 +36,9 @@ pub struct Node {
     pub relay_peer: Option<PeerId>,
     /// The additional time that the messages of this node take.
     pub send_delay: Duration,
-    /// Messages of nodes with a `send_delay`, with their arrival times.
+    /// The additional time that the messages to this node take.
+    pub receive_delay: Duration,
+    /// The delayed messages, with their arrival times.
     delayed_messages: Vec<(Duration, Input)>,
     pub is_paused: bool,
     pub is_lagging: bool,
@@ -45,6 +47,8 @@ pub struct Node {
     /// Whether the engine has emitted [`Effect::ThrottleTransactions`].
     pub has_throttled: bool,
     pub clock_offset_ms: i64,
+    /// Is added to the clock in this node's votes only.
+    pub vote_time_offset_ms: i64,
     pub votes_per_step: usize,
     pub latest_snapshot: Option<ChainSnapshot>,
     pub lowered_risks: Vec<(u64, f64)>,
@@ -89,10 +93,14 @@ impl Cluster {
 
     /// Starts one node per founding weight. A node with a weight of 0 is no founder.
     pub fn with_weights(weights: &[u64], parameters: Parameters) -> Self {
+        Self::with_genesis_time(weights, parameters, 0)
+    }
+
+    pub fn with_genesis_time(weights: &[u64], parameters: Parameters, timestamp_ms: u64) -> Self {
         let keys = Vec::from_iter((0..weights.len() as u64).map(|index| SecretKey::derive_insecure("engine", index)));
         let signers = keys.iter().zip(weights).map(|(key, &weight)| Signer { key: key.public_key(), weight });
         let founders = signers.filter(|signer| signer.weight > 0).collect();
-        let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], founders, &[]));
+        let genesis = Arc::new(Genesis::new("test", timestamp_ms, parameters, &[], founders, &[]));
         let mut cluster = Self {
             nodes: Vec::new(),
             penalty_count: 0,
@@ -148,12 +156,14 @@ impl Cluster {
             side: 0,
             relay_peer: None,
             send_delay: Duration::ZERO,
+            receive_delay: Duration::ZERO,
             delayed_messages: Vec::new(),
             is_paused: false,
             is_lagging: false,
             delayed_checks: None,
             has_throttled: false,
             clock_offset_ms,
+            vote_time_offset_ms: 0,
             votes_per_step,
             latest_snapshot: None,
             lowered_risks: Vec::new(),
@@ -237,7 +247,8 @@ impl Cluster {
             let attempts = (0..node.votes_per_step.max(job.needs_anchor.into())).map(|_| {
                 self.nonce += 1;
                 let job = MiningJob { digest_hash: job.digest_hash.filter(|_| self.has_echoes), ..job };
-                (job.list_attempts(node.key.public_key(), now.wall_ms, self.nonce).next().unwrap(), self.nonce)
+                let timestamp_ms = now.wall_ms.saturating_add_signed(node.vote_time_offset_ms);
+                (job.list_attempts(node.key.public_key(), timestamp_ms, self.nonce).next().unwrap(), self.nonce)
             });
             let solutions = attempts.filter(|(vote, _)| vote.meets_work(job.work));
             inputs.extend(solutions.map(|(vote, salt)| Input::VoteMined(vote, salt)));
@@ -250,7 +261,7 @@ impl Cluster {
 
     fn send_message(&mut self, index: usize, recipient: Option<PeerId>, message: &ConsensusMessage) {
         let (side, source) = (self.nodes[index].side, PeerId(index as u64));
-        let delay = self.nodes[index].send_delay;
+        let send_delay = self.nodes[index].send_delay;
         for (node, peer) in self.nodes.iter_mut().zip((0..).map(PeerId)) {
             let is_filtered = matches!(message, ConsensusMessage::Attestation(_))
                 && node.relay_peer.is_some_and(|peer| peer != source);
@@ -260,6 +271,7 @@ impl Cluster {
                 && recipient.is_none_or(|recipient| recipient == peer)
             {
                 let input = Input::Message { source, message: message.clone() };
+                let delay = send_delay + node.receive_delay;
                 if delay.is_zero() {
                     node.inputs.push(input);
                 } else {

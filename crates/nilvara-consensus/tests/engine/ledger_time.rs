@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use nilvara_consensus::chain::BlockDraft;
 use nilvara_types::{
-    BlockBody, ChainOperation, ClockProof, ClockReading, ConsensusMessage, Hash, PayloadCommitment, Phase, Signature,
-    Vote,
+    BlockBody, ChainOperation, ClockProof, ClockReading, ConsensusMessage, Hash, Parameters, PayloadCommitment, Phase,
+    Profile, Signature, Vote,
 };
 
 use crate::cluster::Cluster;
@@ -50,12 +50,44 @@ fn wrong_clocks_on_under_a_third_of_the_weight_neither_move_the_time_nor_stop_fi
 }
 
 #[test]
+fn clocks_that_are_corrected_after_each_start_do_not_move_the_time() {
+    for offset_ms in [7_200_000, -7_200_000] {
+        let mut cluster = Cluster::new(5);
+        cluster.run_seconds(8.0);
+        for index in 0..3 {
+            set_clock_offsets(&mut cluster, index..index + 1, offset_ms);
+            cluster.run_seconds(2.0);
+            cluster.nodes[index].clock_offset_ms = 0;
+            cluster.run_seconds(8.0);
+        }
+        let (min_lead_ms, max_lead_ms) = measure_lead_range(&mut cluster, 20);
+        assert!(min_lead_ms > -2_000 && max_lead_ms <= 0, "offset_ms {offset_ms}: {min_lead_ms} to {max_lead_ms}");
+        cluster.assert_progress();
+    }
+}
+
+#[test]
+fn the_first_block_waits_for_the_timestamp_of_the_genesis() {
+    let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
+    let start_ms = Cluster::new(1).read_clocks(0).wall_ms;
+    let mut cluster = Cluster::with_genesis_time(&[1; 4], parameters, start_ms + 60_000);
+    set_clock_offsets(&mut cluster, 0..1, YEAR_MS);
+    cluster.run_seconds(59.0);
+    assert_eq!(cluster.get_status(3).tip_height, 0);
+    cluster.run_seconds(10.0);
+    assert!((-2_000..=0).contains(&measure_lead_ms(&cluster)), "{}", measure_lead_ms(&cluster));
+    // Once the chain has blocks, a clock before the genesis stops nothing.
+    set_clock_offsets(&mut cluster, 0..4, -YEAR_MS);
+    cluster.run_seconds(15.0);
+    cluster.assert_progress();
+}
+
+#[test]
 fn votes_with_false_timestamps_in_every_block_move_the_time_by_at_most_four_delay_bounds() {
     for offset_ms in [-YEAR_MS, YEAR_MS] {
         let mut cluster = Cluster::new(4);
         cluster.run_seconds(8.0);
-        // The engines keep the clock of their start, so only the votes change.
-        cluster.nodes.iter_mut().for_each(|node| node.clock_offset_ms = offset_ms);
+        cluster.nodes.iter_mut().for_each(|node| node.vote_time_offset_ms = offset_ms);
         let (min_lead_ms, max_lead_ms) = measure_lead_range(&mut cluster, 30);
         assert!(min_lead_ms >= -8_000 && max_lead_ms <= 8_000, "offset_ms {offset_ms}: {min_lead_ms} to {max_lead_ms}");
     }

@@ -2,11 +2,13 @@
 
 mod assumptions;
 mod cluster;
+mod delay_monitor;
 mod echoes;
 mod finality;
 mod handover;
 mod lagging;
 mod late_blocks;
+mod late_commits;
 mod ledger_time;
 mod parameters;
 mod proof_bound;

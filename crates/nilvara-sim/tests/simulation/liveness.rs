@@ -222,9 +222,7 @@ fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds()
     }
 }
 
-/// The slowest of the fault schedules in `journal/attack-campaign.md` whose result does not depend on the seed.
 #[test]
-#[should_panic(expected = "known issue")]
 fn restored_nodes_recover_within_15_seconds_of_an_excess_delay_far_above_the_committed_block() {
     let faults = [
         "34523ms drop-commits",
@@ -239,6 +237,28 @@ fn restored_nodes_recover_within_15_seconds_of_an_excess_delay_far_above_the_com
     ];
     let mut options = create_honest_options(6, 150, &faults);
     (options.parameters.epoch_length, options.parameters.snapshot_interval, options.transfer_rate) = (3_600, 16, 100);
+    let report = run_simulation(&options).unwrap();
+    let seconds = report.longest_recovery_seconds;
+    assert!(seconds < 40.0 && [report.conflict_count, report.halt_count] == [0; 2], "{report:?}");
+    assert!(seconds <= 15.0, "a recovery of {seconds} s");
+}
+
+/// Schedule 730,029 of `journal/attack-campaign.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn restored_nodes_recover_within_15_seconds_of_a_stall_beyond_an_epoch_boundary() {
+    let faults = [
+        "11907ms restart 4,11,9,8,10,3,7,2,1,6",
+        "12029ms restart 2,5",
+        "12273ms drop-commits",
+        "47409ms clock 11,8,9,4,1 40s",
+        "48852ms restart 3,7,1,10,2,9,8,11,0,6,4",
+        "51610ms partition 8,9,5,0,2,1,11,10,4,3,7",
+        "54055ms restart 1,10,4 old",
+        "63174ms heal",
+    ];
+    let mut options = SimulationOptions { seed: 730_029, ..create_honest_options(12, 110, &faults) };
+    (options.parameters.epoch_length, options.parameters.snapshot_interval, options.transfer_rate) = (30, 16, 100);
     let report = run_simulation(&options).unwrap();
     let seconds = report.longest_recovery_seconds;
     assert!(seconds < 40.0 && [report.conflict_count, report.halt_count] == [0; 2], "{report:?}");

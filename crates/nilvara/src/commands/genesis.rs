@@ -61,8 +61,8 @@ pub struct Arguments {
     /// Limits the state only on nodes of earlier releases.
     #[arg(long, hide = true)]
     account_capacity: Option<NonZeroU32>,
-    /// The UTC time of the genesis block, such as 2030-01-31T12:00:00Z. Default: now. Equal inputs with an equal
-    /// timestamp give an equal network id.
+    /// The UTC time of the genesis block, such as 2026-01-31T12:00:00Z, before which nodes sign nothing. Default: now.
+    /// Equal inputs with an equal timestamp give an equal network id.
     #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
     timestamp: Option<SystemTime>,
     #[command(flatten)]
@@ -81,6 +81,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let unfunded_count = count_accounts_without_fee(&balances);
     if unfunded_count > 0 && genesis.operation_fee > 0 {
         eprintln!("warning: {unfunded_count} accounts have no NIL for fees, and cannot send until they receive some");
+    }
+    if let Some(delay) = arguments.timestamp.and_then(|time| time.duration_since(SystemTime::now()).ok()) {
+        eprintln!(
+            "warning: --timestamp is UTC, and {} s in the future; the nodes will wait until then",
+            delay.as_secs()
+        );
     }
     let network_id = genesis.compute_network_id();
     let total_hash_rate = genesis.parameters.get_vote_rate() * genesis.parameters.initial_vote_work as f64;
