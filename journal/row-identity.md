@@ -81,6 +81,20 @@ So the transaction format had to change:
 Rows with one reference and different keys must stay separate payments, so the secondary id has the amount and an ordinal. Two wrong guesses: numbering a file's rows by their keys, or its paid rows
 first, lets the files {a, b} and {b, c} settle three payments. Each run now takes the lowest ordinals that no settled transfer has. Every settlement then has its own ordinal below the size of its file.
 
+### Corrected amounts
+
+With the amount in the secondary id, an export and its correction both paid, although the search refuses them in sequence. A payment has only one secondary id. These were compared on paper:
+
+| Option | Result |
+|---|---|
+| Drop the amount, and number a reference's rows | {a: 100, b: 200} beside {c: 200} pays 200 twice, because c excludes only a. The old ids prevented that |
+| Send one row of a reference per round | Exact, but 600 rows of `FX settlement` take 600 rounds |
+| **A lock id without the amount for a reference's first payment. Rows with other content wait for it, and then use the old ids** | Chosen. Files without a common row exclude each other entirely, and equal rows as before, in at most one more round |
+
+The lock id also ignores the non-ASCII characters of Latin text, so `Gebühr 7` excludes `Geb?hr 7`. In other scripts that would give most rows to one recipient one id, and a round each.
+
+Two cases remain. Concurrent files that share a key for one row of a reference can pay another row of it with two amounts. And a draft cannot wait between its rows, so only its first row of a reference excludes another run's first.
+
 ## Truncation
 
 The old fee surcharge paid a possibly cut reference and then blocked its continuations, also `INV-10` after a complete `INV-1`. Now an

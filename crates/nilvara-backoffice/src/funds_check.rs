@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
-use nilvara_api::{Account, PoolUsage};
+use nilvara_api::{Account, InstructionQuery, PoolUsage};
 use nilvara_client::Client;
 use nilvara_types::{Asset, MAX_OPERATIONS, PaymentId, PublicKey, encode};
 
@@ -38,12 +38,20 @@ pub(crate) async fn check_funds(
     let committed = totals.get(&Asset::NATIVE).copied().unwrap_or_default() + fee + i128::from(account.reserve);
     // The reserve can pay fees, but no transfer.
     totals.entry(Asset::NATIVE).and_modify(|total| *total = committed).or_insert(fee);
-    let mut shortfalls = Vec::new();
+    let query = InstructionQuery { limit: Some(1), ..InstructionQuery::default() };
+    let (positions, mut shortfalls) = (client.list_instructions(&account.address, &query).await?.positions, Vec::new());
     for (asset, total) in totals.into_iter().filter(|(asset, _)| !asset.is_issued_by(&account.address)) {
         let (currency, balance) = (genesis.get_currency(&asset), get_balance(&asset));
-        if total > balance.into() {
+        let held =
+            positions.iter().find(|position| position.asset == currency.code).map_or(0, |position| position.held);
+        if total > balance.saturating_sub(held).into() {
             let (total, balance) = (currency.format_total(total), currency.format_amount(balance));
-            shortfalls.push(format!("{total} {}, but the balance is {balance}", currency.code));
+            let holds = (held > 0).then(|| format!(", of which holds lock {}", currency.format_amount(held)));
+            shortfalls.push(format!(
+                "{total} {}, but the balance is {balance}{}",
+                currency.code,
+                holds.unwrap_or_default()
+            ));
         }
     }
     ensure!(shortfalls.is_empty(), "insufficient funds: the unpaid rows and fees need {}", shortfalls.join("; "));

@@ -208,10 +208,11 @@ impl PaymentFile {
         let Initiation { message, ids, .. } = self.initiation.as_ref().context("the file is no pain.001")?;
         let convert_status = |row: &PaymentRow| match row.result.status {
             RowStatus::Unpaid if is_dry_run => Status::Validated,
-            RowStatus::Unpaid | RowStatus::Pending => Status::Pending,
+            // A later run retries a rejected row.
+            RowStatus::Unpaid | RowStatus::Pending | RowStatus::Rejected => Status::Pending,
             RowStatus::Queued => Status::Scheduled,
             RowStatus::Paid | RowStatus::AlreadyPaid => Status::Settled,
-            RowStatus::Rejected | RowStatus::Cancelled => Status::Rejected,
+            RowStatus::Cancelled => Status::Rejected,
         };
         let (statuses, creation_time) = (&Vec::from_iter(self.rows.iter().map(convert_status)), Timestamp::now());
         let report =
@@ -230,12 +231,12 @@ impl PaymentFile {
 }
 
 fn find_reason_code(result: &RowResult) -> Option<&'static str> {
-    match (result.status, result.reason) {
-        (RowStatus::Cancelled, _) => Some("DS02"),
-        (RowStatus::Rejected, Some(Reason::InsufficientFunds | Reason::InsufficientReserve)) => Some("AM04"),
-        (RowStatus::Rejected, _) => Some("NARR"),
-        _ => None,
-    }
+    (result.status == RowStatus::Cancelled).then_some(match result.reason {
+        None => "DS02",
+        // A queued row expires only for lack of funds.
+        Some(Reason::InsufficientFunds | Reason::InsufficientReserve | Reason::Expired) => "AM04",
+        Some(_) => "NARR",
+    })
 }
 
 fn describe_result(RowResult { status, reason, height, risk, .. }: &RowResult) -> String {

@@ -53,6 +53,8 @@ pub struct PaymentRow {
     pub(crate) keyless_id: PaymentId,
     /// Set by the look-up by reference.
     pub(crate) secondary_id: Option<PaymentId>,
+    /// Whether a run with a key sends the row only after the row with its lock id, and another look-up.
+    pub(crate) is_deferred: bool,
     /// The start of the row's latest value date.
     pub(crate) value_time: Option<Timestamp>,
     /// Set by the checks if the row is to be queued until `value_time`. The end of its wait for funds.
@@ -76,6 +78,7 @@ impl PaymentRow {
             key_name,
             keyless_id,
             secondary_id,
+            is_deferred: false,
             value_time,
             queue_deadline_ms,
             defect,

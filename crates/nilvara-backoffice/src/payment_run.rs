@@ -166,17 +166,33 @@ impl PaymentRun {
     /// Pays every unpaid row. `report_progress` receives the number of rows with an outcome. After an error, the pending
     /// rows may still settle.
     pub async fn settle_rows(&mut self, mut report_progress: impl FnMut(usize)) -> Result<()> {
-        while self.file.count_rows(RowStatus::Unpaid) > 0 {
-            self.send_rows(&mut report_progress).await?;
+        loop {
             if self.file.count_rows(RowStatus::Unpaid) > 0 {
-                self.check_rows().await?;
-                if let Payer::Draft(draft) = &self.payer {
-                    self.file.check_draft(draft)?;
+                self.send_rows(&mut report_progress).await?;
+            }
+            if self.file.count_rows(RowStatus::Unpaid) == 0 {
+                self.confirm_rejections().await?;
+                if let Some(key) = self.find_cancelling_key().filter(|_| self.file.count_rows(RowStatus::Rejected) > 0)
+                {
+                    let wallet = Wallet::new(self.client.clone(), key);
+                    let options =
+                        PaymentOptions { from_height: self.options.from_height, ..self.get_wait_options().into() };
+                    self.file.cancel_rejected_rows(&wallet, options).await?;
                 }
             }
+            if self.file.count_rows(RowStatus::Unpaid) == 0 {
+                return self.read_risks().await;
+            }
+            self.check_rows().await?;
+            if let Payer::Draft(draft) = &self.payer {
+                self.file.check_draft(draft)?;
+            }
         }
-        self.confirm_rejections().await?;
-        self.read_risks().await
+    }
+
+    /// Returns the key, if the run cancels its rejected rows.
+    fn find_cancelling_key(&self) -> Option<&AccountKey> {
+        if let (Payer::Key(key), Some(_)) = (&self.payer, &self.file.initiation) { Some(key) } else { None }
     }
 
     fn get_wait_options(&self) -> WaitOptions {
@@ -195,7 +211,8 @@ impl PaymentRun {
     async fn check_rows_at(&mut self, mut min_height: u64) -> Result<()> {
         let sender = self.account.address;
         loop {
-            let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options).await?;
+            let ends_expired_rows = self.find_cancelling_key().is_some();
+            let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options, ends_expired_rows).await?;
             if self.file.count_rows(RowStatus::Unpaid) == 0 {
                 return self.file.check_reused_ids(&self.client, &self.options).await;
             }
@@ -285,10 +302,11 @@ impl PaymentRun {
         row.defect.clone().or(may_be_cancelled.then(|| cause.into()))
     }
 
-    /// Leaves a row unpaid if its look-up has become too old to sign, or a concurrent run may have paid it.
+    /// Leaves a row unpaid if it is deferred, its look-up has become too old to sign, or a concurrent run may have paid it.
     async fn send_rows(&mut self, report_progress: &mut impl FnMut(usize)) -> Result<()> {
         let (indexes, mut results) = if let Payer::Key(key) = &self.payer {
-            let indexes = self.file.list_indexes(RowStatus::Unpaid);
+            let mut indexes = self.file.list_indexes(RowStatus::Unpaid);
+            indexes.retain(|&index| !self.file.rows[index].is_deferred);
             let payments = indexes.iter().map(|&index| self.file.rows[index].to_payment()).collect();
             let options = PaymentOptions {
                 from_height: self.options.from_height,
@@ -303,7 +321,8 @@ impl PaymentRun {
                 batches.iter().flat_map(|(_, payments)| payments).map(|payment| self.file.indexes[&payment.id]);
             (indexes.collect(), self.client.send_batches(batches, self.get_wait_options().into()))
         };
-        let (mut outcome_count, mut first_error, mut signer_error) = (self.file.rows.len() - indexes.len(), None, None);
+        let mut outcome_count = self.file.rows.len() - self.file.count_rows(RowStatus::Unpaid);
+        let (mut first_error, mut signer_error) = (None, None);
         while let Some((payment_index, result)) = results.next().await {
             let row = &mut self.file.rows[indexes[payment_index]];
             match result {

@@ -2,23 +2,48 @@
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
-use nilvara_api::{InstructionQuery, InstructionView};
-use nilvara_client::{Client, NodeClient};
-use nilvara_types::{PaymentId, PublicKey, Transfer};
+use nilvara_api::{InstructionQuery, InstructionView, strip_non_ascii, strip_placeholders};
+use nilvara_client::Client;
+use nilvara_types::{Amount, PaymentId, PublicKey, Transfer};
 
-use crate::{PaymentFile, compute_row_id};
+use crate::{PaymentFile, PaymentRow, compute_row_id};
 
 pub(crate) struct QueuedTransfers {
     /// The payment id of a queued transfer or hold, by its [`compute_row_id`].
-    pub payment_ids: HashMap<PaymentId, PaymentId>,
+    payment_ids: HashMap<PaymentId, PaymentId>,
+    /// Likewise, by that of its reference without non-ASCII characters, and by its amount.
+    lossy_payment_ids: HashMap<(PaymentId, Amount), PaymentId>,
     /// The lowest and the highest final height of the pages.
     pub heights: (u64, u64),
+}
+
+impl QueuedTransfers {
+    /// Refuses a row that an instruction with another id may pay.
+    pub fn check_row(&self, row: &PaymentRow) -> Result<(), String> {
+        let PaymentRow { keyless_id, transfer, key_name, .. } = row;
+        let find_lossy_match = || {
+            let stripped = strip_placeholders(&transfer.reference);
+            let row_id =
+                stripped.map_or(*keyless_id, |reference| compute_row_id(&Transfer { reference, ..transfer.clone() }));
+            self.lossy_payment_ids.get(&(row_id, transfer.amount)).map(|id| (id, ", with further non-ASCII characters"))
+        };
+        let Some((id, difference)) = self.payment_ids.get(keyless_id).map(|id| (id, "")).or_else(find_lossy_match)
+        else {
+            return Ok(());
+        };
+        Err(format!(
+            "reference {:?} is queued for this recipient as payment {id}{difference}; if that is this row, restore its {key_name} \
+             and reference, and otherwise give it a key and pass --allow-repeated-references",
+            transfer.reference
+        ))
+    }
 }
 
 impl PaymentFile {
     /// Omits the instructions that have the id of a row.
     pub(crate) async fn read_queued_transfers(&self, client: &Client, sender: &PublicKey) -> Result<QueuedTransfers> {
         let (mut payment_ids, mut heights, mut next_number) = (HashMap::default(), (u64::MAX, 0), Some(0));
+        let mut lossy_payment_ids = HashMap::default();
         while next_number.is_some() {
             let query = &InstructionQuery {
                 from_number: next_number,
@@ -26,9 +51,8 @@ impl PaymentFile {
                 page_only: Some(true),
                 ..InstructionQuery::default()
             };
-            let read_page = |node: NodeClient| async move { node.get_instructions(sender, query).await };
             let page =
-                client.call_with_retries(read_page).await.context("cannot read the account's queued payments")?;
+                client.list_instructions(sender, query).await.context("cannot read the account's queued payments")?;
             (heights, next_number) = ((heights.0.min(page.height), heights.1.max(page.height)), page.next_number);
             for InstructionView { sender: owner, payment_id, legs, .. } in page.instructions {
                 if let Ok([leg]) = <[_; 1]>::try_from(legs)
@@ -39,9 +63,13 @@ impl PaymentFile {
                     let transfer =
                         Transfer { recipient: leg.recipient, asset, amount: leg.amount, reference: leg.reference };
                     payment_ids.insert(compute_row_id(&transfer), payment_id);
+                    if let Some(reference) = strip_non_ascii(&transfer.reference) {
+                        lossy_payment_ids
+                            .insert((compute_row_id(&Transfer { reference, ..transfer }), leg.amount), payment_id);
+                    }
                 }
             }
         }
-        Ok(QueuedTransfers { payment_ids, heights })
+        Ok(QueuedTransfers { payment_ids, lossy_payment_ids, heights })
     }
 }

@@ -2,17 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
-use nilvara_api::{PaymentList, PaymentState, PaymentStatus, ReferenceMatch, ReferenceQuery, UnstableTransfer};
-use nilvara_client::Client;
+use nilvara_api::{PaymentList, PaymentState, PaymentStatus, Reason, ReferenceMatch, ReferenceQuery, UnstableTransfer};
+use nilvara_client::{Client, RequestError};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_spreadsheet::may_rewrite;
-use nilvara_types::{Amount, Asset, PublicKey, TransactionId, Transfer};
+use nilvara_types::{Amount, Asset, PaymentId, PublicKey, TransactionId, Transfer};
 
-use crate::{
-    PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions, compute_row_id, row_identity::list_secondary_ids,
-};
+use crate::{PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions, compute_row_id, secondary_ids::SecondaryIds};
 
 /// The references and transactions of [`UnstableTransfer`]s, by recipient, asset and amount.
 type UnstableTransfers = HashMap<(PublicKey, Asset, Amount), Vec<(String, TransactionId)>>;
@@ -45,8 +43,12 @@ pub(crate) struct Reconciliation {
     pub cancelled_lanes: BTreeSet<u16>,
 }
 
-const LOOKUP_CONTEXT: &str = "cannot look up the account's earlier payments; add a node that has its whole history, or pass \
-                              --from-height if no row was paid below that height";
+/// Names `--from-height` only if no node has the history, because it lets earlier rows pay again.
+fn describe_lookup_error(error: RequestError) -> anyhow::Error {
+    let is_history_lost = matches!(error, RequestError::IncompleteIndex { reason: Reason::HistoryUnavailable, .. });
+    let advice = if is_history_lost { " without --from-height" } else { "" };
+    anyhow::Error::new(error).context(format!("cannot look up the account's earlier payments{advice}"))
+}
 
 /// The unpaid rows that a look-up by id has not decided.
 pub(crate) struct OpenRows {
@@ -58,6 +60,15 @@ pub(crate) struct OpenRows {
     payments: PaymentList,
 }
 
+/// The transfers with the recipient, asset and reference of some rows.
+struct Matches {
+    all: Vec<ReferenceMatch>,
+    /// Those with an id that no row has.
+    foreign: Vec<ReferenceMatch>,
+    /// Likewise, for the references that become the rows' one in ASCII.
+    lossy: Vec<ReferenceMatch>,
+}
+
 impl OpenRows {
     pub fn needs_references(&self) -> bool {
         !self.rows.is_empty()
@@ -65,16 +76,19 @@ impl OpenRows {
 }
 
 impl PaymentFile {
-    /// Gives a result to each unpaid row whose id has settled or is cancelled.
+    /// Gives a result to each unpaid row whose id has settled, is queued or is cancelled. If `ends_expired_rows`, a row that has
+    /// expired in the queue is rejected.
     pub(crate) async fn look_up_ids(
         &mut self,
         client: &Client,
         sender: &PublicKey,
         options: &RunOptions,
+        ends_expired_rows: bool,
     ) -> Result<OpenRows> {
         let indexes = self.list_indexes(RowStatus::Unpaid);
         let ids = Vec::from_iter(indexes.iter().map(|&index| self.rows[index].id));
-        let mut payments = client.look_up_payments(sender, &ids, options.from_height).await.context(LOOKUP_CONTEXT)?;
+        let mut payments =
+            client.look_up_payments(sender, &ids, options.from_height).await.map_err(describe_lookup_error)?;
         let mut rows = Vec::from_iter(indexes.into_iter().zip(std::mem::take(&mut payments.results)));
         rows.retain(|(index, status)| {
             let row = &mut self.rows[*index];
@@ -82,6 +96,9 @@ impl PaymentFile {
             // Another id may have paid a keyless row before its own was cancelled.
             if status.status == PaymentState::Cancelled && !row.has_key {
                 return true;
+            }
+            if ends_expired_rows && row.record_expiry(status) {
+                return false;
             }
             !row.record_status(status)
                 && (!is_identified_by_key || matches!(status.status, PaymentState::Final | PaymentState::Queued))
@@ -102,14 +119,11 @@ impl PaymentFile {
         options: &RunOptions,
         OpenRows { rows: open_rows, keyed_transaction_ids, payments }: OpenRows,
     ) -> Result<Reconciliation> {
-        // A request needs a query, also if it only reads the cancelled lanes.
-        let indexes = open_rows.iter().map(|(index, _)| *index).chain(open_rows.is_empty().then_some(0));
-        let mut queries = Vec::from_iter(indexes.map(|index| self.rows[index].to_query(client)));
-        queries[0].amount.take_if(|_| open_rows.is_empty());
+        let (queries, query_indexes) = self.list_queries(client, open_rows.iter().map(|(index, _)| *index));
         // An instruction that is no longer listed has settled at a height that the next look-up covers.
         let queued = self.read_queued_transfers(client, sender).await?;
         let references =
-            client.look_up_references(sender, &queries, options.from_height).await.context(LOOKUP_CONTEXT)?;
+            client.look_up_references(sender, &queries, options.from_height).await.map_err(describe_lookup_error)?;
         let (checked_height, withheld_reason) = (
             payments.checked_height.min(references.checked_height).min(queued.heights.0),
             payments.withheld_reason.or(references.withheld_reason),
@@ -132,58 +146,82 @@ impl PaymentFile {
             cancelled_lanes: references.cancelled_lanes.into_iter().collect(),
         };
         let unstable_transfers = self.group_unstable_transfers(client, references.unstable_transfers)?;
-        let mut secondary_ids = HashMap::default();
-        let results = references.results.into_iter().zip(references.lossy_results);
-        for ((index, status), (mut matches, mut lossy_matches)) in open_rows.into_iter().zip(results) {
+        let (mut secondary_ids, mut settled_ids) = (SecondaryIds::new(&self.rows), HashSet::default());
+        let mut results = Vec::with_capacity(queries.len());
+        let is_foreign = |transfer: &ReferenceMatch| !self.contains_transfer(transfer, &keyed_transaction_ids);
+        for (all, mut lossy) in references.results.into_iter().zip(references.lossy_results) {
+            let settled = all.iter().filter(|transfer| transfer.position.is_some());
+            settled_ids.extend(settled.filter_map(|transfer| transfer.payment_id));
+            lossy.retain(is_foreign);
+            results.push(Matches {
+                foreign: all.iter().filter(|transfer| is_foreign(transfer)).cloned().collect(),
+                all,
+                lossy,
+            });
+        }
+        for &(row_index, query_index) in query_indexes.values() {
+            secondary_ids.add_matches(&self.rows[row_index], &results[query_index].all);
+        }
+        for (index, status) in open_rows {
             let row = &mut self.rows[index];
-            let settled = matches.iter().filter(|transfer| transfer.position.is_some());
-            // The row may have settled since `status` was read, and must then not take a second secondary id.
-            let has_settled = settled.clone().any(|transfer| transfer.payment_id == Some(row.id));
-            row.secondary_id = None;
-            if !has_settled && !matches!(status.status, PaymentState::Final | PaymentState::Cancelled) {
-                let list_unused_ids = || {
-                    let used_ids = HashSet::from_iter(settled.filter_map(|transfer| transfer.secondary_id));
-                    list_secondary_ids(row.keyless_id, row.transfer.amount).filter(move |id| !used_ids.contains(id))
-                };
-                row.secondary_id =
-                    secondary_ids.entry((row.keyless_id, row.transfer.amount)).or_insert_with(list_unused_ids).next();
-            }
+            let Matches { all, foreign, lossy } = &results[query_indexes[&row.keyless_id].1];
             let result = if status.status == PaymentState::Final {
-                self.rows[index].record_respelled_payment(&status, &matches)
+                row.record_respelled_payment(&status, all)
             } else if status.status == PaymentState::Queued {
                 Err("its id is queued with other content or another date; restore the row, or cancel that payment and use a new key".into())
-            } else if let Some(id) = queued.payment_ids.get(&row.keyless_id) {
-                Err(format!(
-                    "reference {:?} is queued for this recipient as payment {id}; if that is this row, restore its {}, and otherwise \
-                     give it one and pass --allow-repeated-references",
-                    row.transfer.reference, row.key_name
-                ))
+            } else if let Err(cause) = queued.check_row(row) {
+                Err(cause)
+            } else if foreign.is_empty() && row.defect.is_none() {
+                row.check_lossy_matches(lossy).and_then(|()| row.check_unstable_transfers(&unstable_transfers))
             } else {
-                matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
-                lossy_matches.retain(|transfer| !self.contains_transfer(transfer, &keyed_transaction_ids));
-                if matches.is_empty() && self.rows[index].defect.is_none() {
-                    let row = &self.rows[index];
-                    row.check_lossy_matches(&lossy_matches)
-                        .and_then(|()| row.check_unstable_transfers(&unstable_transfers))
-                } else {
-                    self.rows[index].record_other_transfers(&matches)
-                }
+                row.record_other_transfers(foreign)
             };
-            let row = &mut self.rows[index];
-            let may_be_paid = result.is_ok() && !matches.is_empty();
+            let may_be_paid = result.is_ok() && !foreign.is_empty();
             if status.status == PaymentState::Cancelled && !may_be_paid {
                 row.record_status(&status);
             } else if let Err(cause) = result {
                 reconciliation.errors.0.insert(row.number, cause);
-            } else if let Some(ReferenceMatch { transaction_id, .. }) = matches.first()
+            } else if let Some(ReferenceMatch { transaction_id, .. }) = foreign.first()
                 && row.result.status == RowStatus::Unpaid
             {
                 let cause =
                     format!("transaction {transaction_id}, which may pay row {}, has no outcome yet", row.number);
                 reconciliation.uncertainty = Some(cause);
             }
+            (row.secondary_id, row.is_deferred) = (None, false);
+            // The row may have settled since `status` was read, and must then not take a second secondary id.
+            if row.result.status == RowStatus::Unpaid && !settled_ids.contains(&row.id) {
+                secondary_ids.assign_id(row);
+            }
         }
         Ok(reconciliation)
+    }
+
+    /// Returns the queries for the rows at `indexes`, and by keyless id the indexes of the first such row and of its query. A node
+    /// repeats the matches for each query, so each reference is sent once.
+    fn list_queries(
+        &self,
+        client: &Client,
+        indexes: impl Iterator<Item = usize>,
+    ) -> (Vec<ReferenceQuery>, HashMap<PaymentId, (usize, usize)>) {
+        let (mut queries, mut query_indexes, mut amounts) = (Vec::new(), HashMap::default(), HashSet::default());
+        // No transfer has this reference, so the query finds only those with its amount, and the cancelled lanes.
+        let reference = PaymentId(rand::random()).to_string();
+        let create_amount_query =
+            |row: &PaymentRow| ReferenceQuery { reference: reference.clone(), ..row.to_query(client) };
+        for index in indexes {
+            let row = &self.rows[index];
+            let (first_index, _) = *query_indexes.entry(row.keyless_id).or_insert((index, queries.len()));
+            if first_index == index {
+                queries.push(row.to_query(client));
+            } else if amounts.insert((row.keyless_id, row.transfer.amount)) {
+                queries.push(create_amount_query(row));
+            }
+        }
+        if queries.is_empty() {
+            queries.push(ReferenceQuery { amount: None, ..create_amount_query(&self.rows[0]) });
+        }
+        (queries, query_indexes)
     }
 
     /// Yields the unpaid rows that would be queued with a secondary id, although another row has the same content. No look-up shows
@@ -289,7 +327,7 @@ impl PaymentRow {
             return Ok(());
         };
         Err(format!(
-            "reference {:?} may have lost non-ASCII characters, since transaction {} has paid this recipient and amount with \
+            "reference {:?} may have lost non-ASCII characters, since transaction {} pays this recipient and amount with \
              them; restore the reference, or give the row an idempotency_key and pass --allow-repeated-references",
             self.transfer.reference, transfer.transaction_id
         ))

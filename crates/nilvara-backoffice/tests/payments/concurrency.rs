@@ -305,3 +305,38 @@ async fn rows_reject_no_unrelated_open_transfer() {
     let block = node.finalize_transactions(&[batch, node.sign_transfer(0, 0, create_row_transfer(0))]);
     assert_eq!((block.payload.len(), block.rejections.0.len()), (2, 0));
 }
+
+#[tokio::test]
+async fn concurrent_runs_with_another_amount_or_spelling_pay_an_invoice_once() {
+    for (first_rows, second_row) in [
+        ("@,USD,2,INV-1,a\n", "@,USD,1,INV-1,c\n"),
+        ("@,USD,2,INV-1\n", "@,USD,1,INV-1,c\n"),
+        ("@,USD,1,Geb?hr 7,a\n", "@,USD,1,Gebühr 7,c\n"),
+        ("@,USD,2,Gebühr 7,a\n", "@,USD,1,Gebühr 7,c\n"),
+        ("@,USD,3,INV-1,a\n@,USD,1,INV-1,b\n", "@,USD,1,INV-1,c\n"),
+        ("@,USD,3,INV-1,a\n@,USD,2,INV-1,b\n", "@,USD,1,INV-1,c\n"),
+    ] {
+        let node = start_node();
+        let mut run = prepare_run(&node, first_rows).await.unwrap();
+        assert_eq!(pay_rows(&node, second_row).await, [1, 0, 0]);
+        let result = node.finalize_until(run.settle_rows(|_| {})).await;
+        assert!(result.is_err_and(|error| error.is::<RowErrors>()), "{first_rows}");
+        assert_paid_once(&node, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn rows_that_share_a_lock_id_are_all_paid() {
+    let (node, rows) =
+        (start_node(), "@,USD,1,Mägi,a\n@,USD,2,Mägi,b\n@,USD,1,Mägi,c\n@,USD,1,Mõgi,d\n@,USD,2,Mõgi,e\n");
+    assert_eq!(pay_rows(&node, rows).await, [5, 0, 0]);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 700);
+}
+
+#[tokio::test]
+async fn partly_paid_file_with_one_reference_is_completed() {
+    let node = start_node();
+    let format_deals = |count| String::from_iter((1..=count).map(|index| format!("@,USD,{index},FX,deal-{index}\n")));
+    assert_eq!(pay_rows(&node, &format_deals(300)).await, [300, 0, 0]);
+    assert_eq!(pay_rows(&node, &format_deals(600)).await, [300, 300, 0]);
+}

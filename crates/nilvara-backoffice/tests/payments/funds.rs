@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use nilvara_types::{Asset, OpeningBalance, PublicKey, Signature, TransactionBody};
+use nilvara_types::{Asset, Instruction, OpeningBalance, PublicKey, Signature, Terms, TransactionBody};
 
 use super::*;
 
@@ -101,4 +101,14 @@ async fn funds_that_a_lagging_node_lacks_at_first_are_no_shortfall() {
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut run).await.is_err(), "the run needs a new block");
     node.finalize_transactions(&[node.sign_transfer(1, 0, create_transfer(0, 5))]);
     assert_eq!(settle_run(&node, &mut node.finalize_until(run).await.unwrap()).await, [1, 0, 0]);
+}
+
+#[tokio::test]
+async fn held_funds_are_not_available() {
+    let node = start_node();
+    let hold = Instruction { not_before_ms: 0, terms: Terms::Hold(create_transfer(1, OPENING_BALANCE - 100)) };
+    let payment = Payment::new(PaymentId([1; 16]), Some(86_400_000), Action::Queue(hold.into()));
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![payment])]);
+    assert_refused(prepare_run(&node, &format_rows(0..2)).await, "of which holds lock");
+    assert_eq!(pay_rows(&node, &format_rows(0..1)).await, [1, 0, 0]);
 }

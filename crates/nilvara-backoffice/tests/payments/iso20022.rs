@@ -189,3 +189,50 @@ async fn accounts_of_other_branches_and_clearing_systems_are_distinct() {
         assert_eq!(recipients, [derive_address(RECIPIENT), other_address]);
     }
 }
+
+#[tokio::test]
+async fn row_that_is_reported_as_rejected_is_never_retried() {
+    let (node, document) = (start_node(), format_document("1970-01-01", &[("A-1", "")]));
+    let mut run = prepare_document(&node, &document).await.unwrap();
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE))]);
+    settle_run(&node, &mut run).await;
+    let report = format_report(&run, false);
+    assert_eq!([list_texts(&report, "TxSts"), list_texts(&report, "Cd")].concat(), ["RJCT", "AM04"]);
+    node.finalize_transactions(&[node.sign_transfer(1, 0, create_transfer(0, 200))]);
+    assert_eq!(pay_document(&node, &document.replace("A-1", "A-2")).await, [1, 0, 0]);
+    assert_eq!(pay_document(&node, &document).await, [0, 0, 0]);
+    assert_paid_once(&node, 1).await;
+}
+
+#[tokio::test]
+async fn rejected_row_is_pending_until_its_id_is_cancelled() {
+    let node = start_node();
+    let options = FileOptions { iso_names: read_names(&node, "", &[]).unwrap(), ..FileOptions::default() };
+    let file = read_file(&node, &format_document("1970-01-01", &[("A-1", "")]), &options).unwrap();
+    let client = create_client(&[&node]);
+    let mut run =
+        PaymentRun::prepare(client, derive_account_key(0), file, create_options_with_timeout(3_000)).await.unwrap();
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE))]);
+    node.set_submit_hook(|transaction| {
+        (transaction.as_batch()?.payments[0].action == Action::Cancel).then_some(Ok(()))
+    });
+    assert!(node.finalize_until(run.settle_rows(|_| {})).await.is_err());
+    assert_eq!(list_texts(&format_report(&run, false), "TxSts"), ["PDNG"]);
+}
+
+#[tokio::test]
+async fn row_that_has_expired_in_the_queue_is_reported_as_rejected() {
+    let (node, document) = (scheduling::start_node_in_2100(), format_document("2100-01-02", &[("A-1", "")]));
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE))]);
+    let file_options = FileOptions { iso_names: read_names(&node, "", &[]).unwrap(), ..FileOptions::default() };
+    for expected in [&["ACSP"][..], &["RJCT", "AM04"], &["RJCT", "DS02"]] {
+        let file = read_file(&node, &document, &file_options).unwrap();
+        let options = RunOptions { queue_duration: Some(scheduling::DAY), ..create_options() };
+        let preparation = PaymentRun::prepare(create_client(&[&node]), derive_account_key(0), file, options);
+        let mut run = node.finalize_until(preparation).await.unwrap();
+        settle_run(&node, &mut run).await;
+        let report = format_report(&run, false);
+        assert_eq!([list_texts(&report, "TxSts"), list_texts(&report, "Cd")].concat(), expected);
+        scheduling::advance_time(&node, 3 * scheduling::DAY);
+    }
+}

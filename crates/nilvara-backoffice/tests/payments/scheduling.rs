@@ -80,6 +80,18 @@ async fn future_row_is_queued_once_and_settles_on_its_date() {
 }
 
 #[tokio::test]
+async fn ascii_copy_of_a_queued_row_is_refused() {
+    let node = start_node_in_2100();
+    assert_eq!(schedule_rows(&node, "@,USD,1.00,Gebühr 7,a,2100-01-02\n").await, [RowStatus::Queued]);
+    for cells in ["Geb?hr 7,b,2100-01-02", "GEBHR 7,,"] {
+        let run = prepare_dated_rows(&node, &format!("@,USD,1.00,{cells}\n")).await;
+        assert_refused(run, "with further non-ASCII characters");
+    }
+    let rows = "@,USD,2.00,Geb?hr 7,b,2100-01-02\n@,USD,1.00,Gebähr 7,c,2100-01-02\n";
+    assert_eq!(schedule_rows(&node, rows).await, [RowStatus::Queued; 2]);
+}
+
+#[tokio::test]
 async fn unfunded_row_is_queued_and_expires() {
     let (node, row) = (start_node_in_2100(), format!("@,USD,{}.00,INV-1,order-1,2100-01-02\n", OPENING_BALANCE / 50));
     assert_eq!(schedule_rows(&node, &row).await, [RowStatus::Queued]);

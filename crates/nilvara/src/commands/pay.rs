@@ -205,19 +205,21 @@ async fn pay_file(mut arguments: Arguments) -> Result<()> {
     }
     let (rejected_count, cancelled_count) =
         (file.count_rows(RowStatus::Rejected), file.count_rows(RowStatus::Cancelled));
+    let format_reasons = |status| {
+        let reasons = file.list_rows(status).filter_map(|row| row.result.reason).map(|reason| reason.to_string());
+        let text = Vec::from_iter(BTreeSet::from_iter(reasons)).join(", ");
+        if text.is_empty() { text } else { format!(" ({text})") }
+    };
     ensure!(
         cancelled_count == 0,
-        "{cancelled_count} rows were cancelled; remove them from the file, or give each a new idempotency_key to pay it"
+        "{cancelled_count} rows were cancelled{}; remove them from the file, or give each a new {} to pay it",
+        format_reasons(RowStatus::Cancelled),
+        if is_iso { "EndToEndId" } else { "idempotency_key" }
     );
-    let reasons: BTreeSet<_> = file
-        .list_rows(RowStatus::Rejected)
-        .filter_map(|row| row.result.reason)
-        .map(|reason| reason.to_string())
-        .collect();
     ensure!(
         rejected_count == 0,
-        "{rejected_count} rows were rejected ({}); remove the cause and {}",
-        Vec::from_iter(reasons).join(", "),
+        "{rejected_count} rows were rejected{}; remove the cause and {}",
+        format_reasons(RowStatus::Rejected),
         if arguments.draft_files.is_empty() { "repeat this command" } else { "prepare a new draft" }
     );
     let queued_count = file.count_rows(RowStatus::Queued);
