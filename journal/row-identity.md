@@ -102,6 +102,8 @@ unpaid last row without a line break is refused if any continuation could change
 `--total` waives that for an amount, an asset and the cells of a keyed row, where the complete row would still match by key or reference.
 It does not for a keyless reference: the total of a file cut inside it is right, and the complete file would pay again.
 
+The marks that `9d47542` has left [still block their continuations](bugs/broker-upgrade-pays-truncated-row-again.md).
+
 ## Cancellations of earlier releases
 
 They name a lane and no row. Reading the old journal fails on another machine, and the file's modification time fails for a copy. So the

@@ -4,4 +4,4 @@
 - **Cause.** Open instructions and pending transfers were compared only by their exact reference.
 - **Fix.** Both are also compared without their non-ASCII characters, as settled transfers are.
 - **Cost.** One more hash for each open instruction with such characters.
-- **Test.** `ascii_copy_of_a_queued_row_is_refused`.
+- **Test.** `ascii_copy_of_a_queued_row_is_refused`, `ascii_copy_of_a_pending_row_is_refused`.

@@ -205,9 +205,13 @@ pub struct ReferenceMatch {
     pub amount: Amount,
     /// Null while the transfer is pending.
     pub position: Option<Position>,
+    /// The time of the block at `position`, unless its `block_hash` is null.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timestamp_ms: Option<u64>,
 }
 
-/// A settled transfer before block version 4, with a reference that a spreadsheet or a text encoding may rewrite.
+/// A settled transfer before block version 4, with a reference that a spreadsheet or a text encoding may rewrite, or that may
+/// be truncated.
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UnstableTransfer {
@@ -221,6 +225,9 @@ pub struct UnstableTransfer {
     #[schema(value_type = String)]
     pub amount: Amount,
     pub reference: String,
+    /// Whether it was paid from a file that ended in the reference, without a line break.
+    #[serde(default)]
+    pub is_truncated: bool,
 }
 
 /// A node whose index of the account is incomplete answers with the error `history_unavailable` instead.
@@ -232,10 +239,11 @@ pub struct ReferenceList {
     pub withheld_reason: Option<Reason>,
     /// The matches of each query, oldest first, in the order of the request.
     pub results: Vec<Vec<ReferenceMatch>>,
-    /// For each query, the settled transfers whose reference becomes the query's if its non-ASCII characters are dropped or
+    /// For each query, the settled and pending transfers whose reference becomes the query's if its non-ASCII characters are dropped or
     /// replaced by `?`. They may be other payments.
     pub lossy_results: Vec<Vec<ReferenceMatch>>,
-    /// Those with the recipient, asset and `amount` of any query.
+    /// Those with the recipient and asset of a query that has an `amount`. They also have that amount, or else a truncated
+    /// reference that the query's continues.
     pub unstable_transfers: Vec<UnstableTransfer>,
     /// The retired lanes in which a release before block version 4 has cancelled a payment of the account, ascending.
     #[serde(default)]

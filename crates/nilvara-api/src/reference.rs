@@ -79,6 +79,12 @@ pub fn strip_placeholders(reference: &str) -> Option<String> {
         .then(|| reference.chars().filter(|&character| character.is_ascii() && character != '?').collect())
 }
 
+/// Yields what a file that ends inside `reference` may keep of it.
+pub fn list_truncations(reference: &str) -> impl Iterator<Item = &str> {
+    let lengths = reference.char_indices().skip(1).map(|(length, _)| length);
+    lengths.take_while(|&length| length <= nilvara_types::MAX_REFERENCE_BYTES).map(|length| &reference[..length])
+}
+
 /// Matches Unicode's default ignorable code points, and the control characters that are not whitespace.
 fn is_invisible(character: char) -> bool {
     matches!(

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
-use nilvara_api::{PaymentList, PaymentState, PaymentStatus, Reason, ReferenceMatch, ReferenceQuery, UnstableTransfer};
+use nilvara_api::{
+    PaymentList, PaymentState, PaymentStatus, Reason, ReferenceMatch, ReferenceQuery, UnstableTransfer,
+    list_truncations, unquote_reference,
+};
 use nilvara_client::{Client, RequestError};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_spreadsheet::may_rewrite;
@@ -12,8 +15,8 @@ use nilvara_types::{Amount, Asset, PaymentId, PublicKey, TransactionId, Transfer
 
 use crate::{PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions, compute_row_id, secondary_ids::SecondaryIds};
 
-/// The references and transactions of [`UnstableTransfer`]s, by recipient, asset and amount.
-type UnstableTransfers = HashMap<(PublicKey, Asset, Amount), Vec<(String, TransactionId)>>;
+/// By recipient, asset and amount.
+type UnstableTransfers = HashMap<(PublicKey, Asset, Amount), Vec<UnstableTransfer>>;
 
 /// The rows that cannot be paid safely, with the cause of each, by row number.
 #[derive(Debug, Default)]
@@ -240,15 +243,15 @@ impl PaymentFile {
     /// Omits the transfers whose reference a row still has.
     fn group_unstable_transfers(&self, client: &Client, transfers: Vec<UnstableTransfer>) -> Result<UnstableTransfers> {
         let rows = self.rows.iter().filter(|_| !transfers.is_empty());
-        let (mut known_ids, mut groups) =
-            (HashSet::from_iter(rows.map(|row| (row.keyless_id, row.transfer.amount))), UnstableTransfers::default());
-        for UnstableTransfer { transaction_id, recipient, asset, amount, reference } in transfers {
-            let transfer = Transfer { recipient, asset: client.genesis().parse_asset(&asset)?, amount, reference };
-            if known_ids.insert((compute_row_id(&transfer), amount)) {
-                groups
-                    .entry((recipient, transfer.asset, amount))
-                    .or_default()
-                    .push((transfer.reference, transaction_id));
+        let known_ids = HashSet::from_iter(rows.map(|row| (row.keyless_id, row.transfer.amount)));
+        let (mut grouped_ids, mut groups) = (HashSet::default(), UnstableTransfers::default());
+        for unstable in transfers {
+            let UnstableTransfer { recipient, amount, is_truncated, .. } = unstable;
+            let (asset, reference) = (client.genesis().parse_asset(&unstable.asset)?, unstable.reference.clone());
+            let transfer = Transfer { recipient, asset, amount, reference };
+            let content = (compute_row_id(&transfer), amount);
+            if !known_ids.contains(&content) && grouped_ids.insert((content, is_truncated)) {
+                groups.entry((recipient, transfer.asset, amount)).or_default().push(unstable);
             }
         }
         Ok(groups)
@@ -333,16 +336,30 @@ impl PaymentRow {
         ))
     }
 
-    /// Refuses a row that may be a spreadsheet's copy of one that an earlier release has paid.
+    /// Refuses a row that may be a spreadsheet's copy, or the complete form, of one that an earlier release has paid.
     fn check_unstable_transfers(&self, transfers: &UnstableTransfers) -> Result<(), String> {
         let Transfer { recipient, asset, amount, reference } = &self.transfer;
         let mut candidates = transfers.get(&(*recipient, asset.clone(), *amount)).into_iter().flatten();
-        let Some((original, transaction_id)) = candidates.find(|(original, _)| may_rewrite(original, reference)) else {
+        let may_be_row = |UnstableTransfer { reference: original, is_truncated, .. }: &&UnstableTransfer| {
+            if *is_truncated {
+                list_truncations(reference).any(|prefix| unquote_reference(prefix) == unquote_reference(original))
+            } else {
+                may_rewrite(original, reference)
+            }
+        };
+        let Some(UnstableTransfer { reference: original, transaction_id, is_truncated, .. }) =
+            candidates.find(may_be_row)
+        else {
             return Ok(());
         };
+        let (relation, remedy) = if *is_truncated {
+            ("complete the truncated", "remove the row")
+        } else {
+            ("be a rewritten", "restore the reference")
+        };
         Err(format!(
-            "reference {reference:?} may be a rewritten {original:?}, with which an earlier release has paid this recipient and \
-             amount in transaction {transaction_id}; restore the reference, or give the row an idempotency_key and pass \
+            "reference {reference:?} may {relation} {original:?}, with which an earlier release has paid this recipient and \
+             amount in transaction {transaction_id}; {remedy}, or give the row an idempotency_key and pass \
              --allow-repeated-references"
         ))
     }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use foldhash::HashSet;
 use nilvara_storage::BlockSummary;
-use nilvara_types::{Amount, PaymentId, TransactionId};
+use nilvara_types::{Amount, Operation, PaymentId, RETIRED_LANES, Transaction, TransactionId};
 
 use crate::{AccountReader, Location, Result, TransferKey, keys::Item, record::list_transfer_keys};
 
@@ -21,6 +21,9 @@ pub struct TransferEntry {
     pub reference: String,
     /// Whether the key is that of `reference` without its non-ASCII characters.
     pub is_lossy: bool,
+    /// Release `9d47542` offered 1 above the minimum fee if the last transfer's reference may have been truncated. This is the
+    /// operation fee under which the transfer has that mark.
+    pub marking_fee: Option<Amount>,
 }
 
 pub struct TransferSearch {
@@ -85,6 +88,7 @@ impl TransferSearch {
                         amount: leg.amount,
                         reference: leg.reference.into(),
                         is_lossy,
+                        marking_fee: find_marking_fee(&record.transaction, leg.operation_index),
                     });
                 }
             }
@@ -95,4 +99,12 @@ impl TransferSearch {
         }
         Ok(())
     }
+}
+
+fn find_marking_fee(transaction: &Transaction, operation_index: usize) -> Option<Amount> {
+    let body = &transaction.as_plain().filter(|plain| RETIRED_LANES.contains(&plain.body.lane))?.body;
+    let is_transfer = |operation: &Operation| matches!(operation, Operation::Transfer(_));
+    (body.operations.iter().rposition(is_transfer) == Some(operation_index)).then_some(())?;
+    let transfer_count = body.operations.iter().filter(|operation| is_transfer(operation)).count() as u64;
+    body.fee.checked_sub(1).filter(|fee| fee % transfer_count == 0).map(|fee| fee / transfer_count)
 }

@@ -340,3 +340,12 @@ async fn partly_paid_file_with_one_reference_is_completed() {
     assert_eq!(pay_rows(&node, &format_deals(300)).await, [300, 0, 0]);
     assert_eq!(pay_rows(&node, &format_deals(600)).await, [300, 300, 0]);
 }
+
+#[tokio::test]
+async fn ascii_copy_of_a_pending_row_is_refused() {
+    let node = start_node();
+    let transactions = kill_run(&node, prepare_run(&node, "@,USD,1,Счёт 7,a\n").await.unwrap()).await;
+    node.set_submit_hook(|_| None);
+    submit_transactions(&node, &transactions).await;
+    assert_refused(prepare_run(&node, "@,USD,1,???? 7,b\n").await, "may have lost non-ASCII");
+}

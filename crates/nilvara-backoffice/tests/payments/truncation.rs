@@ -1,5 +1,7 @@
 //! Files that end without a line break.
 
+use nilvara_types::{BLOCK_VERSION, Operation, RETIRED_LANES, TransactionBody};
+
 use super::*;
 
 fn state_totals(totals: &[&str]) -> FileOptions {
@@ -96,5 +98,29 @@ async fn paid_row_needs_no_line_break_and_blocks_no_longer_reference() {
     let node = start_node();
     for reference in ["00000", "00012", "00125"] {
         assert_eq!(pay_rows(&node, &format!("@,USD,1.00,{reference},key-{reference}\n")).await, [1, 0, 0]);
+    }
+}
+
+#[tokio::test]
+async fn row_that_an_earlier_release_has_paid_from_a_truncated_file_is_refused() {
+    for surcharge in [0, 1] {
+        let (node, key) = (TestNode::start(), derive_account_key(0));
+        node.set_block_version(3);
+        let operations = ["FEE-1", "INV-100"].map(|reference| {
+            Operation::Transfer(Transfer { reference: reference.into(), ..create_transfer(RECIPIENT, 100) })
+        });
+        let fee = 2 * node.genesis().operation_fee + surcharge;
+        let template = TransactionBody::create_cancellation(key.address(), RETIRED_LANES.start, 0, 0);
+        let body = TransactionBody { fee, operations: operations.into(), ..template };
+        node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
+        node.set_block_version(BLOCK_VERSION);
+        node.finalize_mempool();
+        for rows in ["@,USD,1,inv-1002\n", "@,USD,2,INV-1002,a\n@,USD,1,INV-1002,b\n"] {
+            let run = prepare_run(&node, rows).await;
+            if surcharge == 0 { assert!(run.is_ok()) } else { assert_refused(run, "may complete the truncated") }
+        }
+        for rows in ["@,USD,2,INV-1002\n@,USD,1,FEE-12\n@,USD,1,INV-101\n", "@,USD,1,INV-1002\n@,USD,1,INV-100\n"] {
+            assert!(prepare_run(&node, rows).await.is_ok(), "{rows}");
+        }
     }
 }

@@ -3,6 +3,7 @@
 mod completeness;
 mod ids;
 mod references;
+mod truncations;
 
 use std::{sync::Arc, time::Duration};
 

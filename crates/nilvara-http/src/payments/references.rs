@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{
     ErrorCode, MAX_REFERENCE_MATCHES, Reason, ReferenceList, ReferenceLookupRequest, ReferenceMatch, ReferenceQuery,
-    UnstableTransfer, list_legs, strip_placeholders,
+    UnstableTransfer, list_legs, strip_non_ascii, strip_placeholders,
 };
 use nilvara_index::{AccountCounts, AccountReader, TransferEntry, TransferKey, TransferSearch, has_reference_key};
 use nilvara_ledger::PendingTransaction;
@@ -16,6 +16,7 @@ use super::{
     STEP_DURATION,
     completeness::{AccountIndex, create_unknown_error},
     convert_index_error, create_position,
+    truncations::find_truncated_transfers,
 };
 use crate::{
     context::{Context, Pool},
@@ -25,8 +26,15 @@ use crate::{
 /// Leaves space for the characters that normalization removes.
 const MAX_QUERY_REFERENCE_BYTES: usize = 8 * MAX_REFERENCE_BYTES;
 
-/// The pending transfers with one key, each with the `checked_height` of its batch.
-type PendingMatches = HashMap<TransferKey, Vec<(ReferenceMatch, u64)>>;
+struct PendingTransfer {
+    found: ReferenceMatch,
+    /// Of its batch.
+    checked_height: u64,
+    /// As in [`TransferEntry`].
+    is_lossy: bool,
+}
+
+type PendingMatches = HashMap<TransferKey, Vec<PendingTransfer>>;
 
 /// The distinct keys of a request, and for each query the indexes of its own.
 #[derive(Default)]
@@ -79,9 +87,10 @@ pub async fn find_references(
         let (ledger, recipients) = (context.backend.ledger(), queries.iter().map(|query| query.recipient).collect());
         let keys = QueryKeys::new(context, &queries)?;
         let pending = collect_pending(&ledger.list_pending_of_sender(&account), &recipients);
-        Ok((Arc::new((keys, pending)), AccountCounts::read(ledger, &account)))
+        Ok((queries, Arc::new((keys, pending)), AccountCounts::read(ledger, &account)))
     };
-    let (inputs, AccountCounts { outcomes, plain_count }) = context.run_job(Pool::Scans, read_mempool).await?;
+    let (mut queries, inputs, AccountCounts { outcomes, plain_count }) =
+        context.run_job(Pool::Scans, read_mempool).await?;
     let mut index = AccountIndex::open(context, account, outcomes, from_height).await;
     index.complete_account(context, |index| !index.has_plain_transactions(plain_count)).await;
     let (Some(view), None) = (&index.view, index.unknown_reason) else {
@@ -91,6 +100,13 @@ pub async fn find_references(
         return Err(create_unknown_error(context, index.incomplete_reason));
     }
     let (view, checked_height, first_height) = (view.clone(), index.checked_height, from_height.unwrap_or(0));
+    let last_legacy_height = index.ledger.last_legacy_height.unwrap_or(checked_height);
+    let mut truncated_transfers = Vec::new();
+    if plain_count > 0 && first_height.max(1) <= last_legacy_height {
+        queries.retain(|query| query.amount.is_some());
+        truncated_transfers =
+            find_truncated_transfers(context, view.clone(), queries, first_height, last_legacy_height).await?;
+    }
     let progress = Arc::new(Mutex::new(None::<TransferSearch>));
     // Yields `None` while the search continues, and `Some(None)` if there are too many matches.
     let advance_search = move |reader: &mut AccountReader| {
@@ -111,7 +127,8 @@ pub async fn find_references(
     };
     loop {
         if let Some(list) = context.run_blocking(Pool::Scans, run_step.clone()).await? {
-            let list = list.ok_or_else(create_limit_error)?;
+            let mut list = list.ok_or_else(create_limit_error)?;
+            list.unstable_transfers.append(&mut truncated_transfers);
             context.check_not_withdrawn(checked_height)?;
             return Ok(ReferenceList { checked_height, withheld_reason: context.get_withheld_reason(), ..list });
         }
@@ -130,17 +147,18 @@ fn build_list(
     let mut list = ReferenceList { cancelled_lanes: reader.list_cancelled_lanes(first_height)?, ..Default::default() };
     let mut match_count = 0;
     for &[exact_index, lossy_index] in reference_indexes {
-        let list_settled = |index: usize, is_lossy: bool| {
+        let list_matches = |index: usize, is_lossy: bool| {
             let entries = entries[index].iter().filter(|entry| entry.is_lossy == is_lossy);
             let convert_entry =
                 |&TransferEntry { location, block, transaction_id, payment_id, secondary_id, amount, .. }| {
-                    let position = Some(create_position(location, block));
-                    ReferenceMatch { payment_id, secondary_id, transaction_id, amount, position }
+                    let (position, timestamp_ms) =
+                        (Some(create_position(location, block)), block.map(|block| block.timestamp_ms));
+                    ReferenceMatch { payment_id, secondary_id, transaction_id, amount, position, timestamp_ms }
                 };
-            Vec::from_iter(entries.map(convert_entry))
+            let pending = pending[index].iter().filter(|transfer| transfer.is_lossy == is_lossy);
+            Vec::from_iter(entries.map(convert_entry).chain(pending.map(|transfer| transfer.found.clone())))
         };
-        let (mut matches, lossy_matches) = (list_settled(exact_index, false), list_settled(lossy_index, true));
-        matches.extend_from_slice(&pending[exact_index]);
+        let (matches, lossy_matches) = (list_matches(exact_index, false), list_matches(lossy_index, true));
         match_count += matches.len() + lossy_matches.len();
         if match_count > MAX_REFERENCE_MATCHES {
             return Ok(None);
@@ -155,6 +173,7 @@ fn build_list(
             asset: query.asset.clone(),
             amount: entry.amount,
             reference: entry.reference.clone(),
+            is_truncated: false,
         }));
     }
     Ok(Some(list))
@@ -166,11 +185,24 @@ fn collect_pending(transactions: &[PendingTransaction], recipients: &HashSet<Pub
         let batch = transaction.as_batch();
         let transfers = list_legs(transaction).filter(|leg| has_reference_key(transaction, leg));
         for leg in transfers.filter(|leg| recipients.contains(&leg.recipient)) {
-            let key = TransferKey::from_reference(leg.recipient, leg.asset, leg.reference);
+            let create_key = |reference: &str| TransferKey::from_reference(leg.recipient, leg.asset, reference);
+            let exact_key = create_key(leg.reference);
+            let lossy_key =
+                strip_non_ascii(leg.reference).map(|text| create_key(&text)).filter(|key| *key != exact_key);
             let (payment_id, transaction_id) = (leg.payment_id, *transaction.id());
             let secondary_id = batch.and_then(|batch| batch.payments[leg.operation_index].secondary_id);
-            let found = ReferenceMatch { payment_id, secondary_id, transaction_id, amount: leg.amount, position: None };
-            matches.entry(key).or_default().push((found, batch.map_or(0, |batch| batch.checked_height)));
+            let (amount, checked_height) = (leg.amount, batch.map_or(0, |batch| batch.checked_height));
+            for (key, is_lossy) in [(exact_key, false)].into_iter().chain(lossy_key.map(|key| (key, true))) {
+                let found = ReferenceMatch {
+                    payment_id,
+                    secondary_id,
+                    transaction_id,
+                    amount,
+                    position: None,
+                    timestamp_ms: None,
+                };
+                matches.entry(key).or_default().push(PendingTransfer { found, checked_height, is_lossy });
+            }
         }
     }
     matches
@@ -178,23 +210,23 @@ fn collect_pending(transactions: &[PendingTransaction], recipients: &HashSet<Pub
 
 /// Returns the pending matches of each of `keys`, without the transfers that have settled since the mempool was read, and
 /// without the payments that a block would skip.
-fn remove_decided(
+fn remove_decided<'a>(
     reader: &mut AccountReader,
     keys: &[TransferKey],
     settled: &[Vec<TransferEntry>],
-    pending: &PendingMatches,
-) -> nilvara_index::Result<Vec<Vec<ReferenceMatch>>> {
+    pending: &'a PendingMatches,
+) -> nilvara_index::Result<Vec<Vec<&'a PendingTransfer>>> {
     let list_pending = |key| pending.get(key).into_iter().flatten();
-    let ids = Vec::from_iter(keys.iter().flat_map(list_pending).filter_map(|(found, _)| found.payment_id));
+    let ids = Vec::from_iter(keys.iter().flat_map(list_pending).filter_map(|transfer| transfer.found.payment_id));
     let outcomes = HashMap::from_iter(ids.iter().zip(reader.find_outcomes(&ids)?));
     let list_open = |(key, settled): (_, &Vec<TransferEntry>)| {
         let settled_ids = HashSet::from_iter(settled.iter().map(|entry| entry.transaction_id));
-        let is_open = |(found, checked_height): &&(ReferenceMatch, u64)| {
+        let is_open = |PendingTransfer { found, checked_height, .. }: &&PendingTransfer| {
             let outcome = found.payment_id.and_then(|id| outcomes[&id]);
             !settled_ids.contains(&found.transaction_id)
                 && outcome.is_none_or(|entry| entry.location.height <= *checked_height)
         };
-        list_pending(key).filter(is_open).map(|(found, _)| found.clone()).collect()
+        list_pending(key).filter(is_open).collect()
     };
     Ok(keys.iter().zip(settled).map(list_open).collect())
 }
