@@ -100,7 +100,9 @@ impl Client {
             })
         });
         let ((index, network), _) = select_ok(requests).await?;
-        Ok(Self::from_nodes(nodes, index, network.genesis))
+        let client = Self::from_nodes(nodes, index, network.genesis);
+        client.list_nodes().take(index).for_each(NodeClient::start_probe);
+        Ok(client)
     }
 
     fn from_nodes(nodes: Vec<NodeClient>, current_index: usize, genesis: Genesis) -> Self {
@@ -147,7 +149,7 @@ impl Client {
     }
 
     /// Keeps the [`LastFinalBlock`] in `state_directory` instead of in memory, so that later processes refuse a rolled-back node too.
-    /// A directory that cannot be used has no effect.
+    /// If the directory cannot be used, memory still holds the block.
     pub fn with_last_block_directory(self, state_directory: &Path) -> std::result::Result<Self, Error> {
         match LastFinalBlock::open(Some(
             state_directory.join("final-blocks-v1").join(format!("{}.json", self.network_id())),
@@ -193,6 +195,7 @@ impl Client {
     /// Returns the answer of each reachable node, and at least one.
     pub async fn list_account_views(&self, address: &PublicKey) -> Result<Vec<Account>> {
         let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
+        self.check_known_halts(u64::MAX)?;
         self.record_plain_fee(
             accounts.iter().max_by_key(|account| account.height).and_then(|account| account.plain_fee),
         );
@@ -227,7 +230,12 @@ impl Client {
                 status.conflicting_id.is_some(),
             )
         };
-        Ok(self.call_all_nodes(get_status).await?.into_iter().max_by_key(rank_status).expect("a node has answered"))
+        let status =
+            self.call_all_nodes(get_status).await?.into_iter().max_by_key(rank_status).expect("a node has answered");
+        if let Some(position) = status.position {
+            self.check_halts(position.height).await?;
+        }
+        Ok(status)
     }
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
@@ -284,6 +292,7 @@ impl Client {
             }
             match timeout(HEDGE_DELAY, requests.next()).await {
                 Ok(Some((index, Ok(value)))) => {
+                    self.probe_passed_nodes(first_index, index);
                     self.replace_current_index(first_index, index);
                     return Ok(value);
                 }
@@ -322,6 +331,7 @@ impl Client {
         // Otherwise the next request would wait for the full request timeout of a node that has just been silent.
         for index in (0..results.len()).cycle().skip(self.get_current_index()).take(results.len()) {
             if results[index].is_err() {
+                self.shared.nodes[index].node.start_probe();
                 self.switch_node(index);
             }
         }
@@ -354,16 +364,22 @@ impl Client {
         Ok(node.clone())
     }
 
+    pub(crate) fn list_nodes(&self) -> impl Iterator<Item = &NodeClient> + Clone {
+        self.shared.nodes.iter().map(|state| &state.node)
+    }
+
+    /// Probes the nodes from `first_index` up to the one at `index`, which has answered in their place.
+    pub(crate) fn probe_passed_nodes(&self, first_index: usize, index: usize) {
+        let passed_count = (index + self.count_nodes() - first_index) % self.count_nodes();
+        self.list_nodes().cycle().skip(first_index).take(passed_count).for_each(NodeClient::start_probe);
+    }
+
     pub(crate) fn count_nodes(&self) -> usize {
         self.shared.nodes.len()
     }
 
     pub(crate) fn get_current_index(&self) -> usize {
         self.shared.current_index.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn get_current_url(&self) -> &str {
-        self.shared.nodes[self.get_current_index()].node.url()
     }
 
     /// Moves on from `failed_index`, unless a concurrent request already has.
@@ -373,6 +389,7 @@ impl Client {
 
     /// Moves to the node that has answered first, and makes the other calls that wait for `silent_index` hedge at once.
     pub(crate) fn leave_silent_node(&self, silent_index: usize, index: usize) {
+        self.probe_passed_nodes(silent_index, index);
         self.replace_current_index(silent_index, index);
         self.shared.nodes[silent_index].silence_signal.notify_waiters();
     }
@@ -391,20 +408,16 @@ impl Client {
 fn merge_errors(mut errors: Vec<RequestError>) -> RequestError {
     errors.sort_by_key(|error| match error.get_code() {
         Some(ErrorCode::Halted | ErrorCode::MalformedRequest) => 0,
-        Some(ErrorCode::HistoryUnavailable) => 1,
+        _ if error.find_url_without_history().is_some() => 1,
         Some(_) => 2,
-        None if matches!(error, RequestError::IncompleteIndex { .. } | RequestError::ProxyBusy { .. }) => 2,
+        None if error.is_retryable() && !matches!(error, RequestError::Transport { .. }) => 2,
         None => 3,
     });
-    let mut merged = errors.remove(0);
-    if let RequestError::Refused { error, .. } = &mut merged
-        && error.code == ErrorCode::HistoryUnavailable
-        && let Some(other_error) = errors.iter().find(|error| error.is_retryable())
-    {
-        error.message += &format!("; another node may store that history: {other_error}");
-        error.retryable = true;
+    let other_errors = errors.iter().filter(|error| error.find_url_without_history().is_none());
+    match errors[0].find_url_without_history().zip(other_errors.min_by_key(|error| !error.is_retryable())) {
+        Some((url, other_error)) => RequestError::from_partial_history(url, Some(other_error)),
+        None => errors.remove(0),
     }
-    merged
 }
 
 /// Repeats `call` with a backoff for up to `duration`, while its error `is_transient`.
@@ -444,6 +457,7 @@ mod tests {
         let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
         let client = Client::new((1..=3).map(|port| format!("http://127.0.0.1:{port}")), genesis).unwrap();
         client.shared.nodes.iter().for_each(|state| state.is_confirmed.store(true, Ordering::Relaxed));
+        assert!(client.list_nodes().all(|node| node.observations.try_start_probe()));
         client
     }
 

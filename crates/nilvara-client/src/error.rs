@@ -131,12 +131,17 @@ pub enum RequestError {
     ProxyBusy { url: String, status: reqwest::StatusCode },
     #[error("{url} refused the request: {error}")]
     Refused { url: String, error: ApiError },
+    /// A client returns the reason `history_unavailable` only if each of its nodes has given it.
     #[error("{url} cannot tell whether the payment was made ({reason}); {}", advise_on_index(*.reason))]
     IncompleteIndex { url: String, reason: Reason },
     #[error("the final height of {url} is below {height}")]
     Behind { url: String, height: u64 },
-    #[error("finality is withheld ({0}); retry later")]
+    #[error("from_height is {from_height}, but the final height of {url} is {final_height}; retry later")]
+    BehindFromHeight { url: String, from_height: u64, final_height: u64 },
+    #[error("finality is withheld ({0}), so the nodes may lack a later outcome; retry later")]
     WithheldFinality(Reason),
+    #[error("no new block has become final, so the nodes may lack a later outcome")]
+    Unconfirmed,
     #[error("from_height is {from_height}, expected at most {next_height}")]
     FutureFromHeight { from_height: u64, next_height: u64 },
 }
@@ -151,7 +156,12 @@ impl RequestError {
             | Self::WrongNetwork { .. }
             | Self::HttpStatus { .. }
             | Self::FutureFromHeight { .. } => false,
-            Self::Transport { .. } | Self::ProxyBusy { .. } | Self::Behind { .. } | Self::WithheldFinality(_) => true,
+            Self::Transport { .. }
+            | Self::ProxyBusy { .. }
+            | Self::Behind { .. }
+            | Self::BehindFromHeight { .. }
+            | Self::WithheldFinality(_)
+            | Self::Unconfirmed => true,
             Self::IncompleteIndex { reason, .. } => *reason == Reason::Syncing,
             Self::Refused { error, .. } => error.retryable,
         }
@@ -160,6 +170,26 @@ impl RequestError {
     /// Returns whether a node or its proxy has asked the client to repeat the request later.
     pub(crate) fn is_busy(&self) -> bool {
         matches!(self, Self::ProxyBusy { .. }) || self.get_code() == Some(ErrorCode::Overloaded)
+    }
+
+    /// Returns the URL of the node, if the error is that it lacks history.
+    pub(crate) fn find_url_without_history(&self) -> Option<&str> {
+        match self {
+            Self::IncompleteIndex { url, reason: Reason::HistoryUnavailable } => Some(url),
+            Self::Refused { url, error } if error.code == ErrorCode::HistoryUnavailable => Some(url),
+            _ => None,
+        }
+    }
+
+    /// Replaces a node's own error, whose advice to set `from_height` is wrong while another node may have the history.
+    pub(crate) fn from_partial_history(url: &str, other_error: Option<&Self>) -> Self {
+        let cause = other_error.map(|error| format!(": {error}")).unwrap_or_default();
+        let message = format!("the node lacks some of the history; another node may store that history{cause}");
+        let retryable = other_error.is_none_or(Self::is_retryable);
+        Self::Refused {
+            url: url.to_owned(),
+            error: ApiError { retryable, ..ApiError::new(ErrorCode::HistoryUnavailable, message) },
+        }
     }
 
     pub fn get_code(&self) -> Option<ErrorCode> {
@@ -173,9 +203,10 @@ impl RequestError {
 fn advise_on_index(reason: Reason) -> &'static str {
     match reason {
         Reason::HistoryUnavailable => {
-            "use a node with the account's whole history, or set from_height to a height before the payment's first attempt"
+            "no listed node has the account's whole history. Add one that has, or set from_height, which lets a key from below that \
+             height pay again"
         }
-        _ => "retry later, and check that any from_height is at most the final height plus 1",
+        _ => "retry later",
     }
 }
 

@@ -122,10 +122,11 @@ impl Failover {
         Ok((node, value))
     }
 
-    /// `height` is that of the last outcome from `node`, if there is one.
+    /// Precedes the report of outcomes from `node`, and fails after a halt. `height` is that of the last one, if there is any.
     pub async fn remember_block(&self, node: &NodeClient, height: Option<u64>) -> Result<(), RequestError> {
         let Some(height) = height else { return Ok(()) };
-        self.client.rollback_check.remember_block(self.limit_request(node, 0), height).await
+        self.client.rollback_check.remember_block(self.limit_request(node, 0), height).await?;
+        self.client.check_halts(height).await
     }
 
     pub fn limit_request(&self, node: &NodeClient, byte_count: usize) -> NodeClient {
@@ -139,6 +140,11 @@ impl Failover {
     /// Moves to the next node, with a backoff, after an `error` or the failover timeout without progress.
     pub async fn finish_round(&mut self, error: Option<&RequestError>) {
         if let Some(RequestError::Transport { .. }) = error {
+            self.client
+                .list_nodes()
+                .skip(self.node_index.unwrap_or_default())
+                .take(1)
+                .for_each(NodeClient::start_probe);
             self.transport_failure_count += 1;
             if self.transport_failure_count.is_multiple_of(self.client.count_nodes()) {
                 self.response_timeout = DEFAULT_REQUEST_TIMEOUT.min(self.response_timeout * 2);

@@ -83,7 +83,7 @@ impl EventFollower {
         }
     }
 
-    /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if its
+    /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if a
     /// node has halted, if the cursor is of another network, or if every
     /// node refuses permanently for 10 s, as when none stores the history at the cursor or accepts the password.
     /// Cancelling the call loses no event.
@@ -106,6 +106,9 @@ impl EventFollower {
             self.deadline = None;
             match result {
                 Ok(Ok(Some(message))) => {
+                    if let StreamMessage::Outcome(event) = &message {
+                        self.client.check_known_halts(event.position.height).inspect_err(|_| self.stream = None)?;
+                    }
                     if message.get_cursor().height > self.cursor.height {
                         self.message_timeout = MIN_MESSAGE_TIMEOUT;
                     }

@@ -97,7 +97,9 @@ impl Client {
                 Ok(page)
             }
         };
-        self.call_with_retries(read_page).await
+        let page = self.call_with_retries(read_page).await?;
+        page.events.last().map_or(Ok(()), |event| self.check_known_halts(event.position.height))?;
+        Ok(page)
     }
 
     /// Passes every event from `from_height` through `to_height` to `visit_event`, oldest first. A node whose final height

@@ -6,13 +6,20 @@ use std::{
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
+    thread,
+    time::{Duration, Instant},
 };
 
 use nilvara_api::{ApiError, ErrorCode, FinalityProofView, HistoryRelation};
 use serde::{Deserialize, Serialize};
+use tokio::{sync::oneshot, time::timeout};
 
 use crate::{Error, NodeClient, RequestError, VersionedFile};
+
+const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// An outcome is reported after this long, also if its block is not on disk yet.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 struct BlockFile {
@@ -38,15 +45,26 @@ fn read_block_file(path: &Path) -> io::Result<Option<FinalityProofView>> {
 /// Replaces the file unless another process has stored a block that is as high.
 fn raise_block_file(path: &Path, block: FinalityProofView) -> io::Result<()> {
     fs::create_dir_all(path.with_file_name(""))?;
-    let lock_file = fs::File::create(path.with_added_extension("lock"))?;
-    lock_file.lock()?;
+    let (lock_file, deadline) = (fs::File::create(path.with_added_extension("lock"))?, Instant::now() + LOCK_TIMEOUT);
+    let mut temporary_path = path.with_added_extension("tmp");
+    while lock_file.try_lock().is_err() {
+        if Instant::now() >= deadline {
+            // The lock's owner may be paused. At worst, it later stores its own block, which is final too.
+            temporary_path = path.with_added_extension(format!("{:016x}.tmp", rand::random::<u64>()));
+            break;
+        }
+        thread::sleep(LOCK_TIMEOUT / 20);
+    }
     if read_block_file(path)?.is_some_and(|stored| stored.height >= block.height) {
         return Ok(());
     }
-    let temporary_path = path.with_added_extension("tmp");
-    let mut file = fs::File::create(&temporary_path)?;
-    file.write_all(BlockFile { version: BlockFile::VERSION, block }.to_json().as_bytes())?;
-    file.sync_all().and_then(|()| fs::rename(temporary_path, path))
+    let content = BlockFile { version: BlockFile::VERSION, block }.to_json();
+    let result = fs::File::create(&temporary_path).and_then(|mut file| {
+        file.write_all(content.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    });
+    result.inspect_err(|_| drop(fs::remove_file(&temporary_path)))
 }
 
 /// The last final block of one network.
@@ -54,13 +72,15 @@ fn raise_block_file(path: &Path, block: FinalityProofView) -> io::Result<()> {
 pub struct LastFinalBlock {
     path: Option<PathBuf>,
     block: Mutex<Option<FinalityProofView>>,
+    /// Locked during a write. Holds whether one has failed.
+    writer: Arc<tokio::sync::Mutex<bool>>,
 }
 
 impl LastFinalBlock {
     /// Without a `path`, the block is remembered only in memory. Processes may share a file.
     pub fn open(path: Option<PathBuf>) -> Result<Self, Error> {
         let block = path.as_deref().map(read_block_file).transpose()?.flatten();
-        Ok(Self { path, block: block.into() })
+        Ok(Self { path, block: block.into(), writer: Arc::default() })
     }
 
     fn get_block(&self) -> Option<FinalityProofView> {
@@ -90,18 +110,35 @@ impl LastFinalBlock {
         Err(RequestError::Refused { url: node.url().into(), error: ApiError::new(code, message) })
     }
 
-    /// Checks `node`, which has reported `height` final, and then remembers that block if it is higher.
+    /// Checks `node`, which has reported `height` final, and then remembers that block if it is higher. A failed write
+    /// of the file is only logged.
     pub async fn advance(&self, node: &NodeClient, height: u64) -> Result<(), Error> {
         self.check_node(node).await?;
         if self.get_block().is_some_and(|block| block.height >= height) {
             return Ok(());
         }
         let block = node.get_finality_proof(height).await?;
-        if let Some((path, block)) = self.path.clone().zip(Some(block.clone())) {
-            tokio::task::spawn_blocking(move || raise_block_file(&path, block)).await.map_err(io::Error::other)??;
+        {
+            let mut last_block = self.block.lock().unwrap_or_else(PoisonError::into_inner);
+            *last_block = last_block.take().into_iter().chain([block]).max_by_key(|block| block.height);
         }
-        let mut last_block = self.block.lock().unwrap_or_else(PoisonError::into_inner);
-        *last_block = last_block.take().into_iter().chain([block]).max_by_key(|block| block.height);
+        let _ = timeout(WRITE_TIMEOUT, self.store_block()).await;
         Ok(())
+    }
+
+    /// Uses at most one thread of its own, for which neither the runtime's pool nor the process's exit waits if the disk hangs.
+    async fn store_block(&self) {
+        let Some(path) = self.path.clone() else { return };
+        let mut has_failed = self.writer.clone().lock_owned().await;
+        let (Some(block), (sender, receiver)) = (self.get_block(), oneshot::channel::<()>()) else { return };
+        let _ = thread::Builder::new().name("last-final-block".into()).spawn(move || {
+            if let Err(error) = raise_block_file(&path, block)
+                && !std::mem::replace(&mut *has_failed, true)
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot store the last final block, so only memory holds it");
+            }
+            drop(sender);
+        });
+        let _ = receiver.await;
     }
 }

@@ -87,13 +87,13 @@ impl Client {
         let request = &PaymentLookupRequest { ids: ids.to_vec(), from_height: self.from_height, after_height: None };
         let look_up = |node: NodeClient| async move {
             let list = node.look_up_payments(sender, request, Default::default()).await?;
-            check_completeness(&node, &list.results)?;
+            check_completeness(&node, &list, request.from_height)?;
             if list.checked_height < height {
                 return Err(RequestError::Behind { url: node.url().to_owned(), height });
             }
-            Ok(list.results)
+            Ok(list)
         };
-        self.call_with_retries(look_up).await
+        Ok(self.call_current_node(look_up).await?.results)
     }
 
     /// Sends signed batches of one sender, and yields the outcome of each listed payment, by its index in all lists together.

@@ -1,4 +1,4 @@
-//! One method per route of one node, without retries.
+//! One method per route of one node. It repeats only a request that a proxy's rate limit has refused.
 
 use std::{
     error::Error,
@@ -12,7 +12,7 @@ use std::{
 use futures::{StreamExt, future, stream::BoxStream};
 use nilvara_api::{
     Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, Balances, BalancesQuery, BlockPageQuery, BlockView,
-    CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, CurrencySupply, Cursor, EpochProofView,
+    CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, CurrencySupply, Cursor, EpochProofView, ErrorCode,
     ErrorResponse, Event, EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery,
     HeightRate, HeightView, HistoryQuery, HolderQuery, LookupRequest, NETWORK_ID_HEADER, NetworkInfo, NodeStatus,
     OUTCOME_MESSAGE, PaymentList, PaymentLookupRequest, Prices, Progress, RecentEventsQuery, ReferenceList,
@@ -25,13 +25,18 @@ use nilvara_types::{
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use sse_stream::SseByteStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{RequestError, endpoint::create_http_client, error::describe_root_cause};
+use crate::{
+    HeightAnswer, RequestError, endpoint::create_http_client, error::describe_root_cause, observations::Observations,
+};
 
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Three times the server's keep-alive interval.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A proxy's refusal within this time of a node's response counts as a rate limit, and the request is repeated for as long.
+const RATE_LIMIT_DURATION: Duration = Duration::from_secs(2);
+const MIN_RATE_LIMIT_DELAY: Duration = Duration::from_millis(100);
 
 type Result<T> = std::result::Result<T, RequestError>;
 
@@ -61,6 +66,7 @@ pub struct NodeClient {
     request_timeout: Duration,
     network_id: Option<NetworkId>,
     received_bytes: Arc<AtomicUsize>,
+    pub(crate) observations: Arc<Observations>,
 }
 
 impl NodeClient {
@@ -74,6 +80,7 @@ impl NodeClient {
             request_timeout: DEFAULT_REQUEST_TIMEOUT,
             network_id: None,
             received_bytes: Arc::default(),
+            observations: Arc::default(),
         })
     }
 
@@ -98,7 +105,23 @@ impl NodeClient {
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus> {
-        self.fetch_json(self.build_get("status")).await
+        let (start_time, status): (_, NodeStatus) = (Instant::now(), self.fetch_json(self.build_get("status")).await?);
+        if self.network_id.is_none_or(|network_id| network_id == status.network_id) {
+            self.observations.record_answer(start_time, status.final_height, status.withheld_reason);
+            status.conflict_height.inspect(|&height| self.observations.record_halt(Some(height)));
+        }
+        Ok(status)
+    }
+
+    /// Requests the status in the background, so that a slow node's halt becomes known although no call waits for it.
+    pub(crate) fn start_probe(&self) {
+        if self.observations.try_start_probe() {
+            let node = self.clone().with_request_timeout(DEFAULT_REQUEST_TIMEOUT);
+            tokio::spawn(async move {
+                let _ = node.get_status().await;
+                node.observations.finish_probe();
+            });
+        }
     }
 
     /// Fails with `not_ready` unless finality advances on the node, and it signs and has its history.
@@ -144,8 +167,12 @@ impl NodeClient {
             borsh::to_writer(&mut body, transaction).expect("encoding into memory cannot fail");
         }
         let request = self.build_post("transactions").header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(body);
-        let response = self.receive_response(request).await?;
+        let (response, may_be_repeated) = self.receive_response(request).await?;
         let http_status = response.status();
+        if may_be_repeated && http_status != reqwest::StatusCode::OK {
+            // Another node behind the proxy may hold what this one has refused.
+            return Err(self.parse_refusal(reqwest::StatusCode::SERVICE_UNAVAILABLE, &[]));
+        }
         let body = self.read_body(response).await?;
         match serde_json::from_slice(&body) {
             Ok(list) => self.check_results(list, transactions.iter().map(Transaction::id)),
@@ -188,7 +215,7 @@ impl NodeClient {
         query: WaitQuery,
     ) -> Result<PaymentList> {
         let http_request = self.build_post(&format!("accounts/{sender}/payments/lookup")).json(request);
-        self.check_subject(self.fetch_json(self.add_wait(http_request, query)).await?, |list: &PaymentList| {
+        self.check_subject(self.fetch_answer(self.add_wait(http_request, query)).await?, |list: &PaymentList| {
             list.results.iter().map(|status| &status.payment_id).eq(&request.ids)
         })
     }
@@ -199,7 +226,7 @@ impl NodeClient {
         request: &ReferenceLookupRequest,
     ) -> Result<ReferenceList> {
         let list =
-            self.fetch_json(self.build_post(&format!("accounts/{sender}/references/lookup")).json(request)).await?;
+            self.fetch_answer(self.build_post(&format!("accounts/{sender}/references/lookup")).json(request)).await?;
         self.check_subject(list, |list: &ReferenceList| {
             [list.results.len(), list.lossy_results.len()] == [request.queries.len(); 2]
         })
@@ -242,7 +269,7 @@ impl NodeClient {
     }
 
     pub async fn get_account(&self, address: &PublicKey) -> Result<Account> {
-        let account = self.fetch_json(self.build_get(&format!("accounts/{address}"))).await?;
+        let account = self.fetch_answer(self.build_get(&format!("accounts/{address}"))).await?;
         self.check_subject(account, |account: &Account| account.address == *address)
     }
 
@@ -260,7 +287,7 @@ impl NodeClient {
     }
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
-        self.fetch_json(self.build_get(&format!("accounts/{address}/history")).query(&query)).await
+        self.fetch_answer(self.build_get(&format!("accounts/{address}/history")).query(&query)).await
     }
 
     pub async fn get_instructions(
@@ -268,7 +295,7 @@ impl NodeClient {
         address: &PublicKey,
         query: &nilvara_api::InstructionQuery,
     ) -> Result<nilvara_api::InstructionPage> {
-        self.fetch_json(self.build_get(&format!("accounts/{address}/instructions")).query(query)).await
+        self.fetch_answer(self.build_get(&format!("accounts/{address}/instructions")).query(query)).await
     }
 
     /// The node proposes a valid set when it next leads. The error of an invalid one names its cause.
@@ -353,8 +380,32 @@ impl NodeClient {
         request.query(&query).timeout(self.request_timeout.saturating_add(query.wait.unwrap_or_default()))
     }
 
-    async fn receive_response(&self, request: RequestBuilder) -> Result<Response> {
-        let mut request = request.build().map_err(|error| self.convert_error(error))?;
+    /// Repeats a request that a rate limit has refused. A caller that started over would spend the allowance on its first request
+    /// each time. Also returns whether a node may have processed an earlier copy.
+    async fn receive_response(&self, request: RequestBuilder) -> Result<(Response, bool)> {
+        let request = request.build().map_err(|error| self.convert_error(error))?;
+        let (start_time, mut delay, mut may_be_repeated) = (Instant::now(), MIN_RATE_LIMIT_DELAY, false);
+        loop {
+            let response = self.execute_request(request.try_clone().expect("no body is a stream")).await?;
+            let (http_status, is_from_node) =
+                (response.status().as_u16(), response.headers().contains_key(NETWORK_ID_HEADER));
+            if is_from_node {
+                self.observations.record_response();
+            }
+            if is_from_node
+                || !matches!(http_status, 429 | 503)
+                || !self.observations.has_responded_within(RATE_LIMIT_DURATION)
+                || start_time.elapsed() >= RATE_LIMIT_DURATION
+            {
+                return Ok((response, may_be_repeated));
+            }
+            may_be_repeated |= http_status != 429;
+            sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            delay *= 2;
+        }
+    }
+
+    async fn execute_request(&self, mut request: reqwest::Request) -> Result<Response> {
         // The library's timeout would include the body, and so abort a download that makes progress.
         let duration = request.timeout_mut().take().unwrap_or(self.request_timeout);
         let response = self.limit_duration(duration, self.http.execute(request)).await?;
@@ -374,7 +425,7 @@ impl NodeClient {
     }
 
     async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
-        let response = self.receive_response(request).await?;
+        let (response, _) = self.receive_response(request).await?;
         match response.status() {
             http_status if http_status.is_success() => Ok(response),
             http_status => Err(self.parse_refusal(http_status, &self.read_body(response).await?)),
@@ -401,6 +452,12 @@ impl NodeClient {
         serde_json::from_slice(&body).map_err(|error| self.convert_error(error))
     }
 
+    async fn fetch_answer<T: DeserializeOwned + HeightAnswer>(&self, request: RequestBuilder) -> Result<T> {
+        let (start_time, answer): (_, T) = (Instant::now(), self.fetch_json(request).await?);
+        self.observations.record_answer(start_time, answer.get_height(), answer.get_withheld_reason());
+        Ok(answer)
+    }
+
     fn check_results<'a>(
         &self,
         list: StatusList,
@@ -409,12 +466,20 @@ impl NodeClient {
         if !list.results.iter().map(|result| result.id).eq(ids.copied()) {
             return Err(self.create_transport_error("the results do not match the requested transactions".into()));
         }
+        if list.results.iter().any(|status| status.reason == Some(nilvara_api::Reason::Halted)) {
+            self.observations.record_halt(None);
+        }
         Ok(list.results)
     }
 
     fn parse_refusal(&self, http_status: reqwest::StatusCode, body: &[u8]) -> RequestError {
         match serde_json::from_slice(body) {
-            Ok(ErrorResponse { error }) => RequestError::Refused { url: self.url.to_string(), error },
+            Ok(ErrorResponse { error }) => {
+                if error.code == ErrorCode::Halted {
+                    self.observations.record_halt(None);
+                }
+                RequestError::Refused { url: self.url.to_string(), error }
+            }
             Err(_) if matches!(http_status.as_u16(), 429 | 503) => {
                 RequestError::ProxyBusy { url: self.url.to_string(), status: http_status }
             }

@@ -22,6 +22,7 @@ use crate::{
     Client, NodeClient, PaymentError, PaymentFailure, PaymentObserver, PaymentOptions, PaymentOutcome, PaymentReport,
     PaymentResult, RequestError, SettlementFailure,
     failover::{Failover, MIN_BACKOFF, POLL_WAIT, STATUS_BYTES},
+    freshness::{CONFIRMATION_POLL_INTERVAL, Confirmation, can_be_outdated, check_advancing},
     lookup::check_completeness,
     settlement::check_max_risk,
     signer::Signer,
@@ -75,6 +76,8 @@ pub(crate) struct Entry {
     /// Whether an attempt of this call has queued it.
     has_queued: bool,
     last_status: Option<Box<PaymentStatus>>,
+    /// Whether the last status would decide the call, but is not known to be current.
+    is_unconfirmed: bool,
     /// The state in the last provisional result, or `None` if that had an error.
     reported_state: Option<PaymentState>,
 }
@@ -92,6 +95,7 @@ impl Entry {
             queued_height: None,
             has_queued: false,
             last_status: None,
+            is_unconfirmed: false,
             reported_state: Some(PaymentState::NotFound),
         }
     }
@@ -178,6 +182,19 @@ enum Step {
     Sign { checked_height: u64, is_close: bool },
 }
 
+impl Step {
+    /// Returns whether the step reports or adopts a `status` that a later block may have replaced. A signature needs no such
+    /// care, because the ledger voids an attempt if its id has an outcome above the signed height.
+    fn needs_current_answer(&self, status: &PaymentStatus) -> bool {
+        match self {
+            Self::Finish(outcome) => can_be_outdated(outcome.status),
+            Self::Fail(PaymentFailure::Unresolved(_) | PaymentFailure::OutdatedCheck(_)) => false,
+            Self::Fail(_) | Self::AwaitResolution { .. } => can_be_outdated(status.status),
+            Self::Wait | Self::Resend(_) | Self::Sign { .. } => false,
+        }
+    }
+}
+
 pub(crate) struct Group {
     client: Client,
     sender: PublicKey,
@@ -187,6 +204,7 @@ pub(crate) struct Group {
     entries: Vec<Entry>,
     attempts: Vec<Attempt>,
     failover: Failover,
+    confirmation: Confirmation,
     /// The nodes that lack history for some id.
     incomplete_urls: BTreeSet<String>,
 }
@@ -202,6 +220,7 @@ impl Group {
             entries,
             attempts: Vec::new(),
             failover,
+            confirmation: Confirmation::default(),
             incomplete_urls: BTreeSet::new(),
         }
     }
@@ -216,7 +235,17 @@ impl Group {
             );
             attempts.push(Attempt::new(transaction, None));
         }
-        Self { client, sender, signer: None, options, entries, attempts, failover, incomplete_urls: BTreeSet::new() }
+        Self {
+            client,
+            sender,
+            signer: None,
+            options,
+            entries,
+            attempts,
+            failover,
+            confirmation: Confirmation::default(),
+            incomplete_urls: BTreeSet::new(),
+        }
     }
 
     /// Ends once each entry has a result, or its caller has left.
@@ -233,6 +262,8 @@ impl Group {
             self.entries.retain(Entry::is_open);
             if self.entries.len() < entry_count {
                 self.failover.record_progress();
+            } else if error.is_none() && self.entries.iter().any(|entry| entry.is_unconfirmed) {
+                sleep(CONFIRMATION_POLL_INTERVAL.saturating_sub(start_time.elapsed())).await;
             } else if may_wait && start_time.elapsed() < MIN_BACKOFF {
                 sleep(MIN_BACKOFF).await;
             }
@@ -242,17 +273,25 @@ impl Group {
     }
 
     async fn run_round(&mut self, may_wait: bool) -> Result<(), RequestError> {
-        let is_same_node = self.failover.start_round();
+        let (is_same_node, seen_height) = (self.failover.start_round(), self.client.get_seen_height());
         let (mut node, mut list) = self.look_up_entries(may_wait && is_same_node).await?;
-        if list.withheld_reason == Some(Reason::Halted) {
-            return Err(RequestError::WithheldFinality(Reason::Halted));
-        }
+        self.client.check_known_halts(u64::MAX)?;
         let has_outcome = list.results.iter().any(|status| status.position.is_some());
         self.failover.remember_block(&node, has_outcome.then_some(list.checked_height)).await?;
-        let completeness = check_completeness(&node, &list.results);
+        let completeness = check_completeness(&node, &list, self.options.from_height);
+        let advancement = check_advancing(&node, &list, seen_height);
+        self.prepare_confirmation(&list);
         let (mut resent_indexes, mut unsigned) = (BTreeSet::new(), Vec::new());
         for (index, status) in std::mem::take(&mut list.results).into_iter().enumerate() {
             let (step, entry) = (self.select_step(&self.entries[index], &status, &list), &mut self.entries[index]);
+            entry.is_unconfirmed = step.needs_current_answer(&status)
+                && !(self.confirmation.is_new_height(&self.client, list.checked_height) && advancement.is_ok());
+            if entry.is_unconfirmed {
+                entry
+                    .last_status
+                    .take_if(|status| !matches!(status.status, PaymentState::Pending | PaymentState::Queued));
+                continue;
+            }
             if !matches!(step, Step::Finish(_)) {
                 entry.last_status = Some(status.into());
             }
@@ -289,7 +328,24 @@ impl Group {
             }
         }
         completeness.and(submission)?;
-        list.withheld_reason.map_or(Ok(()), |reason| Err(RequestError::WithheldFinality(reason)))
+        // A node that is only a block behind another one still serves new payments.
+        let needs_other_node = list.withheld_reason.is_some() || self.entries.iter().any(|entry| entry.is_unconfirmed);
+        if needs_other_node { advancement } else { Ok(()) }
+    }
+
+    /// Lets the block of an attempt's outcome count as new, so that reporting it takes no further round of finality.
+    fn prepare_confirmation(&mut self, list: &PaymentList) {
+        for (entry, status) in self.entries.iter().zip(&list.results) {
+            let is_own = |&index: &usize| Some(self.attempts[index].transaction.id()) == status.transaction_id.as_ref();
+            match status.position {
+                // The transaction may be older than the call.
+                None if self.signer.is_none() => self.confirmation.request_tips(&self.client, list.checked_height),
+                Some(position) if self.signer.is_some() && entry.attempt_indexes.iter().any(is_own) => {
+                    self.confirmation.record_own_outcome(position.height)
+                }
+                _ => {}
+            }
+        }
     }
 
     async fn look_up_entries(&mut self, may_wait: bool) -> Result<(NodeClient, PaymentList), RequestError> {
@@ -322,6 +378,11 @@ impl Group {
 
     fn select_step(&self, entry: &Entry, status: &PaymentStatus, list: &PaymentList) -> Step {
         let is_own = |&index: &usize| Some(*self.attempts[index].transaction.id()) == status.transaction_id;
+        // An earlier attempt's outcome says nothing about the last one.
+        let is_superseded = status
+            .position
+            .zip(entry.attempt_indexes.last())
+            .is_some_and(|(position, &index)| position.height <= self.attempts[index].get_batch().checked_height);
         // A resolution is a transaction of its own, and the call may not have seen the `queued` before it.
         let may_be_resolution = matches!(entry.payment.action, Action::Queue(_))
             && status.status != PaymentState::Queued
@@ -369,7 +430,7 @@ impl Group {
                     "an open hold or trade cannot be cancelled; its recipient, or both of its parties, can void it";
                 return Step::Fail(PaymentFailure::Invalid(cause.into()));
             }
-            (_, Some(id)) if is_own || is_decisive => {
+            (_, Some(id)) if (is_own && !is_superseded) || is_decisive => {
                 return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
                     Err(cause) => Step::Fail(cause.into()),
                     Ok(()) if status.meets_max_risk == Some(false) => Step::Wait,
@@ -520,17 +581,15 @@ impl Group {
 
     /// Updates the provisional results, and ends the calls that `error` decides.
     fn report_round(&mut self, error: Option<&RequestError>) {
-        let is_halted = error.is_some_and(|error| {
-            *error == RequestError::WithheldFinality(Reason::Halted) || error.get_code() == Some(ErrorCode::Halted)
-        });
-        if let Some(RequestError::IncompleteIndex { url, reason: Reason::HistoryUnavailable }) = error {
-            self.incomplete_urls.insert(url.clone());
-        }
-        let index_error = error.filter(|error| {
-            matches!(error, RequestError::IncompleteIndex { .. })
-                && self.incomplete_urls.len() == self.client.count_nodes()
-        });
+        let is_halted = error.and_then(RequestError::get_code) == Some(ErrorCode::Halted);
+        let incomplete_url = error.and_then(RequestError::find_url_without_history);
+        self.incomplete_urls.extend(incomplete_url.map(str::to_owned));
+        let is_history_lost = self.incomplete_urls.len() == self.client.count_nodes();
+        let index_error = error.filter(|_| incomplete_url.is_some() && is_history_lost);
+        let partial_error =
+            incomplete_url.filter(|_| !is_history_lost).map(|url| RequestError::from_partial_history(url, None));
         for entry in &mut self.entries {
+            let error = partial_error.as_ref().or(error).or(entry.is_unconfirmed.then_some(&RequestError::Unconfirmed));
             let timeout = SettlementFailure::Timeout { last_error: error.cloned().map(Box::new) };
             let state = entry.last_status.as_ref().filter(|_| error.is_none()).map(|status| status.status);
             let is_unknown = entry.last_status.as_ref().is_some_and(|status| status.status == PaymentState::Unknown);

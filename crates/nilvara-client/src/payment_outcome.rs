@@ -5,7 +5,7 @@ use std::fmt;
 use nilvara_api::{PaymentState, PaymentStatus, Position, Reason, Risk, TransactionStatus};
 use nilvara_types::{Amount, PaymentId, TransactionId};
 
-use crate::{SettlementFailure, SignerError, WaitOptions};
+use crate::{RequestError, SettlementFailure, SignerError, WaitOptions};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PaymentOptions {
@@ -152,6 +152,15 @@ impl PaymentError {
     /// Returns whether the payment may have settled or may still settle.
     pub fn is_unresolved(&self) -> bool {
         matches!(self.cause, PaymentFailure::Unresolved(_))
+    }
+
+    /// Returns whether the id has an outcome that is not permanent, and the call was waiting for a new final block to confirm it.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(
+            &self.cause,
+            PaymentFailure::Unresolved(SettlementFailure::Timeout { last_error: Some(error) })
+                if **error == RequestError::Unconfirmed
+        )
     }
 }
 

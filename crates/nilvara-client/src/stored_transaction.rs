@@ -7,7 +7,7 @@ use std::{
 };
 
 use nilvara_api::{
-    Encoded, PaymentLookupRequest, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference,
+    Encoded, Lane, PaymentLookupRequest, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference,
 };
 use nilvara_types::{
     LEDGER_TIME_BLOCK_VERSION, LaneKey, Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody,
@@ -163,25 +163,34 @@ impl Client {
         body: &TransactionBody,
         options: WaitOptions,
     ) -> Result<TransactionStatus, Error> {
+        // Each request can reach another node behind a load balancer, so each answer must prove its own claim.
         let read_status = |node: NodeClient| async move {
             // A node answers a look-up only once a block of version 4 is final.
             let from_height = Some(node.get_status().await?.final_height + 1);
             let request = PaymentLookupRequest { ids: vec![PaymentId([0; 16])], from_height, after_height: None };
-            check_completeness(
-                &node,
-                &node.look_up_payments(&body.sender, &request, WaitQuery::default()).await?.results,
-            )?;
-            let status = node.get_transactions(&[*transaction.id()], WaitQuery::default()).await?.remove(0);
+            let list = node.look_up_payments(&body.sender, &request, WaitQuery::default()).await?;
+            check_completeness(&node, &list, None)?;
+            let (status, url) =
+                (node.get_transactions(&[*transaction.id()], WaitQuery::default()).await?.remove(0), node.url().into());
             match status.reason {
-                Some(reason @ (Reason::HistoryUnavailable | Reason::Halted)) => {
-                    Err(RequestError::IncompleteIndex { url: node.url().to_owned(), reason })
+                Some(reason @ (Reason::HistoryUnavailable | Reason::Halted | Reason::Syncing)) => {
+                    Err(RequestError::IncompleteIndex { url, reason })
                 }
                 // The upgrade has retired the transaction, so a later use of its sequence number decides nothing.
                 Some(Reason::Conflict) if let Some(position) = status.position => Ok((
                     node.get_executed_block(position.height).await?.block.header().version < LEDGER_TIME_BLOCK_VERSION,
                     status,
                 )),
-                _ => Ok((status.status.is_outcome(), status)),
+                _ if status.status.is_outcome() => Ok((true, status)),
+                // The status states no height. Only a sequence number that is unused after the upgrade shows that it never settles.
+                _ => {
+                    let account = node.get_account(&body.sender).await?;
+                    let is_used = |view: &Lane| view.lane == body.lane && body.sequence < view.next_sequence;
+                    if account.height < list.checked_height || account.lanes.iter().any(is_used) {
+                        return Err(RequestError::Behind { url, height: list.checked_height });
+                    }
+                    Ok((false, status))
+                }
             }
         };
         let (is_decided, status) = self.call_with_retries(read_status).await?;

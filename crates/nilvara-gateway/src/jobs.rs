@@ -31,8 +31,14 @@ const JOB_TIMEOUT: Duration = nilvara_api::MAX_WAIT;
 /// A request with a shorter `wait` waits this long for the first answer of a node.
 pub const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// `None` until a node has answered. The channel closes when the job ends.
-type Answer = Option<Box<Result<PaymentView>>>;
+/// The channel closes when the job ends.
+#[derive(Default)]
+struct Answer {
+    /// `None` until a node has answered.
+    result: Option<Box<Result<PaymentView>>>,
+    /// Whether the key has an earlier outcome, which the job reports once a new final block confirms it.
+    is_confirming: bool,
+}
 
 /// The content hash, the deadline and `max_risk`.
 type JobKey = (ContentHash, Option<u64>, Option<f64>);
@@ -88,12 +94,15 @@ impl JobHandle {
     ) -> Result<PaymentView> {
         let wait_for_reports = async {
             let _ = timeout_at(start_time + wait, async { while self.answers.changed().await.is_ok() {} }).await;
-            if self.answers.borrow().is_none() {
+            if self.answers.borrow().result.is_none() {
                 let _ = timeout_at(start_time + FIRST_REPORT_TIMEOUT, self.answers.changed()).await;
             }
+            // Otherwise a client that polls with a short `wait` would start a new job each time, and never see that outcome.
+            let deadline = start_time + context.client().get_confirmation_timeout();
+            let _ = timeout_at(deadline, self.answers.wait_for(|answer| !answer.is_confirming)).await;
         };
         context.shutdown.run_until_cancelled(wait_for_reports).await;
-        let answer = self.answers.borrow().as_deref().cloned();
+        let answer = self.answers.borrow().result.as_deref().cloned();
         answer.unwrap_or_else(|| {
             Ok(PaymentView::without_outcome(self.id, Status::Unknown, Some("no node has answered yet".into())))
         })
@@ -109,7 +118,7 @@ pub fn start_job(context: &Arc<Context>, payment: Payment, max_risk: Option<f64>
         return Ok(JobHandle { id, answers: answers.clone(), _permit: Some(table.waiters.acquire_permit(1)?) });
     }
     let _permit = if is_cancellation { &table.cancellations } else { &table.payments }.acquire_permit(1)?;
-    let (sender, answers) = watch::channel(None);
+    let (sender, answers) = watch::channel(Answer::default());
     jobs.entry(id).or_default().push((key, answers.clone()));
     drop(jobs);
     context.metrics.pending_payments.inc();
@@ -131,12 +140,16 @@ impl PaymentObserver for Job {
             self.context.metrics.outcomes.get_or_create(&[("status", outcome.status.to_string())]).inc();
             self.context.metrics.outcome_seconds.observe(self.start_time.elapsed().as_secs_f64());
         }
+        let is_confirming = result.as_ref().is_err_and(PaymentError::is_unconfirmed);
         let answer = match result {
             Ok(outcome) => Ok(PaymentView::from_outcome(self.id, outcome)),
             Err(error) => convert_error(error, self.key.0),
         };
-        // Only the first answer and the end of the job concern a waiting request.
-        self.answers.send_if_modified(|last_answer| last_answer.replace(answer.into()).is_none());
+        // Only the first answer, the end of a confirmation and the end of the job concern a waiting request.
+        self.answers.send_if_modified(|last_answer| {
+            let previous = std::mem::replace(last_answer, Answer { result: Some(answer.into()), is_confirming });
+            previous.result.is_none() || previous.is_confirming != is_confirming
+        });
     }
 
     fn is_waiting(&self) -> bool {

@@ -141,7 +141,10 @@ async fn acceptance_is_unresolved_until_its_deadline_is_final() {
     let options = WaitOptions { timeout: Duration::from_secs(1), ..WAIT };
     assert!(client.settle_transaction(&transaction, options).await.unwrap_err().is_unresolved(true));
     node.finalize_mempool();
-    assert_eq!(client.settle_transaction(&transaction, WAIT).await.unwrap().status, PaymentState::Expired);
+    assert_eq!(
+        node.finalize_until(client.settle_transaction(&transaction, WAIT)).await.unwrap().status,
+        PaymentState::Expired
+    );
 }
 
 #[tokio::test]

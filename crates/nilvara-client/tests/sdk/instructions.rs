@@ -84,7 +84,7 @@ async fn a_queued_transfer_settles_once_and_has_an_event_and_a_receipt() {
     let (wallet, client) = (open_wallet(&node, 0), create_client(&[&node]));
     let queued = node.finalize_until(queue_transfer(&wallet, UNFUNDED_AMOUNT, false)).await.unwrap();
     assert_eq!((queued.status, queued.is_repeated), (PaymentState::Queued, false));
-    let result = queue_transfer(&wallet, 1, true).await;
+    let result = node.finalize_until(queue_transfer(&wallet, 1, true)).await;
     assert!(matches!(result, Err(Error::Payment(error)) if matches!(error.cause, PaymentFailure::KeyReuse(_))));
     let page = client.list_instructions(&derive_address(0), &InstructionQuery::default()).await.unwrap();
     assert_eq!(page.positions[0].pay_in, 5);
@@ -181,15 +181,21 @@ async fn a_trade_binds_its_maker_and_settles_after_the_pay_in() {
     }
     let acceptance = client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap();
     assert_eq!(node.finalize_until(client.queue_trade(&acceptance, WAIT)).await.unwrap().status, PaymentState::Queued);
-    let withdrawal = client.withdraw_offer(&derive_account_key(0), &offer, WAIT).await;
+    let withdrawal = node.finalize_until(client.withdraw_offer(&derive_account_key(0), &offer, WAIT)).await;
     assert!(matches!(withdrawal, Err(Error::Cancellation(CancellationError::OpenInstruction(_)))));
     assert!(matches!(offer_trade(&node, "a").await, Err(Error::ClosedPayment(_, PaymentState::Queued))));
     let rival = client.sign_acceptance(&derive_account_key(1), &rival).await.unwrap();
-    assert_eq!(client.settle_transaction(&rival, WAIT).await.unwrap().describe_state(), "rejected (duplicate)");
+    assert_eq!(
+        node.finalize_until(client.settle_transaction(&rival, WAIT)).await.unwrap().describe_state(),
+        "rejected (duplicate)"
+    );
 
     let calls = async { tokio::join!(client.settle_transaction(&acceptance, WAIT), pay_in(&node)).0 };
     assert_eq!(resolve_until(&node, calls).await.unwrap().status, PaymentState::Final);
-    assert_eq!(client.settle_transaction(&rival, WAIT).await.unwrap().describe_state(), "rejected (duplicate)");
+    assert_eq!(
+        node.finalize_until(client.settle_transaction(&rival, WAIT)).await.unwrap().describe_state(),
+        "rejected (duplicate)"
+    );
     assert_eq!(get_balance_change(&client, 0, "EUR").await, 90);
     let outcome = node.finalize_until(open_wallet(&node, 1).void_instruction(derive_address(0), get_id(), WAIT)).await;
     assert_eq!(outcome.unwrap().status, PaymentState::Final);

@@ -24,3 +24,21 @@ async fn a_later_process_refuses_a_node_that_is_behind_or_has_a_rival_block() {
     assert_eq!(get_error_code().await, Some(ErrorCode::Halted));
     assert!(open_block().advance(&rolled_back_client, 3).await.is_err());
 }
+
+#[tokio::test]
+async fn block_is_remembered_if_its_file_is_unwritable_or_another_process_keeps_the_lock() {
+    let (node, lagging, directory) = (crate::start_node(), TestNode::start(), tempfile::tempdir().unwrap());
+    let [client, lagging_client] = [&node, &lagging].map(|node| NodeClient::new(&node.url()).unwrap());
+    let [unwritable_path, locked_path] = ["unwritable.json", "locked.json"].map(|name| directory.path().join(name));
+    std::fs::create_dir(unwritable_path.with_added_extension("lock")).unwrap();
+    let lock_file = std::fs::File::create(locked_path.with_added_extension("lock")).unwrap();
+    lock_file.lock().unwrap();
+    for path in [unwritable_path, locked_path.clone()] {
+        let block = LastFinalBlock::open(Some(path)).unwrap();
+        tokio::time::timeout(std::time::Duration::from_secs(30), block.advance(&client, 1)).await.unwrap().unwrap();
+        assert_eq!(block.check_node(&lagging_client).await.unwrap_err().get_code(), Some(ErrorCode::Syncing));
+    }
+    while !locked_path.exists() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+}

@@ -5,6 +5,7 @@ mod exchange;
 mod external_signer;
 mod fee_changes;
 mod follower;
+mod freshness;
 mod history;
 mod instructions;
 mod last_final_block;

@@ -199,7 +199,7 @@ async fn identical_payments_through_disconnected_nodes_never_share_an_outcome() 
 }
 
 #[tokio::test]
-async fn a_silent_node_gets_only_the_first_request() {
+async fn a_silent_node_gets_only_the_first_request_and_a_probe() {
     let (node, listener) = (TestNode::start(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let urls = [format!("http://{}", listener.local_addr().unwrap()), node.url()];
     for client in [Client::connect(&urls).await, Client::new(&urls, node.genesis().clone())].map(Result::unwrap) {
@@ -208,7 +208,8 @@ async fn a_silent_node_gets_only_the_first_request() {
         }
     }
     listener.set_nonblocking(true).unwrap();
-    assert_eq!(listener.incoming().map_while(Result::ok).count(), 2);
+    // Each client also sends one probe for a halt, for which no request waits.
+    assert!(matches!(listener.incoming().map_while(Result::ok).count(), 2..=4));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State};
 use nilvara_api::PaymentState;
-use nilvara_client::{WaitOptions, create_instruction};
+use nilvara_client::{HeightAnswer, WaitOptions, create_instruction};
 use nilvara_types::{Action, Amount, Payment, PublicKey, Terms, Transfer};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -213,23 +213,27 @@ pub async fn get_payment(
     let (id, _permit) = (token.derive_payment_id(&key)?, context.reads.acquire_permit(1)?);
     let had_job = context.jobs.has_job(&id);
     let create_unknown = |detail| Ok(PaymentView::without_outcome(id, Status::Unknown, Some(detail)));
-    // A node that lags behind the others would miss an outcome that another gateway has reported.
-    let look_up = || async { context.look_up_payments(&[id], context.metrics.final_height.get() as u64).await };
-    let mut list =
-        match if had_job { look_up().await.map(Some) } else { context.client().confirm_absence(look_up).await } {
-            Ok(Some(list)) => list,
-            Ok(None) => return create_unknown("no new block has become final".into()),
-            Err(response) => return create_unknown(response.error.message),
-        };
+    let look_up = || context.look_up_payments(std::slice::from_ref(&id), 0);
+    let result = match look_up().await {
+        // A running job can pay at any time, so no block confirms that the key has no payment.
+        Ok(list) if had_job && list.results[0].status == PaymentState::NotFound => {
+            return create_unknown("no node holds the payment yet".into());
+        }
+        Ok(list) if list.can_be_outdated() => context.client().confirm_answer(look_up).await,
+        result => result,
+    };
+    let mut list = match result {
+        Ok(list) => list,
+        Err(response) => return create_unknown(response.error.message),
+    };
     let status = list.results.remove(0);
-    match (status.status, list.withheld_reason) {
-        (PaymentState::NotFound, Some(reason)) => create_unknown(format!("finality is withheld ({reason})")),
-        (PaymentState::NotFound, None) if had_job => create_unknown("no node holds the payment yet".into()),
-        (PaymentState::NotFound, None) => {
+    match status.status {
+        PaymentState::NotFound if had_job => create_unknown("no node holds the payment yet".into()),
+        PaymentState::NotFound => {
             let message = format!("no payment has this idempotency key at height {}", list.checked_height);
             Err(ErrorCode::NotFound.with_message(message))
         }
-        (PaymentState::Pending, _) => Ok(PaymentView::without_outcome(id, Status::Pending, None)),
+        PaymentState::Pending => Ok(PaymentView::without_outcome(id, Status::Pending, None)),
         _ => Ok(PaymentView::from_status(status)),
     }
 }

@@ -22,7 +22,8 @@ async fn a_queued_payment_waits_for_funds_or_its_cancellation() {
     for key in ["first", "first", "second"] {
         assert_eq!(describe_response(gateway.settle_payment(&node, key, &body).await), "202 queued");
     }
-    assert_eq!(describe_response(gateway.get_json("/v1/payments/first").await), "202 queued");
+    assert_eq!(describe_response(node.finalize_until(gateway.get_json("/v1/payments/first")).await), "202 queued");
+    assert_eq!(describe_response(node.finalize_until(gateway.post_payment("first", &body, "0s")).await), "202 queued");
     assert_eq!(describe_response(gateway.settle_payment(&node, "first", &create_body(1)).await), "409 key_reuse");
     assert_eq!(describe_response(gateway.cancel_payment(&node, "second").await), "200 cancelled");
     let (_, page) = gateway.get_json("/v1/instructions").await;

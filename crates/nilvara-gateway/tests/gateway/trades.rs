@@ -70,7 +70,7 @@ async fn a_trade_binds_until_both_parties_void_it() {
     assert_eq!((&page["positions"][0]["asset"], &page["positions"][0]["pay_in"]), (&json!("EUR"), &json!("7")));
     let consent = json!({"sender": derive_address(0), "payment_id": offer["payment_id"], "posted_amount": "0"});
     assert_eq!(instructions::post_decision(&node, &taker, "void", consent.clone()).await, "200 final");
-    assert_eq!(describe_response(maker.get_json("/v1/payments/deal").await), "202 queued");
+    assert_eq!(describe_response(node.finalize_until(maker.get_json("/v1/payments/deal")).await), "202 queued");
     assert_eq!(instructions::post_decision(&node, &maker, "void", consent).await, "200 final");
     assert_eq!(describe_response(maker.get_json("/v1/payments/deal").await), "200 cancelled");
     let events = list_events(&taker, &json!("1-0"), "&type=instruction").await;

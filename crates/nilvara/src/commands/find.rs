@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use nilvara_api::PaymentState;
+use anyhow::{Result, anyhow, bail, ensure};
 use nilvara_types::PaymentId;
 use serde_json::json;
 
@@ -19,8 +18,8 @@ const TIMEOUT_BLOCK_COUNT: u32 = 20;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "With --idempotency-key or --payment-id, prints the status of that payment of the account. It prints not_found \
-    only after a new final block. Exit codes: 0 for any status, so read it; 3 if no node can tell.\n\n\
+    after_help = "With --idempotency-key or --payment-id, prints the status of that payment of the account. It prints not_found, \
+    queued, rejected and expired only after a new final block. Exit codes: 0 for any status, so read it; 3 if no node can tell.\n\n\
     With --reference, lists final and rejected transfers. If none is final, first waits for a new block to become \
     final and for the account's own pending transactions, up to the longer of 20 s and 20 block intervals. \
     Exit codes: 0 found, 1 none is final or rejected, 3 not known, as while a transaction is pending or queued, or finality is withheld."
@@ -52,20 +51,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 async fn find_payment(arguments: &Arguments, id: PaymentId) -> Result<()> {
     let (address, client) = (arguments.account.read_address()?, arguments.nodes.connect_client().await?);
-    let look_up = || async { client.look_up_payments(&address, &[id], arguments.history.from_height).await };
-    let list = client.confirm_absence(look_up).await?;
-    let list = list.context("no new block has become final, so the nodes may lack a later outcome")?;
+    let list = client.look_up_current_payments(&address, &[id], arguments.history.from_height).await?;
     let status = &list.results[0];
     let mut result = json!(status);
     result["checked_height"] = json!(list.checked_height);
     result["withheld_reason"] = json!(list.withheld_reason);
     let fields = [list_payment_fields(status), vec![("Final height", list.checked_height.to_string())]].concat();
-    arguments.output.print_result(&result, &format_fields(&fields))?;
-    match (list.withheld_reason, status.status) {
-        (None, _)
-        | (_, PaymentState::Final | PaymentState::Cancelled | PaymentState::Pending | PaymentState::Queued) => Ok(()),
-        (Some(reason), _) => bail!("finality is withheld ({reason}), so the nodes may lack a later outcome"),
-    }
+    arguments.output.print_result(&result, &format_fields(&fields))
 }
 
 async fn find_reference(arguments: &Arguments, reference: &str) -> Result<()> {
