@@ -80,7 +80,8 @@ pub struct NetPosition {
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub incoming: u128,
-    /// What it must still pay in if all of them settle together: `outgoing` − `incoming` − `available`, at least 0.
+    /// What it must still pay in: the largest `outgoing` − `incoming` − `available` among the instructions that are due by any one
+    /// time, at least 0.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub pay_in: u128,

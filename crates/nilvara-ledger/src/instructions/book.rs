@@ -7,10 +7,10 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use nilvara_state::{ChangeList, Record};
-use nilvara_types::{Amount, Asset, InstructionNumber, PaymentId, PublicKey};
+use nilvara_types::{Amount, Asset, InstructionNumber, InstructionResult, PaymentId, PublicKey};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use super::{InstructionReader, OpenInstruction, Proposal, ResolvedGroup};
+use super::{InstructionReader, OpenInstruction, Proposal, ResolvedGroup, ResultFinder};
 use crate::{
     AccountState, LedgerReader,
     records::{
@@ -174,9 +174,12 @@ pub struct InstructionTotals {
     /// Of all its holds, whatever the filter.
     pub held: Amount,
     pub available: Amount,
-    /// This and the next field leave out holds, void instructions and other senders' transfers.
+    /// This and the next field leave out holds, other senders' transfers, and what can no longer settle.
     pub outgoing: u128,
     pub incoming: u128,
+    /// The largest shortfall if each instruction settles as soon as it may. A counterparty can depend on that, so a later
+    /// credit offsets no earlier debit.
+    pub pay_in: u128,
     /// The earliest of the outgoing legs.
     pub deadline_ms: Option<u64>,
 }
@@ -241,6 +244,8 @@ impl LedgerReader {
             std::thread::yield_now();
         };
         let mut list = AccountInstructions { final_height: book.height, ..AccountInstructions::default() };
+        let (tables, mut finder, mut net_debits) =
+            (self.tables.read().clone(), ResultFinder::default(), NetDebits::new());
         let first_number = if filter.is_page_only { filter.first_number } else { 0 };
         let numbers = book.numbers_by_party.get(account).into_iter().flat_map(|numbers| numbers.range(first_number..));
         for open in numbers.map(|number| &book.instructions[number]) {
@@ -253,7 +258,17 @@ impl LedgerReader {
             if open.deadline_ms <= filter.max_deadline_ms
                 && filter.payment.is_none_or(|payment| payment == (open.sender, open.payment_id))
             {
-                list.add_instruction(account, open, filter);
+                list.add_instruction(open, filter);
+                // Anyone can queue an unfunded transfer to the account, which must not lower what it pays in.
+                let is_signed = open.sender == *account || open.instruction.find_trade().is_some();
+                if filter.is_page_only || !is_signed || open.instruction.is_hold() {
+                    continue;
+                }
+                match finder.find_result(&tables, open, |time_ms| tables.final_time_ms > time_ms) {
+                    Some(InstructionResult::Settled) => list.add_legs(account, open, 0, &mut net_debits),
+                    None => list.add_legs(account, open, open.instruction.not_before_ms, &mut net_debits),
+                    Some(_) => {}
+                }
             }
         }
         if filter.is_page_only {
@@ -261,28 +276,40 @@ impl LedgerReader {
         }
         for (asset, totals) in &mut list.totals {
             totals.available = compute_unreserved_amount(account, &state, asset) - totals.held;
+            let mut shortfall = -i128::from(totals.available);
+            for net_debit in net_debits.get(asset).into_iter().flat_map(BTreeMap::values) {
+                shortfall += net_debit;
+                totals.pay_in = totals.pay_in.max(shortfall.try_into().unwrap_or(0));
+            }
         }
         list
     }
 }
 
+/// An account's debits less its credits, by asset and by the time from which they can settle, which is 0 for those that are due.
+type NetDebits = BTreeMap<Asset, BTreeMap<u64, i128>>;
+
 impl AccountInstructions {
-    fn add_instruction(&mut self, account: &PublicKey, open: &Arc<OpenInstruction>, filter: InstructionFilter) {
+    fn add_instruction(&mut self, open: &Arc<OpenInstruction>, filter: InstructionFilter) {
         self.instruction_count += 1;
         if self.instructions.len() == filter.max_count {
             self.next_number.get_or_insert(open.number);
         } else if open.number >= filter.first_number {
             self.instructions.push(open.clone());
         }
-        // Anyone can queue an unfunded transfer to the account, which must not lower what it pays in.
-        let is_signed = open.sender == *account || open.instruction.find_trade().is_some();
-        for leg in open.list_legs().filter(|_| is_signed && !open.instruction.is_hold() && !open.is_decided()) {
+    }
+
+    fn add_legs(&mut self, account: &PublicKey, open: &OpenInstruction, due_time_ms: u64, net_debits: &mut NetDebits) {
+        for leg in open.list_legs() {
             let totals = self.totals.entry(leg.asset.clone()).or_default();
+            let net_debit = net_debits.entry(leg.asset.clone()).or_default().entry(due_time_ms).or_default();
             if leg.payer == account {
+                *net_debit += i128::from(leg.amount);
                 totals.outgoing += u128::from(leg.amount);
                 totals.deadline_ms = Some(totals.deadline_ms.unwrap_or(u64::MAX).min(open.deadline_ms));
             }
             if leg.payee == account {
+                *net_debit -= i128::from(leg.amount);
                 totals.incoming += u128::from(leg.amount);
             }
         }

@@ -1,7 +1,8 @@
 //! The solver's index of the open instructions. Its work is in proportion to what has changed, and not to the whole book.
 //!
 //! An instruction that a search has left out can settle only after one of its paying positions has gained: from a higher balance,
-//! or from another instruction that can now settle. So a search needs only what such gains reach, from payer to payee.
+//! or from another instruction that can now settle. The solver is a heuristic, so the end of a competing instruction counts as a
+//! gain too. A search needs only what such gains reach, from payer to payee.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,7 +43,7 @@ pub struct Candidates {
     ended_counts: HashMap<PublicKey, u64>,
     /// This and the next two fields are the changes since the last [`Self::take_affected`].
     new_numbers: Vec<InstructionNumber>,
-    raised_positions: Vec<PositionKey>,
+    raised_positions: HashSet<PositionKey>,
     is_changed: bool,
 }
 
@@ -150,6 +151,9 @@ impl Candidates {
             if debits.remove(&number).is_some() && debits.is_empty() {
                 self.positions.remove(&key);
             }
+        }
+        for leg in open.list_legs().filter(|_| is_due) {
+            self.raised_positions.extend([leg.payer, leg.payee].map(|account| (*account, leg.asset.clone())));
         }
         self.is_changed |= is_due;
         if ended_key.is_some_and(|key| self.ended_keys.remove(&key))

@@ -503,6 +503,43 @@ fn a_party_that_makes_a_long_set_fail_does_not_shorten_another() {
 }
 
 #[test]
+fn instructions_that_offset_exactly_settle_once_the_surplus_beside_them_has_ended() {
+    for is_cancelled in [false, true] {
+        let mut network = Network::new(2, &[]);
+        let deadline_ms = if is_cancelled { FAR_DEADLINE_MS } else { 6_000 };
+        let surplus = [(0, 553), (1, 943)].map(|(id, amount)| set_times(queue_transfer(id, 1, amount), 0, deadline_ms));
+        network.queue_payments(0, surplus.into_iter().chain([queue_transfer(2, 1, 790), queue_transfer(3, 1, 205)]));
+        network.send_payments([(1, queue_transfer(4, 0, 995))]);
+        assert_eq!(network.append_block(&[]), Results::default(), "the heuristic misses the subset");
+        if is_cancelled {
+            network.send_payments([0, 1].map(|id| (0, create_payment(id, Action::Cancel))));
+        }
+        let resolved = Vec::from_iter((0..20).flat_map(|_| network.append_block(&[]).resolved));
+        assert!((2..5).all(|id| resolved.contains(&(id, Settled))), "is_cancelled {is_cancelled}: {resolved:?}");
+    }
+}
+
+#[test]
+fn a_pay_in_counts_only_the_credits_that_can_settle_with_a_debit() {
+    let mut network = Network::new(2, &[]);
+    let list_pay_ins = |network: &Network| {
+        [0, 1].map(|account| {
+            Vec::from_iter(network.list_instructions(account).totals.values().map(|totals| totals.pay_in))
+        })
+    };
+    // The two legs of a swap, of which the second starts after the deadline of the first.
+    let near_leg = set_times(queue_trade(0, 1, 100, 90), 0, 5_000);
+    network.send_payments([(0, near_leg), (1, set_times(queue_trade(1, 0, 100, 90), 20_000, 30_000))]);
+    let expected =
+        |usd_amount, eur_amount| if USD < EUR { vec![usd_amount, eur_amount] } else { vec![eur_amount, usd_amount] };
+    assert_eq!(list_pay_ins(&network), [expected(100, 0), expected(0, 90)]);
+    // No block has resolved the first leg yet, but it can no longer settle.
+    (network.get_height()..6).for_each(|_| drop(network.append_payload(&[])));
+    assert_eq!(network.list_instructions(0).instruction_count, 2);
+    assert_eq!(list_pay_ins(&network), [expected(0, 90), expected(100, 0)]);
+}
+
+#[test]
 fn a_search_examines_only_the_instructions_that_a_change_reaches() {
     let mut network = Network::new(4, &[(3, USD, 100)]);
     network.queue_payments(0, (0..1_000).map(|id| queue_transfer(id, 1 + id % 2, 60)));
