@@ -89,6 +89,7 @@ impl Context {
         }
     }
 
+    /// Charges a response, or what a request holds of one while it waits.
     pub fn reserve_response(&self, byte_count: usize) -> Result<Option<Arc<Permit>>> {
         (byte_count > MAX_UNCOUNTED_BYTES)
             .then(|| self.response_bytes.acquire_permit(byte_count).map(Arc::new))

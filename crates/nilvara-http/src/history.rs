@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use nilvara_api::{
-    Cursor, Event, EventPage, InstructionView, Leg, MAX_BATCH_LENGTH, PaymentOutcome, Position, Reason, Risk, Status,
-    TransactionResult, TransferView,
+    Cursor, Event, EventPage, Freshness, InstructionView, Leg, MAX_BATCH_LENGTH, PaymentOutcome, Position, Reason,
+    Risk, Status, TransactionResult, TransferView,
 };
 use nilvara_types::PublicKey;
 
@@ -114,27 +114,31 @@ pub async fn read_page(
     let (cursor, final_height) = (cursor.max(Cursor::from_height(1)), context.get_final_height());
     let last_height = to_height.min(final_height);
     let mut page = PageBuilder::new(filter.clone(), cursor, limit)?;
-    if cursor.height <= last_height {
-        let filter = filter.clone();
-        let find_heights = move |context: &Context| find_heights(context, &filter, cursor.height, last_height);
-        let (heights, covered_height) = context.run_blocking(Pool::Scans, find_heights).await?;
-        let _permits = context.acquire_reader_permits(cursor.height).await;
-        for height in heights {
-            page = page
-                .run_step(context, move |context, page| page.add_block(context, height).map(|page| (page, ())))
-                .await?
-                .0;
-            if page.is_full() {
-                break;
-            }
+    if cursor.height > last_height {
+        context.check_not_withdrawn(to_height)?;
+        return Ok(page.into_page(context, context.read_freshness(final_height).await?, false));
+    }
+    let filter = filter.clone();
+    let find_heights = move |context: &Context| {
+        Ok((find_heights(context, &filter, cursor.height, last_height)?, context.read_timestamp_ms(final_height)?))
+    };
+    let ((heights, covered_height), timestamp_ms) = context.run_blocking(Pool::Scans, find_heights).await?;
+    let _permits = context.acquire_reader_permits(cursor.height).await;
+    for height in heights {
+        page = page
+            .run_step(context, move |context, page| page.add_block(context, height).map(|page| (page, ())))
+            .await?
+            .0;
+        if page.is_full() {
+            break;
         }
-        if !page.is_full() {
-            page.cursor = Cursor::from_height(covered_height + 1);
-        }
+    }
+    if !page.is_full() {
+        page.cursor = Cursor::from_height(covered_height + 1);
     }
     context.check_not_withdrawn(to_height)?;
     let has_more = page.cursor.height <= last_height;
-    page.into_page(context, final_height, has_more).await
+    Ok(page.into_page(context, context.build_freshness(final_height, timestamp_ms), has_more))
 }
 
 /// Returns the first heights that may match `filter`, and the height up to which that list is complete.
@@ -197,9 +201,9 @@ impl PageBuilder {
         Ok((Self { events, ..page }, value))
     }
 
-    pub async fn into_page(self, context: &Arc<Context>, final_height: u64, has_more: bool) -> Result<EventPage> {
+    pub fn into_page(self, context: &Context, freshness: Freshness, has_more: bool) -> EventPage {
         let (next_cursor, events) = (self.cursor.with_network(&context.network_id), self.events);
-        Ok(EventPage { events, next_cursor, has_more, freshness: context.read_freshness(final_height).await? })
+        EventPage { events, next_cursor, has_more, freshness }
     }
 
     /// Returns the event of the transaction at the cursor, which must lie in `payload`, if it passes the filter.

@@ -25,6 +25,8 @@ mod submission_body;
 #[cfg(feature = "test-node")]
 pub mod test_node;
 mod visibility;
+#[cfg(test)]
+mod waiting_tests;
 mod worker_pool;
 
 pub use backend::*;

@@ -338,6 +338,8 @@ pub async fn wait_for_statuses(
         if permit.is_none() {
             permit = Some(context.waiters.acquire_permit(1)?);
         }
+        let payment_count: usize = records.iter().map(Record::count_payments).sum();
+        let _memory_permit = context.reserve_response(payment_count * size_of::<PaymentOutcome>())?;
         is_expired = tokio::select! {
             result = finality.wait_for(|state| state.height > read_height || is_complete(state) || has_halted()) => {
                 result.is_err() || has_halted()

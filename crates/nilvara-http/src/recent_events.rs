@@ -71,6 +71,10 @@ pub async fn read_recent_page(
     let mut page = PageBuilder::new(AccountFilter::new([account]), cursor, query.limit)?;
     let filter = EventFilter::from_query(account, query)?;
     let (mut transaction_count, is_recent) = (0, newest_height >= context.backend.store().get_first_local_height());
+    // A block can become final between the reads of `final_height` and of the default cursor.
+    let final_height = final_height.max(newest_height);
+    let timestamp_ms =
+        context.run_blocking(Pool::Scans, move |context| context.read_timestamp_ms(final_height)).await?;
     let _permits = context.acquire_reader_permits(newest_height).await;
     for _ in 0..MAX_SCANNED_BLOCK_COUNT {
         let (last_height, filter) = (get_last_height(page.cursor), filter.clone());
@@ -108,8 +112,7 @@ pub async fn read_recent_page(
     }
     context.check_not_withdrawn(newest_height)?;
     let has_more = get_last_height(page.cursor) > 0;
-    // A block can become final between the reads of `final_height` and of the default cursor.
-    page.into_page(context, final_height.max(newest_height), has_more).await
+    Ok(page.into_page(context, context.build_freshness(final_height, timestamp_ms), has_more))
 }
 
 /// Returns the highest height that may have a transaction before `cursor`.

@@ -124,13 +124,18 @@ impl Context {
         HttpError::new(ErrorCode::Halted, message)
     }
 
-    /// Describes a response that reflects the reported blocks up to `final_height`.
+    /// Waits for a worker, so the caller must charge what it holds. A page instead reads the timestamp in its own job.
     pub async fn read_freshness(self: &Arc<Self>, final_height: u64) -> Result<Freshness> {
         let timestamp_ms =
             self.run_blocking(Pool::PointReads, move |context| context.read_timestamp_ms(final_height)).await?;
+        Ok(self.build_freshness(final_height, timestamp_ms))
+    }
+
+    /// Describes a response that reflects the reported blocks up to `final_height`, whose block has `timestamp_ms`.
+    pub fn build_freshness(&self, final_height: u64, timestamp_ms: u64) -> Freshness {
         let age = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(timestamp_ms));
         let age_seconds = age.as_millis() as f64 / 1000.0;
-        Ok(Freshness { final_height, age_seconds, withheld_reason: self.get_withheld_reason() })
+        Freshness { final_height, age_seconds, withheld_reason: self.get_withheld_reason() }
     }
 
     pub fn read_timestamp_ms(&self, height: u64) -> Result<u64> {

@@ -136,7 +136,7 @@ impl TransferKey {
         Self::Reference { recipient, asset: asset.clone(), reference: unquote_reference(reference) }
     }
 
-    pub(crate) fn get_recipient(&self) -> &PublicKey {
+    pub fn get_recipient(&self) -> &PublicKey {
         let (Self::Reference { recipient, .. } | Self::Amount { recipient, .. }) = self;
         recipient
     }

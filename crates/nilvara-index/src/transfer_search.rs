@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use foldhash::HashSet;
 use nilvara_storage::BlockSummary;
-use nilvara_types::{Amount, Operation, PaymentId, RETIRED_LANES, Transaction, TransactionId};
+use nilvara_types::{Amount, MAX_REFERENCE_BYTES, Operation, PaymentId, RETIRED_LANES, Transaction, TransactionId};
 
 use crate::{AccountReader, Location, Result, TransferKey, keys::Item, record::list_transfer_keys};
 
@@ -54,6 +54,12 @@ impl TransferSearch {
         }
         candidates.sort_unstable_by(|left, right| right.cmp(left));
         Ok(Some(Self { candidates, entries: vec![Vec::new(); keys.len()], entry_count: 0 }))
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.candidates.capacity() * size_of::<(Location, usize)>()
+            + size_of_val(&self.entries[..])
+            + self.entry_count * (size_of::<TransferEntry>() + MAX_REFERENCE_BYTES)
     }
 
     pub fn is_finished(&self) -> bool {

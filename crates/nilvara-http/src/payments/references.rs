@@ -84,13 +84,13 @@ pub async fn find_references(
 ) -> Result<ReferenceList> {
     let ReferenceLookupRequest { queries, from_height } = request;
     let read_mempool = move |context: &Context| {
-        let (ledger, recipients) = (context.backend.ledger(), queries.iter().map(|query| query.recipient).collect());
-        let keys = QueryKeys::new(context, &queries)?;
-        let pending = collect_pending(&ledger.list_pending_of_sender(&account), &recipients);
+        let (ledger, keys) = (context.backend.ledger(), QueryKeys::new(context, &queries)?);
+        let pending = collect_pending(&ledger.list_pending_of_sender(&account), &keys.keys);
         Ok((queries, Arc::new((keys, pending)), AccountCounts::read(ledger, &account)))
     };
     let (mut queries, inputs, AccountCounts { outcomes, plain_count }) =
         context.run_job(Pool::Scans, read_mempool).await?;
+    let _input_permit = context.reserve_response(estimate_input_memory(&inputs.0.keys, &inputs.1))?;
     let mut index = AccountIndex::open(context, account, outcomes, from_height).await;
     index.complete_account(context, |index| !index.has_plain_transactions(plain_count)).await;
     let (Some(view), None) = (&index.view, index.unknown_reason) else {
@@ -108,9 +108,10 @@ pub async fn find_references(
             find_truncated_transfers(context, view.clone(), queries, first_height, last_legacy_height).await?;
     }
     let progress = Arc::new(Mutex::new(None::<TransferSearch>));
+    let shared_progress = progress.clone();
     // Yields `None` while the search continues, and `Some(None)` if there are too many matches.
     let advance_search = move |reader: &mut AccountReader| {
-        let ((query_keys, pending), mut progress) = (&*inputs, progress.lock());
+        let ((query_keys, pending), mut progress) = (&*inputs, shared_progress.lock());
         if progress.is_none() {
             *progress = TransferSearch::start(reader, &query_keys.keys, first_height, MAX_REFERENCE_MATCHES)?;
         }
@@ -126,6 +127,8 @@ pub async fn find_references(
         advance_search(&mut reader).map_err(|error| convert_index_error(context, error))
     };
     loop {
+        let progress_bytes = progress.lock().as_ref().map_or(0, TransferSearch::estimate_memory_bytes);
+        let _permit = context.reserve_response(progress_bytes + size_of_val(&truncated_transfers[..]))?;
         if let Some(list) = context.run_blocking(Pool::Scans, run_step.clone()).await? {
             let mut list = list.ok_or_else(create_limit_error)?;
             list.unstable_transfers.append(&mut truncated_transfers);
@@ -179,7 +182,20 @@ fn build_list(
     Ok(Some(list))
 }
 
-fn collect_pending(transactions: &[PendingTransaction], recipients: &HashSet<PublicKey>) -> PendingMatches {
+/// Normalization can make a key many times as long as its query, whose body is already charged.
+fn estimate_input_memory(keys: &[TransferKey], pending: &PendingMatches) -> usize {
+    let estimate_key = |key: &TransferKey| {
+        size_of::<TransferKey>() + if let TransferKey::Reference { reference, .. } = key { reference.len() } else { 0 }
+    };
+    let pending_bytes =
+        pending.iter().map(|(key, transfers)| estimate_key(key) + transfers.capacity() * size_of::<PendingTransfer>());
+    keys.iter().map(estimate_key).chain(pending_bytes).sum()
+}
+
+/// Returns the transfers of `transactions` that have one of `keys`.
+fn collect_pending(transactions: &[PendingTransaction], keys: &[TransferKey]) -> PendingMatches {
+    let (recipients, keys) =
+        (HashSet::from_iter(keys.iter().map(TransferKey::get_recipient)), HashSet::from_iter(keys));
     let mut matches = PendingMatches::default();
     for PendingTransaction { transaction, .. } in transactions {
         let batch = transaction.as_batch();
@@ -192,7 +208,8 @@ fn collect_pending(transactions: &[PendingTransaction], recipients: &HashSet<Pub
             let (payment_id, transaction_id) = (leg.payment_id, *transaction.id());
             let secondary_id = batch.and_then(|batch| batch.payments[leg.operation_index].secondary_id);
             let (amount, checked_height) = (leg.amount, batch.map_or(0, |batch| batch.checked_height));
-            for (key, is_lossy) in [(exact_key, false)].into_iter().chain(lossy_key.map(|key| (key, true))) {
+            let leg_keys = [(exact_key, false)].into_iter().chain(lossy_key.map(|key| (key, true)));
+            for (key, is_lossy) in leg_keys.filter(|entry| keys.contains(&entry.0)) {
                 let found = ReferenceMatch {
                     payment_id,
                     secondary_id,

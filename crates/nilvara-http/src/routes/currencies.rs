@@ -7,7 +7,7 @@ use nilvara_types::IssuedCurrency;
 
 use super::SharedContext;
 use crate::{
-    context::Pool,
+    context::{Context, Pool},
     error::Result,
     extract::{Path, Query},
 };
@@ -24,12 +24,16 @@ pub async fn get_supply(
 ) -> Result<Json<CurrencySupply>> {
     context.check_current()?;
     let indexes = query.from_index as usize..query.from_index as usize + MAX_BATCH_LENGTH;
-    let CurrencyState { final_height: height, supply, holder_count, holders } = context
-        .run_blocking(Pool::Scans, move |context| Ok(context.backend.ledger().get_currency(&name, indexes)))
-        .await?;
+    let read_state = move |context: &Context| {
+        let state = context.backend.ledger().get_currency(&name, indexes);
+        Ok((context.read_timestamp_ms(state.final_height)?, state))
+    };
+    let (timestamp_ms, CurrencyState { final_height: height, supply, holder_count, holders }) =
+        context.run_blocking(Pool::Scans, read_state).await?;
+    let _permit = context.reserve_response(size_of_val(&holders[..]))?;
     context.wait_until_reported(height).await?;
     let holders = holders.into_iter().map(|(address, balance)| Holder { address, balance }).collect();
-    let freshness = context.read_freshness(height).await?;
+    let freshness = context.build_freshness(height, timestamp_ms);
     Ok(Json(CurrencySupply { name, height, supply, holder_count, holders, freshness }))
 }
 

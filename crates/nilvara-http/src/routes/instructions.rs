@@ -10,6 +10,7 @@ use nilvara_types::{Asset, Genesis, PublicKey};
 
 use super::SharedContext;
 use crate::{
+    balances::CURRENCY_ENTRY_BYTES,
     context::{Context, Pool},
     error::{HttpError, Result},
     extract::{Path, Query, RequestBody},
@@ -37,8 +38,13 @@ pub async fn get_instructions(
         max_count: validate_limit(query.limit)?,
     };
     context.check_current()?;
-    let read_list = move |context: &Context| Ok(context.backend.ledger().list_instructions(&address, filter));
-    let list = context.run_blocking(Pool::Scans, read_list).await?;
+    let read_list = move |context: &Context| {
+        let list = context.backend.ledger().list_instructions(&address, filter);
+        Ok((context.read_timestamp_ms(list.final_height)?, list))
+    };
+    let (timestamp_ms, list) = context.run_blocking(Pool::Scans, read_list).await?;
+    let _permit =
+        context.reserve_response(size_of_val(&list.instructions[..]) + list.totals.len() * CURRENCY_ENTRY_BYTES)?;
     context.wait_until_reported(list.final_height).await?;
     context.check_not_withdrawn(list.final_height)?;
     let genesis = context.backend.genesis();
@@ -52,14 +58,13 @@ pub async fn get_instructions(
         positions,
         instructions: list.instructions.iter().map(|open| convert_instruction(genesis, open)).collect(),
         next_number: list.next_number,
-        freshness: context.read_freshness(list.final_height).await?,
+        freshness: context.build_freshness(list.final_height, timestamp_ms),
     }))
 }
 
 fn convert_totals(genesis: &Genesis, asset: &Asset, totals: &InstructionTotals) -> NetPosition {
-    let InstructionTotals { held, available, outgoing, incoming, deadline_ms } = *totals;
-    let (asset, pay_in) =
-        (genesis.get_currency(asset).into_owned().code, outgoing.saturating_sub(incoming + u128::from(available)));
+    let InstructionTotals { held, available, outgoing, incoming, pay_in, deadline_ms } = *totals;
+    let asset = genesis.get_currency(asset).into_owned().code;
     NetPosition { asset, held, available, outgoing, incoming, pay_in, deadline_ms }
 }
 

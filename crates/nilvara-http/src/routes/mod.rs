@@ -2,11 +2,11 @@
 
 mod accounts;
 mod blocks;
-mod currencies;
+pub(crate) mod currencies;
 mod finality_proofs;
 mod height_rate;
 mod heights;
-mod instructions;
+pub(crate) mod instructions;
 mod node;
 mod payments;
 mod proofs;
