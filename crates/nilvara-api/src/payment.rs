@@ -94,6 +94,14 @@ pub struct PaymentStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub posted_amount: Option<Amount>,
+    /// Present for the resolution of a trade: the transaction that has queued it, which is the acceptance of one offer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub queuing_id: Option<TransactionId>,
+    /// Present if the sender has signed the id again after this settlement or cancellation, which no client does: the last
+    /// height at which a block has queued, rejected or directly settled it. The status says nothing about that later use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reuse_height: Option<u64>,
     /// Set for an outcome.
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
     #[schema(value_type = crate::risk::OptionalRisk)]

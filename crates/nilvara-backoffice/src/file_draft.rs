@@ -1,7 +1,7 @@
 //! The batches of a payment file, as a file that collects the signatures of several keys. See `journal/file-approval.md`.
 
 use anyhow::{Context, Result, ensure};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use nilvara_api::{Encoded, PaymentState};
 use nilvara_client::{AccountKey, Client, DraftError, VersionedFile};
 use nilvara_types::{
@@ -9,6 +9,11 @@ use nilvara_types::{
     SigningPolicy, Terms, Transaction, Transfer,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::{compute_row_id, row_identity::list_secondary_ids, secondary_ids::compute_lock_id};
+
+/// The equal transfers that may have settled before a row, each of which has used one secondary id.
+const MAX_EARLIER_TRANSFER_COUNT: usize = 1 << 20;
 
 /// Its only value tells a file draft from other drafts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +116,27 @@ impl FileDraft {
                 "the draft has an invalid signature, so it has changed since it was signed"
             );
         }
+        self.check_secondary_ids()?;
         Ok(signers)
+    }
+
+    /// Any other secondary id could end an offer or a draft that has it as its id.
+    fn check_secondary_ids(&self) -> Result<()> {
+        let mut groups = HashMap::<_, HashSet<_>>::default();
+        for payment in self.list_payments() {
+            if let Some((id, (transfer, _))) = payment.secondary_id.zip(find_draft_transfer(payment)) {
+                let row_id = compute_row_id(transfer);
+                if id != compute_lock_id(transfer, row_id) {
+                    groups.entry((row_id, transfer.amount)).or_default().insert(id);
+                }
+            }
+        }
+        for ((row_id, amount), mut ids) in groups {
+            let mut derived_ids = list_secondary_ids(row_id, amount).take(ids.len() + MAX_EARLIER_TRANSFER_COUNT);
+            let is_derived = derived_ids.any(|id| ids.remove(&id) && ids.is_empty());
+            ensure!(is_derived, DraftError::Edited("a secondary id does not derive from its payment"));
+        }
+        Ok(())
     }
 
     /// Signs every batch, or none. Signing again has no effect.

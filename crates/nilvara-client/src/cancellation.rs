@@ -218,7 +218,7 @@ impl Client {
     }
 
     /// Returns the id of the only payment of the batch `id`, and the first height that its signer has not checked.
-    async fn find_sole_payment(&self, sender: &PublicKey, id: &TransactionId) -> Result<(PaymentId, u64), Error> {
+    pub async fn find_sole_payment(&self, sender: &PublicKey, id: &TransactionId) -> Result<(PaymentId, u64), Error> {
         self.check_known_transaction(id).await?;
         let content = self.call_any_node(|node| async move { node.get_transaction_content(id).await }).await?;
         match content.payments.as_slice() {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use nilvara_api::{Account, Encoded, Leg, list_legs};
 use nilvara_types::{
-    Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES, Role,
-    SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
+    Action, Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES,
+    Role, SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,10 @@ pub enum DraftError {
     MissingSignatures { signature_count: usize, threshold: u8 },
     #[error("the draft has an invalid signature or an undefined asset, or its kind does not match its body")]
     Corrupt,
+    #[error("the draft has been edited, and could end or overwrite another one: {0}; do not sign it")]
+    Edited(&'static str),
+    #[error("the draft's signing policy is not the account's current one; prepare a new draft")]
+    OutdatedPolicy,
     #[error("an earlier release has prepared this offer; prepare it again")]
     PlainOffer,
     #[error("the retention of the id has failed: {0}; repeat the command")]
@@ -121,6 +125,11 @@ impl Draft {
             DraftBody::Plain(Encoded(body)) => body.sender,
             DraftBody::Batch(Encoded(batch)) => find_signing_account(self.kind, batch),
         }
+    }
+
+    /// Returns whether a signer needs [`Client::check_draft`], because the draft's author could otherwise make an id pay twice.
+    pub fn needs_check(&self) -> bool {
+        matches!(&self.body, DraftBody::Batch(Encoded(batch)) if batch.payments.iter().any(|payment| payment.action != Action::Cancel))
     }
 
     /// Checks the draft and its signatures so far, and returns the keys that have signed.
@@ -212,6 +221,10 @@ impl Draft {
             (DraftBody::Plain(_), 1, DraftKind::Offer) => Err(DraftError::PlainOffer.into()),
             (DraftBody::Plain(Encoded(body)), 1, DraftKind::Transaction) => {
                 body.check_format()?;
+                let is_policy_change = matches!(body.operations[0], Operation::SetPolicy(_));
+                if is_policy_change != (body.lane == POLICY_LANE) && body.operations != [Operation::Noop] {
+                    return Err(DraftError::Edited("exactly a policy change belongs in the last lane").into());
+                }
                 let (sender, maker) = self.approvals.0.clone();
                 Ok(Approvals { sender, maker }.compute_signing_hash(network_id, id))
             }
@@ -221,6 +234,9 @@ impl Draft {
                     && batch.find_trade().is_some() == batch.fee_payer.is_some() =>
             {
                 batch.check_format()?;
+                if batch.payments[0].secondary_id.is_some() {
+                    return Err(DraftError::Edited("it has a secondary id").into());
+                }
                 let role = if kind == DraftKind::Acceptance { Role::Taker } else { Role::Sender };
                 Ok(role.compute_signing_hash(network_id, id))
             }
@@ -248,6 +264,25 @@ fn select_policy_slot(account: &Account) -> (u16, u64) {
 }
 
 impl Client {
+    /// Compares what only the author of `draft` has asserted with the ledger: its policy, the slot of a policy change, and
+    /// that its id was open at its checked height.
+    pub async fn check_draft(&self, draft: &Draft) -> Result<(), Error> {
+        draft.verify_signers()?;
+        let account = self.get_account(&draft.get_account()).await?;
+        if account.signing_policy != draft.policy {
+            return Err(DraftError::OutdatedPolicy.into());
+        }
+        match &draft.body {
+            DraftBody::Batch(Encoded(batch)) => self.check_batch(batch).await,
+            DraftBody::Plain(Encoded(body))
+                if body.lane == POLICY_LANE && body.sequence > select_policy_slot(&account).1 =>
+            {
+                Err(DraftError::Edited("its sequence number is that of a later policy change").into())
+            }
+            DraftBody::Plain(_) => Ok(()),
+        }
+    }
+
     /// Prepares transfers or a [`Operation::SetPolicy`] of `sender` as a plain transaction. Sends nothing.
     ///
     /// A draft takes a random lane that wallets never use, so drafts can settle in any order. Of the

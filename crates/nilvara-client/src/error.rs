@@ -8,8 +8,8 @@ use nilvara_types::{
 };
 
 use crate::{
-    CancellationError, DraftError, MAX_GAP_LENGTH, OfferError, PaymentError, PaymentFailure, ReceiptError,
-    SettlementError, SettlementFailure, SignerError,
+    CancellationError, DecisionError, DraftError, MAX_GAP_LENGTH, OfferError, PaymentError, PaymentFailure,
+    ReceiptError, SettlementError, SettlementFailure, SignerError,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +32,8 @@ pub enum Error {
     Offer(#[from] OfferError),
     #[error(transparent)]
     Draft(#[from] DraftError),
+    #[error(transparent)]
+    Decision(#[from] DecisionError),
     #[error(transparent)]
     Cancellation(#[from] CancellationError),
     #[error(transparent)]
@@ -102,7 +104,7 @@ impl Error {
                 ..
             }) => is_repetition || error.retryable,
             Self::Payment(error) => error.is_unresolved(),
-            Self::RetiredTransaction(_) => false,
+            Self::RetiredTransaction(_) | Self::Decision(_) => false,
             _ => true,
         }
     }

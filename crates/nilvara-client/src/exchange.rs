@@ -256,7 +256,7 @@ impl Client {
     ) -> Result<Draft, Error> {
         let action = request.build_action(schedule.map(|schedule| schedule.not_before_ms));
         let acceptance_period = schedule.map(|schedule| schedule.acceptance_period);
-        self.prepare_action(maker, id, action, Some(request.validity), acceptance_period).await
+        self.prepare_action(maker, id, action, Some(request.validity), acceptance_period, None).await
     }
 
     /// Like [`Self::sign_acceptance`], for keys on other machines.

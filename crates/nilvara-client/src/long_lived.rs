@@ -5,14 +5,16 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use nilvara_api::{ActionKind, MAX_BATCH_LENGTH, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, list_legs};
 use nilvara_types::{
-    Action, ApprovalList, Batch, MAX_OPERATIONS, MAX_RETENTION_SECONDS, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId,
-    PublicKey, Retention, Transaction,
+    Action, ApprovalList, Asset, Batch, Decision, MAX_OPERATIONS, MAX_RETENTION_SECONDS, PAYMENT_WINDOW_HEIGHTS,
+    Payment, PaymentId, PublicKey, Retention, Transaction,
 };
+use tokio::time::{Instant, timeout};
 
 use crate::{
-    Client, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError, PaymentFailure, PaymentOptions,
-    PaymentOutcome, PaymentResult, PaymentStream, RequestError, WaitOptions, Wallet, add_duration, get_clock_ms,
-    lookup::check_completeness, payment_group::Group, payment_queue::create_entries, signer::create_batch,
+    Client, DecisionError, DecisionTarget, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError,
+    PaymentFailure, PaymentOptions, PaymentOutcome, PaymentResult, PaymentStream, RequestError, SettlementFailure,
+    WaitOptions, Wallet, add_duration, get_clock_ms, lookup::check_completeness, payment_group::Group,
+    payment_queue::create_entries, signer::create_batch,
 };
 
 /// Each has one connection.
@@ -31,10 +33,35 @@ impl Client {
         action: Action,
         validity: Option<Duration>,
     ) -> Result<Draft, Error> {
-        self.prepare_action(sender, id, action, validity, None).await
+        let decision_height = match &action {
+            Action::Decide(decision) => Some(self.find_open_target(&sender, decision).await?.checked_height),
+            _ => None,
+        };
+        self.prepare_action(sender, id, action, validity, None, decision_height).await
     }
 
-    /// `acceptance_period` is that of a trade.
+    /// Like [`Self::prepare_payment`] for a decision of `party`, but fails unless the instruction is in `asset`.
+    pub async fn prepare_decision(
+        &self,
+        party: PublicKey,
+        id: Option<PaymentId>,
+        decision: Decision,
+        asset: Option<Asset>,
+        validity: Duration,
+    ) -> Result<Draft, Error> {
+        let target = self.find_open_target(&party, &decision).await?;
+        asset.map_or(Ok(()), |asset| target.check_currency(self.genesis(), &asset))?;
+        self.prepare_action(party, id, Action::Decide(decision), Some(validity), None, Some(target.checked_height))
+            .await
+    }
+
+    async fn find_open_target(&self, party: &PublicKey, decision: &Decision) -> Result<DecisionTarget, Error> {
+        let search = timeout(WaitOptions::default().timeout, self.find_decision_target(party, decision));
+        let target = search.await.map_err(|_| Error::Timeout)??;
+        if target.instruction.is_some() { Ok(target) } else { Err(DecisionError::NotOpen(decision.payment_id).into()) }
+    }
+
+    /// `acceptance_period` is that of a trade, and `decision_height` the checked height of a decision.
     pub(crate) async fn prepare_action(
         &self,
         sender: PublicKey,
@@ -42,18 +69,25 @@ impl Client {
         action: Action,
         validity: Option<Duration>,
         acceptance_period: Option<Duration>,
+        decision_height: Option<u64>,
     ) -> Result<Draft, Error> {
         action.check_format()?;
         let from_height = if id.is_some() { None } else { Some(self.get_next_height(&sender).await?) };
         let id = id.unwrap_or_else(|| PaymentId(rand::random()));
         let list = self.look_up_payments(&sender, &[id], from_height).await?;
+        // The node of `list` may lag behind the one that has shown a decision's instruction.
+        let checked_height = decision_height.unwrap_or(list.checked_height);
+        if checked_height > list.checked_height {
+            let client = from_height.into_iter().fold(self.clone(), Self::with_from_height);
+            check_open(&client.look_up_at_height(&sender, &[id], checked_height).await?[0], &action)?;
+        }
         check_open(&list.results[0], &action)?;
         let (taker, start_ms) = (action.find_trade().map(|trade| trade.taker), get_not_before_ms(&action));
         let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms.max(start_ms), validity));
         let acceptance_deadline_ms =
             acceptance_period.map(|period| add_duration(list.ledger_time_ms, period)).min(deadline_ms);
         let payment = Payment { acceptance_deadline_ms, ..Payment::new(id, deadline_ms, action) };
-        let batch = create_batch(sender, taker, list.checked_height, vec![payment]);
+        let batch = create_batch(sender, taker, checked_height, vec![payment]);
         list_legs(&batch).try_for_each(|leg| leg.recipient.check_validity())?;
         let kind = if taker.is_some() { DraftKind::Offer } else { DraftKind::Transaction };
         self.create_batch_draft(kind, Batch { is_long_lived: validity.is_some(), ..batch }, ApprovalList::default())
@@ -120,28 +154,56 @@ impl Client {
     /// `transaction` is a batch. Returns the outcome of its first payment.
     pub(crate) async fn settle_batch(&self, transaction: &Transaction, options: PaymentOptions) -> PaymentResult {
         let batch = transaction.as_batch().expect("the caller has checked the kind");
-        let mut results = self.send_batches(vec![(transaction.clone(), batch.payments[..1].to_vec())], options);
-        let result = results.next().await.expect("each payment has a result").1;
-        let settled_id = match &result {
-            // A trade settles in its resolution, and the engine has compared the terms.
-            Ok(outcome)
-                if outcome.status == PaymentState::Final && batch.payments[0].action.find_instruction().is_none() =>
-            {
-                outcome.id
-            }
-            Err(PaymentError { cause: PaymentFailure::KeyReuse(id), .. }) => *id,
-            _ => return result,
+        let (id, payment, start_time) = (*transaction.id(), &batch.payments[0], Instant::now());
+        let send_batch = async |waits_for_resolution| {
+            let options =
+                PaymentOptions { wait: options.wait.subtract_elapsed(start_time), waits_for_resolution, ..options };
+            let mut results = self.send_batches(vec![(transaction.clone(), vec![payment.clone()])], options);
+            results.next().await.expect("each payment has a result").1
         };
-        // The taker has signed only this offer, and another with the same id may have had another taker.
-        if batch.find_trade().is_some() && settled_id != *transaction.id() {
-            return Ok(PaymentOutcome::without_block(
-                batch.payments[0].id,
-                *transaction.id(),
-                PaymentState::Rejected,
-                Some(Reason::Duplicate),
-            ));
+        if batch.find_trade().is_none() {
+            return send_batch(options.waits_for_resolution).await;
         }
-        result
+        // The taker has signed only this offer. Another one with the same id is another deal, even with equal terms.
+        let mut waits_for_resolution = false;
+        loop {
+            let result = send_batch(waits_for_resolution).await;
+            let accepted_id = match &result {
+                Ok(outcome) if outcome.status == PaymentState::Queued => {
+                    if outcome.id == id && options.waits_for_resolution {
+                        waits_for_resolution = true;
+                        continue;
+                    }
+                    outcome.id
+                }
+                // A node of an earlier release omits `queuing_id`. The engine has compared the terms.
+                Ok(outcome) if outcome.status == PaymentState::Final => match payment.action.find_instruction() {
+                    Some(_) => outcome.queuing_id.unwrap_or(id),
+                    None => outcome.id,
+                },
+                Err(PaymentError { cause: PaymentFailure::KeyReuse(other_id), .. }) => *other_id,
+                _ => return result,
+            };
+            if accepted_id == id {
+                return result;
+            }
+            // A node below the checked height can report a trade that had ended when the maker signed.
+            if let Ok(outcome) = &result
+                && outcome.status == PaymentState::Queued
+                && outcome.position.is_some_and(|position| position.height <= batch.checked_height)
+                && !self
+                    .look_up_at_height(&batch.sender, &[payment.id], batch.checked_height)
+                    .await
+                    .is_ok_and(|statuses| statuses[0].transaction_id == Some(accepted_id))
+            {
+                if start_time.elapsed() < options.wait.timeout {
+                    continue;
+                }
+                let cause = SettlementFailure::Timeout { last_error: None }.into();
+                return Err(PaymentError { payment_id: payment.id, cause, last_status: None });
+            }
+            return Ok(PaymentOutcome::without_block(payment.id, id, PaymentState::Rejected, Some(Reason::Duplicate)));
+        }
     }
 
     /// Returns a height above every final one that a reachable node knows.

@@ -457,6 +457,12 @@ impl Group {
             let is_held = status.transaction_id == Some(*self.attempts[index].transaction.id());
             return if is_held { Step::Wait } else { Step::Resend(index) };
         }
+        // A decision does not apply to an instruction above its checked height.
+        if matches!(entry.payment.action, Action::Decide(_))
+            && self.options.max_checked_height > Some(list.checked_height)
+        {
+            return Step::Wait;
+        }
         match self.options.max_checked_height.filter(|&height| !is_close && height < list.checked_height) {
             Some(height) if !is_valid_from(height) => Step::Fail(PaymentFailure::OutdatedCheck(height)),
             height => Step::Sign { checked_height: height.unwrap_or(list.checked_height), is_close },

@@ -47,6 +47,9 @@ pub struct PaymentOutcome {
     #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub posted_amount: Option<Amount>,
+    /// For the resolution of a trade, the transaction that has queued it.
+    #[serde(skip)]
+    pub queuing_id: Option<TransactionId>,
     /// The transaction that has taken the sequence number of a plain one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub conflicting_id: Option<TransactionId>,
@@ -70,6 +73,7 @@ impl From<TransactionStatus> for PaymentOutcome {
             position,
             payment_index,
             posted_amount: None,
+            queuing_id: None,
             conflicting_id,
             risk,
             meets_max_risk,
@@ -85,9 +89,9 @@ impl PaymentOutcome {
     }
 
     pub(crate) fn new(status: PaymentStatus, id: TransactionId, is_repeated: bool) -> Self {
-        let PaymentStatus { position, payment_index, posted_amount, risk, meets_max_risk, .. } = status;
+        let PaymentStatus { position, payment_index, posted_amount, queuing_id, risk, meets_max_risk, .. } = status;
         let outcome = Self::without_block(status.payment_id, id, status.status, status.reason);
-        Self { position, payment_index, posted_amount, risk, meets_max_risk, is_repeated, ..outcome }
+        Self { position, payment_index, posted_amount, queuing_id, risk, meets_max_risk, is_repeated, ..outcome }
     }
 
     pub(crate) fn without_block(
@@ -106,6 +110,7 @@ impl PaymentOutcome {
             position,
             payment_index,
             posted_amount: None,
+            queuing_id: None,
             risk,
             meets_max_risk,
             is_repeated: false,

@@ -140,6 +140,11 @@ fn convert_transaction(genesis: &Genesis, account: &PublicKey, transaction: &Eve
     for (ordinal, event) in events.iter_mut().enumerate() {
         event.id = format!("{:012}-{:07}-{ordinal:05}", event.height, transaction.position.index);
     }
+    // A fee payer gets all instructions of its batch. They are dropped last, so that the ids equal those of earlier releases.
+    events.retain(|event| {
+        let is_party = |leg: &TransferView| [leg.sender, leg.recipient].contains(account);
+        event.instruction.as_ref().is_none_or(|instruction| instruction.legs.iter().any(is_party))
+    });
     events
 }
 

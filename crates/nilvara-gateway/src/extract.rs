@@ -48,6 +48,11 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
     async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self> {
         let mut values = parts.headers.get_all("idempotency-key").iter();
         match (values.next(), values.next()) {
+            // The header's IETF draft quotes the key. Removing the marks would change the id of a key that has paid with them.
+            (Some(value), None) if matches!(value.as_bytes(), [b'"', .., b'"']) => Err(create_malformed_error(
+                "the Idempotency-Key is in quotation marks, which would be part of the key; send it without them. If an \
+                 earlier release has received it with them, first look that key up, with %22 for each mark",
+            )),
             (Some(value), None) => Ok(Self(String::from_utf8_lossy(value.as_bytes()).into())),
             _ => Err(create_malformed_error("expected exactly one Idempotency-Key header")),
         }

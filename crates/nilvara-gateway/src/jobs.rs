@@ -110,7 +110,12 @@ impl JobHandle {
 }
 
 /// Joins the job with the same `payment` and `max_risk`, or starts one. `payment` has passed the wallet's check.
-pub fn start_job(context: &Arc<Context>, payment: Payment, max_risk: Option<f64>) -> Result<JobHandle> {
+pub fn start_job(
+    context: &Arc<Context>,
+    payment: Payment,
+    max_risk: Option<f64>,
+    max_checked_height: Option<u64>,
+) -> Result<JobHandle> {
     let (table, id, is_cancellation) = (&context.jobs, payment.id, payment.action == Action::Cancel);
     let key = (payment.action.compute_content_hash(), payment.deadline_ms, max_risk);
     let mut jobs = table.jobs.lock();
@@ -125,7 +130,7 @@ pub fn start_job(context: &Arc<Context>, payment: Payment, max_risk: Option<f64>
     let job = Job { context: context.clone(), id, key, start_time: Instant::now(), _permit, answers: sender };
     // A cancellation must also claim an id whose attempt was rejected, since other clients of the account may retry that.
     let wait = WaitOptions { timeout: JOB_TIMEOUT, max_risk };
-    let options = PaymentOptions { keeps_first_outcome: !is_cancellation, ..wait.into() };
+    let options = PaymentOptions { keeps_first_outcome: !is_cancellation, max_checked_height, ..wait.into() };
     context.wallet.start_payment(payment, options, Arc::new(job));
     Ok(JobHandle { id, answers, _permit: None })
 }

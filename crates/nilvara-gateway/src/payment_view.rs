@@ -66,6 +66,9 @@ pub struct PaymentView {
     /// Bounds the probability that the block at `position` is reverted. A node has the details under `transaction_id`.
     #[schema(required)]
     pub risk: Option<f64>,
+    /// Whether another job has signed the transaction.
+    #[serde(skip)]
+    pub is_repeated: bool,
 }
 
 impl PaymentView {
@@ -79,20 +82,41 @@ impl PaymentView {
             posted_amount: None,
             detail,
             risk: None,
+            is_repeated: false,
         }
     }
 
     pub fn from_outcome(payment_id: PaymentId, outcome: PaymentOutcome) -> Self {
-        let PaymentOutcome { id, status, reason, position, posted_amount, risk, .. } = outcome;
+        let PaymentOutcome { id, status, reason, position, posted_amount, risk, is_repeated, .. } = outcome;
         let (status, risk) = (status.into(), risk.map(|risk| risk.risk));
-        Self { payment_id, status, reason, transaction_id: Some(id), position, posted_amount, detail: None, risk }
+        Self {
+            payment_id,
+            status,
+            reason,
+            transaction_id: Some(id),
+            position,
+            posted_amount,
+            detail: None,
+            risk,
+            is_repeated,
+        }
     }
 
     /// `status` has an outcome.
     pub fn from_status(status: PaymentStatus) -> Self {
         let PaymentStatus { payment_id, status, reason, transaction_id, position, posted_amount, risk, .. } = status;
         let (status, risk) = (status.into(), risk.map(|risk| risk.risk));
-        Self { payment_id, status, reason, transaction_id, position, posted_amount, detail: None, risk }
+        Self {
+            payment_id,
+            status,
+            reason,
+            transaction_id,
+            position,
+            posted_amount,
+            detail: None,
+            risk,
+            is_repeated: true,
+        }
     }
 }
 

@@ -39,6 +39,10 @@ pub struct OutcomeEntry {
     pub content_hash: ContentHash,
     /// What a hold has paid.
     pub posted_amount: Option<Amount>,
+    /// For the resolution of a trade, the transaction that has queued it.
+    pub queuing_id: Option<TransactionId>,
+    /// For a settlement or a cancellation, the last later height at which a block has queued, rejected or directly settled the id.
+    pub reuse_height: Option<u64>,
 }
 
 /// An immutable state of the index, as it concerns one account.
@@ -194,9 +198,9 @@ impl AccountReader<'_> {
     /// Returns for each of `ids` its first settlement or cancellation in a batch, and otherwise its latest outcome.
     pub fn find_outcomes(&mut self, ids: &[PaymentId]) -> Result<Vec<Option<OutcomeEntry>>> {
         let lists = self.find_keys(ids.iter().map(Item::Payment))?;
-        let mut find_outcome = |id: &PaymentId, keys: &[Key]| {
-            let (terminal_keys, rejection_keys) = keys.split_at(keys.partition_point(|key| !key.is_rejection()));
-            self.find_entry(terminal_keys.iter().chain(rejection_keys.iter().rev()), |record| {
+        let mut find_outcome = |id: &PaymentId, keys: &[Key]| -> Result<_> {
+            let (terminal_keys, other_keys) = keys.split_at(keys.partition_point(|key| !key.is_rejection()));
+            let read_outcome = |record: &Record| {
                 let payments = &record.transaction.as_batch()?.payments;
                 let payment_index = payments.iter().position(|payment| payment.id == *id)?;
                 let rejection =
@@ -204,7 +208,27 @@ impl AccountReader<'_> {
                 let action = &payments[payment_index].action;
                 let outcome = Outcome::from_result(action, rejection.map(|rejection| rejection.reason))?;
                 Some(create_outcome(record, payment_index as u8, outcome, action))
-            })
+            };
+            let keys = terminal_keys.iter().chain(other_keys.iter().rev());
+            let Some(mut entry) = self.find_entry(keys, read_outcome)? else { return Ok(None) };
+            let earlier_keys = other_keys.iter().rev().filter(|key| key.location() < entry.location);
+            // The next outcome of an open trade is its resolution.
+            if entry.action == ActionKind::Trade && entry.outcome != Outcome::Queued {
+                let queuing = self.find_entry(earlier_keys, read_outcome)?;
+                entry.queuing_id =
+                    queuing.filter(|found| found.outcome == Outcome::Queued).map(|found| found.transaction_id);
+            }
+            let later_keys = other_keys.iter().rev().take_while(|key| key.location() > entry.location);
+            let reuse = self.find_entry(later_keys, read_outcome)?;
+            // A resolution belongs to the block that has queued it, and an instruction can be cancelled twice.
+            let is_new_settlement = |found: &OutcomeEntry| {
+                found.outcome == Outcome::Settled
+                    && !matches!(found.action, ActionKind::QueuedTransfer | ActionKind::Trade | ActionKind::Hold)
+            };
+            let later_keys = terminal_keys.iter().rev().take_while(|key| key.location() > entry.location);
+            let settlement = self.find_entry(later_keys, |record| read_outcome(record).filter(is_new_settlement))?;
+            entry.reuse_height = reuse.into_iter().chain(settlement).map(|found| found.location.height).max();
+            Ok(Some(entry))
         };
         // In the order of their transactions, so that each is decoded once.
         let get_first_read =
@@ -308,5 +332,7 @@ fn create_outcome(record: &Record, payment_index: u8, outcome: Outcome, action: 
             Action::Resolve(resolution) if let InstructionResult::Posted(amount) = resolution.result => Some(amount),
             _ => None,
         },
+        queuing_id: None,
+        reuse_height: None,
     }
 }

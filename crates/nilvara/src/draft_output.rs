@@ -4,7 +4,8 @@ use anyhow::{Context, Result};
 use nilvara_api::ActionKind;
 use nilvara_client::{Draft, DraftBody, DraftKind};
 use nilvara_types::{
-    Action, Amount, Asset, Batch, Genesis, Operation, PublicKey, SigningPolicy, Terms, Trade, TransactionBody, Transfer,
+    Action, Amount, Asset, Batch, Genesis, Operation, PublicKey, Retention, SigningPolicy, Terms, Trade,
+    TransactionBody, Transfer,
 };
 use serde_json::{Value, json};
 
@@ -70,6 +71,11 @@ impl Description<'_> {
             let maker = (terms.maker, &terms.maker_asset, terms.maker_amount);
             self.add_exchange(action, &terms.reference, maker, (terms.taker, &terms.taker_asset, terms.taker_amount))?;
         }
+        self.fields.push((
+            "Slot",
+            format!("lane {}, sequence {}, which no other transaction can then use", body.lane, body.sequence),
+        ));
+        (self.result["lane"], self.result["sequence"]) = (json!(body.lane), json!(body.sequence));
         self.fields.push(("Expiry height", body.expiry_height.to_string()));
         self.result["expiry_height"] = json!(body.expiry_height.to_string());
         Ok(())
@@ -94,7 +100,6 @@ impl Description<'_> {
                         .map(|()| ("Hold", "locks the amount, which the recipient can take".into())),
                 };
                 self.fields.push(field?);
-                self.result["action"] = json!(ActionKind::from(&payment.action));
                 self.result["not_before_ms"] = json!(time_ms);
             }
             Action::Decide(decision) => {
@@ -111,7 +116,8 @@ impl Description<'_> {
             Action::Cancel => self.fields.push(("Cancels", "the payment or offer with the id below".into())),
             Action::Close => self.fields.push(("Closes", "the open attempts with the id below".into())),
             Action::Retain(retention) => {
-                self.fields.push(("Retains", format!("payment {} of {}", retention.id, retention.account)))
+                let Retention { account, id, duration_seconds } = retention;
+                self.fields.push(("Retains", format!("payment {id} of {account} for {duration_seconds} s")))
             }
             Action::Resolve(_) | Action::Outline(_) => anyhow::bail!("the draft has a resolution, which nobody signs"),
         }
@@ -122,6 +128,11 @@ impl Description<'_> {
             self.fields.push(("Accept by", format_time(time_ms)));
             self.result["acceptance_deadline_ms"] = json!(time_ms);
         }
+        if !batch.is_long_lived {
+            self.fields.push(("Last height", batch.get_last_window_height().to_string()));
+            self.result["last_height"] = json!(batch.get_last_window_height());
+        }
+        self.result["action"] = json!(ActionKind::from(&payment.action));
         self.result["payment_id"] = json!(payment.id);
         self.result["checked_height"] = json!(batch.checked_height);
         self.result["deadline_ms"] = json!(payment.deadline_ms);

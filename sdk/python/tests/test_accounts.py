@@ -83,13 +83,13 @@ def test_two_of_three_keys_sign_drafts_together_with_the_cli(devnet: Devnet, tmp
     account, taker = Account(client, old_key.address, retention_key=taker_key), Wallet(client, taker_key)
     keys, draft_file, offer_file = devnet.keys[:3], tmp_path / "draft.json", tmp_path / "offer.json"
 
-    options = ["--key", devnet.key_files[2], "--json"]
+    options = ["--key", devnet.key_files[2], "--devnet", devnet.directory, "--json"]
 
     def sign_twice(draft: Draft) -> Draft:
         draft_file.write_text(draft.to_json())
         shown = json.loads(run_command("draft", "sign", draft_file, *options))
         assert (shown["id"], shown["account"]) == (draft.id, account.address)
-        return draft.add_signature(keys[0]).merge_signatures(Draft.from_json(draft_file.read_text()))
+        return draft.add_signature(keys[0], client).merge_signatures(Draft.from_json(draft_file.read_text()))
 
     account.submit_draft(account.prepare_policy(SigningPolicy(2, [key.signer for key in keys])).add_signature(old_key))
     wait_until(lambda: all(Account(Client(url), account.address).get_policy().threshold == 2 for url in devnet.urls))

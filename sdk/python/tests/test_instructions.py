@@ -1,6 +1,7 @@
 """Queued transfers, trades and holds on a devnet, together with the CLI."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -8,8 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from devnet import Devnet, create_funded_keys, run_command, wait_for_all_nodes
+from devnet import Devnet, create_funded_keys, run_command, wait_for_all_nodes, wait_until
 from nilvara import (
+    Account,
+    Decision,
+    Draft,
     InvalidInputError,
     Offer,
     PaymentConflictError,
@@ -20,6 +24,8 @@ from nilvara import (
     Wallet,
     verify_receipt,
 )
+from nilvara._batch import HOLD_TAG, Payment, derive_payment_id, encode_instruction
+from nilvara._payment_call import LedgerHead
 
 DURATION = 3600
 FUTURE_TIME = datetime(2200, 1, 1, tzinfo=UTC)
@@ -28,6 +34,7 @@ FUTURE_TIME = datetime(2200, 1, 1, tzinfo=UTC)
 def test_instructions_on_a_devnet(devnet: Devnet, tmp_path: Path) -> None:
     """The checks run concurrently. Each has two accounts of its own, with 100 USD each."""
     checks = [check_offset_and_receipt, check_cancellation_and_expiry, check_trade, check_hold]
+    checks += [check_reused_hold_id, check_second_trade_offer, check_command_line_drafts]
     wallets = [Wallet(devnet.client, key) for key in create_funded_keys(devnet, 2 * len(checks))]
     with ThreadPoolExecutor(len(checks)) as executor:
         for future in [executor.submit(check, devnet, tmp_path, wallets.pop(), wallets.pop()) for check in checks]:
@@ -124,3 +131,62 @@ def check_hold(devnet: Devnet, _: Path, sender: Wallet, recipient: Wallet) -> No
     assert sender.get_payment("1").posted_amount == 3_050
     with pytest.raises(RejectedError, match="instruction_unavailable"):
         recipient.post_hold(sender.address, "1", funds=("USD", 31))
+
+
+def check_reused_hold_id(devnet: Devnet, _: Path, sender: Wallet, recipient: Wallet) -> None:
+    client, terms = devnet.client, Transfer(recipient.address, "USD", 10).to_operation(devnet.client.genesis)
+    deadline_ms = round((time.time() + DURATION) * 1000)
+    hold = Payment(derive_payment_id("1"), deadline_ms, encode_instruction(HOLD_TAG + terms[1:], 0))
+
+    def queue_hold() -> None:
+        """Signs the id without looking it up."""
+        head = LedgerHead(client.list_instructions(sender.address).height, 0, client.pool.operation_fee)
+        transaction = sender._engine.sign_payments([hold], head)
+        client.pool.fetch_from_any("transactions", body={"transaction": transaction.to_hex()})
+        wait_until(lambda: client.list_instructions(recipient.address).instruction_count == 1)
+
+    for expected_balance in (110, 120):
+        queue_hold()
+        wait_for_all_nodes(devnet, recipient.post_hold(sender.address, "1", funds=("USD", 10)))
+        assert client.get_balances(recipient.address)["USD"] == expected_balance
+    queue_hold()
+    assert recipient.void_instruction(sender.address, "1").status == "cancelled"
+    with pytest.raises(PaymentConflictError):
+        recipient.post_hold(sender.address, "1", funds=("USD", 10))
+
+
+def check_second_trade_offer(devnet: Devnet, _: Path, maker: Wallet, taker: Wallet) -> None:
+    terms = {"pay": ("USD", 10), "receive": ("EUR", 9), "is_binding": True, "idempotency_key": "1"}
+    first, second = (maker.sign_offer(taker.address, **terms) for _ in range(2))
+    wait_for_all_nodes(devnet, taker.accept_offer(first, is_binding=True))
+    with pytest.raises(RejectedError, match="duplicate"):
+        taker.accept_offer(second, is_binding=True)
+    Wallet(devnet.client, devnet.keys[0]).send_transfer(Transfer(taker.address, "EUR", 9))
+    wait_for_all_nodes(devnet, devnet.client.wait_for_offer(first))
+    assert [devnet.client.wait_for_offer(offer).status for offer in (first, second)] == ["final", "rejected"]
+
+
+def check_command_line_drafts(devnet: Devnet, tmp_path: Path, sender: Wallet, recipient: Wallet) -> None:
+    def prepare_draft(wallet: Wallet, command: str) -> Draft:
+        path = tmp_path / f"{command.split()[0]}-draft.json"
+        run_command(
+            "draft", *command.split(), "--account", wallet.address, "--output", path, "--devnet", devnet.directory
+        )
+        return Draft.from_json(path.read_text())
+
+    def submit_draft(wallet: Wallet, draft: Draft) -> str:
+        outcome = Account(devnet.client, wallet.address).submit_draft(draft.add_signature(wallet._key, devnet.client))
+        wait_for_all_nodes(devnet, outcome)
+        return outcome.status
+
+    queued = prepare_draft(sender, f"transfer --to {recipient.address} --amount 999 --asset USD --queue 1h")
+    assert (queued.action, submit_draft(sender, queued)) == ("queued_transfer", "queued")
+    assert submit_draft(sender, prepare_draft(sender, f"cancel --payment-id {queued.payment_id}")) == "cancelled"
+    id = sender.create_hold(Transfer(recipient.address, "USD", 1), DURATION, idempotency_key="1").payment_id
+    post = prepare_draft(recipient, f"decide --sender {sender.address} --payment-id {id} --posted-minor-units 70")
+    assert (post.decision, submit_draft(recipient, post)) == (Decision(sender.address, id, 70), "final")
+
+    queued.body.payments[0] = queued.body.payments[0]._replace(secondary_id=bytes(16))
+    queued.sender_approvals.clear()
+    with pytest.raises(VerificationError, match="does not match the body"):
+        Draft.from_json(queued.to_json())

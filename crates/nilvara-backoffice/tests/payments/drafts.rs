@@ -147,6 +147,7 @@ async fn draft_cannot_hide_an_action_or_change_after_a_signature() {
         }),
         edit_first_batch(&draft, |batch| batch.payments[0].id = last_id),
         edit_first_batch(&draft, |batch| batch.payments[0].deadline_ms = None),
+        edit_first_batch(&draft, |batch| batch.payments[0].secondary_id = Some(PaymentId([1; 16]))),
         edit_first_batch(&draft, |batch| batch.sender = derive_address(1)),
         edit_first_batch(&draft, |batch| batch.checked_height += 1),
         edit_first_batch(&sign_draft(draft.clone(), &[0]).await, |batch| batch.payments.truncate(1)),

@@ -1,11 +1,11 @@
 use std::time::Duration;
 
 use nilvara_client::{
-    CancellationError, Client, Error, Offer, OfferError, OfferRequest, PaymentFailure, PaymentOptions, PaymentOutcome,
-    ReceiptError, TrustAnchor, VersionedFile, Wallet,
+    CancellationError, Client, DecisionError, Error, Offer, OfferError, OfferRequest, PaymentFailure, PaymentOptions,
+    PaymentOutcome, ReceiptError, TrustAnchor, VersionedFile, Wallet,
     api::{Cursor, InstructionQuery, PaymentState},
-    get_clock_ms,
-    types::{Amount, PaymentId},
+    create_instruction, get_clock_ms,
+    types::{Action, Amount, Asset, Decision, PaymentId, Terms, Transaction, Transfer},
 };
 use nilvara_http::test_node::*;
 use nilvara_ledger::SetFinder;
@@ -238,11 +238,14 @@ async fn a_hold_is_posted_once_or_voided_by_its_recipient() {
         node.finalize_until(sender.create_hold(create_transfer(1, 100), key, DURATION, WAIT)).await.unwrap().status
     };
     let post_hold = async |wallet: &Wallet, amount| {
-        node.finalize_until(wallet.post_hold(address, get_id(), amount, WAIT)).await.unwrap().describe_state()
+        node.finalize_until(wallet.post_hold(address, get_id(), (USD.into(), amount), WAIT))
+            .await
+            .unwrap()
+            .describe_state()
     };
     assert_eq!(create_hold(KEY).await, PaymentState::Queued);
     assert!(node.finalize_until(sender.void_instruction(address, get_id(), WAIT)).await.is_err());
-    assert!(recipient.post_hold(address, get_id(), 0, WAIT).await.is_err());
+    assert!(recipient.post_hold(address, get_id(), (USD.into(), 0), WAIT).await.is_err());
     assert_eq!(post_hold(&sender, 60).await, "rejected (instruction_unavailable)");
     for _ in 0..2 {
         assert_eq!(post_hold(&recipient, 60).await, "final");
@@ -258,4 +261,84 @@ async fn a_hold_is_posted_once_or_voided_by_its_recipient() {
     let outcome = node.finalize_until(recipient.void_instruction(address, id, WAIT)).await.unwrap();
     assert_eq!(outcome.status, PaymentState::Cancelled);
     assert_eq!(get_balance_change(sender.client(), 1, "USD").await, 60);
+}
+
+/// Account 0 signs a hold for account 1 without looking its id up.
+fn sign_hold(node: &TestNode, asset: Asset) -> Transaction {
+    let terms = Terms::Hold(Transfer { asset, ..create_transfer(1, 100) });
+    node.sign_batch(0, node.finalize_mempool().block.height(), vec![create_instruction(get_id(), terms, 0, DURATION)])
+}
+
+async fn post_whole_hold(node: &TestNode, wallet: &Wallet, asset: Asset) -> Result<PaymentOutcome, Error> {
+    node.finalize_until(wallet.post_hold(derive_address(0), get_id(), (asset, 100), WAIT)).await
+}
+
+#[tokio::test]
+async fn each_hold_with_a_reused_id_needs_a_decision_of_its_own() {
+    let node = start_node();
+    let recipient = open_wallet(&node, 1);
+    for expected_balance in [100, 200] {
+        node.finalize_transactions(&[sign_hold(&node, USD.into())]);
+        let outcome = post_whole_hold(&node, &recipient, USD.into()).await.unwrap();
+        assert_eq!((outcome.status, outcome.is_repeated), (PaymentState::Final, false));
+        assert_eq!(get_balance_change(recipient.client(), 1, "USD").await, expected_balance);
+    }
+    node.finalize_transactions(&[sign_hold(&node, USD.into())]);
+    let outcome = node.finalize_until(recipient.void_instruction(derive_address(0), get_id(), WAIT)).await;
+    assert_eq!(outcome.unwrap().status, PaymentState::Cancelled);
+    let result = post_whole_hold(&node, &recipient, USD.into()).await;
+    assert!(matches!(result, Err(Error::Decision(DecisionError::ReusedId(_)))), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_post_fails_for_a_hold_in_another_currency_also_after_its_sender_has_posted_it() {
+    let node = start_node();
+    node.finalize_transactions(&[sign_hold(&node, EUR.into())]);
+    for _ in 0..2 {
+        let result = post_whole_hold(&node, &open_wallet(&node, 1), USD.into()).await;
+        assert!(matches!(result, Err(Error::Decision(DecisionError::OtherCurrency { .. }))), "{result:?}");
+        let outcome = post_whole_hold(&node, &open_wallet(&node, 0), EUR.into()).await;
+        assert_eq!(outcome.unwrap().status, PaymentState::Final);
+    }
+}
+
+#[tokio::test]
+async fn a_post_waits_for_a_hold_that_its_node_has_not_finalized() {
+    let node = start_node();
+    let (hold, recipient, mut submissions) =
+        (sign_hold(&node, USD.into()), open_wallet(&node, 1), record_submissions(&node, true));
+    let mut post = std::pin::pin!(recipient.post_hold(derive_address(0), get_id(), (USD.into(), 100), WAIT));
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut post).await.is_err());
+    assert!(submissions.try_recv().is_err());
+    node.finalize_transactions(&[hold]);
+    assert_eq!(node.finalize_until(post).await.unwrap().status, PaymentState::Final);
+}
+
+#[tokio::test]
+async fn the_draft_of_a_post_needs_an_open_hold_in_its_currency() {
+    let node = start_node();
+    let (client, decision) =
+        (create_client(&[&node]), Decision { sender: derive_address(0), payment_id: get_id(), posted_amount: 100 });
+    let preparation = client.prepare_payment(derive_address(1), None, Action::Decide(decision), None);
+    assert!(matches!(node.finalize_until(preparation).await, Err(Error::Decision(DecisionError::NotOpen(_)))));
+    node.finalize_transactions(&[sign_hold(&node, EUR.into())]);
+    let result = client.prepare_decision(derive_address(1), None, decision, Some(USD.into()), DURATION).await;
+    assert!(matches!(result, Err(Error::Decision(DecisionError::OtherCurrency { .. }))));
+}
+
+#[tokio::test]
+async fn a_second_trade_offer_with_equal_terms_is_a_duplicate() {
+    let node = start_node();
+    let (client, mut acceptances) = (create_client(&[&node]), Vec::new());
+    for _ in 0..2 {
+        let offer = offer_trade(&node, "a").await.unwrap();
+        acceptances.push(client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap());
+    }
+    node.finalize_until(client.queue_trade(&acceptances[0], WAIT)).await.unwrap();
+    assert_eq!(client.queue_trade(&acceptances[1], WAIT).await.unwrap().describe_state(), "rejected (duplicate)");
+    pay_in(&node).await;
+    for (acceptance, expected) in acceptances.iter().zip(["final", "rejected (duplicate)"]) {
+        let outcome = resolve_until(&node, client.settle_transaction(acceptance, WAIT)).await;
+        assert_eq!(outcome.unwrap().describe_state(), expected);
+    }
 }

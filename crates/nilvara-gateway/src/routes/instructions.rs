@@ -1,10 +1,14 @@
 //! The account's open queued transfers, trades and holds.
 
+use std::time::Duration;
+
 use axum::{Json, extract::State};
 use nilvara_api::{InstructionPage, InstructionQuery};
-use nilvara_types::{Action, Amount, Decision, Payment, PaymentId, PublicKey};
+use nilvara_client::{DecisionError, DecisionTarget, Error};
+use nilvara_types::{Action, Amount, Asset, Decision, Payment, PaymentId, PublicKey};
 use serde::Deserialize;
 use serde_with::{DisplayFromStr, serde_as};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::{
@@ -12,11 +16,15 @@ use super::{
     payments::{PaymentResponses, WaitQuery},
 };
 use crate::{
-    error::{ErrorResponse, Result},
+    context::Context,
+    error::{ErrorCode, ErrorResponse, Result, create_malformed_error},
     extract::{Caller, IdempotencyKey, JsonBody, Query},
-    payment_view::PaymentView,
+    payment_view::{PaymentView, Status},
     tokens::Scope,
 };
+
+/// Covers the round of finality that shows an instruction to be absent, also for a request with a shorter `wait`.
+const MIN_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The open instructions in which the account is a party, and what it must pay in for them. Scope: `read`.
 #[utoipa::path(
@@ -51,6 +59,8 @@ pub struct DecisionRequest {
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     posted_amount: Amount,
+    /// The hold's currency. Always state it in a post, because the sender can queue an ended hold's id in another currency.
+    asset: Option<String>,
 }
 
 /// Posts or voids an instruction. A decision is a payment with a key of its own, and is `final` if it took effect. Scope:
@@ -67,12 +77,56 @@ pub async fn create_decision(
     Caller(token): Caller,
     IdempotencyKey(key): IdempotencyKey,
     Query(query): Query<WaitQuery>,
-    JsonBody(DecisionRequest { sender, payment_id, posted_amount }): JsonBody<DecisionRequest>,
+    JsonBody(DecisionRequest { sender, payment_id, posted_amount, asset }): JsonBody<DecisionRequest>,
 ) -> Result<PaymentView> {
     token.check_scope(&[Scope::Decide])?;
     if sender == context.wallet.address() {
         token.check_own_decision()?;
     }
-    let action = Action::Decide(Decision { sender, payment_id, posted_amount });
-    query.run_job(&context, Payment::new(token.derive_payment_id(&key)?, None, action)).await
+    let asset = asset.map(|code| context.client().genesis().parse_asset(&code)).transpose();
+    let (asset, id) = (asset.map_err(create_malformed_error)?, token.derive_payment_id(&key)?);
+    let (decision, permit) = (Decision { sender, payment_id, posted_amount }, context.reads.acquire_permit(1)?);
+    let search_timeout = query.to_options().timeout.max(MIN_SEARCH_TIMEOUT);
+    let search = timeout(search_timeout, find_target(&context, id, &decision, asset)).await;
+    drop(permit);
+    let target = match search.unwrap_or(Err(Error::Timeout)) {
+        Ok(target) => target,
+        Err(error) => return convert_decision_error(id, error),
+    };
+    let payment = Payment::new(id, None, Action::Decide(decision));
+    let view = query.run_job(&context, payment, Some(target.checked_height)).await?;
+    if let Some(position) = view.position.filter(|_| view.status == Status::Final && view.is_repeated) {
+        let check = timeout(search_timeout, context.client().check_earlier_decision(&decision, position.height));
+        if let Err(error) = check.await.unwrap_or(Err(Error::Timeout)) {
+            return convert_decision_error(id, error);
+        }
+    }
+    Ok(view)
+}
+
+/// A decision whose `id` has an outcome is not signed again, so it needs neither the wait nor the check.
+async fn find_target(
+    context: &Context,
+    id: PaymentId,
+    decision: &Decision,
+    asset: Option<Asset>,
+) -> std::result::Result<DecisionTarget, Error> {
+    let (client, address) = (context.client(), context.wallet.address());
+    if client.look_up_payments(&address, &[id], None).await?.results[0].position.is_some() {
+        return Ok(client.read_decision_target(&address, decision).await?);
+    }
+    let target = client.find_decision_target(&address, decision).await?;
+    asset.map_or(Ok(()), |asset| target.check_currency(client.genesis(), &asset))?;
+    Ok(target)
+}
+
+fn convert_decision_error(id: PaymentId, error: Error) -> Result<PaymentView> {
+    match error {
+        Error::Decision(DecisionError::ReusedId(_)) => Err(ErrorCode::KeyReuse.with_message(format!(
+            "the idempotency key has decided an earlier instruction, and the latest one needs another key: {error}"
+        ))),
+        Error::Decision(error) => Err(create_malformed_error(error)),
+        // No other error shows what an earlier request has decided.
+        error => Ok(PaymentView::without_outcome(id, Status::Unknown, Some(error.to_string()))),
+    }
 }

@@ -40,9 +40,16 @@ pub struct WaitQuery {
 }
 
 impl WaitQuery {
-    /// Makes `payment`, and returns its outcome or its state after the wait.
-    pub async fn run_job(&self, context: &Arc<Context>, payment: Payment) -> Result<PaymentView> {
-        start_job(context, payment, self.max_risk)?.wait_for_answer(context, Instant::now(), self.get_wait()).await
+    /// Makes `payment`, and returns its outcome or its state after the wait. `checked_height` is that of a decision.
+    pub async fn run_job(
+        &self,
+        context: &Arc<Context>,
+        payment: Payment,
+        checked_height: Option<u64>,
+    ) -> Result<PaymentView> {
+        start_job(context, payment, self.max_risk, checked_height)?
+            .wait_for_answer(context, Instant::now(), self.get_wait())
+            .await
     }
 
     pub fn to_options(&self) -> WaitOptions {
@@ -136,7 +143,7 @@ pub async fn create_payment(
     JsonBody(request): JsonBody<PaymentRequest>,
 ) -> Result<PaymentView> {
     token.check_scope(&[Scope::Pay])?;
-    query.run_job(&context, request.into_payment(&context, &token, &key)?).await
+    query.run_job(&context, request.into_payment(&context, &token, &key)?, None).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -190,7 +197,7 @@ pub async fn create_payments(
         return Err(ErrorCode::RequestTooLarge.with_message(message));
     }
     let jobs = Vec::from_iter(payments.into_iter().map(|KeyedPayment { idempotency_key, payment }| {
-        start_job(&context, payment.into_payment(&context, &token, &idempotency_key)?, max_risk)
+        start_job(&context, payment.into_payment(&context, &token, &idempotency_key)?, max_risk, None)
     }));
     let mut results = Vec::with_capacity(jobs.len());
     for job in jobs {
@@ -253,5 +260,5 @@ pub async fn cancel_payment(
     Query(query): Query<WaitQuery>,
 ) -> Result<PaymentView> {
     token.check_scope(&[Scope::Cancel])?;
-    query.run_job(&context, Payment::new(token.derive_payment_id(&key)?, None, Action::Cancel)).await
+    query.run_job(&context, Payment::new(token.derive_payment_id(&key)?, None, Action::Cancel), None).await
 }

@@ -1,6 +1,6 @@
-use nilvara_client::{WaitOptions, get_clock_ms};
+use nilvara_client::{WaitOptions, create_instruction, get_clock_ms};
 use nilvara_ledger::SetFinder;
-use nilvara_types::{Instruction, Terms};
+use nilvara_types::{Instruction, Terms, Transaction};
 
 use crate::{events::list_events, *};
 
@@ -88,4 +88,55 @@ async fn a_hold_moves_funds_only_when_it_is_posted() {
     assert_eq!(hold["posted_amount"], "100");
     let incoming = list_events(&gateway, &json!("1-0"), "&type=incoming").await;
     assert_eq!(Vec::from_iter(incoming.iter().map(|event| &event["amount"])), ["30"]);
+}
+
+const HOLD_ID: PaymentId = PaymentId([7; 16]);
+
+fn create_hold(recipient_index: u64) -> Payment {
+    create_instruction(HOLD_ID, Terms::Hold(create_transfer(recipient_index, 50)), 0, Duration::from_secs(3_600))
+}
+
+/// Account 1 signs a hold for the gateway's account without looking its id up.
+fn sign_hold(node: &TestNode) -> Transaction {
+    node.sign_batch(1, node.finalize_mempool().block.height(), vec![create_hold(0)])
+}
+
+fn create_post(asset: &str) -> Value {
+    json!({"sender": derive_address(1), "payment_id": HOLD_ID, "posted_amount": "50", "asset": asset})
+}
+
+#[tokio::test]
+async fn a_decision_waits_for_a_hold_that_its_node_has_not_finalized() {
+    let node = start_node();
+    let (gateway, hold) = (TestGateway::start(&node).await, sign_hold(&node));
+    let request = gateway.build_request(Method::POST, "/v1/decisions?wait=120s").header("Idempotency-Key", "capture");
+    let mut response = std::pin::pin!(send_request(request.json(&create_post("USD"))));
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut response).await.is_err());
+    node.finalize_transactions(&[hold]);
+    assert_eq!(describe_response(node.finalize_until(response).await), "200 final");
+}
+
+#[tokio::test]
+async fn a_decision_binds_to_one_hold_and_its_currency() {
+    let node = start_node();
+    let gateway = TestGateway::start(&node).await;
+    node.finalize_transactions(&[sign_hold(&node)]);
+    assert_eq!(post_decision(&node, &gateway, "first", create_post("EUR")).await, "400 malformed_request");
+    assert_eq!(post_decision(&node, &gateway, "first", create_post("USD")).await, "200 final");
+    node.finalize_transactions(&[sign_hold(&node)]);
+    for (key, expected) in [("first", "409 key_reuse"), ("second", "200 final")].repeat(2) {
+        assert_eq!(post_decision(&node, &gateway, key, create_post("USD")).await, expected);
+    }
+    assert_eq!(gateway.get_usd_change().await, 100);
+}
+
+#[tokio::test]
+async fn a_fee_payer_gets_no_event_of_a_hold_between_other_accounts() {
+    let node = start_node();
+    let (gateway, sender) =
+        (TestGateway::start(&node).await, create_wallet(&node, 1).with_fee_payer(derive_account_key(0)));
+    node.finalize_until(sender.send_payment(create_hold(2), WaitOptions::default().into())).await.unwrap();
+    let events = list_events(&gateway, &json!("1-0"), "").await;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event["type"])), ["fee"]);
+    assert!(events[0]["id"].as_str().unwrap().ends_with("-00001"), "the id must equal that of earlier releases");
 }

@@ -181,3 +181,11 @@ async fn malformed_requests_name_their_cause_and_sign_nothing() {
     check_error(send_request(repeated).await, 400, "exactly one");
     assert_eq!(describe_response(gateway.get_json("/v1/payment/order").await), "404 unknown_route");
 }
+
+#[tokio::test]
+async fn a_quoted_idempotency_key_is_refused() {
+    let node = start_node();
+    let gateway = TestGateway::start(&node).await;
+    let response = gateway.settle_payment(&node, "\"order-7\"", &create_body(5)).await;
+    assert_eq!((describe_response(response).as_str(), gateway.get_usd_change().await), ("400 malformed_request", 0));
+}

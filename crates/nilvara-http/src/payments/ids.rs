@@ -29,7 +29,7 @@ enum Record {
     Unknown(Reason),
     NotFound,
     Pending(PendingTransaction),
-    Outcome { entry: OutcomeEntry, block: Option<BlockSummary> },
+    Outcome { entry: Box<OutcomeEntry>, block: Option<BlockSummary> },
 }
 
 impl Record {
@@ -163,13 +163,20 @@ fn read_records(
             .find_legacy_outcomes(ids)?
             .into_iter()
             .zip(entries)
-            .map(|(legacy, entry)| legacy.or(entry))
+            .map(|(legacy, entry)| {
+                let Some(legacy) = legacy else { return entry };
+                let height =
+                    entry.filter(|entry| entry.outcome != Outcome::Cancelled).map(|entry| entry.location.height);
+                Some(OutcomeEntry { reuse_height: height.max(entry.and_then(|entry| entry.reuse_height)), ..legacy })
+            })
             .collect();
     }
     let unknown_reason = index.unknown_reason.or((!index.has_all_batches()).then_some(index.incomplete_reason));
     let read_record = |((id, attempts), entry): ((_, _), Option<OutcomeEntry>)| {
         if let Some(entry) = entry.filter(|entry| entry.outcome.is_terminal()) {
-            return read_outcome(&mut reader, entry);
+            // An index with a gap could name an earlier trade's acceptance.
+            let queuing_id = entry.queuing_id.filter(|_| unknown_reason.is_none());
+            return read_outcome(&mut reader, OutcomeEntry { queuing_id, ..entry });
         }
         let lacks_lane = || !index.has_retired_lane(context, select_retired_lane(id));
         if let Some(reason) = unknown_reason.or_else(|| lacks_lane().then_some(index.incomplete_reason)) {
@@ -189,7 +196,7 @@ fn read_records(
 }
 
 fn read_outcome(reader: &mut AccountReader, entry: OutcomeEntry) -> nilvara_index::Result<Record> {
-    Ok(Record::Outcome { entry, block: reader.read_summary(entry.location.height)? })
+    Ok(Record::Outcome { entry: entry.into(), block: reader.read_summary(entry.location.height)? })
 }
 
 /// Returns the oldest attempt that an outcome at `outcome_height` has not voided, and prefers one that may settle.
@@ -224,6 +231,8 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
             position: None,
             payment_index: None,
             posted_amount: None,
+            queuing_id: None,
+            reuse_height: None,
             risk: None,
             meets_max_risk: max_risk.map(|_| false),
         };
@@ -257,6 +266,8 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     position: Some(create_position(entry.location, block)),
                     payment_index: Some(entry.payment_index),
                     posted_amount: entry.posted_amount,
+                    queuing_id: entry.queuing_id,
+                    reuse_height: entry.reuse_height,
                     meets_max_risk: max_risk.map(|max_risk| risk.is_within(max_risk)),
                     risk: Some(risk.clone()),
                 }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use nilvara_api::PaymentState;
 use nilvara_backoffice::FileDraft;
-use nilvara_client::{Cancellation, Client, Draft, DraftBody, VersionedFile, WaitOptions, Wallet};
+use nilvara_client::{Cancellation, CancellationError, Client, Draft, DraftError, VersionedFile, WaitOptions, Wallet};
 use nilvara_config::parse_written_amount;
 use nilvara_types::{
     Action, Decision, Instruction, Operation, PaymentId, PublicKey, SigningPolicy, Terms, TransactionId, Transfer,
@@ -48,8 +48,8 @@ enum Command {
         #[arg(long)]
         rows: bool,
     },
-    /// Fails if a draft's idempotency key was already settled or cancelled when it was prepared. Run it with a node of your own
-    /// before you sign.
+    /// Fails if a draft's idempotency key was already settled or cancelled when it was prepared, or if its policy is not the
+    /// account's. Run it with a node of your own.
     Check {
         /// The draft file.
         file: PathBuf,
@@ -58,15 +58,15 @@ enum Command {
         #[command(flatten)]
         nodes: NodeArguments,
     },
-    /// Adds a signature to a draft file. Needs no network, except that the draft of a payment file is checked first.
+    /// Adds a signature to a draft file. A draft with payment ids, other than a cancellation, first gets `draft check`.
     Sign {
         /// The draft file.
         file: PathBuf,
         /// The file or PKCS#11 URI of a key in the account's signing policy.
         #[arg(long = "key", value_name = "KEY")]
         key_source: KeySource,
-        /// Skips that check. Off because the draft's author could make settled rows pay again. Use it after `draft check` has
-        /// shown the same digest on another machine. See journal/file-approval.md.
+        /// Skips that check. Off because the draft's author could make settled ids pay again. Use it after `draft check` has
+        /// shown the same digest or transaction on another machine. See journal/file-approval.md.
         #[arg(long)]
         offline: bool,
         #[command(flatten)]
@@ -76,7 +76,8 @@ enum Command {
     },
     /// Sends a signed draft, and waits for its outcome. Repeating the command never settles it twice.
     #[command(
-        after_help = "Exit codes: 0 final, 1 rejected or an invalid file, 3 outcome unknown (repeat the command)."
+        after_help = "Exit codes: 0 final, 1 rejected or an invalid file, 3 outcome unknown (repeat the command). \
+                      For the cancellation of a payment id, as for `cancel`."
     )]
     Submit {
         /// The draft file, or copies of it with different signatures.
@@ -156,6 +157,12 @@ enum PrepareCommand {
         #[arg(long, value_name = "ADDRESS")]
         account: PublicKey,
         #[command(flatten)]
+        expiry: ExpiryArguments,
+        /// The key file or PKCS#11 URI of any funded account, which pays for keeping the cancellation of a payment id valid
+        /// beyond 256 heights.
+        #[arg(long = "retention-payer", value_name = "KEY")]
+        retention_payer: Option<KeySource>,
+        #[command(flatten)]
         common: PrepareArguments,
     },
     /// Prepares the post or the void of a hold, or the consent to voiding a trade.
@@ -172,6 +179,9 @@ enum PrepareCommand {
         /// The part of a hold that its recipient gets. 0 voids.
         #[arg(long, value_name = "AMOUNT")]
         posted_minor_units: u64,
+        /// The hold's currency. Always state it in a post, because the sender can queue an ended hold's id in another currency.
+        #[arg(long, value_name = "CODE")]
+        asset: Option<String>,
         #[command(flatten)]
         expiry: ExpiryArguments,
         #[command(flatten)]
@@ -302,13 +312,23 @@ impl PrepareCommand {
                 }
                 client.prepare_draft(*account, vec![Operation::SetPolicy(policy)], expiry.expires_in).await
             }
-            Self::Cancel { id: Some(id), account, .. } => client.prepare_cancellation(*account, id).await,
-            Self::Cancel { payment, account, .. } => {
-                client.prepare_payment(*account, payment.get_id(), Action::Cancel, None).await
+            Self::Cancel { id, payment, account, expiry, retention_payer, .. } => {
+                let idempotency_key = match id {
+                    Some(id) if !id.is_batch() => return Ok(client.prepare_cancellation(*account, id).await?),
+                    Some(id) => Some(client.find_sole_payment(account, id).await?.0),
+                    None => payment.get_id(),
+                };
+                let key = KeyArguments { idempotency_key, retention_payer: retention_payer.clone() };
+                return key.prepare_payment(client, *account, Action::Cancel, expiry.expires_in).await;
             }
-            &Self::Decide { account, sender, payment_id, posted_minor_units, ref expiry, ref key, .. } => {
-                let action = Action::Decide(Decision { sender, payment_id, posted_amount: posted_minor_units });
-                return key.prepare_payment(client, account, action, expiry.expires_in).await;
+            &Self::Decide {
+                account, sender, payment_id, posted_minor_units, ref asset, ref expiry, ref key, ..
+            } => {
+                let (decision, validity) =
+                    (Decision { sender, payment_id, posted_amount: posted_minor_units }, expiry.expires_in);
+                let asset = asset.as_ref().map(|code| client.genesis().parse_asset(code)).transpose()?;
+                let draft = client.prepare_decision(account, key.idempotency_key, decision, asset, validity).await?;
+                return key.retain_draft(client, draft, validity).await;
             }
             Self::Offer { account, terms, key, .. } => {
                 let (request, schedule) = (terms.to_request(client.genesis())?, terms.to_schedule());
@@ -336,14 +356,14 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
         }
         Command::Check { file, history, nodes } if is_file_draft(&file) => {
             let draft: FileDraft = read_versioned_file(&file)?;
-            draft.check_ids(&nodes.connect_client().await?, history.from_height).await?;
+            check_file_draft(&draft, &nodes.connect_client().await?, &history).await?;
             print_file_draft(output, &draft, false)
         }
         Command::Sign { file, key_source, offline, history, nodes } if is_file_draft(&file) => {
             let mut draft: FileDraft = read_versioned_file(&file)?;
             if !offline {
                 let client = nodes.connect_client().await.context("cannot check the draft; see --offline")?;
-                draft.check_ids(&client, history.from_height).await?;
+                check_file_draft(&draft, &client, &history).await?;
             }
             draft.collect_signatures(&key_source.load_key()?).await?;
             replace_draft(&file, &draft)?;
@@ -355,13 +375,17 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
         Command::Show { file, .. } => print_draft(output, &read_versioned_file(&file)?),
         Command::Check { file, history, nodes } => {
             let draft: Draft = read_versioned_file(&file)?;
-            if let DraftBody::Batch(batch) = draft.body() {
-                history.configure_client(connect_to_network(&draft, &nodes).await?).check_batch(&batch.0).await?;
-            }
+            history.configure_client(connect_to_network(&draft, &nodes).await?).check_draft(&draft).await?;
             print_draft(output, &draft)
         }
-        Command::Sign { file, key_source, .. } => {
+        Command::Sign { file, key_source, offline, history, nodes } => {
             let mut draft: Draft = read_versioned_file(&file)?;
+            draft.verify_signers()?;
+            if draft.needs_check() && !offline {
+                let client =
+                    connect_to_network(&draft, &nodes).await.context("cannot check the draft; see --offline")?;
+                history.configure_client(client).check_draft(&draft).await?;
+            }
             draft.collect_signature(&key_source.load_key()?).await?;
             replace_draft(&file, &draft)?;
             print_draft(output, &draft)
@@ -373,6 +397,13 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             print_draft(output, &draft)
         }
     }
+}
+
+async fn check_file_draft(draft: &FileDraft, client: &Client, history: &HistoryArguments) -> Result<()> {
+    draft.check_ids(client, history.from_height).await?;
+    let account = client.get_account(&draft.get_first_batch()?.sender).await?;
+    ensure!(account.signing_policy == *draft.policy(), DraftError::OutdatedPolicy);
+    Ok(())
 }
 
 fn replace_draft(path: &Path, draft: &impl VersionedFile) -> Result<()> {
@@ -400,12 +431,16 @@ async fn submit_draft(output: Output, draft: &Draft, wait: &WaitArguments, nodes
     let client = connect_to_network(draft, nodes).await.map_err(mark_unresolved)?;
     eprintln!("Sending transaction {}", transaction.id());
     let result = client.settle_transaction(&transaction, wait.to_options()).await;
-    if transaction.as_batch().is_some_and(|batch| batch.payments[0].action == Action::Cancel)
-        && !result
-            .as_ref()
-            .is_ok_and(|outcome| matches!(outcome.status, PaymentState::Rejected | PaymentState::Expired))
-    {
-        return report_cancellation(output, result.map(Cancellation::from_outcome).map_err(Into::into));
+    if transaction.as_batch().is_none_or(|batch| batch.payments[0].action != Action::Cancel) {
+        return report_outcome(output, result);
     }
-    report_outcome(output, result)
+    // Any other state is that of the cancellation itself, although it has its target's id.
+    let cancellation = result.and_then(|outcome| match outcome.status {
+        PaymentState::Final | PaymentState::Cancelled => Ok(Cancellation::from_outcome(outcome)),
+        _ => Err(CancellationError::Rejected(outcome.describe_state()).into()),
+    });
+    report_cancellation(
+        output,
+        cancellation.context("the payment is not known to be cancelled; replace an expired or rejected draft"),
+    )
 }

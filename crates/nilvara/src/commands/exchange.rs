@@ -21,7 +21,7 @@ use crate::{
     draft_output::describe_trade,
     files::{create_versioned_file, read_versioned_file},
     key_source::KeySource,
-    outcome::{classify_repetition_error, report_outcome},
+    outcome::{AmbiguousPayment, classify_repetition_error, report_outcome},
     output::{
         Fields, Output, format_amount, format_fields, format_time, list_freshness_fields, list_payment_fields,
         list_status_fields,
@@ -49,7 +49,7 @@ enum Command {
     },
     /// Settles both legs of an offer, as its taker. Repeating the command never settles it twice.
     #[command(
-        after_help = "Exit codes: 0 final, 1 not settled, 3 outcome unknown (repeat the command), 4 the token has failed, so this run sent nothing."
+        after_help = "Exit codes: 0 final, 1 not settled, 3 outcome unknown (repeat the command), 4 this run sent nothing, because of its file, its key or --binding."
     )]
     Accept {
         /// The offer file.
@@ -177,11 +177,17 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             report_cancellation(output, withdraw_offer.await)
         }
         Command::Accept { file, key_source, binding, no_wait, history, wait, nodes } => {
-            let (offer, key) = (OfferFile::read(&file)?, key_source.load_key()?);
-            match matches!(offer, OfferFile::Batch(Offer { not_before_ms: Some(_), .. })) {
-                true => ensure!(binding, "this run sent nothing: the offer is a trade, which needs --binding"),
-                false => ensure!(!binding, "this run sent nothing: the offer is no trade, so omit --binding"),
-            }
+            let read_inputs = || {
+                let offer = OfferFile::read(&file)?;
+                match matches!(offer, OfferFile::Batch(Offer { not_before_ms: Some(_), .. })) {
+                    true => ensure!(binding, "the offer is a trade, which needs --binding"),
+                    false => ensure!(!binding, "the offer is no trade, so omit --binding"),
+                }
+                Ok((offer, key_source.load_key()?))
+            };
+            let (offer, key) = read_inputs().map_err(|error| {
+                AmbiguousPayment(format!("{error:#}\nThis run has sent nothing, and has not affected any earlier one."))
+            })?;
             let accept_offer = async {
                 let client = history.configure_client(nodes.connect_client().await?);
                 let transaction = match offer {
@@ -246,7 +252,11 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     let is_decided = status.status == PaymentState::Final
         || status.position.is_some_and(|position| position.height > offer.checked_height);
     // The resolution of a trade is another transaction, which its receipt needs.
-    let is_same_trade = offer.not_before_ms.is_some() && is_decided && status.content_hash == Some(content_hash);
+    let is_same_trade = offer.not_before_ms.is_some()
+        && is_decided
+        && status.status != PaymentState::Queued
+        && status.content_hash == Some(content_hash)
+        && status.queuing_id.is_none_or(|queuing_id| queuing_id == id);
     let id = status.transaction_id.filter(|_| is_same_trade).unwrap_or(id);
     (status.status, status.reason) = match status.status {
         PaymentState::Cancelled => (status.status, None),

@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use nilvara_api::{InstructionPage, InstructionQuery, PaymentState};
-use nilvara_client::{Cancellation, Wallet};
+use nilvara_client::{Cancellation, PaymentOutcome, Wallet};
 use nilvara_config::parse_written_amount;
 use nilvara_types::{Genesis, PaymentId, PublicKey};
+use serde_json::json;
 
 use crate::{
     client_arguments::{
@@ -13,7 +14,7 @@ use crate::{
     commands::cancel::report_cancellation,
     key_source::KeySource,
     outcome::{Rejection, UnresolvedOutcome, mark_unresolved, print_outcome, report_outcome},
-    output::{Fields, Output, format_amount, format_fields, format_time, list_freshness_fields},
+    output::{Fields, Output, format_amount, format_fields, format_time, list_freshness_fields, list_outcome_fields},
 };
 
 #[derive(clap::Args)]
@@ -120,20 +121,22 @@ async fn post_hold(target: &TargetArguments, amount: &str, code: &str, output: O
     let genesis = wallet.client().genesis();
     let (asset, amount) = parse_written_amount(genesis, code, amount).map_err(|error| Rejection(error.to_string()))?;
     ensure!(amount > 0, Rejection("--amount is 0; `instruction void` releases a hold".into()));
-    // A decision states minor units and no currency.
-    let query = InstructionQuery { sender: Some(sender), payment_id: Some(id), ..Default::default() };
-    let page = wallet.client().list_instructions(&wallet.address(), &query).await?;
-    if let Some(leg) = page.instructions.first().and_then(|instruction| instruction.legs.first()) {
-        let cause = format!("the hold's currency is {}, not {code}", leg.asset);
-        ensure!(genesis.parse_asset(&leg.asset)? == asset, Rejection(cause));
-    }
-    match wallet.post_hold(sender, id, amount, target.wait.to_options()).await {
+    match wallet.post_hold(sender, id, (asset.clone(), amount), target.wait.to_options()).await {
         Ok(outcome) if outcome.status != PaymentState::Final => {
             print_outcome(output, &outcome);
             let advice = format!(
                 "`nilvara find {sender} --payment-id {id}` shows whether the hold is open, void or posted otherwise"
             );
             bail!(Rejection(format!("the post is {}; {advice}", outcome.describe_state())))
+        }
+        Ok(outcome) => {
+            let (currency, mut result) = (genesis.get_currency(&asset), json!(outcome));
+            (result["posted_amount"], result["asset"]) = (json!(amount.to_string()), json!(currency.code));
+            let mut fields = list_outcome_fields(&PaymentOutcome { posted_amount: None, ..outcome });
+            fields.push(("Posted", format_amount(genesis, &currency.code, amount)?));
+            // The exit code must reflect the result even if standard output is closed.
+            let _ = output.print_result(&result, &format_fields(&fields));
+            Ok(())
         }
         result => report_outcome(output, result),
     }

@@ -182,7 +182,7 @@ async fn check_two_of_three(fixture: &Fixture<'_>) {
     let prepare_and_sign = async |arguments: &str, file: &str| {
         fixture.run_online(&format!("draft {arguments} --output {file}")).await.parse_json(0);
         for index in [6, 8] {
-            fixture.run_offline(&format!("draft sign {file} --key {index}.key")).await.parse_json(0);
+            fixture.run_online(&format!("draft sign {file} --key {index}.key")).await.parse_json(0);
         }
     };
     prepare_and_sign(&format!("cancel {id} --account {account}"), "cancel.json").await;
@@ -192,7 +192,7 @@ async fn check_two_of_three(fixture: &Fixture<'_>) {
     fixture.run_offline("draft export-offer c.json --output joint-offer.json").await.parse_json(0);
     prepare_and_sign("withdraw joint-offer.json", "withdrawal.json").await;
     fixture.run_online("draft accept joint-offer.json --output acceptance.json").await.parse_json(0);
-    fixture.run_offline("draft sign acceptance.json --key 7.key").await.parse_json(0);
+    fixture.run_offline("draft sign acceptance.json --key 7.key --offline").await.parse_json(0);
     fixture.run_online("draft submit acceptance.json").await.parse_json(0);
     assert_eq!(fixture.run_online("draft submit withdrawal.json").await.parse_json(1)["outcome"]["status"], "final");
     assert_eq!(fixture.get_account(6).await["balances"]["USD"], "7000");

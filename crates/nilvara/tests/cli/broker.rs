@@ -147,7 +147,8 @@ async fn check_trade(fixture: &Fixture<'_>) {
     let run_command = async |arguments: &str, exit_code| fixture.run_command(arguments).await.parse_json(exit_code);
     let offer = format!("exchange offer --key 10.key --taker {taker} --pay 10 USD --receive 9 EUR --queue 1h");
     run_command(&format!("{offer} --output trade.json"), 0).await;
-    fixture.run_command("exchange accept trade.json --key 11.key").await.assert_failure("needs --binding");
+    let refusal = fixture.run_command("exchange accept trade.json --key 11.key").await;
+    assert!(refusal.exit_code == 4 && refusal.stderr.contains("needs --binding"), "{}", refusal.stderr);
     let outcome = run_command("exchange accept trade.json --key 11.key --binding", 0).await;
     assert_eq!(outcome["status"], "final");
     while run_command("exchange show trade.json", 0).await["transaction"]["id"] != outcome["id"] {}

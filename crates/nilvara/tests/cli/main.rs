@@ -4,6 +4,7 @@ mod account_history;
 mod accounts;
 mod back_office;
 mod broker;
+mod drafts;
 mod https;
 mod interruptions;
 mod missing_history;

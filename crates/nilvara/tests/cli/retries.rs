@@ -219,7 +219,7 @@ async fn fee_payer_drafts_and_rotations_take_keys() {
     let draft = transfer.replace("transfer --key 0.key", &format!("draft transfer --account {}", derive_address(0)));
     run(&format!("{draft} --retention-payer 1.key --output draft.json")).await.parse_json(0);
     run("draft check draft.json").await.parse_json(0);
-    run_command(directory.path(), "draft sign draft.json --key 0.key --json").await.parse_json(0);
+    run_command(directory.path(), "draft sign draft.json --key 0.key --offline --json").await.parse_json(0);
     let id = run(&format!("{transfer} --fee-payer 1.key")).await.parse_json(0)["id"].take();
     assert_eq!(run("draft submit draft.json").await.parse_json(0)["id"], id);
     assert_eq!(get_recipient_balance(&directory, &node).await, "100");

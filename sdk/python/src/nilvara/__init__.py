@@ -3,7 +3,7 @@
 from .account import Account, Cancellation
 from .client import Client
 from .currency import Supply, SupplyAudit
-from .draft import Draft
+from .draft import Decision, Draft
 from .errors import (
     AbandonedPaymentError,
     AlreadyPaidError,
@@ -39,6 +39,7 @@ __all__ = [
     "Cancellation",
     "Client",
     "Currency",
+    "Decision",
     "Draft",
     "Event",
     "EventFollower",

@@ -7,6 +7,7 @@ from ._address import format_address
 from ._batch import (
     CANCEL,
     MAX_RETENTION_SECONDS,
+    WINDOW_HEIGHTS,
     Batch,
     Payment,
     compute_content_hash,
@@ -90,7 +91,7 @@ def create_long_lived_batch(
 
 
 class PresignedCall(PaymentCall):
-    """Waits for one long-lived batch, which nobody can sign again. Without `transaction`, it sends nothing."""
+    """Waits for one signed batch, which nobody can sign again. Without `transaction`, it sends nothing."""
 
     def __init__(self, batch: Batch, transaction: Transaction | None, timeout: float, max_risk: float) -> None:
         super().__init__(batch.payments[0].id, batch.payments[0].action, timeout, max_risk)
@@ -102,17 +103,30 @@ class PresignedCall(PaymentCall):
     def _is_result(self, status: PaymentStatus) -> bool:
         return status.is_permanent or self._is_above_attempt(status)
 
+    def _is_own_outcome(self, status: PaymentStatus) -> bool:
+        """Another offer with the same id is another deal, even with equal terms."""
+        if status.transaction_id in self._own_ids:
+            return True
+        # A node of an earlier release omits `queuing_id`.
+        is_other_trade = status.is_queued or status.queuing_id not in (None, *self._own_ids)
+        return self._is_same_instruction(status) and not (self._batch.is_exchange and is_other_trade)
+
     def _report_outcome(self, status: PaymentStatus, meets_max_risk: bool) -> None:
-        # Only an offer's own transaction, or the resolution of the same trade, makes its taker pay.
-        is_own = status.transaction_id in self._own_ids or self._is_same_instruction(status)
-        if not is_own and ((self._batch.is_exchange and status.is_final) or not status.is_permanent):
+        is_duplicate = (self._batch.is_exchange and status.is_final) or not status.is_permanent
+        if is_duplicate and not self._is_own_outcome(status):
+            if self.action == CANCEL:
+                self.update_status(status)
+                self.fail("the draft of the cancellation is outdated, so prepare a new one")
+                return
             status = status._replace(status="rejected", reason="duplicate")
         super()._report_outcome(status, meets_max_risk)
 
     def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> None:
         # Only now has a look-up confirmed `checked_height`, which is just the assertion of whoever prepared the batch.
         self._may_submit = True
-        if head.ledger_time_ms > (self._batch.payments[0].get_inclusion_deadline_ms() or 0):
+        batch, deadline_ms = self._batch, self._batch.payments[0].get_inclusion_deadline_ms()
+        has_left_window = not batch.is_long_lived and head.checked_height >= batch.checked_height + WINDOW_HEIGHTS
+        if has_left_window or (deadline_ms is not None and head.ledger_time_ms > deadline_ms):
             if self.action == CANCEL:
                 self.fail("the draft of the cancellation has expired")
             else:

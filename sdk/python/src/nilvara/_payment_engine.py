@@ -319,11 +319,11 @@ class PaymentEngine:
         for group in groups.values():
             for start in range(0, len(group), MAX_BATCH_LENGTH):
                 run_calls = group[start : start + MAX_BATCH_LENGTH]
-                run = PaymentRun(self._pool, address, run_calls, self._sign_payments, is_busy, is_in_stream)
+                run = PaymentRun(self._pool, address, run_calls, self.sign_payments, is_busy, is_in_stream)
                 if not _try_start_thread(run.complete_calls_in_background):
                     run.complete_calls_in_background()
 
-    def _sign_payments(self, payments: Sequence[Payment], head: LedgerHead) -> Transaction:
+    def sign_payments(self, payments: Sequence[Payment], head: LedgerHead) -> Transaction:
         genesis, payer = self._pool.genesis, self._fee_payer
         accounts = (self._key.account_key, payer.account_key if payer else None)
         batch = create_batch(

@@ -98,9 +98,11 @@ class Client:
         self.genesis.verify_network_id(offer.genesis.network_id.hex())
         end_time = time.monotonic() + timeout
         status = settle_long_lived_batch(self.pool, offer.to_batch(), None, from_height, timeout, max_risk)
-        return wait_for_resolution(
-            self.pool, offer.maker.address, status, max(0.001, end_time - time.monotonic()), max_risk
-        )
+        timeout = max(0.001, end_time - time.monotonic())
+        outcome = wait_for_resolution(self.pool, offer.maker.address, status, timeout, max_risk)
+        # This trade may have ended unsettled between two look-ups, and another offer with its id may have followed.
+        is_other_trade = status.is_queued and outcome.is_final and outcome.queuing_id not in (None, status.id)
+        return outcome._replace(status="rejected", reason="duplicate") if is_other_trade else outcome
 
     def wait_for_resolution(
         self, sender: str, status: PaymentStatus, *, timeout: float = DEFAULT_TIMEOUT, max_risk: float = 1.0

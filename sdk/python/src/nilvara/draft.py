@@ -3,12 +3,24 @@
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from decimal import Decimal
-from typing import Literal, Self
+from typing import Literal, NamedTuple, Self
 
 from ._address import format_address
-from ._batch import CANCEL, QUEUE_TAG, RESOLVE_TAG, Batch, get_not_before_ms
+from ._batch import (
+    CANCEL,
+    DECIDE_TAG,
+    EXCHANGE_TAG,
+    HOLD_TAG,
+    QUEUE_TAG,
+    SET_POLICY_TAG,
+    TERMS_OFFSET,
+    Batch,
+    get_not_before_ms,
+)
 from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
+from ._lanes import POLICY_LANE, fetch_account, select_policy_slot
 from ._long_lived import check_open_payment
+from ._operations import TRANSFER_TAG
 from .client import Client
 from .errors import InvalidInputError, VerificationError, verify_condition
 from .exchange import Offer, OfferLeg
@@ -28,14 +40,33 @@ from .transaction import (
 # A draft of version 1 has a plain transaction.
 BATCH_DRAFT_VERSION = 2
 DraftKind = Literal["transaction", "offer", "acceptance"]
+# The terms of an instruction select its name.
+ACTION_NAMES = {
+    TRANSFER_TAG: "transfer",
+    EXCHANGE_TAG: "exchange",
+    SET_POLICY_TAG: "set_policy",
+    CANCEL: "cancel",
+    QUEUE_TAG: None,
+    DECIDE_TAG: "post",
+}
+TERMS_NAMES = {TRANSFER_TAG: "queued_transfer", EXCHANGE_TAG: "trade", HOLD_TAG: "hold"}
+
+
+class Decision(NamedTuple):
+    """Posts or voids the instruction `payment_id` of `sender`."""
+
+    sender: str
+    payment_id: str
+    # In minor units. 0 voids.
+    posted_amount: int
 
 
 @dataclass(frozen=True, slots=True)
 class Draft:
     """The content of a file of `nilvara draft`. `Account` prepares one.
 
-    `transfers`, `new_policy`, `payment_id`, `is_cancellation`, `not_before_ms`, `deadline` and `fee` come from the
-    signed bytes: check them before signing.
+    `action`, `transfers`, `new_policy`, `decision`, `payment_id`, `is_cancellation`, `not_before_ms`, `deadline` and
+    `fee` come from the signed bytes: check them before signing.
     """
 
     genesis: Genesis = field(repr=False, compare=False)
@@ -94,13 +125,29 @@ class Draft:
         return self.body.payments[0].id.hex() if isinstance(self.body, Batch) else None
 
     @property
+    def action(self) -> str | None:
+        """As in `PaymentStatus`, such as `transfer`, `queued_transfer` or `hold`. None for a plain transaction."""
+        if not isinstance(self.body, Batch):
+            return None
+        if self.decision and not self.decision.posted_amount:
+            return "void"
+        action = self.body.payments[0].action
+        return ACTION_NAMES[action[:1]] or TERMS_NAMES[action[TERMS_OFFSET : TERMS_OFFSET + 1]]
+
+    @property
+    def decision(self) -> Decision | None:
+        if not (isinstance(self.body, Batch) and (action := self.body.payments[0].action).startswith(DECIDE_TAG)):
+            return None
+        return Decision(format_address(action[1:33]), action[33:-8].hex(), int.from_bytes(action[-8:], "little"))
+
+    @property
     def is_cancellation(self) -> bool:
         """Whether the draft cancels `payment_id`, as the withdrawal of an offer does."""
         return isinstance(self.body, Batch) and self.body.payments[0].action == CANCEL
 
     @property
     def not_before_ms(self) -> int | None:
-        """Set for a trade, which binds both parties until `deadline`."""
+        """Set for a queued transfer, a hold, and a trade, which binds both parties until `deadline`."""
         return get_not_before_ms(self.body.payments[0].action) if isinstance(self.body, Batch) else None
 
     @property
@@ -117,19 +164,29 @@ class Draft:
     def signers(self) -> list[str]:
         return [format_address(key) for key in sorted(self._get_signatures())]
 
-    def add_signature(self, key: SecretKey, client: Client | None = None, *, from_height: int | None = None) -> Self:
-        """Signing again has no effect. `client` confirms that `payment_id` is neither settled nor cancelled.
+    def add_signature(
+        self, key: SecretKey, client: Client | None = None, *, from_height: int | None = None, is_offline: bool = False
+    ) -> Self:
+        """Signing again has no effect. `client` confirms `policy`, and that `payment_id` is still open.
 
-        A keyed transfer or policy needs that, because whoever prepared the draft could otherwise make a key pay twice.
+        A draft with a `payment_id`, other than a cancellation, needs that, because whoever prepared it could otherwise
+        make a key pay twice. Pass `is_offline` only for an `id` that has passed the check on another machine.
         """
         if key.signer not in self.policy.keys:
             raise InvalidInputError(f"key {key.signer} is not in the signing policy of account {self.account}")
-        if isinstance(batch := self.body, Batch) and not self.is_cancellation:
-            if client:
-                client.genesis.verify_network_id(self.genesis.network_id.hex())
+        batch = self.body if isinstance(self.body, Batch) and not self.is_cancellation else None
+        if client:
+            client.genesis.verify_network_id(self.genesis.network_id.hex())
+            if batch:
                 check_open_payment(client.pool, batch.sender, batch.payments[0], from_height, batch.checked_height)
-            elif self.kind == "transaction":
-                raise InvalidInputError("client is None, but each signer of a keyed draft must look its payment id up")
+            account = fetch_account(client.pool, self.account)
+            is_current = SigningPolicy.from_json(account["signing_policy"]) == self.policy
+            verify_condition(is_current, "the draft's signing policy is not the account's current one")
+            if isinstance(self.body, Body) and self.body.lane == POLICY_LANE:
+                is_next = self.body.sequence <= select_policy_slot(account)[1]
+                verify_condition(is_next, "the draft's sequence number is that of a later policy change")
+        elif batch and not is_offline:
+            raise InvalidInputError("client is None, but each signer of a keyed draft must look its payment id up")
         self._get_signatures()[key.public_key] = key.sign_message(self._compute_signing_hash())
         return self
 
@@ -190,13 +247,16 @@ class Draft:
 
 
 def _list_kinds(body: Body | Batch) -> list[DraftKind]:
-    """Returns none for a batch whose properties would not show a signer everything that it does."""
+    """Returns none for a body whose properties would not show a signer everything that it does."""
     if isinstance(body, Body):
-        return ["transaction"]
-    payment, is_complete = body.payments[0], len(body.payments) == 1 and body.is_long_lived and not body.is_atomic
-    if not is_complete or payment.deadline_ms is None or payment.action.startswith(RESOLVE_TAG):
+        is_policy_change = body.operations[0].new_policy is not None
+        is_in_wrong_lane = bool(body.list_legs()) if body.lane == POLICY_LANE else is_policy_change
+        return [] if is_in_wrong_lane else ["transaction"]
+    payment = body.payments[0]
+    if len(body.payments) > 1 or body.is_atomic or payment.secondary_id or payment.action[:1] not in ACTION_NAMES:
+        return []
+    if payment.deadline_ms is None and (body.is_long_lived or payment.action.startswith(QUEUE_TAG)):
         return []
     if body.is_exchange:
-        return ["offer", "acceptance"]
-    is_visible = payment.legs or payment.new_policy or payment.action == CANCEL
-    return ["transaction"] if is_visible and not body.fee_payer and not payment.action.startswith(QUEUE_TAG) else []
+        return ["offer", "acceptance"] if body.is_long_lived else []
+    return [] if body.fee_payer else ["transaction"]

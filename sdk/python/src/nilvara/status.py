@@ -120,6 +120,10 @@ class PaymentStatus(NamedTuple):
     action: str | None = None
     # What a final hold has paid, in minor units.
     posted_amount: int | None = None
+    # For the resolution of a trade, the transaction that has queued it.
+    queuing_id: str | None = None
+    # The last height at which the sender has signed the id again after this settlement or cancellation.
+    reuse_height: int | None = None
 
     @classmethod
     def from_json(cls, view: Json) -> Self:
@@ -128,7 +132,8 @@ class PaymentStatus(NamedTuple):
             return cls(*fields, content_hash=view["content_hash"])
         position, risk = Position.from_json(view["position"]), Risk.from_json(view)
         amount = int(view["posted_amount"]) if "posted_amount" in view else None
-        return cls(*fields, position, risk, view["payment_index"], view["content_hash"], view.get("action"), amount)
+        details = (view.get("action"), amount, view.get("queuing_id"), view.get("reuse_height"))
+        return cls(*fields, position, risk, view["payment_index"], view["content_hash"], *details)
 
     @property
     def id(self) -> str:

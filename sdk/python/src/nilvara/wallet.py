@@ -1,5 +1,6 @@
 """Pays from one account with one key."""
 
+import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
@@ -14,12 +15,11 @@ from ._batch import (
     compute_content_hash,
     convert_time,
     derive_payment_id,
-    encode_decision,
     encode_instruction,
-    generate_payment_id,
     select_payment_id,
 )
-from ._http import limit_call
+from ._decisions import Decider
+from ._http import check_timeout, limit_call
 from ._journal import JournalEntry, PaymentJournal
 from ._lane_signer import LaneSigner
 from ._lanes import WALLET_LANES, check_validity
@@ -214,29 +214,13 @@ class Wallet:
         """Pays `funds`, a currency code and an amount, of a hold of `sender` to its recipient, and releases the rest.
 
         The recipient can post any part, and the sender only the whole. Ends like a keyed `send_transfer`.
+        Raises `PaymentConflictError` if no hold is open, and `sender` has used the id for several.
         """
-        hold_id, currency = select_payment_id(idempotency_key, payment_id), self._genesis.get_currency(funds[0])
-        action = encode_decision(parse_address(sender), hold_id, currency.to_minor_units(funds[1]))
-        # A decision states minor units and no currency.
-        query = {"sender": sender, "payment_id": hold_id.hex()}
-        for page in self._pool.fetch_from_all(f"accounts/{self.address}/instructions", query):
-            if (views := page["instructions"]) and (code := views[0]["legs"][0]["asset"]) != currency.code:
-                raise InvalidInputError(f"the hold's currency is {code}, not {currency.code}")
-        # A posted hold settles its id for good, so no later hold needs the same decision.
-        call = self._create_call(bytes.fromhex(compute_content_hash(action)), action, None, timeout, max_risk)
-        if (decision := self._engine.run_call(call)).is_final or not decision.position:
-            return _require_success(decision)
-        # Another decision may have posted the same funds.
-        _, [hold] = look_up_payments(self._pool, sender, [hold_id], self._from_height, decision.position.height)
-        if hold.is_final and hold.action == "hold":
-            expected = (hold.payment_id, currency.code, str(currency.to_minor_units(funds[1])))
-            for leg in self._pool.fetch_with_retries(f"transactions/{hold.id}/content", {})["transfers"]:
-                if (leg["payment_id"], leg["asset"], leg["amount"]) == expected and self.address in (
-                    leg["sender"],
-                    leg["recipient"],
-                ):
-                    return hold
-        raise RejectedError(decision)
+        currency, decider = (
+            self._genesis.get_currency(funds[0]),
+            self._create_decider(sender, select_payment_id(idempotency_key, payment_id), timeout),
+        )
+        return decider.post_hold(currency.code, currency.to_minor_units(funds[1]), max_risk)
 
     def void_instruction(
         self,
@@ -250,16 +234,13 @@ class Wallet:
 
         Returns the status of the instruction, which is `queued` until the other party of a trade consents too.
         """
-        instruction_id = select_payment_id(idempotency_key, payment_id)
-        # A consent to an expired trade says nothing about a later one with its id, so each call decides anew.
-        call = PaymentCall(generate_payment_id(), encode_decision(parse_address(sender), instruction_id, 0), timeout)
-        call.from_height = self._pool.get_recent_height()
-        decision = self._engine.run_call(call)
-        height = decision.position.height if decision.position else 0
-        _, [status] = look_up_payments(self._pool, sender, [instruction_id], self._from_height, height)
-        if not (status.is_outcome or decision.is_final):
-            raise RejectedError(decision)
-        return status
+        return self._create_decider(sender, select_payment_id(idempotency_key, payment_id), timeout).void_instruction()
+
+    def _create_decider(self, sender: str, payment_id: bytes, timeout: float) -> Decider:
+        parse_address(sender)
+        check_timeout(timeout)
+        end_time = time.monotonic() + timeout
+        return Decider(self._pool, self._engine, self.address, self._from_height, sender, payment_id, end_time)
 
     def get_payment(self, idempotency_key: str | None = None, *, payment_id: str | None = None) -> PaymentStatus:
         """Like `Client.get_payment`, for this account."""
@@ -315,7 +296,7 @@ class Wallet:
             not_before=not_before,
             acceptance_period=acceptance_period,
         )
-        return draft.add_signature(self._key).to_offer()
+        return draft.add_signature(self._key, is_offline=True).to_offer()
 
     def accept_offer(
         self,
