@@ -74,7 +74,8 @@ pub struct PaymentStatus {
     #[schema(value_type = String)]
     pub payment_id: PaymentId,
     pub status: PaymentState,
-    /// Set if `status` is `unknown`, `pending`, `rejected` or `expired`.
+    /// Set if `status` is `unknown`, `pending`, `rejected` or `expired`. A `queued` instruction with `keys_changed` can no longer
+    /// settle, and one of the next blocks rejects it.
     pub reason: Option<Reason>,
     /// The transaction of the outcome, or the pending one.
     #[schema(value_type = Option<String>)]
@@ -87,6 +88,9 @@ pub struct PaymentStatus {
     pub action: Option<ActionKind>,
     /// Set for an outcome.
     pub position: Option<Position>,
+    /// The time of the block at `position`, unless its `block_hash` is null.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timestamp_ms: Option<u64>,
     /// The payment's index in the transaction at `position`.
     pub payment_index: Option<u8>,
     /// Present for a final hold: what it has paid, in minor units. It has released the rest.

@@ -22,6 +22,7 @@ mod statement_camt;
 mod statement_csv;
 mod statement_entry;
 mod truncation;
+mod value_dates;
 
 pub use csv_file::parse_date;
 pub use file_draft::*;

@@ -10,7 +10,6 @@ use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use jiff::Timestamp;
 use nilvara_api::Reason;
-use nilvara_client::Client;
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_iso20022::{
     AccountId, MAX_DOCUMENT_BYTES,
@@ -20,7 +19,7 @@ use nilvara_iso20022::{
 use nilvara_types::{Genesis, PaymentId, PublicKey, Transfer};
 
 use crate::{
-    FileOptions, IsoNames, PaymentFile, PaymentRow, RowErrors, RowResult, RowStatus, RunOptions,
+    FileOptions, IsoNames, PaymentFile, PaymentRow, RowErrors, RowResult, RowStatus,
     payment_file::{MAX_ROW_COUNT, parse_reference},
 };
 
@@ -178,29 +177,6 @@ impl PaymentFile {
             errors.0.iter_mut().for_each(|(number, cause)| *cause = label_cause(&ids[number - 1].1, cause));
         }
         errors
-    }
-
-    /// A payment that has settled before a row's execution date is not that row. Reporting it as paid would hide a recurring
-    /// payment with a reused id.
-    pub(crate) async fn check_reused_ids(&self, client: &Client, options: &RunOptions) -> Result<()> {
-        let mut rows = Vec::from_iter(self.list_rows(RowStatus::AlreadyPaid).filter(|_| self.initiation.is_some()));
-        while let Some(time) = rows.iter().filter_map(|row| row.value_time).max() {
-            let last_height = match client.find_height(time.as_millisecond().try_into().unwrap_or_default()).await {
-                Err(_) if options.from_height.is_some() => break,
-                view => {
-                    view.with_context(|| format!("cannot find the height of {time}; add a node that has it"))?.height
-                }
-            };
-            rows.retain(|row| row.result.height <= Some(last_height));
-            let cause = format!(
-                "it was paid before this row's ReqdExctnDt of {time}; use a new {KEY_NAME} only for another payment, and otherwise \
-                 remove the row or restore its date"
-            );
-            let early_rows = rows.iter().filter(|row| row.value_time == Some(time));
-            let errors = RowErrors(early_rows.map(|row| (row.number, cause.clone())).collect());
-            ensure!(errors.0.is_empty(), self.label_errors(errors));
-        }
-        Ok(())
     }
 
     /// Writes pain.002 for a file that was read from pain.001.

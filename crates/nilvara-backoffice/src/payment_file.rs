@@ -57,6 +57,8 @@ pub struct PaymentRow {
     pub(crate) is_deferred: bool,
     /// The start of the row's latest value date.
     pub(crate) value_time: Option<Timestamp>,
+    /// The time of the block that has paid the row, if a look-up has reported it.
+    pub(crate) settlement_time_ms: Option<u64>,
     /// Set by the checks if the row is to be queued until `value_time`. The end of its wait for funds.
     pub(crate) queue_deadline_ms: Option<u64>,
     /// Why the row must not be sent. It is no error once the row has settled, as it may have under an earlier release.
@@ -80,6 +82,7 @@ impl PaymentRow {
             secondary_id,
             is_deferred: false,
             value_time,
+            settlement_time_ms: None,
             queue_deadline_ms,
             defect,
         }

@@ -42,8 +42,8 @@ pub struct RunOptions {
 
 /// The nodes cannot tell yet whether a row is paid.
 #[derive(Debug, thiserror::Error)]
-#[error("the timeout has passed, and {0}")]
-pub struct UncertainRows(String);
+#[error("{0}")]
+pub struct UncertainRows(pub(crate) String);
 
 /// What authorizes the payments of a run.
 pub enum Payer {
@@ -213,8 +213,14 @@ impl PaymentRun {
         loop {
             let ends_expired_rows = self.find_cancelling_key().is_some();
             let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options, ends_expired_rows).await?;
+            if let Some(row_number) = open_rows.voided_row_number {
+                let cause =
+                    format!("row {row_number} is still queued, although a change of the account's keys has voided it");
+                self.wait_for_next_poll(cause).await?;
+                continue;
+            }
             if self.file.count_rows(RowStatus::Unpaid) == 0 {
-                return self.file.check_reused_ids(&self.client, &self.options).await;
+                return self.file.check_value_dates(&self.client, self.options.from_height).await;
             }
             if min_height == 0 && open_rows.needs_references() && !self.options.skips_propagation {
                 min_height = self.wait_for_propagation().await?;
@@ -247,7 +253,7 @@ impl PaymentRun {
             }
             ensure!(errors.0.is_empty(), self.file.label_errors(errors));
             (self.checked_height, self.ledger_time_ms) = (reconciliation.checked_height, reconciliation.ledger_time_ms);
-            return self.file.check_reused_ids(&self.client, &self.options).await;
+            return self.file.check_value_dates(&self.client, self.options.from_height).await;
         }
     }
 
@@ -270,7 +276,7 @@ impl PaymentRun {
 
     async fn wait_for_next_poll(&self, cause: String) -> Result<(), UncertainRows> {
         if self.get_wait_options().timeout.is_zero() {
-            return Err(UncertainRows(cause));
+            return Err(UncertainRows(format!("the timeout has passed, and {cause}")));
         }
         sleep(POLL_INTERVAL).await;
         Ok(())

@@ -61,6 +61,8 @@ pub(crate) struct OpenRows {
     keyed_transaction_ids: HashSet<TransactionId>,
     /// Without its `results`.
     payments: PaymentList,
+    /// A row whose instruction can no longer settle. It can be queued again only once the ledger has rejected that.
+    pub voided_row_number: Option<usize>,
 }
 
 /// The transfers with the recipient, asset and reference of some rows.
@@ -93,6 +95,9 @@ impl PaymentFile {
         let mut payments =
             client.look_up_payments(sender, &ids, options.from_height).await.map_err(describe_lookup_error)?;
         let mut rows = Vec::from_iter(indexes.into_iter().zip(std::mem::take(&mut payments.results)));
+        let voided_row =
+            rows.iter().find(|(_, status)| status.status == PaymentState::Queued && status.reason.is_some());
+        let voided_row_number = voided_row.map(|(index, _)| self.rows[*index].number);
         rows.retain(|(index, status)| {
             let row = &mut self.rows[*index];
             let is_identified_by_key = options.allows_repeated_references && row.has_key;
@@ -111,7 +116,7 @@ impl PaymentFile {
         let respelled_rows = respelled_rows.map(|(index, status)| (&self.rows[*index], status.transaction_id));
         let keyed_rows = paid_rows.chain(respelled_rows).filter(|(row, _)| row.has_key);
         let keyed_transaction_ids = keyed_rows.filter_map(|(_, transaction_id)| transaction_id).collect();
-        Ok(OpenRows { rows, keyed_transaction_ids, payments })
+        Ok(OpenRows { rows, keyed_transaction_ids, payments, voided_row_number })
     }
 
     /// Gives a result to each open row that has settled under another id, or with its reference in another spelling.
@@ -120,7 +125,7 @@ impl PaymentFile {
         client: &Client,
         sender: &PublicKey,
         options: &RunOptions,
-        OpenRows { rows: open_rows, keyed_transaction_ids, payments }: OpenRows,
+        OpenRows { rows: open_rows, keyed_transaction_ids, payments, .. }: OpenRows,
     ) -> Result<Reconciliation> {
         let (queries, query_indexes) = self.list_queries(client, open_rows.iter().map(|(index, _)| *index));
         // An instruction that is no longer listed has settled at a height that the next look-up covers.
@@ -278,11 +283,12 @@ impl PaymentRow {
         let has_action = |is_queued| status.content_hash == Some(self.to_action(is_queued).compute_content_hash());
         let row_status = match status.status {
             PaymentState::Final if has_action(false) || has_action(true) => RowStatus::AlreadyPaid,
-            PaymentState::Queued if has_action(true) => RowStatus::Queued,
+            PaymentState::Queued if status.reason.is_none() && has_action(true) => RowStatus::Queued,
             PaymentState::Cancelled => RowStatus::Cancelled,
             _ => return false,
         };
         self.result = RowResult::new(row_status, status.transaction_id, status.position, status.risk.as_ref());
+        self.settlement_time_ms = status.timestamp_ms;
         true
     }
 
@@ -303,12 +309,13 @@ impl PaymentRow {
         }
         self.result =
             RowResult::new(RowStatus::AlreadyPaid, status.transaction_id, status.position, status.risk.as_ref());
+        self.settlement_time_ms = status.timestamp_ms;
         Ok(())
     }
 
     /// `matches` have the row's recipient, asset and reference, and ids that no row has.
     fn record_other_transfers(&mut self, matches: &[ReferenceMatch]) -> Result<(), String> {
-        let mut settled = matches.iter().filter(|transfer| transfer.position.is_some());
+        let settled = matches.iter().filter(|transfer| transfer.position.is_some());
         let Some(first) = settled.clone().next() else { return Ok(()) };
         if self.has_key {
             return Err(format!(
@@ -317,9 +324,11 @@ impl PaymentRow {
                 self.transfer.reference, self.key_name, first.transaction_id
             ));
         }
-        let transfer = settled.find(|transfer| transfer.amount == self.transfer.amount);
+        let mut equal_transfers = settled.filter(|transfer| transfer.amount == self.transfer.amount);
+        // If any has settled after the value date, the last one has.
+        let transfer = if self.value_time.is_some() { equal_transfers.next_back() } else { equal_transfers.next() };
         let transfer = transfer.ok_or_else(|| self.describe_reuse(Some(first.transaction_id)))?;
-        self.reported_id = transfer.payment_id;
+        (self.reported_id, self.settlement_time_ms) = (transfer.payment_id, transfer.timestamp_ms);
         self.result = RowResult::new(RowStatus::AlreadyPaid, Some(transfer.transaction_id), transfer.position, None);
         Ok(())
     }

@@ -19,6 +19,7 @@ use crate::{
     admission::{SenderState, check_includable},
     execution::list_credits,
     instructions::InstructionFeed,
+    instructions::InstructionReader,
     legacy::Capacity,
     mempool::{Access, Mempool, Slot, get_slot},
     prefetch::{BATCH_OPERATION_COUNT, list_execution_keys, split_batches},
@@ -89,6 +90,11 @@ impl LedgerReader {
             chain: tables.inspect_account(key, |account| account.chain),
             last_legacy_height: tables.globals.last_legacy_height,
         })
+    }
+
+    /// See [`InstructionReader::is_instruction_voided`].
+    pub fn is_instruction_voided(&self, sender: &PublicKey, id: &PaymentId) -> Option<bool> {
+        self.read_final(|tables| tables.is_instruction_voided(sender, id))
     }
 
     /// Caches the records that `transactions` use, so that their admission and execution do not wait for the disk.

@@ -7,7 +7,7 @@ use std::sync::{
 
 use nilvara_backoffice::{IsoNames, prepare_return};
 use nilvara_ledger::SetFinder;
-use nilvara_types::{Decision, Instruction, Role, SignedBatch, Terms, Trade};
+use nilvara_types::{Decision, Instruction, Role, SignedBatch, SigningPolicy, Terms, Trade};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -89,6 +89,66 @@ async fn ascii_copy_of_a_queued_row_is_refused() {
     }
     let rows = "@,USD,2.00,Geb?hr 7,b,2100-01-02\n@,USD,1.00,Gebähr 7,c,2100-01-02\n";
     assert_eq!(schedule_rows(&node, rows).await, [RowStatus::Queued; 2]);
+}
+
+#[tokio::test]
+async fn payment_before_the_value_date_is_not_the_row() {
+    for [first_key, second_key] in [["", ""], ["a", "a"], ["a", ""]] {
+        let node = start_node_in_2100();
+        assert_eq!(schedule_rows(&node, &format!("@,USD,1.00,rent,{first_key},2099-12-01\n")).await, [RowStatus::Paid]);
+        for _ in 0..2 {
+            let run = prepare_dated_rows(&node, &format!("@,USD,1.00,rent,{second_key},2100-02-01\n")).await;
+            assert_refused(run, "it was paid before this row's value date of 2100-02-01");
+            advance_time(&node, 40 * DAY);
+        }
+        let row = format!("@,USD,1.00,rent,{second_key},2100-01-01\n");
+        assert_eq!(schedule_rows(&node, &row).await, [RowStatus::AlreadyPaid]);
+    }
+}
+
+#[tokio::test]
+async fn value_date_is_checked_without_the_blocks_around_it() {
+    let (node, pruned_node) = (start_node_in_2100(), TestNode::start());
+    assert_eq!(schedule_rows(&node, "@,USD,1.00,INV-1,a,\n").await, [RowStatus::Paid]);
+    while node.store().get_stored_height() % EPOCH_LENGTH != 0 {
+        node.advance_ledger_time(DAY);
+        node.finalize_mempool();
+    }
+    pruned_node.install_snapshot(&node);
+    pruned_node.index_peers().add_node(&node, |_| {});
+    pruned_node.advance_ledger_time(Duration::from_secs(4_102_444_800) + 400 * DAY);
+    pruned_node.finalize_mempool();
+    assert_eq!(schedule_rows(&pruned_node, "@,USD,1.00,INV-2,b,1999-01-01\n").await, [RowStatus::Paid]);
+    assert_eq!(schedule_rows(&pruned_node, "@,USD,1.00,INV-2,b,1999-01-01\n").await, [RowStatus::AlreadyPaid]);
+    let prepare_row = async |nodes: &[&TestNode], from_height| {
+        let content = format!("{DATED_HEADER}@,USD,1.00,INV-1,a,2100-01-03\n");
+        let (file, options) =
+            (read_file(&node, &content, &FileOptions::default())?, RunOptions { from_height, ..create_options() });
+        PaymentRun::prepare(create_client(nodes), derive_account_key(0), file, options).await
+    };
+    for from_height in [None, Some(1)] {
+        assert_refused(prepare_row(&[&pruned_node], from_height).await, "none can tell whether row 2 was paid before");
+        assert_refused(prepare_row(&[&pruned_node, &node], from_height).await, "it was paid before");
+    }
+}
+
+#[tokio::test]
+async fn row_that_a_change_of_keys_has_voided_is_queued_again() {
+    let (node, row) = (start_node_in_2100(), "@,USD,1.00,INV-1,order-1,2100-01-05\n");
+    assert_eq!(schedule_rows(&node, row).await, [RowStatus::Queued]);
+    let key = nilvara_client::AccountKey::from(derive_account_key(1)).with_address(derive_address(0));
+    let action = Action::SetPolicy(SigningPolicy { threshold: 1, keys: vec![key.public_key()] });
+    node.finalize_transactions(&[sign_action(&node, PaymentId([1; 16]), action).await]);
+    let prepare_row = async |options| {
+        let file = read_file(&node, &format!("{DATED_HEADER}{row}"), &FileOptions::default())?;
+        let options = RunOptions { queue_duration: Some(DAY), ..options };
+        node.finalize_until(PaymentRun::prepare(create_client(&[&node]), key.clone(), file, options)).await
+    };
+    assert_refused(prepare_row(create_options_with_timeout(0)).await, "keys has voided it");
+    advance_time(&node, Duration::ZERO);
+    settle_run(&node, &mut prepare_row(create_options()).await.unwrap()).await;
+    advance_time(&node, 9 * DAY / 2);
+    assert_paid_once(&node, 1).await;
 }
 
 #[tokio::test]

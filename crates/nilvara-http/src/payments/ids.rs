@@ -29,7 +29,12 @@ enum Record {
     Unknown(Reason),
     NotFound,
     Pending(PendingTransaction),
-    Outcome { entry: Box<OutcomeEntry>, block: Option<BlockSummary> },
+    /// `is_voided` tells that a change of keys keeps the open instruction from settling.
+    Outcome {
+        entry: Box<OutcomeEntry>,
+        block: Option<BlockSummary>,
+        is_voided: bool,
+    },
 }
 
 impl Record {
@@ -41,7 +46,7 @@ impl Record {
     fn is_open(&self, after_height: Option<u64>) -> bool {
         match self {
             Self::Unknown(reason) => *reason == Reason::Syncing,
-            Self::NotFound | Self::Pending(_) => true,
+            Self::NotFound | Self::Pending(_) | Self::Outcome { is_voided: true, .. } => true,
             Self::Outcome { entry, .. } => !self.is_terminal() && entry.location.height <= after_height.unwrap_or(0),
         }
     }
@@ -188,6 +193,17 @@ fn read_records(
             || entry.is_some_and(|entry| entry.outcome == Outcome::Queued);
         match (select_attempt(id, attempts, outcome_height).filter(|_| !is_awaited), entry) {
             (Some(attempt), _) => Ok(Record::Pending(attempt)),
+            (None, Some(entry)) if entry.outcome == Outcome::Queued => {
+                // The index lacks the block that has just resolved it.
+                let Some(is_voided) = context.backend.ledger().is_instruction_voided(&index.account, id) else {
+                    return Ok(Record::Unknown(Reason::Syncing));
+                };
+                Ok(Record::Outcome {
+                    entry: entry.into(),
+                    block: reader.read_summary(entry.location.height)?,
+                    is_voided,
+                })
+            }
             (None, Some(entry)) => read_outcome(&mut reader, entry),
             (None, None) => Ok(Record::NotFound),
         }
@@ -196,7 +212,7 @@ fn read_records(
 }
 
 fn read_outcome(reader: &mut AccountReader, entry: OutcomeEntry) -> nilvara_index::Result<Record> {
-    Ok(Record::Outcome { entry: entry.into(), block: reader.read_summary(entry.location.height)? })
+    Ok(Record::Outcome { entry: entry.into(), block: reader.read_summary(entry.location.height)?, is_voided: false })
 }
 
 /// Returns the oldest attempt that an outcome at `outcome_height` has not voided, and prefers one that may settle.
@@ -229,6 +245,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
             content_hash: None,
             action: None,
             position: None,
+            timestamp_ms: None,
             payment_index: None,
             posted_amount: None,
             queuing_id: None,
@@ -252,18 +269,19 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     ..not_found
                 }
             }
-            Record::Outcome { entry, block } => {
+            Record::Outcome { entry, block, is_voided } => {
                 let (height, stored_risk) =
                     (entry.location.height, block.map_or(MISSING_BLOCK_RISK, |block| block.risk));
                 let risk = risks.entry(height).or_insert_with(|| context.compute_risk(height, stored_risk));
                 PaymentStatus {
                     payment_id,
                     status: entry.outcome.into(),
-                    reason: Reason::from_outcome(entry.outcome),
+                    reason: Reason::from_outcome(entry.outcome).or(is_voided.then_some(Reason::KeysChanged)),
                     transaction_id: Some(entry.transaction_id),
                     content_hash: Some(entry.content_hash),
                     action: Some(entry.action),
                     position: Some(create_position(entry.location, block)),
+                    timestamp_ms: block.map(|block| block.timestamp_ms),
                     payment_index: Some(entry.payment_index),
                     posted_amount: entry.posted_amount,
                     queuing_id: entry.queuing_id,

@@ -96,6 +96,16 @@ pub trait InstructionReader: StateReader {
         self.read_value(&create_instruction_key(number)).filter(|_| !self.read_resolved_group(number).contains(number))
     }
 
+    /// Returns whether a change of the keys of `sender` keeps its instruction from settling. Returns `None` if those keys have
+    /// ever changed, and the instruction is not open.
+    fn is_instruction_voided(&self, sender: &PublicKey, id: &PaymentId) -> Option<bool> {
+        let Some(first_valid_number) = self.read_value::<InstructionNumber>(&create_policy_change_key(sender)) else {
+            return Some(false);
+        };
+        let open = self.find_instruction_by_id(sender, id)?;
+        Some(open.number < first_valid_number && !open.instruction.is_hold() && !open.is_decided())
+    }
+
     fn get_held_amount(&self, address: &PublicKey, asset: &Asset) -> Amount {
         self.read_value(&create_held_key(address, asset)).unwrap_or(0)
     }
