@@ -12,7 +12,7 @@
 
 ## Identity
 
-A queued row has the same id, but its content hash covers the date. So a row matches either hash, and a settled one is still recognized by its reference after its date was edited or removed. A queued one with another date is refused: the ledger
+A queued row has the same id, but its content hash covers the date. So a row matches either hash, and a settled one is still recognized by its reference after its date was removed or moved back. With a date after its settlement it is refused, because that also hid next month's rent. A queued one with another date is refused: the ledger
 cannot move it, and `queued` would hide that the new date has no effect.
 
 The look-up by reference finds only settled and pending transfers. With that alone, a file with regenerated keys would queue every row a second time. So `pay` first lists the account's open instructions, and accepts the look-up by reference only at or above

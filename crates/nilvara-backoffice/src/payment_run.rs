@@ -7,7 +7,8 @@ use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use nilvara_api::{Account, NodeStatus, PaymentState, Reason};
 use nilvara_client::{
-    AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet, add_duration,
+    AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, RequestError, WaitOptions,
+    Wallet, add_duration,
 };
 use nilvara_spreadsheet::is_formatted_letter_amount;
 use nilvara_types::{Payment, PublicKey, Transaction};
@@ -53,6 +54,16 @@ pub enum Payer {
     Draft(Box<FileDraft>),
 }
 
+impl Payer {
+    pub fn get_address(&self) -> Result<PublicKey> {
+        Ok(match self {
+            Self::Key(key) => key.address(),
+            Self::Account(address) => *address,
+            Self::Draft(draft) => draft.get_first_batch()?.sender,
+        })
+    }
+}
+
 impl<K: Into<AccountKey>> From<K> for Payer {
     fn from(key: K) -> Self {
         Self::Key(key.into())
@@ -81,11 +92,7 @@ impl PaymentRun {
         options: RunOptions,
     ) -> Result<Self> {
         let payer = payer.into();
-        let sender = match &payer {
-            Payer::Key(key) => key.address(),
-            Payer::Account(address) => *address,
-            Payer::Draft(draft) => draft.get_first_batch()?.sender,
-        };
+        let sender = payer.get_address()?;
         file.check_debtor(&sender)?;
         if let (Some(name), Some(_)) = (&file.ignored_date_column, options.queue_duration) {
             bail!("the file has no column value_date, but dates in {name:?}; rename that column, or omit --schedule");
@@ -209,10 +216,25 @@ impl PaymentRun {
 
     /// A positive `min_height` replaces the wait for other transfers.
     async fn check_rows_at(&mut self, mut min_height: u64) -> Result<()> {
-        let sender = self.account.address;
+        let (sender, mut is_confirmed) = (self.account.address, false);
         loop {
+            let queued_count = self.file.count_rows(RowStatus::Queued);
             let ends_expired_rows = self.find_cancelling_key().is_some();
             let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options, ends_expired_rows).await?;
+            if !is_confirmed && self.file.count_rows(RowStatus::Queued) > queued_count {
+                // A later block may have ended these instructions. The next look-up skips the nodes below the confirmed height.
+                self.client.confirm_answer(|| self.client.get_account(&sender)).await?;
+                for index in self.file.list_indexes(RowStatus::Queued) {
+                    self.file.rows[index].result = RowResult::default();
+                }
+                is_confirmed = true;
+                continue;
+            }
+            if let Some(reason) =
+                open_rows.get_withheld_reason().filter(|_| self.file.count_rows(RowStatus::Queued) > queued_count)
+            {
+                bail!(RequestError::WithheldFinality(reason));
+            }
             if let Some(row_number) = open_rows.voided_row_number {
                 let cause =
                     format!("row {row_number} is still queued, although a change of the account's keys has voided it");
@@ -374,7 +396,12 @@ impl PaymentRun {
         while !indexes.is_empty() {
             indexes.iter().for_each(|&index| self.file.rows[index].result.status = RowStatus::Pending);
             let ids = Vec::from_iter(indexes.iter().map(|&index| self.file.rows[index].id));
+            // The rejections have come from a current node, and no look-up falls below their height.
             let list = self.client.look_up_payments(&self.account.address, &ids, self.options.from_height).await?;
+            if let Some(reason) = list.withheld_reason {
+                self.wait_for_next_poll(format!("finality is withheld ({reason})")).await?;
+                continue;
+            }
             for (&index, status) in indexes.iter().zip(&list.results) {
                 let row = &mut self.file.rows[index];
                 if !row.record_status(status) && status.status != PaymentState::Pending {

@@ -78,6 +78,10 @@ impl OpenRows {
     pub fn needs_references(&self) -> bool {
         !self.rows.is_empty()
     }
+
+    pub fn get_withheld_reason(&self) -> Option<Reason> {
+        self.payments.withheld_reason
+    }
 }
 
 impl PaymentFile {

@@ -25,7 +25,7 @@ pub const DATED_HEADER: &str = "recipient,asset,amount,reference,idempotency_key
 async fn prepare_dated_rows(node: &TestNode, rows: &str) -> Result<PaymentRun> {
     let file = read_file(node, &format!("{DATED_HEADER}{rows}"), &FileOptions::default())?;
     let options = RunOptions { queue_duration: Some(DAY), ..create_options() };
-    PaymentRun::prepare(create_client(&[node]), derive_account_key(0), file, options).await
+    node.finalize_until(PaymentRun::prepare(create_client(&[node]), derive_account_key(0), file, options)).await
 }
 
 pub fn list_statuses(run: &PaymentRun) -> Vec<RowStatus> {
@@ -111,7 +111,7 @@ async fn value_date_is_checked_without_the_blocks_around_it() {
     let (node, pruned_node) = (start_node_in_2100(), TestNode::start());
     assert_eq!(schedule_rows(&node, "@,USD,1.00,INV-1,a,\n").await, [RowStatus::Paid]);
     while node.store().get_stored_height() % EPOCH_LENGTH != 0 {
-        node.advance_ledger_time(DAY);
+        node.advance_ledger_time(10 * DAY);
         node.finalize_mempool();
     }
     pruned_node.install_snapshot(&node);
@@ -308,4 +308,17 @@ async fn a_run_of_one_row_does_not_read_every_open_instruction() {
     assert_eq!(schedule_rows(&node, &rows).await, [RowStatus::Queued; 200]);
     let byte_count = count_response_bytes(&node).await;
     assert!(byte_count < 4 * initial_count, "known issue: it has read {byte_count} bytes instead of {initial_count}");
+}
+
+#[tokio::test]
+async fn row_is_not_reported_as_queued_by_a_node_that_does_not_advance() {
+    let (node, row) = (start_node_in_2100(), "@,USD,1.00,INV-1,order-1,2100-01-02\n");
+    assert_eq!(schedule_rows(&node, row).await, [RowStatus::Queued]);
+    let file = read_file(&node, &format!("{DATED_HEADER}{row}"), &FileOptions::default()).unwrap();
+    let mut preparation =
+        std::pin::pin!(PaymentRun::prepare(create_client(&[&node]), derive_account_key(0), file, create_options()));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut preparation).await.is_err(), "the run needs a new block");
+    let id = PaymentId::from_idempotency_key("order-1").unwrap();
+    node.finalize_transactions(&[sign_action(&node, id, Action::Cancel).await]);
+    assert_eq!(list_statuses(&node.finalize_until(preparation).await.unwrap()), [RowStatus::Cancelled]);
 }

@@ -8,7 +8,7 @@ use nilvara_types::{Genesis, PendingReason, PublicKey, Transfer};
 use serde_json::json;
 
 use crate::{
-    retries::{create_key_directory, run_on_node},
+    retries::{create_key_directory, run_on_node, run_with_blocks},
     run_command,
 };
 
@@ -20,7 +20,7 @@ async fn payment_files_are_read_exactly_or_refused_with_the_cause() {
         let latin_bytes: Vec<_> =
             content.replace('@', &address.to_string()).chars().map(|character| character as u8).collect();
         fs::write(directory.path().join("rows.csv"), latin_bytes).unwrap();
-        run_on_node(&directory, &node, &format!("pay rows.csv --key 0.key --dry-run{options}")).await
+        run_with_blocks(&directory, &node, &format!("pay rows.csv --key 0.key --dry-run{options}")).await
     };
     let german = "recipient;asset;amount;reference;idempotency_key\r\n@;EUR;2.400,75;Gebühr;fee-1\r\n";
     for (content, options, expected) in [

@@ -89,7 +89,7 @@ async fn row_that_shares_only_its_key_or_only_its_reference_is_refused() {
 #[tokio::test]
 async fn keyless_row_is_found_and_cancelled_by_the_id_in_the_results_file() {
     let (directory, node) = create_fixture();
-    run_on_node(&directory, &node, &format!("{COMMAND} --dry-run --results ids.csv")).await.parse_json(0);
+    run_with_blocks(&directory, &node, &format!("{COMMAND} --dry-run --results ids.csv")).await.parse_json(0);
     let results = fs::read_to_string(directory.path().join("ids.csv")).unwrap();
     let id = results.trim_end().rsplit(',').next().unwrap().trim_matches('"');
     run_with_blocks(&directory, &node, &format!("cancel --payment-id {id} --key 0.key")).await.parse_json(0);
