@@ -110,10 +110,8 @@ async fn payment_before_the_value_date_is_not_the_row() {
 async fn value_date_is_checked_without_the_blocks_around_it() {
     let (node, pruned_node) = (start_node_in_2100(), TestNode::start());
     assert_eq!(schedule_rows(&node, "@,USD,1.00,INV-1,a,\n").await, [RowStatus::Paid]);
-    while node.store().get_stored_height() % EPOCH_LENGTH != 0 {
-        node.advance_ledger_time(10 * DAY);
-        node.finalize_mempool();
-    }
+    node.advance_ledger_time(10 * DAY);
+    while node.finalize_mempool().block.height() % EPOCH_LENGTH != 0 {}
     pruned_node.install_snapshot(&node);
     pruned_node.index_peers().add_node(&node, |_| {});
     pruned_node.advance_ledger_time(Duration::from_secs(4_102_444_800) + 400 * DAY);

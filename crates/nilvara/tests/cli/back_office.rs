@@ -8,7 +8,7 @@ use nilvara_types::{Genesis, PendingReason, PublicKey, Transfer};
 use serde_json::json;
 
 use crate::{
-    retries::{create_key_directory, run_on_node, run_with_blocks},
+    retries::{create_key_directory, run_with_blocks},
     run_command,
 };
 
