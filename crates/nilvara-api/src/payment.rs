@@ -106,6 +106,10 @@ pub struct PaymentStatus {
     /// height at which a block has queued, rejected or directly settled it. The status says nothing about that later use.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reuse_height: Option<u64>,
+    /// Present for a settlement or a cancellation if the node's index has every later block, so that an absent `reuse_height`
+    /// shows that the id is unique.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_reuse_checked: bool,
     /// Set for an outcome.
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
     #[schema(value_type = crate::risk::OptionalRisk)]

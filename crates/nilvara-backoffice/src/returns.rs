@@ -1,8 +1,11 @@
 //! Returns of received payments. The id of a return derives from its original, so the ledger settles it at most once.
 
-use std::str::FromStr;
+use std::{
+    str::FromStr,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{Cursor, ErrorCode, Event, PaymentState, PaymentStatus, TransferKind, TransferView};
@@ -42,7 +45,8 @@ fn compute_return_id(sender: &PublicKey, payment_id: PaymentId) -> PaymentId {
 
 /// Returns the payment by which `recipient` returns the payment `payment_id` of `sender` in full.
 ///
-/// If a return has settled, the result has that one's reason, so that sending it reports its outcome.
+/// Fails if the sender has used the id again, up to the highest height that `client` has seen. If a return has settled, the result
+/// has that one's reason, so that sending it reports its outcome.
 pub async fn prepare_return(
     client: &Client,
     recipient: &PublicKey,
@@ -50,16 +54,29 @@ pub async fn prepare_return(
     payment_id: PaymentId,
     reason: &ReturnReason,
 ) -> Result<Payment> {
-    let original = find_transfer(client, sender, payment_id, recipient)
-        .await
-        .context("cannot look up the payment")?
-        .with_context(|| {
-            format!("the final blocks have no transfer from {sender} to {recipient} with the id {payment_id}")
-        })?;
-    ensure!(sender != recipient, "the payment is from the account to itself");
-    let id = compute_return_id(sender, payment_id);
+    let list = client.look_up_payments(sender, &[payment_id], None).await.context("cannot look up the payment")?;
+    let (status, id) = (&list.results[0], compute_return_id(sender, payment_id));
     let earlier_return =
         find_transfer(client, recipient, id, sender).await.context("cannot look up earlier returns")?;
+    let reuse_height = find_reuse(client, sender, recipient, status, list.checked_height).await;
+    if let Some((first, height)) = status.position.zip(reuse_height.context("cannot check that the id is unique")?) {
+        bail!(
+            "the sender has used the id {payment_id} at the heights {} and {height}, so it names no single payment{}; return the \
+             amount of the statement's row with `nilvara transfer` and an idempotency key",
+            first.height,
+            if earlier_return.is_some() { ". The first one is returned" } else { "" }
+        );
+    }
+    ensure!(
+        status.status != PaymentState::Final || status.transaction_id.is_none_or(|id| id.is_batch()),
+        "payment {payment_id} is final, but an earlier release has made it without an id, so no return can name it; use \
+         `nilvara transfer` with an idempotency key"
+    );
+    let original = read_transfer(client, sender, status, recipient).await.context("cannot look up the payment")?;
+    let original = original.with_context(|| {
+        format!("the final blocks have no transfer from {sender} to {recipient} with the id {payment_id}")
+    })?;
+    ensure!(sender != recipient, "the payment is from the account to itself");
     let earlier_reason = earlier_return.and_then(|transfer| parse_claim(&transfer)).map(|(_, reason)| reason);
     let transfer = Transfer {
         recipient: *sender,
@@ -78,6 +95,8 @@ pub async fn return_payment(
     reason: &ReturnReason,
     options: WaitOptions,
 ) -> Result<PaymentResult> {
+    // A node that is behind could lack the payment that the caller means, and have an earlier one with its id.
+    wallet.client().confirm_answer(|| wallet.client().get_account(sender)).await?;
     let send_return = async || {
         let payment = prepare_return(wallet.client(), &wallet.address(), sender, payment_id, reason).await?;
         Ok(wallet.send_payment(payment, options.into()).await)
@@ -86,6 +105,35 @@ pub async fn return_payment(
         Err(PaymentError { cause: PaymentFailure::KeyReuse(_), .. }) => send_return().await,
         result => Ok(result),
     }
+}
+
+/// Returns a height at which `sender` has used an id again after its permanent `status`. The ledger allows that, because a sender
+/// asserts its own checked height. The history of `recipient` covers the heights that the look-up has not checked.
+async fn find_reuse(
+    client: &Client,
+    sender: &PublicKey,
+    recipient: &PublicKey,
+    status: &PaymentStatus,
+    checked_height: u64,
+) -> Result<Option<u64>, RequestError> {
+    let is_permanent = matches!(status.status, PaymentState::Final | PaymentState::Cancelled);
+    let Some(first) = status.position.filter(|_| is_permanent && status.reuse_height.is_none()) else {
+        return Ok(status.reuse_height);
+    };
+    let (from_height, mut reuse_height) =
+        (if status.is_reuse_checked { checked_height } else { first.height } + 1, None);
+    let visit_event = |event: Event| {
+        let payments = event.payments.iter().map(|payment| (payment.payment_id, payment.status));
+        let mut outcomes = payments.chain(event.instructions.iter().map(|view| (view.payment_id, view.status)));
+        if event.sender == *sender
+            && outcomes.any(|(id, state)| id == status.payment_id && state != PaymentState::Cancelled)
+        {
+            reuse_height = Some(event.position.height);
+        }
+        Ok::<_, RequestError>(())
+    };
+    client.scan_history(recipient, from_height, client.get_seen_height().max(checked_height), visit_event).await?;
+    Ok(reuse_height)
 }
 
 /// Returns the settled payment `payment_id` of `sender`, if it is a transfer to `recipient`.
@@ -125,8 +173,10 @@ fn parse_claim(transfer: &TransferView) -> Option<(PaymentId, ReturnReason)> {
     (has_return_id && transfer.kind == TransferKind::Transfer).then_some((payment_id, reason))
 }
 
-/// A sender chooses its ids and references freely, so each claim is compared with its original.
-pub(crate) async fn verify_returns(client: &Client, events: &[Event]) -> Result<Returns, RequestError> {
+/// A sender chooses its ids and references freely, so each claim is compared with its original. Also returns whether a claim
+/// is unverified, because no node stores what may be its original. That is no error, or anyone could make a statement fail.
+pub(crate) async fn verify_returns(client: &Client, events: &[Event]) -> Result<(Returns, bool), RequestError> {
+    let is_unverified = &AtomicBool::new(false);
     let mut claims = HashMap::<PublicKey, Vec<_>>::default();
     for (position, transfer) in
         events.iter().flat_map(|event| event.transfers.iter().map(|transfer| (event.position, transfer)))
@@ -138,8 +188,10 @@ pub(crate) async fn verify_returns(client: &Client, events: &[Event]) -> Result<
     // One request refutes a page of claims without an original.
     let look_ups = stream::iter(claims).map(async |(sender, claims)| {
         let ids = Vec::from_iter(claims.iter().map(|&(_, _, payment_id, _)| payment_id));
-        let statuses =
-            ignore_missing_history(client.look_up_payments(&sender, &ids, None).await.map(|list| list.results))?;
+        let statuses = ignore_missing_history(
+            client.look_up_payments(&sender, &ids, None).await.map(|list| list.results),
+            is_unverified,
+        )?;
         Ok::<_, RequestError>(claims.into_iter().zip(statuses))
     });
     let claims: Vec<_> = look_ups.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
@@ -147,22 +199,31 @@ pub(crate) async fn verify_returns(client: &Client, events: &[Event]) -> Result<
         stream::iter(claims.into_iter().flatten()).map(async |((position, transfer, payment_id, reason), status)| {
             let is_earlier =
                 status.position.is_some_and(|other| (other.height, other.index) < (position.height, position.index));
-            let original =
-                ignore_missing_history(read_transfer(client, &transfer.recipient, &status, &transfer.sender).await)?;
-            let original = original.filter(|original| {
-                is_earlier && (&original.asset, original.amount) == (&transfer.asset, transfer.amount)
-            });
+            if !is_earlier {
+                return Ok::<_, RequestError>(None);
+            }
+            let original = read_transfer(client, &transfer.recipient, &status, &transfer.sender).await;
+            let original = ignore_missing_history(original, is_unverified)?
+                .filter(|original| (&original.asset, original.amount) == (&transfer.asset, transfer.amount));
             let key = (position.height, position.index, transfer.operation_index);
             Ok(original.map(|TransferView { reference, .. }| (key, ReturnedPayment { payment_id, reference, reason })))
         });
-    results.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_filter_map(async |entry| Ok(entry)).try_collect().await
+    let returns = results.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_filter_map(async |entry| Ok(entry));
+    Ok((returns.try_collect().await?, is_unverified.load(Ordering::Relaxed)))
 }
 
-/// A claim whose original no node stores stays an ordinary transfer, or anyone could make a statement fail.
-fn ignore_missing_history<T: Default>(result: Result<T, RequestError>) -> Result<T, RequestError> {
+fn ignore_missing_history<T: Default>(
+    result: Result<T, RequestError>,
+    is_missing: &AtomicBool,
+) -> Result<T, RequestError> {
     match result {
-        Err(RequestError::IncompleteIndex { .. }) => Ok(T::default()),
-        Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(T::default()),
+        Err(error)
+            if matches!(error, RequestError::IncompleteIndex { .. })
+                || error.get_code() == Some(ErrorCode::HistoryUnavailable) =>
+        {
+            is_missing.store(true, Ordering::Relaxed);
+            Ok(T::default())
+        }
         result => result,
     }
 }

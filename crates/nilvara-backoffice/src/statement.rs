@@ -43,8 +43,10 @@ pub struct StatementSummary {
     pub(crate) opening_balances: Totals,
     pub(crate) closing_balances: Totals,
     pub(crate) vote_rewards: i128,
-    /// Whether every requested height is final, so that the statement never changes.
+    /// Whether every requested height is final and every return is verified, so that the statement never changes.
     pub is_closed: bool,
+    /// Whether a transfer claims to be a return, and the nodes lack what may be its original.
+    pub has_unverified_return: bool,
     pub freshness: Freshness,
 }
 
@@ -75,8 +77,10 @@ impl<W: EntryWriter> Statement<W> {
         let mut opening_balances = read_balances(from_height - 1).await?;
         let mut remainders = read_balances(to_height).await?;
         let mut closing_balances = opening_balances.clone();
+        let mut has_unverified_return = false;
         let write_page = async |events: &[Event]| {
-            let returns = verify_returns(client, events).await?;
+            let (returns, is_unverified) = verify_returns(client, events).await?;
+            has_unverified_return |= is_unverified;
             events.iter().try_for_each(|event| {
                 let entries = list_entries(&genesis, address, event, &returns, &mut closing_balances)?;
                 writer.write_entries(&genesis, event, &entries).context("cannot write the rows to a file in TMPDIR")
@@ -95,7 +99,8 @@ impl<W: EntryWriter> Statement<W> {
             &remainders,
             "the closing balance differs from the opening balance plus the history",
         )?;
-        let (is_closed, heights, freshness) = (to_height == *heights.end(), from_height..=to_height, account.freshness);
+        let is_closed = to_height == *heights.end() && !has_unverified_return;
+        let (heights, freshness) = (from_height..=to_height, account.freshness);
         let summary = StatementSummary {
             genesis,
             address,
@@ -104,6 +109,7 @@ impl<W: EntryWriter> Statement<W> {
             closing_balances,
             vote_rewards,
             is_closed,
+            has_unverified_return,
             freshness,
         };
         Ok(Self { summary, writer })

@@ -2,7 +2,7 @@
 
 use nilvara_backoffice::{IsoNames, prepare_return, return_payment};
 use nilvara_client::Wallet;
-use nilvara_types::{Domain, Hash};
+use nilvara_types::{BLOCK_VERSION, Domain, Hash, Instruction, Operation, RETIRED_LANES, Terms, TransactionBody};
 
 use super::{
     iso20022::{format_statement, list_texts},
@@ -89,4 +89,56 @@ async fn forged_return_is_an_ordinary_transfer() {
     finalize_payment(&node, ids[1]).await;
     let expected = ["outgoing -5.00", "incoming 5.00", "incoming 0.01", "incoming 5.00", "outgoing -5.00"];
     assert_eq!(list_kinds(&node, 0).await, expected);
+}
+
+#[tokio::test]
+async fn id_that_its_sender_has_reused_is_not_returned() {
+    let (small_transfer, id) = (create_transfer(1, 5), PaymentId([1; 16]));
+    let hold = Instruction { not_before_ms: 0, terms: Terms::Hold(small_transfer.clone()) };
+    for action in [Action::Transfer(small_transfer), Action::Queue(hold.into())] {
+        let (node, lagging_node) = (TestNode::start(), TestNode::start());
+        let transfer = Payment::new(id, None, Action::Transfer(create_transfer(1, 500)));
+        lagging_node.finalize_block(&node.finalize_mempool());
+        lagging_node.finalize_block(&node.finalize_transactions(&[node.sign_batch(0, 1, vec![transfer])]));
+        node.finalize_transactions(&[node.sign_batch(0, 2, vec![Payment::new(id, Some(86_400_000), action)])]);
+        for nodes in [&[&node][..], &[&lagging_node, &node]] {
+            let (wallet, reason) = (Wallet::new(create_client(nodes), derive_account_key(1)), "AC04".parse().unwrap());
+            let options = create_options_with_timeout(2_000).wait;
+            let result = node.finalize_until(return_payment(&wallet, &derive_address(0), id, &reason, options)).await;
+            let error = format!("{:#}", result.unwrap_err());
+            assert!(error.contains("at the heights 2 and 3"), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn payment_of_an_earlier_release_is_not_denied() {
+    let (node, key, id) = (TestNode::start(), derive_account_key(0), PaymentId([0; 16]));
+    node.set_block_version(3);
+    let template =
+        TransactionBody::create_cancellation(key.address(), RETIRED_LANES.start, 0, node.genesis().operation_fee);
+    let body =
+        TransactionBody { nonce: Some(0), operations: vec![Operation::Transfer(create_transfer(1, 500))], ..template };
+    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
+    node.set_block_version(BLOCK_VERSION);
+    node.finalize_mempool();
+    let error = prepare_payment(&node, 1, id, "AC04").await.unwrap_err().to_string();
+    assert!(error.contains("is final, but an earlier release"), "{error}");
+}
+
+#[tokio::test]
+async fn statement_with_a_return_whose_original_is_not_stored_is_not_closed() {
+    let (node, pruned_node, id) = (start_node(), TestNode::start(), PaymentId([1; 16]));
+    finalize_payment(&node, id).await;
+    while node.finalize_mempool().block.height() % EPOCH_LENGTH != 0 {}
+    pruned_node.install_snapshot(&node);
+    pruned_node.index_peers().add_node(&node, |_| {});
+    let batch = node.sign_batch(1, EPOCH_LENGTH, vec![prepare_payment(&node, 1, id, "AC04").await.unwrap()]);
+    pruned_node.finalize_block(&node.finalize_transactions(&[batch]));
+    for (node, is_closed) in [(&node, true), (&pruned_node, false)] {
+        let statement =
+            read_statement(&create_client(&[node]), derive_address(0), EPOCH_LENGTH + 1..=EPOCH_LENGTH + 1).await;
+        assert_eq!(statement.summary.is_closed, is_closed);
+        assert_eq!(list_cells(statement, &["kind"]), [if is_closed { "return_incoming" } else { "incoming" }]);
+    }
 }

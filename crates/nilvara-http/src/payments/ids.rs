@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use nilvara_api::{PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, WaitQuery};
-use nilvara_index::{AccountReader, OutcomeEntry, select_retired_lane};
+use nilvara_index::{OutcomeEntry, select_retired_lane};
 use nilvara_ledger::PendingTransaction;
 use nilvara_storage::BlockSummary;
 use nilvara_types::{Action, BlockRisk, Outcome, Payment, PaymentId, PublicKey};
@@ -34,6 +34,7 @@ enum Record {
         entry: Box<OutcomeEntry>,
         block: Option<BlockSummary>,
         is_voided: bool,
+        is_reuse_checked: bool,
     },
 }
 
@@ -177,11 +178,17 @@ fn read_records(
             .collect();
     }
     let unknown_reason = index.unknown_reason.or((!index.has_all_batches()).then_some(index.incomplete_reason));
+    let mut read_outcome = |entry: OutcomeEntry, is_voided| {
+        let height = entry.location.height;
+        let is_reuse_checked =
+            entry.outcome.is_terminal() && view.find_batch_gap(height..=index.checked_height).is_none();
+        Ok(Record::Outcome { entry: entry.into(), block: reader.read_summary(height)?, is_voided, is_reuse_checked })
+    };
     let read_record = |((id, attempts), entry): ((_, _), Option<OutcomeEntry>)| {
         if let Some(entry) = entry.filter(|entry| entry.outcome.is_terminal()) {
             // An index with a gap could name an earlier trade's acceptance.
             let queuing_id = entry.queuing_id.filter(|_| unknown_reason.is_none());
-            return read_outcome(&mut reader, OutcomeEntry { queuing_id, ..entry });
+            return read_outcome(OutcomeEntry { queuing_id, ..entry }, false);
         }
         let lacks_lane = || !index.has_retired_lane(context, select_retired_lane(id));
         if let Some(reason) = unknown_reason.or_else(|| lacks_lane().then_some(index.incomplete_reason)) {
@@ -198,21 +205,13 @@ fn read_records(
                 let Some(is_voided) = context.backend.ledger().is_instruction_voided(&index.account, id) else {
                     return Ok(Record::Unknown(Reason::Syncing));
                 };
-                Ok(Record::Outcome {
-                    entry: entry.into(),
-                    block: reader.read_summary(entry.location.height)?,
-                    is_voided,
-                })
+                read_outcome(entry, is_voided)
             }
-            (None, Some(entry)) => read_outcome(&mut reader, entry),
+            (None, Some(entry)) => read_outcome(entry, false),
             (None, None) => Ok(Record::NotFound),
         }
     };
     ids.iter().zip(attempts).zip(entries).map(read_record).collect()
-}
-
-fn read_outcome(reader: &mut AccountReader, entry: OutcomeEntry) -> nilvara_index::Result<Record> {
-    Ok(Record::Outcome { entry: entry.into(), block: reader.read_summary(entry.location.height)?, is_voided: false })
 }
 
 /// Returns the oldest attempt that an outcome at `outcome_height` has not voided, and prefers one that may settle.
@@ -250,6 +249,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
             posted_amount: None,
             queuing_id: None,
             reuse_height: None,
+            is_reuse_checked: false,
             risk: None,
             meets_max_risk: max_risk.map(|_| false),
         };
@@ -269,7 +269,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     ..not_found
                 }
             }
-            Record::Outcome { entry, block, is_voided } => {
+            Record::Outcome { entry, block, is_voided, is_reuse_checked } => {
                 let (height, stored_risk) =
                     (entry.location.height, block.map_or(MISSING_BLOCK_RISK, |block| block.risk));
                 let risk = risks.entry(height).or_insert_with(|| context.compute_risk(height, stored_risk));
@@ -286,6 +286,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     posted_amount: entry.posted_amount,
                     queuing_id: entry.queuing_id,
                     reuse_height: entry.reuse_height,
+                    is_reuse_checked,
                     meets_max_risk: max_risk.map(|max_risk| risk.is_within(max_risk)),
                     risk: Some(risk.clone()),
                 }

@@ -138,7 +138,11 @@ fn write_statement(
     if let Some(path) = &arguments.genesis_file {
         summary.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
     }
-    let state = if summary.is_closed { "closed" } else { "open: later blocks can add rows" };
+    let state = match (summary.is_closed, summary.has_unverified_return) {
+        (true, _) => "closed",
+        (_, true) => "open: a transfer with the reference RETURN may be a return; add a node that stores its original",
+        _ => "open: later blocks can add rows",
+    };
     let heights = &summary.heights;
     let range = if heights.is_empty() { "none".into() } else { format!("{} to {}", heights.start(), heights.end()) };
     let mut fields = vec![("Heights", format!("{range} ({state})"))];
