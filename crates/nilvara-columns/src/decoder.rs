@@ -61,7 +61,9 @@ pub fn decode_frame(mut frame: &[u8], shared_keys: &[Key], max_length: usize) ->
     decoder.window_log_max(WINDOW_LOG)?;
     let lengths = read_bytes(&mut decoder, length_count)?;
     let decoded_length: usize = lengths.iter().map(|length| usize::from(*length)).sum();
-    if decoded_length > max_length {
+    let record_count = lengths.iter().filter(|length| **length == 0).count();
+    // An empty record takes the memory of its offset.
+    if decoded_length > max_length || record_count > max_length / size_of::<u32>() {
         return Err(create_size_error());
     }
     if lengths.iter().any(|length| *length >= 128) || lengths.last().is_some_and(|length| *length != 0) {

@@ -134,6 +134,12 @@ mod tests {
     }
 
     #[test]
+    fn empty_records_count_against_the_limit() {
+        let frame = encode_frame([(); 1_000]);
+        assert_eq!([3_999, 4_000].map(|limit| decode_frame(&frame, &[], limit).is_ok()), [false, true]);
+    }
+
+    #[test]
     fn an_altered_frame_never_panics_or_exceeds_the_limit() {
         let mut random = ChaCha8Rng::seed_from_u64(3);
         let frame = encode_frame((0..20_u8).map(|index| ([index % 3; 32], [index; 32], u64::from(index), "text")));

@@ -24,6 +24,9 @@ pub const MIN_ENGINE_BLOCK_VERSION: u8 = 3;
 /// The first version with [`BlockBody::handover`] and [`BlockBody::pruned_signatures_hash`].
 const EXTENDED_BODY_VERSION: u8 = 3;
 
+/// The limit on a block's encoding, without its payload. The certificate of 10,000 signers takes 0.7 MB.
+pub const MAX_BLOCK_BYTES: u64 = 16 << 20;
+
 /// The version of every genesis block.
 pub const FIRST_BLOCK_VERSION: u8 = 1;
 
@@ -297,6 +300,7 @@ impl BorshSerialize for Block {
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let reader = &mut io::Read::take(reader, MAX_BLOCK_BYTES);
         let (header, mut body, signature): (BlockHeader, BlockBody, _) = BorshDeserialize::deserialize_reader(reader)?;
         if header.version >= EXTENDED_BODY_VERSION {
             (body.handover, body.pruned_signatures_hash) = BorshDeserialize::deserialize_reader(reader)?;

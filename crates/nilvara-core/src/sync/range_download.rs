@@ -9,7 +9,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 use nilvara_columns::decode_frame;
-use nilvara_types::{BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash};
+use nilvara_types::{
+    BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash, MAX_BLOCK_BYTES,
+};
 
 use super::{
     SyncSetup,
@@ -23,6 +25,9 @@ const TARGET_RUN_BYTES: usize = MAX_RUN_BYTES / 2;
 /// These two bound the runs of all ranges that are requested or wait for an earlier one. Decoding multiplies the bytes by about 3.
 const MAX_RUN_COUNT: usize = 32;
 const MAX_OPEN_BYTES: usize = 48 << 20;
+
+/// Exceeds every encoded transaction with its rejections. This allows 4 KiB for each of 256 operations.
+const MAX_TRANSACTION_BYTES: u64 = 1 << 20;
 
 enum Run {
     Requested { last_height: u64 },
@@ -79,7 +84,10 @@ fn verify_run(
     headers: &[BlockHeader],
     frame: &[u8],
 ) -> Result<(Vec<ExecutedBlock>, usize)> {
-    let max_length = item.get_max_length(setup.genesis.parameters.max_payload_bytes);
+    // The blocks before the last one have less than `MAX_RUN_BYTES` together.
+    let transaction_count = headers.iter().map(|header| u64::from(header.payload.transaction_count)).max().unwrap_or(0);
+    let max_length = (MAX_RUN_BYTES as u64 + MAX_BLOCK_BYTES + transaction_count * MAX_TRANSACTION_BYTES)
+        .min(item.get_max_length(setup.genesis.parameters.max_payload_bytes));
     let records = decode_frame(frame, &[], max_length.try_into().unwrap_or(usize::MAX))?;
     let (count, expected_count) = (records.count_records(), headers.len());
     let is_complete = count == expected_count || count < expected_count && records.count_bytes() >= MAX_RUN_BYTES;
