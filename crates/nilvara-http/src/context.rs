@@ -31,6 +31,8 @@ const MAX_BUFFERED_RESPONSE_BYTES: usize = 128 << 20;
 pub const MAX_UNCOUNTED_BYTES: usize = 8 << 10;
 /// Each reader of the history holds one page of events.
 const MAX_BLOCK_READER_COUNT: usize = 4;
+/// The matches of one search by reference take up to about 25 MB.
+const MAX_SEARCH_COUNT: usize = 16;
 /// The limit on the ids of all batch look-ups in progress.
 const MAX_LOOKUP_ID_COUNT: usize = 1 << 18;
 
@@ -52,6 +54,7 @@ pub struct Context {
     response_bytes: Limit,
     block_reader_permits: Semaphore,
     archive_reader_permits: Semaphore,
+    search_permits: Semaphore,
     pub lookup_ids: Limit,
     pub waiters: Limit,
     pub streams: Limit,
@@ -76,6 +79,7 @@ impl Context {
             response_bytes: Limit::new(MAX_BUFFERED_RESPONSE_BYTES, "bytes of unsent responses"),
             block_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
             archive_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
+            search_permits: Semaphore::new(MAX_SEARCH_COUNT),
             lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),
             waiters: Limit::new(connection_count / 2, "waiting requests"),
             streams: Limit::new(connection_count / 4, "streams"),
@@ -103,6 +107,12 @@ impl Context {
         }
         let client_permit = CONNECTION.get().client.block_reader_permits.clone().acquire_owned().await;
         (Some(client_permit), self.block_reader_permits.acquire().await)
+    }
+
+    /// Limits the searches by reference that keep their matches in memory between two jobs.
+    pub async fn acquire_search_permits(&self) -> impl Sized + use<'_> {
+        let client_permit = CONNECTION.get().client.search_permits.clone().acquire_owned().await;
+        (client_permit, self.search_permits.acquire().await)
     }
 
     /// Runs `work` in `pool`. If it needs the archive, its result is discarded, and a clone runs in [`Pool::Archive`].

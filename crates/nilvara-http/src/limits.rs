@@ -27,6 +27,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A client's further jobs wait outside the worker pools, so they do not delay those of others.
 const MAX_CLIENT_JOB_COUNTS: [usize; 3] = [32, 4, 3];
 const MAX_CLIENT_BLOCK_READER_COUNT: usize = 3;
+const MAX_CLIENT_SEARCH_COUNT: usize = 4;
 /// A client's further submissions wait outside the backend, so they do not cause the refusal of those of others.
 const MAX_CLIENT_SUBMISSION_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
 
@@ -46,6 +47,7 @@ pub struct Client {
     /// By [`Pool`](crate::context::Pool).
     pub job_permits: [Semaphore; 3],
     pub block_reader_permits: Arc<Semaphore>,
+    pub search_permits: Arc<Semaphore>,
     /// In the unit of [`compute_backlog_charge`](crate::compute_backlog_charge).
     pub submission_permits: Arc<Semaphore>,
     /// When the client's budget of searches is full again.
@@ -82,6 +84,7 @@ impl ClientTable {
                 address,
                 job_permits: MAX_CLIENT_JOB_COUNTS.map(Semaphore::new),
                 block_reader_permits: Semaphore::new(MAX_CLIENT_BLOCK_READER_COUNT).into(),
+                search_permits: Semaphore::new(MAX_CLIENT_SEARCH_COUNT).into(),
                 submission_permits: Semaphore::new(MAX_CLIENT_SUBMISSION_BYTES).into(),
                 search_refill_time: Instant::now().into(),
             });

@@ -107,6 +107,7 @@ pub async fn find_references(
         truncated_transfers =
             find_truncated_transfers(context, view.clone(), queries, first_height, last_legacy_height).await?;
     }
+    let _permits = context.acquire_search_permits().await;
     let progress = Arc::new(Mutex::new(None::<TransferSearch>));
     let shared_progress = progress.clone();
     // Yields `None` while the search continues, and `Some(None)` if there are too many matches.
