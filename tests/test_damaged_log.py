@@ -1,8 +1,10 @@
 """A node that has lost any part of its log or its state starts, and fetches the blocks from its peers."""
 
+import math
 import os
 import shutil
 import signal
+import struct
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -106,3 +108,36 @@ def test_node_ignores_sighup(network: tuple[Devnet, ExitStack]) -> None:
     height = fetch_json(devnet.urls[1], "status")["final_height"]
     os.kill(devnet.nodes[1]["pid"], signal.SIGHUP)
     wait_until(lambda: fetch_json(devnet.urls[1], "status")["final_height"] > height + 3)
+
+
+def list_finalization_ends(content: bytes) -> Iterator[int]:
+    """Yields the offset of the last byte of each finalization record of a segment."""
+    offset = 8192
+    while offset + 13 <= len(content):
+        kind, length = struct.unpack_from("<BQ", content, offset)
+        if kind == 2:
+            yield offset + 12 + length
+        offset += 13 + length + 4 * math.ceil(length / 1024)
+
+
+@pytest.mark.parametrize("has_epoch_proofs", [True, False])
+def test_node_starts_with_damaged_proofs_above_its_snapshot(tmp_path: Path, has_epoch_proofs: bool) -> None:
+    options = ["--set", "storage.segment_bytes=32768", "--set", "storage.replay_history=true"]
+    options += ["--parameter", "epoch_length=16"]
+    with run_devnet(tmp_path, 4, *options) as devnet, ExitStack() as stack:
+        node, url, directory = devnet.nodes[0], devnet.urls[0], devnet.directory / "nodes/0/data"
+        wait_until(lambda: fetch_json(url, "status")["final_height"] > 40)
+        expected_hash = fetch_json(url, "blocks/16")["hash"]
+        stop_process(node["pid"])
+        for path in [*directory.glob("snapshots/*"), *([] if has_epoch_proofs else directory.glob("epochs/*.proof"))]:
+            path.unlink()
+        for path in list_segments(directory)[:-1]:
+            content = bytearray(path.read_bytes())
+            for offset in list_finalization_ends(bytes(content)):
+                content[offset] ^= 1
+            path.write_bytes(content)
+        process = start_process(stack, node["command"])
+        node["pid"] = process.pid
+        wait_until(lambda: process.poll() is not None or is_ready(url))
+        assert process.poll() is None
+        wait_until(lambda: fetch_json(url, "blocks/16").get("hash") == expected_hash)

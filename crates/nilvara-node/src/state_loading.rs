@@ -12,7 +12,7 @@ use nilvara_state::{Checkpoint, DiskCheckpoint, StoreError};
 use nilvara_storage::{Recovered, Snapshot, StorageError, StoreReader};
 use nilvara_types::{Genesis, Transaction};
 
-use crate::{snapshots::SnapshotAssembler, state_store::StateStore};
+use crate::{engine_launcher::read_commit_certificate, snapshots::SnapshotAssembler, state_store::StateStore};
 
 /// A smaller snapshot is verified at each start. A larger one only after a read has failed, because that takes too long.
 const MAX_VERIFIED_BYTES: u64 = 32 << 20;
@@ -162,7 +162,13 @@ pub fn recover_state(
         scope.spawn(move || {
             heights.into_iter().try_for_each(|height| {
                 // Without an intact snapshot, the replay starts at the genesis.
-                let lookup = nilvara_storage::allow_archive_reads(|| store.read_executed_block(height));
+                let lookup = nilvara_storage::allow_archive_reads(|| {
+                    // The engine needs these certificates, and only start-up can roll the log back.
+                    if height == recovered.stored_height || height.is_multiple_of(genesis.parameters.epoch_length) {
+                        read_commit_certificate(genesis, store, height)?;
+                    }
+                    store.read_executed_block(height)
+                });
                 let lookup = lookup.map(|lookup| lookup.into_option());
                 lookup.iter().flatten().for_each(|(executed, _)| prefetch_payload(&reader, &executed.payload));
                 sender.send((height, lookup)).ok()
