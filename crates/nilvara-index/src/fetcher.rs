@@ -14,7 +14,7 @@ use std::{
 
 use foldhash::HashMap;
 use nilvara_ledger::{LedgerReader, OutcomeState};
-use nilvara_storage::{AccountSet, allow_archive_reads};
+use nilvara_storage::{AccountSet, BlockSummary, StorageError, allow_archive_reads};
 use nilvara_types::{PeerId, PublicKey};
 use rand::seq::SliceRandom;
 
@@ -43,7 +43,9 @@ const MIN_PEER_TIME: Duration = Duration::from_secs(3);
 const MIN_TIME_PER_PAYMENT: Duration = Duration::from_micros(64);
 const MAX_TIME_PER_PAYMENT: Duration = Duration::from_micros(2_048);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
-const HEIGHTS_PER_READ: usize = 1_024;
+const MAX_HEIGHTS_PER_SEARCH: usize = 1_024;
+const TARGET_SEARCH_TIME: Duration = Duration::from_secs(1);
+const CONCURRENT_READ_COUNT: usize = 8;
 
 /// What the ledger counts of one account, at one final height.
 #[derive(Clone, Copy)]
@@ -364,27 +366,58 @@ impl Fetch<'_> {
         if self.view.is_retained { self.view.covered_heights.get(&height).map_or(height, |range| range.end) } else { 1 }
     }
 
+    /// A search of the archive fails at its timeout, so the heights per search adapt to its latency.
     fn copy_stored_transactions(&self, last_height: u64, copy: &mut AccountCopy) -> Result<()> {
         let (store, account) = (&self.shared.store, self.view.account);
-        let (accounts, mut first_height) = (AccountSet::from_iter([account]), 1);
+        let (mut first_height, mut max_count) = (1, 1);
         while first_height <= last_height {
-            let heights = store.find_account_heights(&account, first_height..=last_height, HEIGHTS_PER_READ)?;
+            self.database.check_open()?;
+            let start_time = Instant::now();
+            let heights = match store.find_account_heights(&account, first_height..=last_height, max_count) {
+                Err(StorageError::Archive(_)) if max_count > 1 => {
+                    max_count = max_count.div_ceil(4);
+                    continue;
+                }
+                heights => heights?,
+            };
+            if start_time.elapsed() < TARGET_SEARCH_TIME {
+                max_count = MAX_HEIGHTS_PER_SEARCH.min(2 * max_count);
+            }
             first_height = heights.last().unwrap_or(&last_height) + 1;
-            for height in heights {
-                let found = store.read_account_transactions(&accounts, height, 0..u32::MAX)?.into_option();
-                let (summary, transactions) = found.ok_or(IndexError::MissingBlock(height))?;
-                copy.builder.add_summary(&summary);
-                for (transaction_index, (transaction, rejections)) in transactions {
-                    if *transaction.sender() == account {
-                        copy.add_record(&Record {
-                            location: Location { height, transaction_index },
-                            transaction,
-                            rejections,
-                        })?;
-                    }
+            // The payments of a larger account in one block can take over 100 MiB.
+            let is_small = self.counts.outcomes.chain.count + self.counts.plain_count <= MAX_SMALL_PAYMENT_COUNT;
+            for heights in heights.chunks(if is_small { CONCURRENT_READ_COUNT } else { 1 }) {
+                for (summary, records) in self.read_blocks(heights)? {
+                    copy.builder.add_summary(&summary);
+                    records.iter().try_for_each(|record| copy.add_record(record))?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Reads the account's own transactions at `heights`, concurrently if they are in the archive.
+    fn read_blocks(&self, heights: &[u64]) -> Result<Vec<(BlockSummary, Vec<Record>)>> {
+        let (store, account) = (&self.shared.store, self.view.account);
+        let accounts = AccountSet::from_iter([account]);
+        let read_block = |&height: &u64| {
+            let found = allow_archive_reads(|| store.read_account_transactions(&accounts, height, 0..u32::MAX))?;
+            let (summary, transactions) = found.into_option().ok_or(IndexError::MissingBlock(height))?;
+            let own = transactions.into_iter().filter(|(_, (transaction, _))| *transaction.sender() == account);
+            let records = own.map(|(transaction_index, (transaction, rejections))| Record {
+                location: Location { height, transaction_index },
+                transaction,
+                rejections,
+            });
+            Ok((summary, Vec::from_iter(records)))
+        };
+        if heights.len() == 1 || heights[0] >= store.get_first_local_height() {
+            return heights.iter().map(read_block).collect();
+        }
+        thread::scope(|scope| {
+            let start_read = |height| thread::Builder::new().spawn_scoped(scope, move || read_block(height));
+            let threads = heights.iter().map(start_read).collect::<std::io::Result<Vec<_>>>()?;
+            threads.into_iter().map(|thread| thread.join().expect("a read does not panic")).collect()
+        })
     }
 }

@@ -162,8 +162,19 @@ fn open_and_run_node(
     let (mut store, recovered) =
         open_store(&config, &key_state_directories, &genesis, &key.public_key(), store_options.clone())?;
     let pinned_config = NodeConfig { data_directory: pin_directory(&config.data_directory)?, ..config.clone() };
-    let (min_free_bytes, index_options) =
-        (store_options.min_free_bytes, IndexOptions::new(&pinned_config.data_directory, &store_options));
+    // The payment index starts last, and may have to copy the blocks that `retained_heights` excludes.
+    store.create_reader().set_pruning_limit(Some(0));
+    let min_free_bytes = store_options.min_free_bytes;
+    if min_free_bytes > 0 {
+        // The remaining start needs space, which such a node frees only by pruning.
+        store.prune_history()?;
+    }
+    let index_options = IndexOptions {
+        unused_archive: store
+            .create_reader()
+            .open_unused_archive(&config.data_directory, genesis.compute_network_id())?,
+        ..IndexOptions::new(&pinned_config.data_directory, &store_options)
+    };
     let has_retired_log = has_retired_log(&store, &recovered);
     let state_store = StateStore::open(&pinned_config, lower_thread_priority)?;
     let sync_setup = SyncSetup {

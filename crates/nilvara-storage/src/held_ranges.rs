@@ -25,16 +25,25 @@ impl StoreReader {
 
     /// Like [`Self::list_held_ranges`], without the archive.
     pub(crate) fn list_local_ranges(&self) -> RangeSet<u64> {
+        let mut heights = self.list_logged_heights();
         let view = self.history.view.read();
-        let (min_height, first_recent_height) = (view.get_min_height(), view.first_recent_height);
         let fetched = view.fetched_segments.values().filter(|segment| Some(**segment) != view.unindexed_segment);
-        let mut parts = Vec::from_iter(fetched.map(|segment| segment.first_height.max(min_height)..segment.number + 1));
-        let logged = view.segments.windows(2).map(|pair| pair[0].first_height..pair[1].first_height);
-        let logged = Vec::from_iter(logged.filter(|heights| heights.start < first_recent_height));
+        let parts =
+            Vec::from_iter(fetched.map(|segment| segment.first_height.max(view.get_min_height())..segment.number + 1));
         drop(view);
-        parts.extend(logged.into_iter().map(|heights| find_logged_heights(&self.history, heights)));
-        parts.push(first_recent_height..u64::MAX);
-        parts.into_iter().filter(|part| !part.is_empty()).collect()
+        heights.extend(parts.into_iter().filter(|part| !part.is_empty()));
+        heights
+    }
+
+    /// Like [`Self::list_local_ranges`], without the fetched tier.
+    pub(crate) fn list_logged_heights(&self) -> RangeSet<u64> {
+        let view = self.history.view.read();
+        let first_recent_height = view.first_recent_height;
+        let sealed = view.segments.windows(2).map(|pair| pair[0].first_height..pair[1].first_height);
+        let sealed = Vec::from_iter(sealed.filter(|heights| heights.start < first_recent_height));
+        drop(view);
+        let parts = sealed.into_iter().map(|heights| find_logged_heights(&self.history, heights));
+        parts.chain(std::iter::once(first_recent_height..u64::MAX)).filter(|part| !part.is_empty()).collect()
     }
 }
 

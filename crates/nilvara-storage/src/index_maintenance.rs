@@ -9,6 +9,7 @@ use std::{
 
 use itertools::Itertools;
 use nilvara_types::Payload;
+use rangemap::RangeSet;
 
 use crate::{
     Lookup, Result, StoreOptions, StoreReader,
@@ -133,6 +134,21 @@ impl Index {
         self.add_heights(history, range.end() + 1..=*heights.end(), options)
     }
 
+    /// Rebuilds the log's runs that overlap `heights`. Look-ups fail in those that cannot be rebuilt yet.
+    pub fn rebuild_runs(&self, history: &History, heights: &RangeSet<u64>, options: &StoreOptions) -> Result<()> {
+        let mut runs = self.get_view().runs.clone();
+        runs.retain(|run| heights.overlaps(&(run.header.first_height..run.header.last_height + 1)));
+        if runs.is_empty() {
+            return Ok(());
+        }
+        tracing::info!(?heights, "indexing the blocks of restored log segments");
+        for run in runs {
+            let placeholder = Run::create_placeholder(&self.directory, self.get_key(), run.header.get_heights())?;
+            self.replace_runs(&[run], vec![placeholder.into()])?;
+        }
+        postpone_failure(self.repair_runs(history, |height| history.list_log_heights(height), options))
+    }
+
     /// Replaces the damaged runs. `list_heights` gives the held heights of this index from its argument on.
     fn repair_runs<Heights: Iterator<Item = u64>>(
         &self,
@@ -211,15 +227,18 @@ impl Index {
     }
 }
 
-fn maintain_indexes(StoreReader { history, index, fetched_index, options, .. }: &StoreReader) -> Result<()> {
-    // The next block repeats a failed step, by when the damaged run or block may have been replaced.
-    let postpone_failure = |result: Result<()>| match result {
+/// The next block repeats a failed step, by when the damaged run or block may have been replaced.
+fn postpone_failure(result: Result<()>) -> Result<()> {
+    match result {
         Err(error) if error.is_out_of_space() || error.is_damage() => {
             tracing::warn!(%error, "postponed the maintenance of the index");
             Ok(())
         }
         result => result,
-    };
+    }
+}
+
+fn maintain_indexes(StoreReader { history, index, fetched_index, options, .. }: &StoreReader) -> Result<()> {
     let first_height = history.view.read().get_first_height();
     postpone_failure(index.repair_runs(history, |height| history.list_log_heights(height), options))?;
     if fetched_index.get_view().runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) {

@@ -45,6 +45,7 @@ mod held_ranges;
 mod history;
 mod identity;
 mod index;
+mod index_gaps;
 mod index_maintenance;
 mod index_merge_policy;
 mod index_run;

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::{
     AccountSet, AccountTransactions, BlockSummary, ExecutedTransaction, FinalTransaction, Lookup, Result, Snapshot,
-    StoreOptions,
+    StorageError, StoreOptions,
     archive::Archive,
     history::History,
     index::{Index, names_any_account},
@@ -216,13 +216,24 @@ impl StoreReader {
             .map_or_else(|| self.find_archived_transaction(id.lane_key, id.sequence, Some(id)), |found| Ok(Some(found)))
     }
 
-    /// Like [`Self::find_transaction`], without the archive.
+    /// Like [`Self::find_transaction`], without a search of the archive.
     pub fn find_local_transaction(&self, lane_key: &LaneKey, sequence: u64) -> Result<Option<FinalTransaction>> {
         let resolve = |candidate: Entry| {
             let found = self.history.read_payload(candidate.height(), |entry, file| {
                 let (transaction, rejections) = entry.block.read_transaction(file, candidate.index())?;
                 Ok(FinalTransaction { block: entry.to_summary(), index: candidate.index(), transaction, rejections })
-            })?;
+            });
+            let found = match found {
+                Err(error) if error.is_damage() => self.continue_in_archive(candidate.height(), Err(error), |block| {
+                    let index = candidate.index();
+                    let create_error =
+                        || StorageError::Archive(format!("the block lacks the indexed transaction {index}"));
+                    let (transaction, rejections) =
+                        block.read_transactions(index..index + 1)?.pop().ok_or_else(create_error)?;
+                    Ok(FinalTransaction { block: block.read_summary()?, index, transaction, rejections })
+                }),
+                found => found,
+            }?;
             Ok(found.into_option().filter(|found| {
                 let id = found.transaction.id();
                 (id.lane_key, id.sequence) == (*lane_key, sequence)

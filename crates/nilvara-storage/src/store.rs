@@ -147,6 +147,7 @@ impl Store {
         };
         reader.open_fetched_segments()?;
         reader.enqueue_lost_heights();
+        reader.reindex_restored_heights()?;
         reader.index.add_unflushed_blocks(&reader.history, &options)?;
         let failure = WriteFailure::default();
         let (close_sender, close_signal) = crossbeam_channel::bounded(0);

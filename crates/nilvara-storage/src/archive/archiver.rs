@@ -16,6 +16,7 @@ use super::{
     import::ImportState,
     inspection::InspectionState,
     packing::PackingState,
+    relocation::Relocation,
 };
 use crate::{Result, StorageError, StoreReader};
 
@@ -34,6 +35,8 @@ impl ArchiverThread {
                 genesis: genesis.clone(),
                 bucket: add_signal(&archive.bucket),
                 import_buckets: [&archive.bucket].into_iter().chain(&archive.sources).map(add_signal).collect(),
+                relocation: (archive.earlier_bucket.as_ref())
+                    .map(|bucket| Relocation { earlier_bucket: add_signal(bucket), next_height: 0 }),
                 archive,
                 close_signal,
                 packing: PackingState::default(),
@@ -64,6 +67,7 @@ pub struct Archiver {
     pub packing: PackingState,
     pub import: ImportState,
     pub inspection: InspectionState,
+    pub relocation: Option<Relocation>,
 }
 
 /// Returns whether it has made progress, so that it may have more to do at once.
@@ -72,7 +76,7 @@ type Step = fn(&mut Archiver) -> Result<bool>;
 impl Archiver {
     fn run_steps(mut self) {
         (self.reader.options.initialize_thread)();
-        let steps: [(&str, Step); 7] = [
+        let steps: [(&str, Step); 8] = [
             ("inspect the archive", Self::inspect_next_pack),
             ("archive blocks", Self::pack_next_heights),
             ("delete archived blocks from the local disk", Self::release_local_blocks),
@@ -80,8 +84,9 @@ impl Archiver {
             ("repair the archive", Self::repair_next_pack),
             ("update the history of served accounts", Self::update_next_extract),
             ("delete the replaced history of served accounts", Self::clean_next_epoch),
+            ("copy the archive to its configured location", Self::relocate_next_pack),
         ];
-        let (mut retry_times, mut delay) = ([None; 7], POLL_INTERVAL);
+        let (mut retry_times, mut delay) = ([None; 8], POLL_INTERVAL);
         while self.close_signal.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
             delay = POLL_INTERVAL;
             for ((description, run_step), retry_time) in steps.iter().zip(&mut retry_times) {

@@ -1,6 +1,7 @@
 //! Blocking access to a directory or an S3-compatible store, with a timeout on every operation.
 
 use std::{
+    error::Error,
     fmt, io,
     ops::Range,
     path::{Component, Path, PathBuf},
@@ -11,18 +12,23 @@ use std::{
 use crossbeam_channel::{Receiver, select};
 use futures::{StreamExt, TryStreamExt};
 use object_store::{
-    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
     aws::{AmazonS3Builder, AwsCredential},
     client::{HttpClient, HttpConnector},
     local::LocalFileSystem,
+    path::{Path as ObjectPath, PathPart},
     prefix::PrefixStore,
 };
 use rustls_platform_verifier::BuilderVerifierExt;
-use tokio::{runtime::Runtime, task::AbortHandle, time::timeout};
+use tokio::{runtime::Runtime, sync::Semaphore, task::AbortHandle, time::timeout};
+
+use crate::is_data_loss;
 
 /// An operation may take its timeout, plus its bytes at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 64e3;
 const MAX_LISTED_OBJECT_COUNT: usize = 100_000;
+/// Per directory. A call on a mount that hangs keeps its thread, of which all buckets share 512.
+const MAX_FILE_CALL_COUNT: usize = 32;
 
 /// Its threads inherit the priority of the first thread that uses a bucket.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -85,8 +91,10 @@ impl BucketError {
 
 impl From<object_store::Error> for BucketError {
     fn from(error: object_store::Error) -> Self {
+        let mut causes = std::iter::successors(error.source(), |cause| (*cause).source());
         match error {
             object_store::Error::NotFound { .. } => Self::Missing,
+            _ if causes.any(|cause| cause.downcast_ref().is_some_and(is_data_loss)) => Self::from_mismatch(&error),
             _ => Self::Failed(error.to_string()),
         }
     }
@@ -104,7 +112,7 @@ impl HttpConnector for DirectConnector {
     }
 }
 
-fn open_s3_store(location: &S3Location) -> Result<impl ObjectStore + use<>, Box<dyn std::error::Error + Send + Sync>> {
+fn open_s3_store(location: &S3Location) -> Result<impl ObjectStore + use<>, Box<dyn Error + Send + Sync>> {
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but the peer links already depend on it")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let tls_builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
@@ -137,16 +145,91 @@ fn open_s3_store(location: &S3Location) -> Result<impl ObjectStore + use<>, Box<
     Ok(store.build()?)
 }
 
-/// Touches no file, because the directory may be on a mount that hangs.
-fn normalize_path(path: &Path) -> io::Result<PathBuf> {
-    let mut normalized = PathBuf::new();
+/// How a configured path or prefix maps to a location.
+#[derive(Clone, Copy, PartialEq)]
+enum Naming {
+    Current,
+    /// Release 1e56fed8 removed `..` without following links, and percent-encoded S3 prefixes.
+    Earlier,
+}
+
+/// Touches only the directories before a `..`, because the last one may be on a mount that hangs.
+fn resolve_path(path: &Path, naming: Naming) -> io::Result<PathBuf> {
+    let mut resolved = PathBuf::new();
     for component in std::path::absolute(path)?.components() {
-        match component {
-            Component::ParentDir => drop(normalized.pop()),
-            _ => normalized.push(component),
+        if component != Component::ParentDir {
+            resolved.push(component);
+            continue;
+        }
+        if naming == Naming::Current && resolved.is_symlink() {
+            resolved = resolved.canonicalize()?;
+        }
+        resolved.pop();
+    }
+    Ok(resolved)
+}
+
+fn build_prefix(
+    location: &BucketLocation,
+    subdirectory: &str,
+    naming: Naming,
+) -> Result<ObjectPath, Box<dyn Error + Send + Sync>> {
+    Ok(match location {
+        BucketLocation::Directory(path) => {
+            ObjectPath::from_absolute_path(resolve_path(&path.join(subdirectory), naming)?)?
+        }
+        BucketLocation::S3(s3) => {
+            let parse_part =
+                |part| PathPart::parse(part).ok().filter(|_| naming == Naming::Current).unwrap_or(part.into());
+            s3.prefix.split('/').chain(subdirectory.split('/')).map(parse_part).collect()
+        }
+    })
+}
+
+/// The objects below one prefix.
+#[derive(Clone)]
+struct Objects {
+    prefix: ObjectPath,
+    store: Arc<dyn ObjectStore>,
+    /// Only for a directory, whose calls cannot be cancelled.
+    call_permits: Option<Arc<Semaphore>>,
+}
+
+impl Objects {
+    /// A call in a directory outlives the returned future, and keeps its permit.
+    async fn run_call<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> BucketResult<T> {
+        let Some(permits) = self.call_permits.clone() else { return Ok(call.await?) };
+        let permit = permits.acquire_owned().await;
+        let task = RUNTIME.spawn(async move { (call.await, permit).0 });
+        Ok(task.await.map_err(|error| BucketError::Failed(error.to_string()))??)
+    }
+
+    async fn read_length(self, name: ObjectPath) -> BucketResult<u64> {
+        let store = self.store.clone();
+        self.run_call(async move { Ok(store.head(&name).await?.size) }).await
+    }
+
+    async fn read_range(self, name: ObjectPath, range: Range<u64>, duration: Duration) -> BucketResult<Vec<u8>> {
+        let (store, length) = (self.store.clone(), range.end - range.start);
+        let convert_timeout = |_| BucketError::Timeout(duration);
+        let request =
+            self.run_call(async move { store.get_opts(&name, GetOptions::new().with_range(Some(range))).await });
+        let mut chunks = timeout(duration, request).await.map_err(convert_timeout)??.into_stream();
+        let mut bytes = Vec::new();
+        while bytes.len() as u64 <= length {
+            let read_chunk = self.run_call(async move { Ok((chunks.try_next().await?, chunks)) });
+            let (Some(chunk), rest) = timeout(duration, read_chunk).await.map_err(convert_timeout)?? else { break };
+            bytes.extend_from_slice(&chunk);
+            chunks = rest;
+        }
+        match bytes.len() as u64 {
+            found if found == length => Ok(bytes),
+            found => Err(BucketError::Mismatch(format!("a read has returned {found} bytes, expected {length}"))),
         }
     }
-    Ok(normalized)
 }
 
 /// A running operation. Dropping it cancels the operation.
@@ -176,27 +259,55 @@ impl<T> Drop for Operation<T> {
 pub struct Bucket {
     pub location: Arc<BucketLocation>,
     pub timeout: Duration,
-    store: Arc<dyn ObjectStore>,
+    objects: Objects,
+    /// Where reads continue if `objects` lacks a name.
+    fallback: Option<Objects>,
     close_signal: Receiver<()>,
 }
 
 impl Bucket {
     /// Sends no request. All names are relative to `subdirectory`.
     pub fn open(location: &BucketLocation, subdirectory: &str, timeout: Duration) -> Result<Self, String> {
-        let open_store = || -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error + Send + Sync>> {
-            Ok(match location {
-                BucketLocation::Directory(path) => {
-                    let prefix =
-                        object_store::path::Path::from_absolute_path(normalize_path(&path.join(subdirectory))?)?;
-                    Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
-                }
-                BucketLocation::S3(s3) => {
-                    Arc::new(PrefixStore::new(open_s3_store(s3)?, format!("{}/{subdirectory}", s3.prefix)))
-                }
-            })
+        Self::open_with_naming(location, subdirectory, timeout, Naming::Current)
+    }
+
+    fn open_with_naming(
+        location: &BucketLocation,
+        subdirectory: &str,
+        timeout: Duration,
+        naming: Naming,
+    ) -> Result<Self, String> {
+        let open_objects = || -> Result<Objects, Box<dyn Error + Send + Sync>> {
+            let prefix = build_prefix(location, subdirectory, naming)?;
+            let (store, call_permits): (Arc<dyn ObjectStore>, _) = match location {
+                BucketLocation::Directory(_) => (
+                    Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix.clone())),
+                    Some(Semaphore::new(MAX_FILE_CALL_COUNT).into()),
+                ),
+                BucketLocation::S3(s3) => (Arc::new(PrefixStore::new(open_s3_store(s3)?, prefix.clone())), None),
+            };
+            Ok(Objects { prefix, store, call_permits })
         };
-        let store = open_store().map_err(|error| format!("cannot use the archive {location:?}: {error}"))?;
-        Ok(Self { location: location.clone().into(), timeout, store, close_signal: crossbeam_channel::never() })
+        let objects = open_objects().map_err(|error| format!("cannot use the archive {location:?}: {error}"))?;
+        let (location, close_signal) = (location.clone().into(), crossbeam_channel::never());
+        Ok(Self { location, timeout, objects, fallback: None, close_signal })
+    }
+
+    /// Returns the bucket that release 1e56fed8 has used for the arguments of [`Self::open`], if that is another one.
+    pub fn open_earlier(&self, subdirectory: &str) -> Result<Option<Self>, String> {
+        let prefix = build_prefix(&self.location, subdirectory, Naming::Earlier).ok();
+        let open_bucket = |_| Self::open_with_naming(&self.location, subdirectory, self.timeout, Naming::Earlier);
+        prefix.filter(|prefix| *prefix != self.objects.prefix).map(open_bucket).transpose()
+    }
+
+    /// Returns the directory without its leading slash, or the S3 prefix.
+    pub fn get_prefix(&self) -> &str {
+        self.objects.prefix.as_ref()
+    }
+
+    /// Returns a handle whose reads of a missing object continue in `fallback`.
+    pub fn with_fallback(&self, fallback: Option<&Self>) -> Self {
+        Self { fallback: fallback.map(|bucket| bucket.objects.clone()), ..self.clone() }
     }
 
     /// Returns a handle whose operations fail once `close_signal` is disconnected.
@@ -217,48 +328,133 @@ impl Bucket {
         Operation { result, close_signal: self.close_signal.clone(), task: task.abort_handle() }
     }
 
-    /// Returns once the object is durable. Replaces an existing one atomically.
+    fn start_reading<T: Send + 'static, F: Future<Output = BucketResult<T>> + Send>(
+        &self,
+        byte_count: u64,
+        read: impl Fn(Objects) -> F + Send + 'static,
+    ) -> Operation<T> {
+        let (objects, fallback) = (self.objects.clone(), self.fallback.clone());
+        self.start_operation(byte_count, async move {
+            let first_read = read(objects);
+            match (first_read.await, fallback) {
+                (Err(BucketError::Missing), Some(fallback)) => {
+                    let second_read = read(fallback);
+                    second_read.await
+                }
+                (result, _) => result,
+            }
+        })
+    }
+
+    fn run_call<T: Send + 'static>(
+        &self,
+        byte_count: u64,
+        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> BucketResult<T> {
+        let objects = self.objects.clone();
+        self.start_operation(byte_count, async move { objects.run_call(call).await }).wait_for_result()
+    }
+
+    /// Returns once the object is durable. Replaces an existing one atomically. A store that refuses this may already have
+    /// `bytes`, from another node or from an upload whose response was lost.
     pub fn write_object(&self, name: &str, bytes: Vec<u8>) -> BucketResult<()> {
-        let (store, name) = (self.store.clone(), name.into());
-        let byte_count = bytes.len() as u64;
-        self.start_operation(byte_count, async move { Ok(store.put(&name, bytes.into()).await.map(drop)?) })
-            .wait_for_result()
+        let (store, path, payload) = (self.objects.store.clone(), name.into(), PutPayload::from(bytes));
+        let (length, uploaded) = (payload.content_length() as u64, payload.clone());
+        let result = self.run_call(length, async move { store.put(&path, uploaded).await.map(drop) });
+        // A file can have the bytes although its fsync has failed.
+        if matches!((&result, &*self.location), (Err(BucketError::Failed(_)), BucketLocation::S3(_))) {
+            let bucket = self.with_fallback(None);
+            let has_content = |found: Vec<u8>| payload.iter().flatten().eq(&found);
+            if bucket.read_length(name).is_ok_and(|found| found == length)
+                && bucket.start_read(name, 0..length).wait_for_result().is_ok_and(has_content)
+            {
+                return Ok(());
+            }
+        }
+        result
     }
 
     pub fn remove_object(&self, name: &str) -> BucketResult<()> {
-        let (store, name) = (self.store.clone(), name.into());
-        self.start_operation(0, async move { Ok(store.delete(&name).await?) }).wait_for_result()
+        let (store, name) = (self.objects.store.clone(), name.into());
+        self.run_call(0, async move { store.delete(&name).await })
     }
 
     pub fn read_length(&self, name: &str) -> BucketResult<u64> {
-        let (store, name) = (self.store.clone(), name.into());
-        self.start_operation(0, async move { Ok(store.head(&name).await?.size) }).wait_for_result()
+        let name = ObjectPath::from(name);
+        self.start_reading(0, move |objects| objects.read_length(name.clone())).wait_for_result()
     }
 
     /// Yields exactly the bytes of `range`. Also fails if the transfer pauses for the timeout.
     pub fn start_read(&self, name: &str, range: Range<u64>) -> Operation<Vec<u8>> {
-        let (store, name, duration, length) = (self.store.clone(), name.into(), self.timeout, range.end - range.start);
-        self.start_operation(length, async move {
-            let convert_timeout = |_| BucketError::Timeout(duration);
-            let request = store.get_opts(&name, GetOptions::new().with_range(Some(range)));
-            let mut chunks = timeout(duration, request).await.map_err(convert_timeout)??.into_stream();
-            let mut bytes = Vec::new();
-            while bytes.len() as u64 <= length
-                && let Some(chunk) = timeout(duration, chunks.try_next()).await.map_err(convert_timeout)??
-            {
-                bytes.extend_from_slice(&chunk);
-            }
-            match bytes.len() as u64 {
-                found if found == length => Ok(bytes),
-                found => Err(BucketError::Mismatch(format!("a read has returned {found} bytes, expected {length}"))),
-            }
+        let (name, duration) = (ObjectPath::from(name), self.timeout);
+        self.start_reading(range.end - range.start, move |objects| {
+            objects.read_range(name.clone(), range.clone(), duration)
         })
     }
 
     /// Returns the names and lengths of the objects in `directory`.
     pub fn list_objects(&self, directory: &str) -> BucketResult<Vec<(String, u64)>> {
-        let objects = self.store.list(Some(&directory.into())).take(MAX_LISTED_OBJECT_COUNT);
-        let entries = objects.map_ok(|object| (object.location.to_string(), object.size));
-        self.start_operation(0, async move { Ok(entries.try_collect().await?) }).wait_for_result()
+        let (store, directory) = (self.objects.store.clone(), directory.into());
+        self.run_call(0, async move {
+            let objects = store.list(Some(&directory)).take(MAX_LISTED_OBJECT_COUNT);
+            objects.map_ok(|object| (object.location.to_string(), object.size)).try_collect().await
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, thread};
+
+    use super::*;
+
+    #[test]
+    fn an_s3_prefix_keeps_its_characters() {
+        let (endpoint, region, bucket, prefix) = Default::default();
+        let location = S3Location { endpoint, region, bucket, prefix, credentials: None };
+        let location = BucketLocation::S3(S3Location { prefix: "~a//Zürich/".into(), ..location });
+        let prefixes =
+            [Naming::Current, Naming::Earlier].map(|naming| build_prefix(&location, "v1/b", naming).unwrap());
+        assert_eq!(prefixes[0].as_ref(), "~a/Zürich/v1/b");
+        assert_eq!(prefixes[1], ObjectPath::from("~a//Zürich//v1/b"));
+    }
+
+    #[test]
+    fn a_directory_keeps_its_characters() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("~a Zürich%41#1?\\[");
+        let bucket = Bucket::open(&BucketLocation::Directory(path.clone()), "v1", Duration::from_secs(100)).unwrap();
+        bucket.write_object("a/b", vec![7]).unwrap();
+        assert_eq!(fs::read(path.join("v1/a/b")).unwrap(), [7]);
+        assert_eq!(bucket.list_objects("a").unwrap(), [("a/b".into(), 1)]);
+    }
+
+    #[test]
+    fn an_unreadable_sector_is_damage() {
+        let is_damage = |errno: rustix::io::Errno| {
+            let source = Box::new(io::Error::from(errno));
+            BucketError::from(object_store::Error::Generic { store: "", source }).is_damage()
+        };
+        assert_eq!([rustix::io::Errno::IO, rustix::io::Errno::MFILE].map(is_damage), [true, false]);
+    }
+
+    #[test]
+    fn a_directory_that_hangs_does_not_take_the_threads_of_other_buckets() {
+        let directory = tempfile::tempdir().unwrap();
+        let location = BucketLocation::Directory(directory.path().into());
+        // Opening a FIFO without a writer blocks.
+        let fifo_path = directory.path().join("fifo");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, rustix::fs::Mode::RWXU).unwrap();
+        let hanging = Bucket::open(&location, "", Duration::from_millis(1)).unwrap();
+        thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| {
+                    (0..150).for_each(|_| assert!(hanging.start_read("fifo", 0..1).wait_for_result().is_err()))
+                });
+            }
+        });
+        let result = Bucket::open(&location, "", Duration::from_secs(30)).unwrap().write_object("other", vec![1]);
+        drop(fs::File::options().read(true).write(true).open(fifo_path));
+        result.unwrap();
     }
 }

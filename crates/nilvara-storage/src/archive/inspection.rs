@@ -4,21 +4,25 @@
 //! the archive has the marker that preceded its first pack.
 
 use std::{
+    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use nilvara_types::NetworkId;
+use rangemap::RangeSet;
+
 use super::{
-    Archive,
+    Archive, ArchiveOptions, CATALOG_DIRECTORY,
     archiver::{Archiver, RETRY_INTERVAL, create_bucket_error},
     bucket::{Bucket, BucketError, BucketLocation, BucketResult},
-    format::PackEntry,
+    format::{PackEntry, PackObjects},
     read_frame,
 };
 use crate::{Result, StorageError, StoreReader};
 
-const MARKER_NAME: &str = "marker";
-const MARKER_CONTENT: &str = "Nilvara's archive. Do not delete or change these objects.\n";
+pub const MARKER_NAME: &str = "marker";
+pub const MARKER_CONTENT: &str = "Nilvara's archive. Do not delete or change these objects.\n";
 /// Between the checks of two packs that no read has asked for.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -32,8 +36,8 @@ pub struct InspectionState {
     pub span_removal_height: u64,
 }
 
-fn check_objects(bucket: &Bucket, entry: &PackEntry, reads_content: bool) -> BucketResult<()> {
-    for (name, object) in entry.list_names(&entry.objects).iter().zip([entry.objects.blocks, entry.objects.index]) {
+fn check_objects(bucket: &Bucket, entry: &PackEntry, objects: &PackObjects, reads_content: bool) -> BucketResult<()> {
+    for (name, object) in entry.list_names(objects).iter().zip([objects.blocks, objects.index]) {
         let length = bucket.read_length(name)?;
         if length != u64::from(object.length) {
             return Err(BucketError::Mismatch(format!("it has {length} bytes, expected {}", object.length)));
@@ -44,11 +48,30 @@ fn check_objects(bucket: &Bucket, entry: &PackEntry, reads_content: bool) -> Buc
 }
 
 impl StoreReader {
+    /// If the store has no archive, and the default one of an earlier run remains in `data_directory`, returns a reader whose
+    /// reads of single blocks continue there, and the heights of its packs.
+    pub fn open_unused_archive(
+        &self,
+        data_directory: &Path,
+        network_id: NetworkId,
+    ) -> Result<Option<(Self, RangeSet<u64>)>> {
+        if self.archive.is_some() || !data_directory.join(CATALOG_DIRECTORY).exists() {
+            return Ok(None);
+        }
+        let (options, stored_height) = (ArchiveOptions::new(data_directory), self.get_stored_height());
+        let archive = Archive::open(data_directory, network_id, &options, stored_height, self.get_served_accounts())?;
+        let heights = RangeSet::from_iter(archive.list_packed_heights());
+        let is_usable =
+            !heights.is_empty() && !matches!(archive.bucket.read_length(MARKER_NAME), Err(BucketError::Missing));
+        Ok(is_usable.then(|| (Self { archive: Some(archive.into()), ..self.clone() }, heights)))
+    }
+
     /// Returns whether the archive answers, and has lost the pack of `height`. Waits for the archive.
     pub fn is_pack_damaged(&self, height: u64) -> bool {
         self.archive.as_deref().is_some_and(|Archive { bucket, catalog, .. }| {
-            let has_damage =
-                |entry: Arc<PackEntry>| check_objects(bucket, &entry, true).is_err_and(|error| error.is_damage());
+            let has_damage = |entry: Arc<PackEntry>| {
+                check_objects(bucket, &entry, &entry.objects, true).is_err_and(|error| error.is_damage())
+            };
             bucket.read_length(MARKER_NAME).is_ok() && catalog.find_pack(height).is_some_and(has_damage)
         })
     }
@@ -77,7 +100,7 @@ impl Archiver {
     /// Returns whether the pack is intact, and otherwise starts its repair.
     fn inspect_pack(&self, entry: &PackEntry, reads_content: bool) -> Result<bool> {
         let (heights, name) = (entry.get_heights(), &entry.list_names(&entry.objects)[0]);
-        match check_objects(&self.bucket, entry, reads_content) {
+        match check_objects(&self.bucket, entry, &entry.objects, reads_content) {
             Ok(()) => return Ok(true),
             Err(error) if !error.is_damage() => return Err(create_bucket_error(&self.bucket, name, error)),
             Err(_) if self.reader.history.view.read().damaged_pack_heights.contains(&heights.start) => {}
@@ -89,6 +112,17 @@ impl Archiver {
             }
         }
         Ok(false)
+    }
+
+    /// Starts the rebuild of a lost extract, which is possible only while the archive is available.
+    pub fn inspect_extract(&self, entry: &PackEntry) {
+        let Some(objects) = &entry.extract else { return };
+        if let Err(error) = check_objects(&self.archive.extract_bucket, entry, objects, false)
+            && error.is_damage()
+            && self.archive.suspect_extracts.lock().insert(entry.first_height)
+        {
+            tracing::warn!(entry.first_height, %error, "rebuilding the history of served accounts from the archive");
+        }
     }
 
     /// Reads a directory's pack back. S3 has compared the upload with its signed digest, and a download would double the traffic.
@@ -109,9 +143,11 @@ impl Archiver {
         let find_next = |height| catalog.list_packs(height..u64::MAX).next();
         let Some(entry) = find_next(self.inspection.scrub_height).or_else(|| find_next(0)) else { return Ok(false) };
         let was_intact = !self.reader.history.view.read().damaged_pack_heights.contains(&entry.first_height);
+        // An object that always fails must not stop the scrub.
+        self.inspection.scrub_height = entry.last_height + 1;
+        self.inspect_extract(&entry);
         // Damage is rarely alone, so the next pack follows at once.
         let has_new_damage = !self.inspect_pack(&entry, false)? && was_intact;
-        self.inspection.scrub_height = entry.last_height + 1;
         self.inspection.scrub_time = (!has_new_damage).then_some(now + SCRUB_INTERVAL);
         Ok(has_new_damage)
     }

@@ -15,6 +15,7 @@ mod pack_writer;
 mod packing;
 mod queries;
 mod release;
+mod relocation;
 mod search;
 
 use std::{
@@ -34,6 +35,7 @@ use format::{FORMAT_DIRECTORY, FrameReference, PackEntry};
 use nilvara_types::NetworkId;
 use pack_reader::{FrameCache, PackReader, matches_frame};
 use parking_lot::Mutex;
+use relocation::RELOCATED_FILE;
 use search::SearchProgress;
 
 use crate::{AccountSet, Result, StorageError};
@@ -68,6 +70,8 @@ pub struct Archive {
     bucket: Bucket,
     extract_bucket: Bucket,
     sources: Vec<Bucket>,
+    /// Set while it may have packs of the catalog that the configured location lacks.
+    earlier_bucket: Option<Bucket>,
     catalog: Catalog,
     cache: FrameCache,
     search_progress: SearchProgress,
@@ -118,12 +122,25 @@ impl Archive {
         let open_bucket =
             |location| Bucket::open(location, &subdirectory, options.timeout).map_err(StorageError::Archive);
         let extract_location = BucketLocation::Directory(data_directory.join(SERVED_DIRECTORY));
+        let open_earlier = |bucket: &Bucket| bucket.open_earlier(&subdirectory).map_err(StorageError::Archive);
+        let catalog = Catalog::open(&data_directory.join(CATALOG_DIRECTORY), stored_height, served_accounts)?;
+        let bucket = open_bucket(&options.location)?;
+        let mut earlier_bucket = open_earlier(&bucket)?;
+        let mut sources = Vec::from_iter(earlier_bucket.clone());
+        for location in &options.sources {
+            let source = open_bucket(location)?;
+            sources.extend([Some(source.clone()), open_earlier(&source)?].into_iter().flatten());
+        }
+        if catalog.list_packs(0..u64::MAX).next().is_none() || catalog.directory.join(RELOCATED_FILE).exists() {
+            earlier_bucket = None;
+        }
         Ok(Self {
-            bucket: open_bucket(&options.location)?,
+            bucket: bucket.with_fallback(earlier_bucket.as_ref()),
+            earlier_bucket,
             extract_bucket: Bucket::open(&extract_location, FORMAT_DIRECTORY, EXTRACT_TIMEOUT)
                 .map_err(StorageError::Archive)?,
-            sources: options.sources.iter().map(open_bucket).collect::<Result<_>>()?,
-            catalog: Catalog::open(&data_directory.join(CATALOG_DIRECTORY), stored_height, served_accounts)?,
+            sources,
+            catalog,
             cache: FrameCache::default(),
             search_progress: SearchProgress::default(),
             recent_bytes: options.recent_bytes,

@@ -39,6 +39,8 @@ pub struct PackingState {
     candidates: BTreeMap<u64, Candidate>,
     /// The extracts below this height are up to date.
     extract_height: u64,
+    /// The next damaged extract to rebuild starts at or above this height.
+    suspect_height: u64,
     /// The epochs below this height have no unused extract.
     cleanup_height: u64,
 }
@@ -206,16 +208,20 @@ impl Archiver {
     ) -> Result<()> {
         let PackObjects { blocks, index, .. } = objects;
         for ((name, content), object) in entry.list_names(&objects).iter().zip(contents).zip([blocks, index]) {
-            if let BucketLocation::Directory(directory) = &*bucket.location
-                && let Some(path) = directory.ancestors().find(|path| path.exists())
-            {
-                require_available_bytes(path, self.reader.options.reserved_bytes.saturating_add(object.length.into()))?;
-            }
             if intact_digest != Some(object.digest) {
-                bucket.write_object(name, content).map_err(|error| create_bucket_error(bucket, name, error))?;
+                self.write_object(bucket, name, content)?;
             }
         }
         Ok(())
+    }
+
+    pub fn write_object(&self, bucket: &Bucket, name: &str, content: Vec<u8>) -> Result<()> {
+        if let BucketLocation::Directory(directory) = &*bucket.location
+            && let Some(path) = directory.ancestors().find(|path| path.exists())
+        {
+            require_available_bytes(path, self.reader.options.reserved_bytes.saturating_add(content.len() as u64))?;
+        }
+        bucket.write_object(name, content).map_err(|error| create_bucket_error(bucket, name, error))
     }
 
     /// Writes the objects, and then the catalog. `intact_digest` is that of a `.blocks` object just read from the own archive.
@@ -245,12 +251,14 @@ impl Archiver {
         Ok(())
     }
 
-    /// Visits each epoch once per start, because a crash can separate an update of the catalog from its removals.
+    /// Visits each epoch once per start, because a crash can separate an update of the catalog from its removals, and the extracts may be lost.
     pub fn clean_next_epoch(&mut self) -> Result<bool> {
         let next_entry = self.archive.catalog.list_packs(self.packing.cleanup_height..u64::MAX).next();
         let Some(entry) = next_entry else { return Ok(false) };
         self.remove_unused_extracts(entry.epoch);
         self.packing.cleanup_height = (entry.epoch + 1) * self.reader.epoch_length + 1;
+        let entries = self.archive.catalog.list_packs(entry.first_height..self.packing.cleanup_height);
+        entries.for_each(|entry| self.inspect_extract(&entry));
         Ok(true)
     }
 
@@ -270,7 +278,12 @@ impl Archiver {
     /// Rebuilds a damaged extract, or one that lacks accounts which are served now.
     pub fn update_next_extract(&mut self) -> Result<bool> {
         let (catalog, served_accounts) = (&self.archive.catalog, self.reader.get_served_accounts());
-        let suspect = self.archive.suspect_extracts.lock().pop_first().and_then(|height| catalog.find_pack(height));
+        // A suspect stays until it is rebuilt, so they take turns.
+        let suspects = self.archive.suspect_extracts.lock();
+        let height = suspects.range(self.packing.suspect_height..).next().or(suspects.first()).copied();
+        drop(suspects);
+        self.packing.suspect_height = height.map_or(0, |height| height + 1);
+        let suspect = height.and_then(|height| catalog.find_pack(height));
         let is_damaged = suspect.is_some();
         let find_outdated = || {
             let mut entries = catalog
@@ -295,7 +308,6 @@ impl Archiver {
             (new_entry.extract, extract) = (pack.entry.extract, pack.extract);
         }
         self.store_entry(new_entry, extract)?;
-        // The rebuild has read the damaged extract again.
         self.archive.suspect_extracts.lock().remove(&entry.first_height);
         Ok(true)
     }

@@ -66,12 +66,15 @@ impl Archiver {
 
     fn release_fetched_segments(&mut self, intact: &RangeSet<u64>) -> Result<()> {
         let view = self.reader.history.view.read();
-        // A higher one replaces damaged blocks of the log, from which its index may have to be rebuilt.
         let mut segments = Vec::from_iter(
             view.fetched_segments.values().copied().filter(|segment| segment.number < view.first_recent_height),
         );
         drop(view);
         segments.retain(|segment| intact.gaps(&(segment.first_height..segment.number + 1)).next().is_none());
+        // These may replace damaged blocks of the log, from which its index may have to be rebuilt.
+        let history = &self.reader.history;
+        let is_logged = |height: u64| history.find_log_entry(height).is_err() || history.has_logged_payload(height);
+        segments.retain(|segment| !(segment.first_height..=segment.number).any(is_logged));
         if !segments.is_empty()
             && self.confirm_packs(segments.iter().map(|segment| segment.first_height..segment.number + 1))?
         {

@@ -456,3 +456,73 @@ fn short_spans_move_to_the_archive() {
     assert!(reader.has_span_value("test-1", &(8..=8)));
     assert_eq!(allow_archive_reads(|| reader.read_span_value("test-1", &(1..=8))), Some(7_u8));
 }
+
+#[test]
+fn a_path_with_a_link_and_two_dots_names_what_the_kernel_opens_and_gets_the_packs_of_release_1e56fed8() {
+    let (mut fixture, other_directory) = (create_fixture(HEIGHT, None), tempfile::tempdir().unwrap());
+    let (earlier_path, link) = (other_directory.path().join("archive/packs"), other_directory.path().join("link"));
+    std::os::unix::fs::symlink(fixture.path().join("log"), &link).unwrap();
+    configure_archive(&mut fixture, |options| options.location = BucketLocation::Directory(earlier_path.clone()));
+    drop(archive_history(&fixture, HEIGHT));
+    let location = BucketLocation::Directory(link.join("../archive/packs"));
+    configure_archive(&mut fixture, |options| options.location = location);
+    let (store, _) = fixture.open_store().unwrap();
+    assert_complete(&fixture, &store.create_reader(), HEIGHT);
+    wait_until(|| fixture.path().join("catalog/relocated-1").exists());
+    drop((store, other_directory));
+    configure_archive(&mut fixture, |_| ());
+    assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), HEIGHT);
+}
+
+#[test]
+fn a_store_without_an_archive_can_still_read_the_default_one_of_an_earlier_run() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&fixture, HEIGHT));
+    fixture.options.archive = None;
+    let (store, _) = fixture.open_store().unwrap();
+    let open_archive =
+        || store.create_reader().open_unused_archive(fixture.path(), fixture.genesis.compute_network_id());
+    let (reader, heights) = open_archive().unwrap().unwrap();
+    assert_eq!(heights.get(&1), Some(&(1..HEIGHT + 1)));
+    let (executed, _) = allow_archive_reads(|| reader.read_executed_block(1)).unwrap().into_option().unwrap();
+    assert_eq!(&executed, fixture.get_block(1));
+    fs::remove_dir_all(get_archive_path(&fixture)).unwrap();
+    assert!(open_archive().unwrap().is_none());
+}
+
+#[test]
+fn lost_extracts_are_rebuilt_without_a_read() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    serve_accounts(&mut fixture, &[RECIPIENT]);
+    drop(archive_history(&fixture, HEIGHT));
+    let served_path = fixture.path().join("served");
+    let extract_count = list_objects(&served_path, "blocks").len();
+    fs::remove_dir_all(&served_path).unwrap();
+    let _store = fixture.open_store().unwrap();
+    wait_until(|| list_objects(&served_path, "blocks").len() == extract_count);
+}
+
+#[test]
+fn a_damaged_block_below_an_installed_snapshot_is_read_from_its_pack_and_keeps_its_replacement() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    configure_archive(&mut fixture, |options| options.recent_bytes = u64::MAX);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=40);
+    prune_until(&mut store, |reader| reader.get_archived_height() == 40);
+    fixture.install_snapshot(&mut store, 60, 3).unwrap();
+    let reader = store.create_reader();
+    while fetch_missing_range(&fixture, &reader).is_some() {}
+    drop(store);
+    let path = &fixture.list_files("log", "log")[0];
+    let mut content = fs::read(path).unwrap();
+    let end = content.len() - 2_000;
+    content[9_000..end].fill(0);
+    fs::write(path, content).unwrap();
+
+    let (mut store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    allow_archive_reads(|| fixture.assert_indexed(&reader, 1));
+    assert_eq!(fetch_missing_range(&fixture, &reader), Some(1..=20));
+    prune_for_a_second(&mut store);
+    fixture.assert_indexed(&reader, 1);
+}

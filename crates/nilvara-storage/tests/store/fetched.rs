@@ -559,3 +559,22 @@ fn any_old_segment_that_is_lost_with_its_heights_file_is_fetched() {
         assert_complete(&fixture, &reader, 40);
     }
 }
+
+#[test]
+fn a_restored_segment_is_indexed_although_runs_were_written_without_it() {
+    // Release 1e56fed8 leaves no record of the log's gaps.
+    for (index, has_gaps_file) in [(0, true), (2, true), (0, false), (2, false)] {
+        let fixture = Fixture::new(60, 6, SMALL_FILES);
+        fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=40).unwrap();
+        let paths = ["log", "heights"].map(|extension| fixture.list_files("log", extension).swap_remove(index));
+        let contents = paths.each_ref().map(|path| fs::read(path).unwrap());
+        paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+        fs::remove_dir_all(fixture.path().join("index")).unwrap();
+        fixture.commit_heights(&mut fixture.open_store().unwrap().0, 41..=60).unwrap();
+        paths.iter().zip(contents).for_each(|(path, content)| fs::write(path, content).unwrap());
+        if !has_gaps_file {
+            fs::remove_file(fixture.path().join("index/gaps-1")).ok();
+        }
+        assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 60);
+    }
+}

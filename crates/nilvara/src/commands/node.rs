@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::logging::LogArguments;
 
 const RESTART_FREE_BYTES: u64 = 32 << 20;
+const PRUNING_RESTART_SECONDS: u64 = 5;
 /// The allocator keeps freed memory for four times this long, so a burst reuses that of the last one instead of faulting it in.
 const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
 
@@ -53,9 +54,7 @@ pub fn run(
             error.downcast_ref(),
             Some(StorageError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::StorageFull
         );
-        // A node that prunes for space frees it only while it runs, so it must not wait.
-        let is_disk_full = config.storage.min_free_bytes.unwrap_or(0) == 0
-            && (state_bytes.is_some() || error.downcast_ref().is_some_and(StorageError::is_out_of_space))
+        let is_disk_full = (state_bytes.is_some() || error.downcast_ref().is_some_and(StorageError::is_out_of_space))
             && (was_disk_full || read_available_bytes(&config.data_directory)? < required_bytes);
         if is_disk_full {
             tracing::error!("the node has stopped, and restarts once data_directory has {required_bytes} bytes free");
@@ -89,16 +88,19 @@ async fn ignore_hangup() -> std::io::Result<()> {
 async fn restart_with_space(config: &NodeConfig, required_bytes: u64) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // The first wait paces the restarts if the disk has free bytes and lacks something else, such as inodes.
-    loop {
+    for attempt_count in 1_u64.. {
         tokio::select! {
             _ = terminate.recv() => return Ok(()),
             _ = interrupt.recv() => return Ok(()),
             () = tokio::time::sleep(Duration::from_secs(1)) => {}
         }
-        if read_available_bytes(&config.data_directory)? >= required_bytes {
-            return restart_process();
+        // A node that prunes for space frees it only while it runs.
+        let may_prune = config.storage.min_free_bytes > Some(0) && attempt_count >= PRUNING_RESTART_SECONDS;
+        if may_prune || read_available_bytes(&config.data_directory)? >= required_bytes {
+            break;
         }
     }
+    restart_process()
 }
 
 fn restart_process() -> anyhow::Result<()> {
