@@ -23,7 +23,7 @@ use crate::{
     absence_cache::AbsenceCache,
     keys::{AccountHash, Key, KeyHasher},
     manifest::{AccountMark, Coverage, Manifest, discard_files, update_ranges},
-    table::{Table, TableInfo, TableWriter, scan_tables},
+    table::{Table, TableInfo, TableWriter, get_table_path, scan_tables},
 };
 
 const MIN_FREE_BYTES: u64 = 8 << 20;
@@ -291,20 +291,23 @@ impl IndexDatabase {
         !damaged.is_empty()
     }
 
-    /// Stores `tables`, which have entries of the damaged table `info`. If `is_replaced`, the manifest no longer lists that as
+    /// Stores `tables`, which have entries of the damaged table `info`. If `is_complete`, the manifest no longer lists that as
     /// damaged.
     pub(crate) fn add_recovered_tables(
         &self,
         info: TableInfo,
         tables: Vec<Arc<Table>>,
-        is_replaced: bool,
+        is_complete: bool,
     ) -> Result<()> {
         let _guard = self.manifest_lock.lock();
         let state = self.state.lock();
+        if !state.coverage.damaged_tables.contains(&info) {
+            return Ok(());
+        }
         let files = Vec::from_iter(state.tables.iter().filter(|table| table.is_listed()).chain(&tables).cloned());
         let mut coverage = state.stored_coverage.clone();
         drop(state);
-        let is_kept = |other: &TableInfo| !is_replaced || *other != info;
+        let is_kept = |other: &TableInfo| !is_complete || *other != info;
         coverage.damaged_tables.retain(is_kept);
         self.write_manifest(coverage, &files, &[], None)?;
         let mut state = self.state.lock();
@@ -342,7 +345,7 @@ impl IndexDatabase {
     /// Stores all tables and their coverage. Later merges drop the accounts that are neither served nor marked at `old_heights`.
     pub fn flush_tables(&self, old_heights: Range<u64>) -> Result<()> {
         let _guard = self.manifest_lock.lock();
-        let (coverage, tables) = {
+        let (mut coverage, tables) = {
             let mut state = self.state.lock();
             self.update_retention(&mut state.coverage, old_heights);
             (state.coverage.clone(), state.tables.clone())
@@ -352,7 +355,16 @@ impl IndexDatabase {
         let merge = Merge::new(inputs);
         let output = (!merge.tables.is_empty()).then(|| self.write_table(&merge)).transpose()?;
         files.extend(output.clone());
-        self.write_manifest(coverage, &files, &merge.tables, output)
+        let replaced =
+            Vec::from_iter(coverage.damaged_tables.iter().copied().filter(|info| coverage.is_replaced(info)));
+        coverage.damaged_tables.retain(|info| !replaced.contains(info));
+        self.write_manifest(coverage, &files, &merge.tables, output)?;
+        self.state.lock().coverage.damaged_tables.retain(|info| !replaced.contains(info));
+        for path in replaced.iter().map(|info| get_table_path(&self.options.directory, info.number)) {
+            tracing::info!("deleting the damaged {}, whose blocks are indexed again", path.display());
+            fs::remove_file(path).ok();
+        }
+        Ok(())
     }
 
     /// Evicts the marks that are worth least, and extends the dropped heights.

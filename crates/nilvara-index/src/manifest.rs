@@ -84,6 +84,12 @@ impl Coverage {
         self.ranges.iter().any(|heights| pointer_heights.gaps(heights).next().is_some())
     }
 
+    /// Returns whether the blocks of the damaged table `info` are indexed again, for every account.
+    pub fn is_replaced(&self, info: &TableInfo) -> bool {
+        let heights = info.first_height..info.last_height + 1;
+        heights.is_empty() || self.list_covered_heights(u64::MAX).gaps(&heights).next().is_none()
+    }
+
     pub fn add_damaged_table(&mut self, info: TableInfo) {
         self.remove_heights(info.first_height..info.last_height + 1);
         self.damaged_tables.push(info);

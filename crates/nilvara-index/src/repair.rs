@@ -3,7 +3,6 @@
 //! A recovery adds entries, but claims nothing. A fetch verifies each account again, and the gaps are filled from the blocks.
 
 use std::{
-    fs,
     ops::RangeInclusive,
     sync::{Arc, atomic::Ordering},
     thread,
@@ -54,27 +53,20 @@ impl SharedState {
 }
 
 impl IndexDatabase {
-    /// Deletes the damaged table `info` if the blocks have replaced it, and uses it again if it is intact. Otherwise copies its
-    /// intact entries, unless `salvaged_numbers` has it.
+    /// Uses the damaged table `info` again if it is intact. Otherwise copies its intact entries, unless `salvaged_numbers` has it.
     pub(crate) fn recover_table(
         &self,
         info: TableInfo,
         last_legacy_height: Option<u64>,
         salvaged_numbers: &mut HashSet<u64>,
     ) -> Result<()> {
-        let path = get_table_path(&self.options.directory, info.number);
-        let heights = info.first_height..info.last_height + 1;
-        let covered_heights = self.read_stored_coverage(|coverage| coverage.list_covered_heights(u64::MAX));
-        if heights.is_empty() || covered_heights.gaps(&heights).next().is_none() {
-            self.add_recovered_tables(info, Vec::new(), true)?;
-            tracing::info!("deleting {}, whose blocks are indexed again", path.display());
-            fs::remove_file(path).ok();
+        if self.read_coverage(|coverage| coverage.is_replaced(&info)) {
             return Ok(());
         }
         let table = Table::open(&self.options.directory, info)?;
         let damaged_keys = table.scan_intact_pages(|_, _| Ok(self.check_open()?))?;
         if damaged_keys.is_empty() {
-            tracing::info!("{} is intact again", path.display());
+            tracing::info!("{} is intact again", get_table_path(&self.options.directory, info.number).display());
             return self.add_recovered_tables(info, vec![table.into()], true);
         }
         if !salvaged_numbers.contains(&info.number) {
