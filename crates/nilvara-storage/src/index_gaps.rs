@@ -49,7 +49,7 @@ impl StoreReader {
         let (segments, mut unindexed_heights) = (history.view.read().segments.clone(), RangeSet::new());
         let logged_heights = self.list_logged_heights();
         for (start, end) in segments.iter().map(|segment| segment.first_height).chain([end_height]).tuple_windows() {
-            let end = logged_heights.overlapping(start..end).last().map_or(start, |range| range.end.min(end));
+            let end = logged_heights.overlapping(start..end).next_back().map_or(start, |range| range.end.min(end));
             let mut heights = (start..end.min(end_height)).filter(has_transactions);
             for height in heights.next().into_iter().chain(heights.next_back()) {
                 let result: Result<bool> = is_unindexed(height);

@@ -78,7 +78,7 @@ fn a_block_above_the_size_limit_does_not_decode() {
     let vote = Vote::new(Hash::ZERO, PublicKey([0; 32]), 0, 0);
     let max_count = MAX_BLOCK_BYTES as usize / encode(&vote).len();
     for count in [max_count - 1_000, max_count + 1] {
-        let body = BlockBody { late_votes: vec![vote.clone(); count], ..create_body() };
+        let body = BlockBody { late_votes: vec![vote; count], ..create_body() };
         let bytes = encode(&create_block(BLOCK_VERSION, body.compute_hash(), body).unwrap());
         assert_eq!(borsh::from_slice::<Block>(&bytes).is_ok(), count < max_count);
     }
