@@ -99,8 +99,8 @@ Two cases remain. Concurrent files that share a key for one row of a reference c
 
 The old fee surcharge paid a possibly cut reference and then blocked its continuations, also `INV-10` after a complete `INV-1`. Now an
 unpaid last row without a line break is refused if any continuation could change its payment. A test checks every prefix of eleven rows.
-`--total` waives that for an amount, an asset and the cells of a keyed row, where the complete row would still match by key or reference.
-It does not for a keyless reference: the total of a file cut inside it is right, and the complete file would pay again.
+`--total` waives that for an amount, an asset and the reference of a keyed row, where the complete row would still match by key.
+It does not for a key or a keyless reference: the total of a file cut inside it is right, and the complete file would pay again.
 
 The marks that `9d47542` has left [still block their continuations](bugs/broker-upgrade-pays-truncated-row-again.md).
 
@@ -157,5 +157,5 @@ settle in five blocks. A repetition needs only the look-up by id.
 | Amounts are in major units: `1234.5`, `1.234,50`, `$5`. Write `1.2340` for three decimals | `1.234` has two readings |
 | Between commas, an amount with a comma is quoted. No row is longer than the header | `1,250.00` could be two cells |
 | An unpaid last row ends in a line break, unless no continuation could change it | `1.25` may be cut from `1.250.000` |
-| `--total ASSET=AMOUNT` must equal the sum. It replaces that line break, except after a keyless reference or a date | Only a total reveals a cut between rows |
+| `--total ASSET=AMOUNT` must equal the sum. It replaces that line break, except after a key, a keyless reference or a date | Only a total reveals a cut between rows |
 | A `value_date`, or a similar column, is empty or a `YYYY-MM-DD` that has begun in ledger time and `--time-zone` | `pay` does not schedule |

@@ -2,6 +2,7 @@
 
 mod csv_file;
 mod draft_rows;
+mod draft_search;
 mod file_draft;
 mod funds_check;
 mod history_scan;

@@ -10,8 +10,8 @@ const GROUP_LENGTH: usize = 3;
 
 /// Returns the cause for which a continuation of the file could change the payment of `row`.
 ///
-/// A stated total confirms the amount and the asset. It confirms the cells of a keyed row too, because the complete row
-/// would still match this one, by its key or by its reference. It says nothing about a keyless reference or a date.
+/// A stated total confirms the amount and the asset. It confirms the reference of a keyed row too, because the complete
+/// row would still match this one by its key. It says nothing about a key, a keyless reference or a date.
 pub(crate) fn find_truncation(
     row: &TableRow,
     transfer: &Transfer,
@@ -23,14 +23,14 @@ pub(crate) fn find_truncation(
     }
     let is_open = |column: &&str| row.may_be_truncated(column);
     let is_keyless = row.get_text(KEY_COLUMN).is_empty();
-    let mut unconfirmable_columns = is_keyless.then_some("reference").into_iter().chain(VALUE_DATE_COLUMNS);
+    let mut unconfirmable_columns =
+        is_keyless.then_some("reference").into_iter().chain([KEY_COLUMN]).chain(VALUE_DATE_COLUMNS);
     let decimals = genesis.get_currency(&transfer.asset).decimals;
     let confirmable_columns = [
         Some("amount").filter(|_| can_continue_amount(row.get_text("amount"), decimals.into())),
         // Any code can continue with `:ISSUER`. An address has a checksum.
         Some("asset").filter(|_| matches!(transfer.asset, Asset::Genesis(_))),
         Some("reference"),
-        Some(KEY_COLUMN),
     ];
     let (column, alternative) = match unconfirmable_columns.find(is_open) {
         Some(column) => (column, ""),

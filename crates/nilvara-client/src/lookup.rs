@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{
-    EventPage, HistoryQuery, InstructionPage, InstructionQuery, MAX_BATCH_LENGTH, PaymentList, PaymentLookupRequest,
-    PaymentState, Reason, ReferenceList, ReferenceLookupRequest, ReferenceQuery, WaitQuery,
+    ErrorCode, EventPage, HistoryQuery, InstructionPage, InstructionQuery, MAX_BATCH_LENGTH, PaymentList,
+    PaymentLookupRequest, PaymentState, Reason, ReferenceList, ReferenceLookupRequest, ReferenceQuery, WaitQuery,
 };
 use nilvara_types::{PaymentId, PublicKey};
 
@@ -66,12 +66,23 @@ impl Client {
         from_height: Option<u64>,
     ) -> Result<ReferenceList> {
         let look_up_chunk = |queries: Vec<ReferenceQuery>| async move {
-            let request = &ReferenceLookupRequest { queries, from_height: from_height.or(self.from_height) };
-            let call = |node: NodeClient| async move { node.look_up_references(sender, request).await };
-            self.call_current_node(call).await
+            let (mut lists, mut chunks) = (Vec::new(), vec![queries]);
+            while let Some(queries) = chunks.pop() {
+                let request = &ReferenceLookupRequest { queries, from_height: from_height.or(self.from_height) };
+                let call = |node: NodeClient| async move { node.look_up_references(sender, request).await };
+                match self.call_current_node(call).await {
+                    // The queries have too many matches together.
+                    Err(error) if error.get_code() == Some(ErrorCode::RequestTooLarge) && request.queries.len() > 1 => {
+                        let (first, second) = request.queries.split_at(request.queries.len() / 2);
+                        chunks.extend([second.to_vec(), first.to_vec()]);
+                    }
+                    result => lists.push(result?),
+                }
+            }
+            Ok::<_, RequestError>(lists)
         };
         let lists = stream::iter(split_request(queries)).map(look_up_chunk).buffered(CONCURRENT_REQUEST_COUNT);
-        let merged = lists.try_collect::<Vec<_>>().await?.into_iter().reduce(|mut merged, list| {
+        let merged = lists.try_concat().await?.into_iter().reduce(|mut merged, list| {
             merged.checked_height = merged.checked_height.min(list.checked_height);
             merged.withheld_reason = merged.withheld_reason.or(list.withheld_reason);
             merged.results.extend(list.results);

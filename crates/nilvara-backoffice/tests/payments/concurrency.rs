@@ -339,6 +339,15 @@ async fn partly_paid_file_with_one_reference_is_completed() {
     let format_deals = |count| String::from_iter((1..=count).map(|index| format!("@,USD,{index},FX,deal-{index}\n")));
     assert_eq!(pay_rows(&node, &format_deals(300)).await, [300, 0, 0]);
     assert_eq!(pay_rows(&node, &format_deals(600)).await, [300, 300, 0]);
+    let format_query = |reference: &str| nilvara_api::ReferenceQuery {
+        recipient: derive_address(RECIPIENT),
+        asset: "USD".into(),
+        reference: reference.into(),
+        amount: None,
+    };
+    let queries = Vec::from_iter((0..120).map(|index| format_query(if index == 0 { "other" } else { "FX" })));
+    let list = create_client(&[&node]).look_up_references(&derive_address(0), &queries, None).await.unwrap();
+    assert_eq!(Vec::from_iter(list.results.iter().map(Vec::len)), [&[0][..], &[600; 119]].concat());
 }
 
 #[tokio::test]

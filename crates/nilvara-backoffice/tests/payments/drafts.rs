@@ -91,6 +91,29 @@ async fn drafts_of_one_file_outlive_the_window_and_pay_each_row_once() {
 }
 
 #[tokio::test]
+async fn signer_repeats_the_search_by_reference() {
+    let node = start_node_with_policy().await;
+    let rows = "@,USD,1.00,INV-1,order-1\n@,USD,2.00,INV-1,order-2\n@,USD,1.00,INV-2,,2100-01-09\n";
+    let (draft, client) = (create_signed_draft(&node, rows, false).await, create_client(&[&node]));
+    let find_error = async |draft: &FileDraft, allows_repeated_references| {
+        let options = RunOptions { allows_repeated_references, ..create_options() };
+        draft.check_references(&client, &options).await.err().map(|error| error.to_string()).unwrap_or_default()
+    };
+    assert_eq!(find_error(&draft, false).await, "");
+    for secondary_id in [None, Some(PaymentId([1; 16]))] {
+        let edited_draft = edit_first_batch(&draft, |batch| batch.payments[0].secondary_id = secondary_id);
+        assert!(find_error(&edited_draft, false).await.contains("row 1: it lacks the secondary id"));
+    }
+    assert_eq!(submit_draft(&node, rows, &draft).await, [2, 0, 0]);
+    assert_eq!(find_error(&draft, false).await, "");
+    for (index, expected) in [(0, "was paid to this recipient"), (2, "is queued for this recipient")] {
+        let copy = edit_first_batch(&draft, |batch| batch.payments[index].id = PaymentId([1; 16]));
+        assert!(find_error(&copy, false).await.contains(expected), "{expected}");
+        assert_eq!(find_error(&copy, true).await, "");
+    }
+}
+
+#[tokio::test]
 async fn drafts_with_different_keys_pay_a_row_once_also_without_a_search() {
     for has_retention in [false, true] {
         let (node, rows) =

@@ -58,13 +58,14 @@ async fn total_confirms_an_amount_an_asset_or_a_keyed_row() {
         "recipient,reference,asset,amount\n@,a,USD,1.25",
         "recipient,reference,amount,asset\n@,a,1.25,USD",
         "idempotency_key,recipient,asset,amount,reference\norder-1,@,USD,1.25,a",
-        "recipient,asset,amount,reference,idempotency_key\n@,USD,1.25,a,order-1",
     ] {
         assert_refused(prepare_file(&node, content, &state_totals(&[])).await, "add a line break or pass --total");
         assert!(prepare_file(&node, content, &state_totals(&["USD=1.25"])).await.is_ok(), "{content}");
     }
     for content in [
         "recipient,asset,amount,reference\n@,USD,1.25,INV-1",
+        "recipient,asset,amount,reference,idempotency_key\n@,USD,1.25,a,order-1",
+        "recipient,asset,amount,reference,idempotency_key\n@,USD,1.25,\"a\",",
         "recipient,asset,amount,reference,value_date\n@,USD,1.25,a,",
     ] {
         assert_refused(prepare_file(&node, content, &state_totals(&["USD=1.25"])).await, "may be truncated");

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use nilvara_api::PaymentState;
-use nilvara_backoffice::FileDraft;
+use nilvara_backoffice::{FileDraft, RunOptions};
 use nilvara_client::{Cancellation, CancellationError, Client, Draft, DraftError, VersionedFile, WaitOptions, Wallet};
 use nilvara_config::parse_written_amount;
 use nilvara_types::{
@@ -54,6 +54,8 @@ enum Command {
         /// The draft file.
         file: PathBuf,
         #[command(flatten)]
+        search: SearchArguments,
+        #[command(flatten)]
         history: HistoryArguments,
         #[command(flatten)]
         nodes: NodeArguments,
@@ -69,6 +71,8 @@ enum Command {
         /// shown the same digest or transaction on another machine. See journal/file-approval.md.
         #[arg(long)]
         offline: bool,
+        #[command(flatten)]
+        search: SearchArguments,
         #[command(flatten)]
         history: HistoryArguments,
         #[command(flatten)]
@@ -354,16 +358,16 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
         Command::Show { file, rows } if is_file_draft(&file) => {
             print_file_draft(output, &read_versioned_file(&file)?, rows)
         }
-        Command::Check { file, history, nodes } if is_file_draft(&file) => {
+        Command::Check { file, search, history, nodes } if is_file_draft(&file) => {
             let draft: FileDraft = read_versioned_file(&file)?;
-            check_file_draft(&draft, &nodes.connect_client().await?, &history).await?;
+            check_file_draft(&draft, &nodes.connect_client().await?, &search, &history).await?;
             print_file_draft(output, &draft, false)
         }
-        Command::Sign { file, key_source, offline, history, nodes } if is_file_draft(&file) => {
+        Command::Sign { file, key_source, offline, search, history, nodes } if is_file_draft(&file) => {
             let mut draft: FileDraft = read_versioned_file(&file)?;
             if !offline {
                 let client = nodes.connect_client().await.context("cannot check the draft; see --offline")?;
-                check_file_draft(&draft, &client, &history).await?;
+                check_file_draft(&draft, &client, &search, &history).await?;
             }
             draft.collect_signatures(&key_source.load_key()?).await?;
             replace_draft(&file, &draft)?;
@@ -373,12 +377,12 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
             bail!("this is the draft of a payment file; send it with `nilvara pay FILE --draft {}`", files[0].display())
         }
         Command::Show { file, .. } => print_draft(output, &read_versioned_file(&file)?),
-        Command::Check { file, history, nodes } => {
+        Command::Check { file, history, nodes, .. } => {
             let draft: Draft = read_versioned_file(&file)?;
             history.configure_client(connect_to_network(&draft, &nodes).await?).check_draft(&draft).await?;
             print_draft(output, &draft)
         }
-        Command::Sign { file, key_source, offline, history, nodes } => {
+        Command::Sign { file, key_source, offline, history, nodes, .. } => {
             let mut draft: Draft = read_versioned_file(&file)?;
             draft.verify_signers()?;
             if draft.needs_check() && !offline {
@@ -399,8 +403,25 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
     }
 }
 
-async fn check_file_draft(draft: &FileDraft, client: &Client, history: &HistoryArguments) -> Result<()> {
-    draft.check_ids(client, history.from_height).await?;
+#[derive(clap::Args)]
+struct SearchArguments {
+    /// For a payment file's draft, accepts a row with a key although its recipient, asset and reference were paid under another
+    /// id. Off because the draft's author could have a paid file approved again. See journal/row-identity.md.
+    #[arg(long)]
+    allow_repeated_references: bool,
+}
+
+async fn check_file_draft(
+    draft: &FileDraft,
+    client: &Client,
+    search: &SearchArguments,
+    history: &HistoryArguments,
+) -> Result<()> {
+    let (from_height, allows_repeated_references) = (history.from_height, search.allow_repeated_references);
+    draft.check_ids(client, from_height).await?;
+    draft
+        .check_references(client, &RunOptions { from_height, allows_repeated_references, ..RunOptions::default() })
+        .await?;
     let account = client.get_account(&draft.get_first_batch()?.sender).await?;
     ensure!(account.signing_policy == *draft.policy(), DraftError::OutdatedPolicy);
     Ok(())
