@@ -6,6 +6,10 @@ groups:
         expr: nilvara_halted == 1
         labels: {severity: critical}
         annotations: {summary: "Two certificates conflict; stop acting on outcomes"}
+      - alert: NilvaraRivalHistory
+        expr: nilvara_rival_peers > 0
+        labels: {severity: critical}
+        annotations: {summary: "A peer has proven another final history; compare final blocks with the other operators"}
       - alert: NilvaraNodeDown
         expr: up{job="nilvara"} == 0
         for: 1m

@@ -46,6 +46,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [A better block arrives late](late-blocks.md)
 - [Building during the prepare quorum](early-payloads.md)
 - [Retargeting against false timestamps](retargeting.md)
+- [Evidence of other histories](rival-histories.md)
 - [Rollbacks, unstored conflicts and old keys](rollbacks.md)
 - [Signing without the vote margin](sign-without-margin.md)
 - [The signer bound in integers](signer-bound.md)

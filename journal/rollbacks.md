@@ -75,5 +75,5 @@ The first idea was to ignore every conflict more than a signer window below the 
 would become permanent at once, where the node used to halt on meeting the real one. So a boundary becomes the checkpoint only after the node has counted
 `window_epochs` further epochs, at most one per `epoch_length` block intervals of its own uptime. It trails by one to two windows.
 
-The price is that two sides of a fork which stay apart for longer than that no longer halt when they meet. A node that has been away for over a window cannot tell the real
+Two sides of a fork which stay apart for longer than that halt only on [fresh work](rival-histories.md). A node that has been away for over a window cannot tell the real
 continuation from one by the keys of its last table, for the reason above: both are valid from its state. It waits for the vote bound if it has weight, and halts if it meets both.

@@ -62,7 +62,8 @@ pub enum SettlementFailure {
     #[error("the node refused it: {0}")]
     Refused(ApiError),
     #[error(
-        "a node has halted on conflicting certificates, so no outcome is reliable until its operator resolves that"
+        "a node has halted on conflicting certificates, or contradicts a block that this client has seen final, so no \
+         outcome is reliable until an operator resolves that"
     )]
     Halted,
     /// No transaction has this id. That says nothing about the intended transaction.

@@ -157,8 +157,30 @@ pub struct EngineOptions {
     pub unconfigured_keys: Vec<PublicKey>,
     /// The recoveries that the node follows although they rest on their operators' statement (rule G5).
     pub confirmed_recoveries: nilvara_types::ConfirmedRecoveries,
+    /// What the key has promised, possibly with another data directory.
+    pub recovery_promise: crate::RecoveryPromise,
     /// For the simulator. A node has no setting for it.
     pub variant: Option<Variant>,
+}
+
+impl EngineOptions {
+    /// Returns what is known of the recoveries before an engine has read the chain.
+    pub fn build_recovery_trust(&self) -> crate::RecoveryTrust {
+        let followed = self.recovery_promise.find_binding_certificate().map(|certificate| &certificate.proposal);
+        let last_confirmed =
+            followed.filter(|known| known.needs_confirmation).map(|known| (known.compute_hash(), known.base_height));
+        crate::RecoveryTrust {
+            confirmed_hashes: self
+                .confirmed_recoveries
+                .iter()
+                .copied()
+                .chain(last_confirmed.map(|base| base.0))
+                .collect(),
+            abandoned_hashes: self.recovery_promise.abandoned_hashes.clone(),
+            last_confirmed,
+            ..Default::default()
+        }
+    }
 }
 
 /// A changed or removed rule, with which the simulator compares designs and shows that its checkers can fail.
@@ -240,6 +262,8 @@ pub enum Input {
     ApproveParameterChange(ParameterChange),
     /// A verified conflict from the disk, from sync or from [`Effect::CheckOldCertificate`]. Causes [`Effect::Halt`].
     Conflict(Conflict),
+    /// Replaces the previous value. An engine starts with the default.
+    LaterBlocks(crate::LaterBlocks),
     /// Adds to [`EngineOptions::confirmed_recoveries`].
     ConfirmRecovery(Hash),
     /// A command of the node's operator. Causes [`Effect::RecoveryResult`].

@@ -1,6 +1,48 @@
 //! What an operator can ask of a recovery (section G), and what the engine tells about it.
 
-use nilvara_types::{Hash, PublicKey, RecoveryProposal};
+use std::collections::BTreeSet;
+
+use nilvara_types::{Hash, PublicKey, RecoveryCertificate, RecoveryProposal};
+
+use crate::RecoveryTrust;
+
+/// What binds a key beyond its data directory (rule G8). The driver stores it beside the key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct RecoveryPromise {
+    /// The last recovery that the key has followed.
+    pub followed: Option<RecoveryCertificate>,
+    /// The approvals that may still complete a certificate.
+    pub approvals: Vec<RecoveryProposal>,
+    pub abandoned_hashes: BTreeSet<Hash>,
+}
+
+impl RecoveryPromise {
+    /// Returns the followed recovery, unless the operator has abandoned it.
+    pub fn find_binding_certificate(&self) -> Option<&RecoveryCertificate> {
+        self.followed.as_ref().filter(|followed| !self.abandoned_hashes.contains(&followed.proposal.compute_hash()))
+    }
+
+    /// Returns the promise after the bytes of an [`Effect::Persist`](crate::Effect::Persist), whose engine has started with
+    /// this one. Those omit a recovery that is old, or that the engine has yet to reach.
+    pub fn apply_signing_state(&self, bytes: &[u8]) -> Self {
+        let Some(next) = crate::consensus::decode_recovery_promise(bytes) else { return self.clone() };
+        let previous = Self { followed: self.followed.clone(), ..next.clone() };
+        let certificates = previous.find_binding_certificate().into_iter().chain(next.find_binding_certificate());
+        let followed = certificates.max_by_key(|certificate| certificate.proposal.number).cloned();
+        Self { followed, ..next }
+    }
+}
+
+/// What sync knows about committed blocks above the node's own (rule G2). A height of 0 means none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LaterBlocks {
+    /// The highest height that a connected peer claims, unless sync has refuted that.
+    pub claimed_height: u64,
+    /// Whether a claim is recent enough that its proof may still arrive.
+    pub is_awaited: bool,
+    /// A height that a client has proven and that no peer has delivered in time, if only that keeps the node syncing.
+    pub unavailable_height: u64,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum RecoveryCommand {
@@ -8,9 +50,10 @@ pub enum RecoveryCommand {
     Begin {
         is_restart: bool,
         excluded_keys: Vec<PublicKey>,
-        /// The complete recoveries beside which the operator accepts a second history.
+        /// Further complete recoveries beside which the operator accepts a second history. A halted node takes only these.
         abandoned_hashes: Vec<Hash>,
     },
+    /// Also forgets the abandoned hashes.
     Abort,
     Approve {
         hash: Hash,
@@ -35,7 +78,13 @@ pub enum RecoveryRefusal {
     )]
     OtherCertificate(Hash),
     #[error(
-        "the node knows no proposal {0} now; compare the proposal_hash of `recovery status` on all nodes, and repeat the command if the node has just started"
+        "the operator of this node has abandoned recovery {0}; `recovery abort` undoes that until another one is approved"
+    )]
+    Abandoned(Hash),
+    #[error(
+        "the node knows no proposal {0} now; compare the proposal_hash of `recovery status` on all nodes, and repeat the \
+         command if the node has just started; a node that has followed a rival recovery needs `recovery begin --abandon` \
+         with the hash of that, and then an empty data directory"
     )]
     UnknownProposal(Hash),
     #[error(
@@ -45,7 +94,9 @@ pub enum RecoveryRefusal {
     Unconfirmed,
     #[error("the proposal lacks this node's current report; run `recovery begin`, and wait for a new proposal_hash")]
     MissingPledge,
-    #[error("the node has not caught up with every reporter; repeat once `recovery status` shows a proposal_hash")]
+    #[error(
+        "the node has not caught up with every reporter and peer; repeat once `recovery status` shows a proposal_hash"
+    )]
     Behind,
     #[error("the proposal's base at height {0} is not prepared at this node, or omits a block that may be final")]
     Base(u64),
@@ -58,6 +109,8 @@ pub enum RecoveryWait {
     InsufficientWeight,
     #[error("this node is syncing, or a reporter has a higher block")]
     Behind,
+    #[error("a peer claims a final block at height {0}, which this node is trying to fetch")]
+    Claimed(u64),
     #[error("the reports have just changed, or a running signer has not reported")]
     Unsettled,
 }
@@ -72,11 +125,13 @@ pub struct RecoveryStatus {
     pub first_confirmed_height: Option<u64>,
     /// Whether the operator has stopped the key.
     pub is_reporting: bool,
-    /// See [`RecoveryCommand::Begin`].
-    pub abandoned_hashes: Vec<Hash>,
+    pub trust: RecoveryTrust,
+    pub later_blocks: LaterBlocks,
     pub reported_weight_share: f64,
     /// Of the reporters whose pledge is binding.
     pub trusted_weight_share: f64,
+    /// The keys whose pledges `proposal` lists, or would list.
+    pub reporters: Vec<PublicKey>,
     /// The running signers that have not reported.
     pub unreported_signers: Vec<PublicKey>,
     /// The reporters whose block this node has not reached.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use nilvara_consensus::{Effect, Engine, Input, Now};
+use nilvara_consensus::{Effect, Engine, Input, LaterBlocks, Now};
 use nilvara_network::{Command, Event};
 use nilvara_types::PeerId;
 
@@ -21,13 +21,20 @@ pub struct Core<E: ?Sized = dyn Engine> {
     engine: Option<Box<E>>,
     peers: BTreeSet<PeerId>,
     is_syncing: bool,
+    later_blocks: LaterBlocks,
     /// A reused buffer.
     effects: Vec<Effect>,
 }
 
 impl<E: ?Sized> Default for Core<E> {
     fn default() -> Self {
-        Self { engine: None, peers: BTreeSet::new(), is_syncing: false, effects: Vec::new() }
+        Self {
+            engine: None,
+            peers: BTreeSet::new(),
+            is_syncing: false,
+            later_blocks: LaterBlocks::default(),
+            effects: Vec::new(),
+        }
     }
 }
 
@@ -35,6 +42,7 @@ impl<E: Engine + ?Sized> Core<E> {
     /// Replaces the engine, and tells the new one the peers and the sync state.
     pub fn start_engine(&mut self, now: Now, mut engine: Box<E>) {
         engine.handle_input(now, Input::Syncing(self.is_syncing));
+        engine.handle_input(now, Input::LaterBlocks(self.later_blocks));
         self.peers.iter().for_each(|peer| engine.handle_input(now, Input::PeerConnected(*peer)));
         self.engine = Some(engine);
     }
@@ -53,6 +61,7 @@ impl<E: Engine + ?Sized> Core<E> {
             Input::PeerConnected(peer) => drop(self.peers.insert(peer)),
             Input::PeerDisconnected(peer) => drop(self.peers.remove(&peer)),
             Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
+            Input::LaterBlocks(later_blocks) => self.later_blocks = later_blocks,
             _ => {}
         }
         if let Some(engine) = &mut self.engine {

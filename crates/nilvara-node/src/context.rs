@@ -156,6 +156,13 @@ impl Context {
         self.consensus_tasks.send(task).ok();
     }
 
+    /// Returns once the published status reflects all tasks that the consensus thread has got so far, or that thread has ended.
+    pub fn wait_for_status(&self) {
+        let (sender, receiver) = bounded(1);
+        self.send_to_consensus(ConsensusTask::PublishStatus(sender));
+        receiver.recv().ok();
+    }
+
     pub fn send_to_ledger(&self, task: LedgerTask) {
         self.ledger_tasks.send(task).ok();
     }

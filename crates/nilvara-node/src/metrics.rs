@@ -90,6 +90,11 @@ pub fn encode_metrics(context: &Context, network: &Network, is_congested: bool, 
             "1 if conflicting certificates have halted finality",
             f64::from(status.withheld_reason == Some(PendingReason::Halted)),
         ),
+        (
+            "nilvara_rival_peers",
+            "Connected peers that have proven another final history",
+            context.recovery.rival_peer_count.load(std::sync::atomic::Ordering::Relaxed) as f64,
+        ),
         ("nilvara_backoff", "1 while leaders are drawn from the signer table", f64::from(status.is_in_backoff)),
         (
             "nilvara_disk_trusted",

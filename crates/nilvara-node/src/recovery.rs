@@ -1,20 +1,20 @@
 //! The node's side of `nilvara recovery`: passes commands to the engine, and stores the operator's confirmations.
 
-use std::{fs::File, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::AtomicUsize, time::Duration};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use crossbeam_channel::{Sender, bounded};
 use foldhash::HashMap;
-use nilvara_config::{NodeConfig, read_key_file};
-use nilvara_consensus::{Input, LOCAL_PEER, ProposalStatus, RecoveryCommand, RecoveryRefusal, RecoveryStatus};
-use nilvara_core::sync::SyncInput;
+use nilvara_consensus::{
+    Input, LOCAL_PEER, ProposalStatus, RecoveryCommand, RecoveryRefusal, RecoveryStatus, RivalVerdict,
+};
 use nilvara_types::{
     ConfirmedRecoveries, ConsensusMessage, Hash, PublicKey, RecoveryCertificate, RecoveryMessage, RecoveryProposal,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{context::Context, key_state::list_key_state_directories, storage_worker::StorageTask};
+use crate::{context::Context, key_recoveries::KeyRecoveries, storage_worker::StorageTask};
 
 /// A node without an engine never answers.
 const ENGINE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -25,14 +25,25 @@ pub struct RecoveryState {
     reply_senders: Mutex<HashMap<u64, Sender<Result<(), RecoveryRefusal>>>>,
     /// The recovery at which sync has stopped. The engine cannot verify one of a later epoch.
     unconfirmed_proposal: Mutex<Option<RecoveryProposal>>,
+    pub key_files: Mutex<KeyRecoveries>,
+    /// The connected peers that have proven another history.
+    pub rival_peer_count: AtomicUsize,
 }
 
 /// The result of `nilvara recovery status`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RecoverySummary {
     pub recovery_count: u32,
-    /// The proposals that this node's operator has approved with `--confirm-lost-signers`.
+    /// The proposals that this node's operator has approved with `--confirm-lost-signers`, and not abandoned.
     pub confirmed_recovery_hashes: ConfirmedRecoveries,
+    #[serde(default)]
+    pub abandoned_recovery_hashes: BTreeSet<Hash>,
+    /// While the node reports: the highest final block above its own that a peer claims or a client has proven.
+    #[serde(default)]
+    pub claimed_height: Option<u64>,
+    /// The keys whose pledges the proposal lists, or would list.
+    #[serde(default)]
+    pub reporters: Vec<PublicKey>,
     pub is_reporting: bool,
     pub reported_weight_share: f64,
     pub trusted_weight_share: f64,
@@ -49,45 +60,22 @@ pub struct RecoverySummary {
     pub attacker_share: f64,
 }
 
-/// Lies beside the key's markers, so that a confirmation outlasts the data directory. It has one empty file per hash.
-fn get_confirmation_directory(config: &NodeConfig) -> Result<PathBuf> {
-    let key = read_key_file(&config.key_file)?.public_key();
-    Ok(list_key_state_directories(config)?[0].join(format!("{key}.confirmed-recoveries")))
-}
-
-pub fn read_confirmed_recoveries(config: &NodeConfig) -> Result<ConfirmedRecoveries> {
-    let directory = get_confirmation_directory(config)?;
-    if !directory.exists() {
-        return Ok(ConfirmedRecoveries::new());
-    }
-    let entries = directory.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let entries = entries.with_context(|| format!("cannot read {}", directory.display()))?;
-    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
-}
-
-/// Stores the confirmation, and lets sync pass the recovery.
+/// Stores the confirmation. Sync learns of it from the engine's status.
 fn confirm_recovery(context: &Context, hash: Hash) -> Result<()> {
-    let directory = get_confirmation_directory(&context.config)?;
-    let write_file = || {
-        std::fs::create_dir_all(&directory)?;
-        File::create(directory.join(hash.to_string()))?;
-        directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
-    };
-    write_file().with_context(|| format!("cannot write to {}", directory.display()))?;
-    context.send_to_sync(SyncInput::ConfirmRecovery(hash));
+    context.recovery.key_files.lock().store_confirmation(hash)?;
     context.send_input(Input::ConfirmRecovery(hash));
     Ok(())
 }
 
-impl RecoveryState {
-    /// Returns the recovery at which sync has stopped, unless the operator has abandoned it.
-    fn find_unconfirmed_proposal(&self, status: &RecoveryStatus) -> Option<RecoveryProposal> {
-        self.unconfirmed_proposal
-            .lock()
-            .clone()
-            .filter(|found| !status.abandoned_hashes.contains(&found.compute_hash()))
-    }
+/// Returns the recovery at which sync has stopped, while it still awaits the operator's decision.
+fn find_unconfirmed_proposal(context: &Context, status: &RecoveryStatus) -> Option<RecoveryProposal> {
+    let proposal = context.recovery.unconfirmed_proposal.lock().clone()?;
+    let is_open = status.trust.judge_recovery(&proposal) == RivalVerdict::Unconfirmed
+        && !context.recovery.key_files.lock().confirmed_hashes.contains(&proposal.compute_hash());
+    is_open.then_some(proposal)
+}
 
+impl RecoveryState {
     pub fn send_reply(&self, request_id: u64, result: Result<(), RecoveryRefusal>) {
         self.reply_senders.lock().remove(&request_id).map(|sender| sender.send(result));
     }
@@ -123,42 +111,38 @@ pub fn log_recovery_changes(previous: &RecoveryStatus, status: &RecoveryStatus) 
     }
 }
 
-/// Returns once the command's effect is durable.
+fn execute_in_engine(context: &Context, command: RecoveryCommand) -> Result<()> {
+    let (request_id, (sender, receiver)) = (rand::random(), bounded(1));
+    context.recovery.reply_senders.lock().insert(request_id, sender);
+    context.send_input(Input::RecoveryCommand { request_id, command });
+    receiver
+        .recv_timeout(ENGINE_TIMEOUT)
+        .context("the node has not reached its checkpoint or finished its upgrade")??;
+    let (sender, receiver) = bounded(1);
+    context.send_to_storage(StorageTask::RenewMarkers(sender));
+    receiver.recv().context("the node has stopped before the command was stored; repeat it")
+}
+
+/// Returns once the command's effect is durable, and shows in the status.
 pub fn execute_command(context: &Context, command: RecoveryCommand) -> Result<()> {
-    if let RecoveryCommand::Approve { hash, .. } = command {
+    if let RecoveryCommand::Approve { hash, confirms_lost_signers } = command {
         let status = context.consensus_status.read().recovery.clone();
-        let found_hash = context.recovery.find_unconfirmed_proposal(&status).map(|found| found.compute_hash());
-        let is_complete = status.proposal.is_some_and(|own| own.is_complete && own.proposal.compute_hash() == hash);
-        if let Some(found_hash) = found_hash.filter(|found_hash| *found_hash != hash && !is_complete) {
-            bail!(RecoveryRefusal::OtherCertificate(found_hash));
+        let own = status.proposal.as_ref().filter(|own| own.proposal.compute_hash() == hash);
+        match find_unconfirmed_proposal(context, &status).map(|found| found.compute_hash()) {
+            Some(found_hash) if found_hash != hash && !own.is_some_and(|own| own.is_complete) => {
+                bail!(RecoveryRefusal::OtherCertificate(found_hash))
+            }
+            // Only sync has verified this recovery.
+            Some(_) if own.is_none() => ensure!(confirms_lost_signers, RecoveryRefusal::Unconfirmed),
+            _ => execute_in_engine(context, command)?,
         }
-    }
-    if let RecoveryCommand::Approve { hash, confirms_lost_signers } = command
-        && context
-            .consensus_status
-            .read()
-            .recovery
-            .proposal
-            .as_ref()
-            .is_none_or(|own| own.proposal.compute_hash() != hash)
-        && context.recovery.unconfirmed_proposal.lock().as_ref().is_some_and(|found| found.compute_hash() == hash)
-    {
-        ensure!(confirms_lost_signers, RecoveryRefusal::Unconfirmed);
+        if confirms_lost_signers {
+            confirm_recovery(context, hash)?;
+        }
     } else {
-        let (request_id, (sender, receiver)) = (rand::random(), bounded(1));
-        context.recovery.reply_senders.lock().insert(request_id, sender);
-        context.send_input(Input::RecoveryCommand { request_id, command: command.clone() });
-        receiver
-            .recv_timeout(ENGINE_TIMEOUT)
-            .context("the node has not reached its checkpoint or finished its upgrade")??;
-        let (sender, receiver) = bounded(1);
-        context.send_to_storage(StorageTask::RenewMarkers(sender));
-        receiver.recv().context("the node has stopped before the command was stored; repeat it")?;
+        execute_in_engine(context, command)?;
     }
-    if let RecoveryCommand::Approve { hash, confirms_lost_signers: true } = command {
-        confirm_recovery(context, hash)?;
-        context.recovery.unconfirmed_proposal.lock().take_if(|found| found.compute_hash() == hash);
-    }
+    context.wait_for_status();
     Ok(())
 }
 
@@ -170,8 +154,11 @@ fn awaits_confirmation(status: &ProposalStatus, confirmed: &ConfirmedRecoveries)
 
 pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
     let status = context.consensus_status.read().recovery.clone();
-    let unconfirmed = context.recovery.find_unconfirmed_proposal(&status);
-    let confirmed_recovery_hashes = read_confirmed_recoveries(&context.config)?;
+    let unconfirmed = find_unconfirmed_proposal(context, &status);
+    let mut confirmed_recovery_hashes = context.recovery.key_files.lock().confirmed_hashes.clone();
+    confirmed_recovery_hashes.extend(status.trust.last_confirmed.map(|(hash, _)| hash));
+    confirmed_recovery_hashes.retain(|hash| !status.trust.abandoned_hashes.contains(hash));
+    let claimed_height = status.later_blocks.claimed_height.max(status.later_blocks.unavailable_height);
     let own = status
         .proposal
         .as_ref()
@@ -180,6 +167,9 @@ pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
     Ok(RecoverySummary {
         recovery_count: status.recovery_count,
         confirmed_recovery_hashes,
+        abandoned_recovery_hashes: status.trust.abandoned_hashes.clone(),
+        claimed_height: (status.is_reporting && claimed_height > 0).then_some(claimed_height),
+        reporters: status.reporters.clone(),
         is_reporting: status.is_reporting,
         reported_weight_share: status.reported_weight_share,
         trusted_weight_share: status.trusted_weight_share,

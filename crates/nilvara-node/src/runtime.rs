@@ -30,6 +30,7 @@ use crate::{
     dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
     index_peers::IndexPeers,
+    key_recoveries::KeyRecoveries,
     key_state::list_key_state_directories,
     ledger_worker::LedgerWorker,
     pinned_directory::pin_directory,
@@ -177,11 +178,19 @@ fn open_and_run_node(
     };
     let has_retired_log = has_retired_log(&store, &recovered);
     let state_store = StateStore::open(&pinned_config, lower_thread_priority)?;
+    let public_keys = [&key].into_iter().chain(&previous_key).map(SecretKey::public_key);
+    let key_recoveries = KeyRecoveries::open(public_keys.zip(&key_state_directories), genesis.compute_network_id())?;
+    let recovery_options = EngineOptions {
+        confirmed_recoveries: key_recoveries.confirmed_hashes.clone(),
+        recovery_promise: key_recoveries.promise.clone(),
+        ..EngineOptions::default()
+    };
     let sync_setup = SyncSetup {
         required_boundary: config.consensus.checkpoint,
         replays_history: config.storage.replay_history,
         is_halted: recovered.conflict.is_some(),
-        confirmed_recoveries: crate::recovery::read_confirmed_recoveries(&config)?,
+        recovery_trust: recovery_options.build_recovery_trust(),
+        seed: rand::random(),
         state_backend: Arc::new(state_store.backend.clone()),
         ..SyncSetup::new(genesis.clone(), Arc::new(key.clone()))
     };
@@ -207,7 +216,8 @@ fn open_and_run_node(
     };
     store.hold_lock_until_exit();
     let mut setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
-    setup.options.confirmed_recoveries = sync_setup.confirmed_recoveries.clone();
+    setup.options.confirmed_recoveries = recovery_options.confirmed_recoveries;
+    setup.options.recovery_promise = recovery_options.recovery_promise;
     if recovered.is_retired {
         config.hash_rate = 0.0;
     }
@@ -225,6 +235,7 @@ fn open_and_run_node(
     let run_token = RunToken::open(&log_directory, TOKEN_DIRECTORY.as_ref())
         .with_context(|| format!("cannot record the start in {}", log_directory.display()))?;
     let run_token = context.run_token.get_or_init(|| run_token);
+    *context.recovery.key_files.lock() = key_recoveries;
     restore_proof(&context)?;
     let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
     let (mut request_queue, request_receiver) = RequestQueue::new();
@@ -272,6 +283,8 @@ fn open_and_run_node(
         })?;
     }
 
+    // Sync and the API take the chain's recoveries and parameters from the engine's status.
+    context.wait_for_status();
     let solver_context = context.clone();
     spawn_worker("solver", &failures, move || {
         lower_thread_priority();

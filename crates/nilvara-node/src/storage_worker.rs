@@ -94,6 +94,7 @@ impl StorageWorker {
     fn append_task(&mut self, task: StorageTask) -> anyhow::Result<()> {
         match task {
             StorageTask::Persist { signing_state, blocks, messages } => {
+                self.context.recovery.key_files.lock().record_signing_state(&signing_state)?;
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
                 // A start with a wrong directory must leave the original trusted. An empty state assigns the disk identity.
                 let is_syncing = self.context.consensus_status.read().withheld_reason == Some(PendingReason::Syncing);

@@ -1,11 +1,15 @@
 //! The thread that drives sync. It verifies downloaded blocks, which must not delay the engine.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use crossbeam_channel::Receiver;
+use nilvara_consensus::{Input, LaterBlocks};
 use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
-use nilvara_network::Network;
-use nilvara_types::BackfillState;
+use nilvara_network::{Command, Network};
+use nilvara_types::{BackfillState, ConsensusMessage};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -34,7 +38,7 @@ pub struct SyncWorker {
 impl SyncWorker {
     pub fn run_tasks(mut self, inputs: &Receiver<SyncInput>) -> anyhow::Result<()> {
         let (context, mut deadline, mut effects) = (self.context.clone(), Duration::ZERO, Vec::new());
-        let mut log_time = Duration::ZERO;
+        let (mut log_time, mut later_blocks) = (Duration::ZERO, LaterBlocks::default());
         let mut tracker = CheckpointTracker::new(context.store.read_node_record()?, context.finality.borrow().height);
         loop {
             let first_input = inputs.recv_deadline(context.started_at + deadline).ok();
@@ -53,10 +57,24 @@ impl SyncWorker {
             let status = context.consensus_status.read();
             let (committed_height, followed) = (status.committed_height, status.recovery.followed_proposals.last());
             self.synchronizer.recovery_base_height = followed.map_or(0, |proposal| proposal.base_height);
+            self.synchronizer.reference_hash_rate = status.reference_vote_rate * status.vote_work as f64;
+            self.synchronizer.set_recovery_trust(&status.recovery.trust);
             drop(status);
             deadline =
                 self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
             effects.drain(..).for_each(|effect| self.start_effect(effect));
+            if self.synchronizer.get_later_blocks() != later_blocks {
+                later_blocks = self.synchronizer.get_later_blocks();
+                context.send_input(Input::LaterBlocks(later_blocks));
+            }
+            let rival_peer_count = self.synchronizer.count_rival_peers();
+            if context.recovery.rival_peer_count.swap(rival_peer_count, Ordering::Relaxed) == 0 && rival_peer_count > 0
+            {
+                tracing::error!(
+                    "a peer has proven another final history; if its signers are old or replaced, the node halts only once \
+                     that history gains fresh work"
+                );
+            }
             let backfill_state = self.synchronizer.get_backfill_state();
             let previous_state = std::mem::replace(&mut *context.backfill_state.write(), backfill_state);
             if backfill_state == BackfillState::Failing && previous_state != backfill_state {
@@ -87,6 +105,9 @@ impl SyncWorker {
                     .spawn(async move { context.send_to_sync(SyncInput::Response { id, body: response.await.ok() }) });
             }
             SyncEffect::Penalize { peer, reason } => self.network.penalize_peer(peer, reason),
+            SyncEffect::SendVote { peer, vote } => {
+                self.network.submit_command(Command::Send { peer, message: ConsensusMessage::Vote(vote) })
+            }
             SyncEffect::StoreBatch(batch) => {
                 context.send_to_storage(StorageTask::StoreBatch { batch, origin: BatchOrigin::Sync });
             }

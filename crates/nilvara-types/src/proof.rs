@@ -138,10 +138,19 @@ impl Checkpoint {
         confirmed: &ConfirmedRecoveries,
         verify_claims: impl FnOnce(&[SignatureClaim]) -> bool,
     ) -> Result<(), ProofError> {
+        self.verify_any_signers(proof, verify_claims)?;
+        Ok(proof.recoveries.iter().try_for_each(|recovery| recovery.check_confirmation(confirmed))?)
+    }
+
+    /// Like [`Self::verify_signatures`], but leaves the confirmations to the caller.
+    pub fn verify_any_signers(
+        &self,
+        proof: &FinalityProof,
+        verify_claims: impl FnOnce(&[SignatureClaim]) -> bool,
+    ) -> Result<(), ProofError> {
         let mut claims = proof.certificate.list_claims(&self.apply_recoveries(proof)?.table)?;
         claims.extend(proof.recoveries.iter().flat_map(RecoveryCertificate::list_claims));
-        verify_claims(&claims).then_some(()).ok_or(CertificateError::InvalidSignature)?;
-        Ok(proof.recoveries.iter().try_for_each(|recovery| recovery.check_confirmation(confirmed))?)
+        Ok(verify_claims(&claims).then_some(()).ok_or(CertificateError::InvalidSignature)?)
     }
 
     /// Returns the header that `proof` proves final within this epoch. Follows no recovery that needs a confirmation.

@@ -37,8 +37,8 @@ use std::{sync::Arc, time::Duration};
 
 use nilvara_types::{ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable};
 
-pub(crate) use self::attesting::split_vote_basis;
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_final_level, decode_lowered_risks, decode_signing_state};
+pub(crate) use self::attesting::{decode_recovery_promise, split_vote_basis};
 pub(crate) use self::finalizing::MAX_UNSTORED_HEIGHTS;
 use self::repair::RepairSchedule;
 use crate::{
@@ -135,7 +135,9 @@ impl Consensus {
             attesting::decode_durable_records(signing_state.as_deref())?;
         let mut signing = SigningRules::new(stored_state, is_disk_trusted);
         let new_nonce = (!is_disk_trusted).then(|| Hash::compute(Domain::RecoveryReport, &seed).get_prefix());
-        let recovery = recovery::Recovery::new(recovery_record, state.recoveries(), new_nonce);
+        let recovery =
+            recovery::Recovery::new(recovery_record, &options.recovery_promise, state.recoveries(), new_nonce);
+        options.confirmed_recoveries = options.build_recovery_trust().confirmed_hashes;
         options.confirmed_recoveries.extend(recovery.list_confirmed_hashes());
         signing.set_stopped(recovery.is_stopped());
         signing.enter_epoch(Term::new(recovery.count, checkpoint.epoch), checkpoint.epoch * checkpoint.epoch_length);
@@ -366,7 +368,8 @@ impl Engine for Consensus {
                 self.inbox.release_deferred();
                 self.signer.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
             }
-            Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
+            Input::Syncing(is_syncing) => self.record_sync_state(is_syncing, self.recovery.later_blocks),
+            Input::LaterBlocks(blocks) => self.record_sync_state(self.recovery.is_driver_syncing, blocks),
             Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
             Input::LedgerBusy(duration) => self.pacemaker.record_ledger_time(&self.timing, duration),
             Input::ApproveParameterChange(change) => self.approve_parameter_change(change),

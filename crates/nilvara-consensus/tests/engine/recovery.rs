@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use nilvara_consensus::{Input, RecoveryCommand, RecoveryRefusal, RecoveryWait};
+use nilvara_consensus::{Input, LaterBlocks, RecoveryCommand, RecoveryPromise, RecoveryRefusal, RecoveryWait};
 use nilvara_types::{
     Checkpoint, ConfirmedRecoveries, ConsensusMessage, Hash, Parameters, PendingReason, Phase, Pledge, Profile,
     ProofError, RecoveryCertificate, RecoveryError, RecoveryMessage, RecoveryProposal, SecretKey, verify_batch,
@@ -10,7 +10,10 @@ use nilvara_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{cluster::Cluster, signer_bound::restore_node_after_departure};
+use crate::{
+    cluster::{Cluster, Disk},
+    signer_bound::restore_node_after_departure,
+};
 
 const BEGIN: RecoveryCommand = build_begin_command(false, Vec::new());
 
@@ -79,6 +82,14 @@ impl Cluster {
         }
         self.expect_finality(indexes, height_count);
         proposal
+    }
+
+    /// Restarts a node from `copy`, beside what its driver has stored with the key.
+    fn restore_node(&mut self, index: usize, copy: Disk) {
+        let signing_state = self.nodes[index].disk.signing_state.as_ref().unwrap();
+        self.options.recovery_promise = RecoveryPromise::default().apply_signing_state(signing_state);
+        self.restart_node(index, Some(copy));
+        self.options.recovery_promise = RecoveryPromise::default();
     }
 
     fn lose_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
@@ -450,4 +461,100 @@ fn a_recovery_resumes_a_restored_node_beside_a_key_with_a_third() {
     cluster.recover_network(&[0, 1, 2], 4);
     let signing = cluster.get_status(1).signing;
     assert!(signing.is_signing && signing.is_disk_trusted, "{signing:?}");
+}
+
+#[test]
+fn a_restored_survivor_signs_nothing_with_the_returning_signers() {
+    for is_followed in [false, true] {
+        let mut cluster = start_cluster(5, 1_024);
+        cluster.lose_nodes(2..5);
+        let backup = cluster.nodes[0].disk.clone();
+        let proposal = cluster.begin_recovery(&[0, 1]);
+        for index in 0..1 + usize::from(is_followed) {
+            cluster.approve_proposal(index, proposal.compute_hash(), true).unwrap();
+        }
+        cluster.run_seconds(8.0);
+        cluster.lose_nodes([1]);
+        cluster.restore_node(0, backup);
+        for index in 2..5 {
+            cluster.nodes[index].side = 0;
+            cluster.restart_node(index, None);
+        }
+        cluster.run_steps(8 * 20);
+        assert!(cluster.get_status(2).committed_height <= proposal.base_height, "is_followed: {is_followed}");
+        assert_eq!(cluster.get_status(0).recovery.recovery_count, u32::from(is_followed));
+    }
+}
+
+#[test]
+fn an_abandoned_recovery_is_never_offered_or_approved() {
+    let mut cluster = start_cluster(5, 1_024);
+    (cluster.nodes[3].side, cluster.nodes[4].side) = (1, 1);
+    let (backup, hash) = (cluster.nodes[3].disk.clone(), cluster.recover_network(&[3, 4], 4).compute_hash());
+    (cluster.nodes[3].side, cluster.nodes[4].side) = (0, 0);
+    cluster.connect_nodes();
+    assert_eq!(cluster.wait_for_proposal(&[0, 1, 2]).compute_hash(), hash);
+    for index in 0..4 {
+        cluster.run_command(index, build_begin_command(false, vec![hash])).unwrap();
+        assert_eq!(cluster.find_proposal(index), None);
+        assert_eq!(cluster.approve_proposal(index, hash, true), Err(RecoveryRefusal::Abandoned(hash)));
+    }
+    let proposal = cluster.wait_for_proposal(&[0, 1, 2]);
+    (0..3).for_each(|index| cluster.approve_proposal(index, proposal.compute_hash(), true).unwrap());
+
+    // A former follower starts over beside a peer that still follows the abandoned recovery.
+    cluster.options.confirmed_recoveries.insert(hash);
+    cluster.restore_node(3, backup);
+    assert_eq!(cluster.wait_for_proposal(&[3]), proposal);
+    cluster.approve_proposal(3, proposal.compute_hash(), true).unwrap();
+    cluster.wait_until(30, |cluster| cluster.get_status(3).final_height > proposal.base_height);
+    for index in 0..4 {
+        let status = cluster.get_status(index).recovery;
+        assert_eq!((status.followed_proposals, status.proposal.is_none()), (vec![proposal.clone()], true));
+        assert_eq!(status.trust.abandoned_hashes, [hash].into());
+    }
+}
+
+#[test]
+fn no_reporter_offers_or_approves_a_proposal_while_a_peer_of_one_claims_later_blocks() {
+    let mut cluster = start_cluster(5, 1_024);
+    cluster.lose_nodes([3, 4]);
+    let hash = cluster.begin_recovery(&[0, 1, 2]).compute_hash();
+    let claim = LaterBlocks { claimed_height: 900, is_awaited: true, unavailable_height: 0 };
+    cluster.nodes[0].inputs.push(Input::LaterBlocks(claim));
+    cluster.run_seconds(2.0);
+    for (index, expected) in [(0, RecoveryWait::Claimed(900)), (1, RecoveryWait::Behind)] {
+        assert_eq!(cluster.get_status(index).recovery.wait_reason, Some(expected));
+        assert_eq!(cluster.approve_proposal(index, hash, true), Err(RecoveryRefusal::Behind));
+    }
+    cluster.nodes[0].inputs.push(Input::LaterBlocks(LaterBlocks { is_awaited: false, ..claim }));
+    cluster.recover_network(&[0, 1, 2], 4);
+}
+
+#[test]
+fn a_proven_block_that_no_node_has_allows_only_a_confirmed_recovery() {
+    let mut cluster = start_cluster(3, 1_024);
+    cluster.lose_nodes([2]);
+    let later_blocks = LaterBlocks { unavailable_height: 900, ..LaterBlocks::default() };
+    (0..2)
+        .for_each(|index| cluster.nodes[index].inputs.extend([Input::Syncing(true), Input::LaterBlocks(later_blocks)]));
+    assert!(cluster.begin_recovery(&[0, 1]).needs_confirmation);
+    cluster.run_command(0, RecoveryCommand::Abort).unwrap();
+    assert_eq!(cluster.get_status(0).withheld_reason, Some(PendingReason::Syncing));
+}
+
+#[test]
+fn the_report_of_a_key_that_has_left_the_table_is_dropped() {
+    let parameters =
+        Parameters { initial_vote_work: 1, epoch_length: 32, window_epochs: 4, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(5, parameters);
+    cluster.wait_until(30, |cluster| cluster.get_status(0).final_height > 0);
+    cluster.run_command(4, BEGIN).unwrap();
+    cluster.run_seconds(2.0);
+    cluster.lose_nodes([4]);
+    cluster.wait_until(120, |cluster| cluster.get_status(0).signing.signer_count == 4);
+    cluster.restart_node(1, None);
+    cluster.expect_finality(&[0, 1], 2);
+    cluster.lose_nodes([2, 3]);
+    assert_eq!(cluster.begin_recovery(&[0, 1]).reporters.len(), 2);
 }

@@ -6,14 +6,13 @@
 use std::task::{Poll, ready};
 
 use anyhow::ensure;
-use nilvara_consensus::Conflict;
 use nilvara_types::{Checkpoint, Hash};
 
 use super::{
     SyncSetup, VerifiedSnapshot,
     ancestor_hashes::AncestorHashes,
     downloader::{Downloader, Source},
-    history::{History, find_conflict, read_checkpoint, read_hash},
+    history::{History, Rival, find_rival, read_checkpoint, read_hash},
     protocol::{Item, MAX_PROOF_HEIGHTS},
     verification::verify_proof,
 };
@@ -22,7 +21,7 @@ pub enum Ancestry {
     Proven,
     /// No peer serves the headers, or they lead to another block than the snapshot requires.
     Unproven,
-    Conflict(Conflict),
+    Conflict(Rival),
 }
 
 pub struct AncestryCheck {
@@ -86,7 +85,7 @@ impl AncestryCheck {
                 continue;
             };
             if proof.headers[0].parent != self.descendant.1 {
-                let conflict = find_conflict(&setup.genesis, history, &proof.headers[..1], &proof.certificate);
+                let conflict = find_rival(&setup.genesis, history, &proof, 1);
                 return Poll::Ready(conflict.map_or(Ancestry::Unproven, Ancestry::Conflict));
             }
             for header in proof.headers.iter().take_while(|header| header.height <= end_height) {

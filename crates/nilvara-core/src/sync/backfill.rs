@@ -343,7 +343,11 @@ impl Backfill {
         if !has_gap && history.is_block_lost(first_height) {
             starts.retain(|start| history.is_block_lost(*start));
         }
-        if let Some(completed) = self.completed_heights.as_ref().filter(|heights| heights.contains(&last_height)) {
+        // The range of a gap can end at the stored block, and so grow after its download.
+        let is_covered = |completed: &&RangeInclusive<u64>| {
+            completed.contains(&last_height) || has_gap && (first_height..last_height).contains(completed.end())
+        };
+        if let Some(completed) = self.completed_heights.as_ref().filter(is_covered) {
             starts.retain(|start| *start == first_height || start < completed.start());
         }
         Some(*starts.iter().nth(self.failure_count.checked_rem(starts.len())?)?..=last_height)
@@ -352,5 +356,26 @@ impl Backfill {
     /// Returns when the next download may start, unless one is running.
     pub fn get_resume_time(&self) -> Option<Duration> {
         self.jobs.is_empty().then_some(self.resume_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::PeerId;
+
+    use super::*;
+    use crate::sync::{protocol::PeerStatus, test_history::TestHistory};
+
+    #[test]
+    fn a_range_that_has_grown_with_the_stored_height_is_not_fetched_again() {
+        let (mut history, mut downloader) = (TestHistory::new(128, 16, 1).with_blocks(12, None), Downloader::new(0));
+        history.prune_below(5);
+        downloader.add_source(PeerId(0));
+        let backfill = Backfill { completed_heights: Some(5..=9), ..Backfill::default() };
+        for (first_height, expected) in [(5, None), (3, Some(3..=12))] {
+            let status = PeerStatus { stored_height: 12, first_height, ..PeerStatus::default() };
+            downloader.sources.get_mut(&PeerId(0)).unwrap().status = status;
+            assert_eq!(backfill.limit_heights(&history, &downloader, 1..=12), expected);
+        }
     }
 }

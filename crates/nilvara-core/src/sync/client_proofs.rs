@@ -1,11 +1,12 @@
 //! Holds the node to the final blocks that clients have proven, which a rolled-back disk may lack.
 
-use nilvara_consensus::{Conflict, Input, LOCAL_PEER};
+use nilvara_consensus::{Input, LOCAL_PEER};
 use nilvara_types::{ConsensusMessage, FinalityProof};
 
 use super::{
     SyncEffect, SyncSetup,
-    history::{History, find_conflict},
+    history::{History, Rival, find_rival},
+    verification::check_signers,
 };
 
 #[derive(Default)]
@@ -19,6 +20,11 @@ impl ClientProofs {
     /// Returns the height below which the node must not sign. A certificate commits only up to its epoch's boundary.
     pub fn get_required_height(&self, setup: &SyncSetup) -> u64 {
         self.required_proof.as_ref().map_or(0, |proof| get_decided_height(setup, proof))
+    }
+
+    /// Ends the wait for a block whose signers the node no longer follows.
+    pub fn remove_refused_proof(&mut self, setup: &SyncSetup) {
+        self.required_proof.take_if(|proof| check_signers(setup, proof).is_err());
     }
 
     /// Passes the required certificate to the engine, which has lost it in a restart. No peer may have stored its block.
@@ -35,12 +41,14 @@ impl ClientProofs {
         setup: &SyncSetup,
         history: &dyn History,
         effects: &mut Vec<SyncEffect>,
-    ) -> Vec<Conflict> {
+    ) -> Vec<Rival> {
         let (stored_height, mut conflicts) = (history.get_stored_height(), Vec::new());
         let reached_proof = self.required_proof.take_if(|proof| get_decided_height(setup, proof) <= stored_height);
         for proof in std::mem::take(&mut self.new_proofs).into_iter().chain(reached_proof) {
-            conflicts.extend(find_conflict(&setup.genesis, history, &proof.headers, &proof.certificate));
-            if get_decided_height(setup, &proof) > stored_height.max(self.get_required_height(setup)) {
+            conflicts.extend(find_rival(&setup.genesis, history, &proof, proof.headers.len()));
+            if let Err(refusal) = check_signers(setup, &proof) {
+                effects.extend(refusal.unconfirmed.map(SyncEffect::UnconfirmedRecovery));
+            } else if get_decided_height(setup, &proof) > stored_height.max(self.get_required_height(setup)) {
                 effects.push(SyncEffect::StoreRequiredProof(proof.clone()));
                 self.required_proof = Some(proof);
             }

@@ -5,12 +5,13 @@
 use std::{cmp::Reverse, collections::BTreeMap, task::Poll, time::Duration};
 
 use anyhow::{Result, ensure};
-use nilvara_types::{PeerId, ProofError, RecoveryError, encode};
+use nilvara_types::{PeerId, encode};
 
 use super::{
     SyncEffect,
     background_window::BackgroundWindow,
     protocol::{Item, MAX_PIECE_BYTES, PeerStatus, Piece, Request},
+    verification::RefusedSigners,
 };
 
 /// The number of blocks or snapshot chunks that a download fetches at once.
@@ -45,6 +46,8 @@ pub struct Source {
     pub status: PeerStatus,
     /// Whether the peer has claimed a height that the engine does not reach by itself.
     pub is_ahead: bool,
+    /// Whether the peer has sent invalid data, or the proof of a refused history, since the node's height last rose.
+    pub is_refuted: bool,
     min_duration: Duration,
     /// Of the last response of any kind.
     last_duration: Option<Duration>,
@@ -141,6 +144,7 @@ impl Downloader {
             peer,
             status: PeerStatus::default(),
             is_ahead: false,
+            is_refuted: false,
             min_duration: REQUEST_TIMEOUT,
             last_duration: None,
             expected_duration: REQUEST_TIMEOUT,
@@ -212,8 +216,9 @@ impl Downloader {
     }
 
     fn exclude_source(&mut self, peer: PeerId, error: &anyhow::Error) {
-        if let Some(ProofError::Recovery(RecoveryError::Unconfirmed(certificate))) = error.downcast_ref() {
-            return self.effects.push(SyncEffect::UnconfirmedRecovery(certificate.clone()));
+        self.sources.entry(peer).and_modify(|source| source.is_refuted = true);
+        if let Some(RefusedSigners { unconfirmed }) = error.downcast_ref() {
+            return self.effects.extend(unconfirmed.clone().map(SyncEffect::UnconfirmedRecovery));
         }
         self.effects.push(SyncEffect::Penalize { peer, reason: format!("invalid sync response: {error}") });
         self.sources.entry(peer).and_modify(|source| {

@@ -8,16 +8,16 @@ use nilvara_types::{Certificate, Checkpoint, PeerId, Phase};
 use super::{
     SyncSetup,
     downloader::Downloader,
-    history::{History, find_conflict, read_checkpoint, read_hash, read_proof},
+    history::{History, Rival, find_rival, read_checkpoint, read_hash, read_proof},
     protocol::{Item, PeerStatus},
-    verification::{verify_certificate, verify_proof},
+    verification::{verify_certificate, verify_proof, verify_rival_proof},
 };
 
 /// A binary search for the first differing height. Only that height's certificates are certain to share a signer table.
 pub struct ForkSearch {
     /// The histories agree at this height, or one side has pruned it.
     low_height: u64,
-    differing_height: u64,
+    pub differing_height: u64,
 }
 
 impl ForkSearch {
@@ -42,7 +42,7 @@ impl ForkSearch {
         history: &dyn History,
         downloader: &mut Downloader,
         peer: PeerId,
-    ) -> Poll<Option<Conflict>> {
+    ) -> Poll<Option<Rival>> {
         let (genesis, epoch_length) = (&setup.genesis, setup.genesis.parameters.epoch_length);
         while self.differing_height - self.low_height > 1 {
             let height = self.select_probe_height(epoch_length);
@@ -56,8 +56,7 @@ impl ForkSearch {
         let verify_conflict = |bytes: &[u8]| {
             let epoch = height.saturating_sub(1) / epoch_length;
             let Some(checkpoint) = read_checkpoint(genesis, history, epoch) else { return Ok(None) };
-            let proof = verify_proof(setup, &checkpoint, height, bytes)?;
-            Ok(find_conflict(genesis, history, &proof.headers[..1], &proof.certificate))
+            Ok(find_rival(genesis, history, &verify_rival_proof(setup, &checkpoint, height, bytes)?, 1))
         };
         let item = Item::Proof { first_height: height, last_height: height };
         downloader.poll_peer_item(peer, item, verify_conflict).map(Option::flatten)

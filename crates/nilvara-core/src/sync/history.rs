@@ -3,7 +3,9 @@
 use std::ops::{Range, RangeInclusive};
 
 use nilvara_consensus::Conflict;
-use nilvara_types::{BlockHeader, Certificate, Checkpoint, EpochProof, FinalityProof, Genesis, Hash};
+use nilvara_types::{
+    BlockHeader, Certificate, Checkpoint, EpochProof, FinalityProof, Genesis, Hash, RecoveryCertificate,
+};
 
 use super::{Piece, protocol::MAX_PRUNED_PROOF_HEIGHTS};
 
@@ -125,6 +127,25 @@ pub(super) fn read_hash(genesis: &Genesis, history: &dyn History, height: u64) -
     let header = read_headers(history, height..height.saturating_add(1)).and_then(|mut headers| headers.pop());
     let header = header.or_else(|| read_boundary_proof(genesis, history, height)?.headers.into_iter().next());
     header.map(|header| header.compute_hash()).or_else(|| history.find_recorded_hash(height))
+}
+
+/// A verified conflict that the node has not judged yet. The second certificate is that of the other history.
+#[derive(Clone)]
+pub struct Rival {
+    pub conflict: Conflict,
+    /// Those that lead to the signers of that certificate.
+    pub recoveries: Vec<RecoveryCertificate>,
+}
+
+/// Like [`find_conflict`], for the first `header_count` headers of `proof`.
+pub fn find_rival(
+    genesis: &Genesis,
+    history: &dyn History,
+    proof: &FinalityProof,
+    header_count: usize,
+) -> Option<Rival> {
+    let conflict = find_conflict(genesis, history, &proof.headers[..header_count], &proof.certificate)?;
+    Some(Rival { conflict, recoveries: proof.recoveries.clone() })
 }
 
 /// Compares `history` with consecutive `headers` of one epoch, as far as the verified `certificate` commits them.

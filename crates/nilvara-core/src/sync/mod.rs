@@ -12,11 +12,13 @@ mod downloader;
 mod engine_progress;
 mod epoch_repair;
 mod fork;
+mod fresh_work;
 mod history;
 mod probe;
 mod protocol;
 mod range_download;
 mod replay;
+mod rival_watch;
 mod server;
 mod snapshot;
 mod state_fetch;
@@ -31,8 +33,8 @@ mod verification;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 pub use history::{History, find_conflict, read_checkpoint};
-use nilvara_consensus::{Input, Keyring};
-use nilvara_types::{Certificate, CommittedBatch, EpochProof, FinalityProof, Genesis, Hash, PeerId};
+use nilvara_consensus::{Input, Keyring, RecoveryTrust};
+use nilvara_types::{Certificate, CommittedBatch, EpochProof, FinalityProof, Genesis, Hash, PeerId, Vote};
 pub use protocol::{Item, Piece, Request};
 pub use server::{RunCache, answer_chunk_request, answer_request, answer_with_cache};
 pub use snapshot::VerifiedSnapshot;
@@ -51,7 +53,10 @@ pub struct SyncSetup {
     pub replays_history: bool,
     /// Whether the node has started with the evidence of a conflict.
     pub is_halted: bool,
-    pub confirmed_recoveries: nilvara_types::ConfirmedRecoveries,
+    /// [`Synchronizer::set_recovery_trust`] replaces it.
+    pub recovery_trust: RecoveryTrust,
+    /// Secret and new for each start. The anchors for other histories derive from it.
+    pub seed: [u8; 32],
     /// Receives the chunks of a snapshot as they are verified.
     pub state_backend: Arc<dyn nilvara_state::Backend>,
 }
@@ -64,7 +69,8 @@ impl SyncSetup {
             required_boundary: None,
             replays_history: false,
             is_halted: false,
-            confirmed_recoveries: Default::default(),
+            recovery_trust: RecoveryTrust::default(),
+            seed: [0; 32],
             state_backend: Arc::new(nilvara_state::MemoryBackend::default()),
         }
     }
@@ -92,10 +98,8 @@ pub enum SyncInput {
     Applied,
     /// The certificate of an `Effect::CheckOldCertificate`.
     OldCertificate(Certificate),
-    /// Adds to [`SyncSetup::confirmed_recoveries`].
-    ConfirmRecovery(Hash),
-    /// A verified proof from a client. The node is syncing until it has reached that height, and halts if it has
-    /// another block there.
+    /// A proof from a client, whose signatures are verified. If its signers bind the node, that is syncing until it has
+    /// reached that height, and halts if it has another block there.
     ClientProof(FinalityProof),
 }
 
@@ -110,6 +114,11 @@ pub enum SyncEffect {
     Penalize {
         peer: PeerId,
         reason: String,
+    },
+    /// Sends a vote on a block of another history to a peer that has it.
+    SendVote {
+        peer: PeerId,
+        vote: Vote,
     },
     /// Stores and executes the blocks, and passes them to the engine as `Input::CommittedBlocks`. The engine may have
     /// stored some of their heights meanwhile, so the driver first calls [`find_conflict`].

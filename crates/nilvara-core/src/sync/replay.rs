@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::ensure;
-use nilvara_consensus::Conflict;
 use nilvara_types::{
     BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash, PeerId, SignerTable,
     Transaction,
@@ -17,7 +16,7 @@ use super::{
     SyncSetup,
     ancestor_hashes::AncestorHashes,
     downloader::{Downloader, MAX_CONCURRENT_FETCHES, Source},
-    history::{History, find_conflict, read_checkpoint, read_hash},
+    history::{History, Rival, find_rival, read_checkpoint, read_hash},
     protocol::{Item, MAX_PROOF_HEIGHTS},
     verification::{verify_block, verify_epoch, verify_proof},
 };
@@ -48,7 +47,7 @@ impl CertifiedRange {
 #[allow(clippy::large_enum_variant, reason = "it is only returned, never stored")]
 pub enum ReplayOutput {
     Batch(CommittedBatch),
-    Conflict(Conflict),
+    Conflict(Rival),
     /// No peer delivers the next block, or the engine has committed it.
     End,
 }
@@ -174,14 +173,14 @@ impl Replay {
         setup: &SyncSetup,
         history: &dyn History,
         downloader: &mut Downloader,
-    ) -> Poll<Result<Option<CertifiedRange>, Conflict>> {
+    ) -> Poll<Result<Option<CertifiedRange>, Rival>> {
         if self.next_proof.is_none() {
             self.next_proof = ready!(self.poll_proof(setup, downloader));
         }
         let Some(proof) = self.next_proof.take() else { return Poll::Ready(Ok(None)) };
         if self.proven_hash.is_some_and(|hash| hash != proof.headers[0].parent) {
             // If the rival of the parent is not stored yet, the repeated request finds the conflict.
-            let conflict = find_conflict(&setup.genesis, history, &proof.headers[..1], &proof.certificate);
+            let conflict = find_rival(&setup.genesis, history, &proof, 1);
             return Poll::Ready(conflict.map_or(Ok(None), Err));
         }
         let (epoch, end_height) = (self.checkpoint.epoch, self.checkpoint.get_end_height());

@@ -2,14 +2,13 @@
 
 use std::{collections::BTreeMap, task::Poll, time::Duration};
 
-use nilvara_consensus::Conflict;
 use nilvara_types::PeerId;
 
 use super::{
     SyncSetup,
     downloader::Downloader,
     fork::{ForkSearch, poll_status},
-    history::{History, read_hash},
+    history::{History, Rival, read_hash},
     protocol::PeerStatus,
 };
 
@@ -18,6 +17,8 @@ pub const MAX_ENGINE_LAG: u64 = 24;
 /// How long the engine may stay below a peer's stored height without a commit. While it advances, sync would only download
 /// the same transactions a second time.
 pub const ENGINE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a recovery waits for blocks that a peer claims or a client proves, while the node makes no progress.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 enum Query {
@@ -54,13 +55,14 @@ impl Survey {
         }
     }
 
-    /// Queries each new peer, and advances the open queries. Returns the conflicts that peers have proven.
+    /// Queries each new peer, and advances the open queries. Returns the peers that have proven another history,
+    /// each with a height at which that differs.
     pub fn poll_queries(
         &mut self,
         setup: &SyncSetup,
         history: &dyn History,
         downloader: &mut Downloader,
-    ) -> Vec<Conflict> {
+    ) -> Vec<(PeerId, u64, Rival)> {
         self.peers.retain(|peer, _| downloader.sources.contains_key(peer));
         for &peer in downloader.sources.keys() {
             self.peers.entry(peer).or_insert_with(|| SurveyedPeer {
@@ -91,11 +93,24 @@ impl Survey {
             if let Query::Fork(search) = &mut peer.query
                 && let Poll::Ready(conflict) = search.poll_conflict(setup, history, downloader, id)
             {
+                conflicts.extend(conflict.map(|rival| (id, search.differing_height, rival)));
                 peer.query = Query::None;
-                conflicts.extend(conflict);
             }
         }
         conflicts
+    }
+
+    /// Returns whether a lag that began at `time` may still end, because less than [`CLAIM_TIMEOUT`] has passed without progress.
+    pub fn is_recent(&self, now: Duration, time: Duration) -> bool {
+        now < time.max(self.progress_time) + CLAIM_TIMEOUT
+    }
+
+    /// Returns the unrefuted heights above the node's own that peers claim, and whether each claim is recent.
+    pub fn list_claims(&self, downloader: &Downloader) -> impl Iterator<Item = (u64, bool)> {
+        self.peers.iter().filter_map(|(id, peer)| {
+            let source = downloader.sources.get(id).filter(|source| !source.is_refuted)?;
+            Some((source.status.stored_height, self.is_recent(downloader.now, peer.claim?.1)))
+        })
     }
 
     /// Sets `Source::is_ahead`, which then lasts until `own_height` has reached the claim that caused it.
@@ -103,6 +118,7 @@ impl Survey {
         let now = downloader.now;
         if own_height > self.own_height {
             (self.own_height, self.progress_time) = (own_height, now);
+            downloader.sources.values_mut().for_each(|source| source.is_refuted = false);
         }
         for (peer, source) in self.peers.values_mut().zip(downloader.sources.values_mut()) {
             let lag = source.status.stored_height.saturating_sub(own_height);

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use nilvara_consensus::{Conflict, Input};
+use nilvara_consensus::{Input, LaterBlocks, RecoveryTrust, RivalVerdict};
 use nilvara_types::{BackfillState, Certificate};
 
 use super::{
@@ -18,10 +18,11 @@ use super::{
     engine_progress::EngineProgress,
     epoch_repair::EpochRepair,
     fork::{GapCheck, check_old_certificate},
-    history::{History, read_checkpoint, read_hash},
+    history::{History, Rival, read_checkpoint, read_hash},
     probe::ReplayProbe,
     protocol::PeerStatus,
     replay::{Replay, ReplayOutput},
+    rival_watch::RivalWatch,
     snapshot::{SnapshotDownload, SnapshotSelection},
     survey::{MAX_ENGINE_LAG, Survey},
 };
@@ -63,7 +64,10 @@ pub struct Synchronizer {
     retry_time: Duration,
     old_certificates: Vec<Certificate>,
     client_proofs: ClientProofs,
-    /// A boundary that the node has followed for a whole signer window. It acts like `required_boundary` once that is reached.
+    rival_watch: RivalWatch,
+    /// The attempts per second that the engine's vote bound assumes, or 0 without an engine.
+    pub reference_hash_rate: f64,
+    /// A boundary that the node has followed for a whole signer window. It counts once `required_boundary` is reached.
     pub own_checkpoint_height: u64,
     /// Of the last recovery that the engine has followed. Only new signatures can commit the blocks up to there.
     pub recovery_base_height: u64,
@@ -118,6 +122,8 @@ impl Synchronizer {
             retry_time: Duration::ZERO,
             old_certificates: Vec::new(),
             client_proofs: ClientProofs::default(),
+            rival_watch: RivalWatch::default(),
+            reference_hash_rate: 0.0,
             own_checkpoint_height: 0,
             recovery_base_height: 0,
             has_pending_backfill: false,
@@ -152,11 +158,19 @@ impl Synchronizer {
             SyncInput::PeerConnected(peer) => self.downloader.add_source(peer),
             SyncInput::PeerDisconnected(peer) => self.downloader.remove_source(peer),
             SyncInput::Response { id, body } => self.downloader.handle_response(id, body),
-            SyncInput::ConfirmRecovery(hash) => drop(self.setup.confirmed_recoveries.insert(hash)),
             SyncInput::Applied => self.unapplied_count -= 1,
             SyncInput::OldCertificate(_) if self.old_certificates.len() == MAX_OLD_CERTIFICATES => {}
             SyncInput::OldCertificate(certificate) => self.old_certificates.push(certificate),
             SyncInput::ClientProof(proof) => self.client_proofs.new_proofs.push(proof),
+        }
+    }
+
+    /// Ends a job whose proofs may be of signers that `trust` refuses.
+    pub fn set_recovery_trust(&mut self, trust: &RecoveryTrust) {
+        let previous = std::mem::replace(&mut self.setup.recovery_trust, trust.clone());
+        if (previous.last_confirmed, &previous.abandoned_hashes) != (trust.last_confirmed, &trust.abandoned_hashes) {
+            (self.job, self.probe, self.proven_height) = (Job::Idle, ReplayProbe::default(), self.own_height);
+            self.client_proofs.remove_refused_proof(&self.setup);
         }
     }
 
@@ -192,11 +206,11 @@ impl Synchronizer {
             self.client_proofs.resend_certificate(effects);
             self.tick_time = now + if matches!(self.job, Job::Idle) { IDLE_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
         }
-        let mut conflicts = self.survey.poll_queries(&self.setup, history, &mut self.downloader);
+        self.poll_rival_peers(history);
         let has_new_proof = !self.client_proofs.new_proofs.is_empty();
-        conflicts.extend(self.client_proofs.poll_conflicts(&self.setup, history, effects));
-        conflicts.extend(self.check_old_certificates(history));
-        conflicts.into_iter().for_each(|conflict| self.report_conflict(conflict));
+        let mut rivals = self.client_proofs.poll_conflicts(&self.setup, history, effects);
+        rivals.extend(self.check_old_certificates(history));
+        rivals.into_iter().for_each(|rival| self.report_conflict(rival));
         self.survey.compare_heights(&mut self.downloader, own_height);
         // The first statuses, on which a job starts, may be those of faulty peers.
         let has_tried_job = match self.job {
@@ -218,11 +232,7 @@ impl Synchronizer {
             self.proven_height = self.proven_height.min(own_height);
         }
 
-        let is_behind = |lag_time, height| own_height.max(self.get_engine_height(lag_time)) < height;
-        let required_height = self.client_proofs.get_required_height(&self.setup);
-        let is_syncing = self.checkpoint_height.is_none()
-            || self.recovery_base_height < required_height && is_behind(self.client_lag_time, required_height)
-            || is_behind(self.progress_time, self.proven_height) && !self.is_lag_left_to_engine();
+        let is_syncing = self.is_behind_peers() || self.find_missing_client_height().is_some();
         // A driver stops the engine by itself before it passes a stored proof.
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) || has_new_proof {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
@@ -244,11 +254,42 @@ impl Synchronizer {
         }
         self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);
+        if self.rival_watch.is_mining() {
+            return now;
+        }
         self.backfill.get_resume_time().filter(|time| *time > now).unwrap_or(Duration::MAX).min(self.tick_time)
     }
 
     pub fn get_backfill_state(&self) -> BackfillState {
         self.backfill.state
+    }
+
+    /// Returns the number of connected peers that have proven another history.
+    pub fn count_rival_peers(&self) -> usize {
+        self.rival_watch.count_peers()
+    }
+
+    /// Returns the value for `Input::LaterBlocks`.
+    pub fn get_later_blocks(&self) -> LaterBlocks {
+        let (claims, is_behind) = (|| self.survey.list_claims(&self.downloader), self.is_behind_peers());
+        let is_overdue = !is_behind && !self.survey.is_recent(self.downloader.now, self.client_lag_time);
+        LaterBlocks {
+            claimed_height: claims().map(|(height, _)| height).max().unwrap_or(0),
+            is_awaited: is_behind || claims().any(|(_, is_recent)| is_recent),
+            unavailable_height: self.find_missing_client_height().filter(|_| is_overdue).unwrap_or(0),
+        }
+    }
+
+    fn is_behind_peers(&self) -> bool {
+        self.checkpoint_height.is_none()
+            || self.own_height.max(self.get_engine_height(self.progress_time)) < self.proven_height
+                && !self.is_lag_left_to_engine()
+    }
+
+    /// Returns the height that a client has proven, if the node must not sign below it.
+    fn find_missing_client_height(&self) -> Option<u64> {
+        let height = self.own_height.max(self.recovery_base_height).max(self.get_engine_height(self.client_lag_time));
+        Some(self.client_proofs.get_required_height(&self.setup)).filter(|required_height| *required_height > height)
     }
 
     /// Returns the height up to which sync leaves the blocks to the engine, after a lag since `lag_time`.
@@ -289,7 +330,7 @@ impl Synchronizer {
         }
     }
 
-    fn check_old_certificates(&mut self, history: &dyn History) -> Vec<Conflict> {
+    fn check_old_certificates(&mut self, history: &dyn History) -> Vec<Rival> {
         let mut conflicts = Vec::new();
         for certificate in self.old_certificates.drain(..) {
             if self.gap_checks.len() < MAX_GAP_CHECKS
@@ -305,17 +346,46 @@ impl Synchronizer {
                 .map(|conflict| conflicts.extend(conflict))
                 .is_pending()
         });
-        conflicts
+        // Only the table that opens an epoch verifies an old certificate.
+        conflicts.into_iter().map(|conflict| Rival { conflict, recoveries: Vec::new() }).collect()
     }
 
-    /// A checkpoint overrides the keys of earlier epochs, which may have leaked since.
-    /// Until the stored block is known to lead to the checkpoint, it may be on the wrong side, and the node halts.
-    fn report_conflict(&mut self, conflict: Conflict) {
-        let reached_height = self.checkpoint_height.map(|height| height.max(self.own_checkpoint_height));
-        let checkpoint_height = reached_height.or(self.boundary_height.filter(|_| self.leads_to_boundary));
-        if conflict.height > checkpoint_height.unwrap_or(0) {
-            self.setup.is_halted = true;
-            self.downloader.effects.push(SyncEffect::Engine(Input::Conflict(conflict)));
+    /// Until the stored block is known to lead to the configured checkpoint, it may be on the wrong side, and no checkpoint counts.
+    fn judge_rival(&self, Rival { conflict, recoveries }: &Rival) -> RivalVerdict {
+        let configured_height = self.checkpoint_height.or(self.boundary_height.filter(|_| self.leads_to_boundary));
+        let own_height = self.checkpoint_height.map_or(0, |_| self.own_checkpoint_height);
+        let start_height = conflict.evidence[1].statement.epoch * self.setup.genesis.parameters.epoch_length;
+        RivalVerdict::from_fork_height(conflict.height, configured_height.unwrap_or(0), own_height)
+            .max(self.setup.recovery_trust.judge_signers(start_height, recoveries))
+    }
+
+    fn report_conflict(&mut self, rival: Rival) {
+        match self.judge_rival(&rival) {
+            RivalVerdict::Binding => self.halt_node(rival),
+            RivalVerdict::Unconfirmed => {
+                let certificate = self.setup.recovery_trust.find_unconfirmed(&rival.recoveries).cloned();
+                self.downloader.effects.extend(certificate.map(|found| SyncEffect::UnconfirmedRecovery(found.into())));
+            }
+            RivalVerdict::Superseded | RivalVerdict::Discarded => {}
+        }
+    }
+
+    fn halt_node(&mut self, rival: Rival) {
+        self.setup.is_halted = true;
+        self.downloader.effects.push(SyncEffect::Engine(Input::Conflict(rival.conflict)));
+    }
+
+    /// Searches the peers for other histories, and halts on a superseded one that gains fresh work.
+    fn poll_rival_peers(&mut self, history: &dyn History) {
+        for (peer, differing_height, rival) in self.survey.poll_queries(&self.setup, history, &mut self.downloader) {
+            let verdict = self.judge_rival(&rival);
+            self.rival_watch.record_rival(&self.setup, history, peer, differing_height, &rival, verdict);
+            self.report_conflict(rival);
+        }
+        let live_rival = self.rival_watch.poll_live_rival(&self.setup, &mut self.downloader, self.reference_hash_rate);
+        // The operator may have abandoned it meanwhile.
+        if let Some(rival) = live_rival.filter(|rival| self.judge_rival(rival) == RivalVerdict::Superseded) {
+            self.halt_node(rival);
         }
     }
 

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use borsh::BorshDeserialize;
-use nilvara_consensus::Keyring;
+use nilvara_consensus::{Keyring, RivalVerdict};
 use nilvara_ledger::SnapshotImporter;
 use nilvara_types::{
     Block, BlockHeader, Certificate, CertificateError, Checkpoint, Domain, EpochProof, ExecutedBlock, FinalityProof,
-    Hash, Rejections, SnapshotMetadata, Transaction, merkle,
+    Hash, RecoveryCertificate, Rejections, SnapshotMetadata, Transaction, merkle,
 };
 
 use super::SyncSetup;
@@ -21,17 +21,48 @@ pub fn verify_certificate(keyring: &dyn Keyring, checkpoint: &Checkpoint, certif
     Ok(())
 }
 
-fn verify_signatures(setup: &SyncSetup, checkpoint: &Checkpoint, proof: &FinalityProof) -> Result<()> {
-    Ok(checkpoint
-        .verify_signatures(proof, &setup.confirmed_recoveries, |claims| setup.keyring.verify_claims(claims))?)
+/// A valid proof whose signers the node does not follow. Its sender may be honest.
+#[derive(Debug, thiserror::Error)]
+#[error("the proof is of a history that the node does not follow")]
+pub struct RefusedSigners {
+    /// Present if the operator must decide on this recovery.
+    pub unconfirmed: Option<Box<RecoveryCertificate>>,
 }
 
-/// Returns a proof whose first header is at `height`, within the epoch of `checkpoint`.
-pub fn verify_proof(setup: &SyncSetup, checkpoint: &Checkpoint, height: u64, bytes: &[u8]) -> Result<FinalityProof> {
+fn verify_signatures(setup: &SyncSetup, checkpoint: &Checkpoint, proof: &FinalityProof) -> Result<()> {
+    Ok(checkpoint.verify_any_signers(proof, |claims| setup.keyring.verify_claims(claims))?)
+}
+
+/// Checks that the node may add the blocks of the verified `proof` to its history.
+pub fn check_signers(setup: &SyncSetup, proof: &FinalityProof) -> Result<(), RefusedSigners> {
+    let trust = &setup.recovery_trust;
+    match trust.judge_extension(proof, setup.genesis.parameters.epoch_length) {
+        RivalVerdict::Binding => Ok(()),
+        RivalVerdict::Unconfirmed => {
+            Err(RefusedSigners { unconfirmed: trust.find_unconfirmed(&proof.recoveries).cloned().map(Box::new) })
+        }
+        RivalVerdict::Superseded | RivalVerdict::Discarded => Err(RefusedSigners { unconfirmed: None }),
+    }
+}
+
+/// Like [`verify_proof`], whether or not the node follows the proof's signers.
+pub fn verify_rival_proof(
+    setup: &SyncSetup,
+    checkpoint: &Checkpoint,
+    height: u64,
+    bytes: &[u8],
+) -> Result<FinalityProof> {
     let proof: FinalityProof = borsh::from_slice(bytes)?;
     let first_height = checkpoint.check_finality_headers(&proof)?.height;
     ensure!(first_height == height, "the proof starts at height {first_height}, expected {height}");
     verify_signatures(setup, checkpoint, &proof)?;
+    Ok(proof)
+}
+
+/// Returns a proof whose first header is at `height`, within the epoch of `checkpoint`.
+pub fn verify_proof(setup: &SyncSetup, checkpoint: &Checkpoint, height: u64, bytes: &[u8]) -> Result<FinalityProof> {
+    let proof = verify_rival_proof(setup, checkpoint, height, bytes)?;
+    check_signers(setup, &proof)?;
     Ok(proof)
 }
 
@@ -40,6 +71,7 @@ pub fn verify_epoch(setup: &SyncSetup, checkpoint: &Checkpoint, bytes: &[u8]) ->
     let proof: EpochProof = borsh::from_slice(bytes)?;
     let next_checkpoint = checkpoint.check_epoch_headers(&proof)?;
     verify_signatures(setup, checkpoint, &proof.finality)?;
+    check_signers(setup, &proof.finality)?;
     Ok((proof, next_checkpoint))
 }
 

@@ -7,8 +7,9 @@ use axum::{
 use nilvara_api::{
     Encoded, ErrorResponse, FinalityProofSubmission, FinalityProofView, HistoryComparison, HistoryRelation,
 };
+use nilvara_consensus::RivalVerdict;
 use nilvara_storage::StoreReader;
-use nilvara_types::{Checkpoint, FinalityProof, Hash, ProofError};
+use nilvara_types::{Checkpoint, FinalityProof, Hash, ProofError, verify_batch};
 
 use super::SharedContext;
 use crate::{
@@ -114,10 +115,13 @@ fn compare_history(context: &Context, proof: FinalityProof) -> Result<HistoryRel
         None if is_stored => HistoryRelation::Unverifiable,
         None => HistoryRelation::Behind,
     };
-    match checkpoint.verify_finality(&proof) {
+    match checkpoint.verify_any_signers(&proof, verify_batch) {
         Err(ProofError::Recovery(_)) => return Ok(HistoryRelation::Unverifiable),
         result => result.map_err(create_error)?,
     };
+    let verdict =
+        context.backend.get_consensus_status().recovery.trust.judge_extension(&proof, checkpoint.epoch_length);
     context.backend.submit_finality_proof(proof);
-    Ok(relation)
+    // The node never stores the block of such a proof.
+    Ok(if verdict >= RivalVerdict::Superseded { HistoryRelation::Conflict } else { relation })
 }

@@ -78,6 +78,8 @@ impl Cluster {
                 unreachable!("a simulated node requires no boundary")
             }
             SyncEffect::UnconfirmedRecovery(_) => unreachable!("no simulated operator approves a recovery"),
+            SyncEffect::SendVote { peer, vote } => self
+                .execute_command(index, Command::Send { peer, message: nilvara_types::ConsensusMessage::Vote(vote) }),
             SyncEffect::StoreRequiredProof(_) => unreachable!("a simulated client submits no proof"),
             SyncEffect::Engine(input) => self.handle_input(index, input),
             SyncEffect::StoreBatch(batch) => {

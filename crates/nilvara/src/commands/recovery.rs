@@ -52,7 +52,7 @@ enum Command {
         #[arg(long)]
         confirm_lost_signers: bool,
     },
-    /// Lets the node sign again, unless it has approved a proposal.
+    /// Undoes `begin` and its --abandon, unless the node has approved a proposal.
     Abort(Node),
 }
 
@@ -66,11 +66,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
             value["assumptions"] = assumptions.into();
             return arguments.output.print_result(&value, &text);
         }
-        Command::Begin { node, restart, excluded_keys, abandoned_hashes } => (
-            node,
-            RecoveryCommand::Begin { is_restart: restart, excluded_keys, abandoned_hashes },
-            "The node has stopped signing. Once the other survivors have too, compare `nilvara recovery status`.",
-        ),
+        Command::Begin { node, restart, excluded_keys, abandoned_hashes } => {
+            let text = match abandoned_hashes.is_empty() {
+                true => {
+                    "The node has stopped signing. Once the other survivors have too, compare `nilvara recovery status`."
+                }
+                false => {
+                    "The node has stopped signing. If it has followed an abandoned recovery or has halted, restart it with an \
+                     empty data directory. Then compare `nilvara recovery status` with the other survivors."
+                }
+            };
+            (node, RecoveryCommand::Begin { is_restart: restart, excluded_keys, abandoned_hashes }, text)
+        }
         Command::Approve { hash, node, confirm_lost_signers } => (
             node,
             RecoveryCommand::Approve { hash, confirms_lost_signers: confirm_lost_signers },
@@ -127,6 +134,15 @@ fn format_summary(summary: &RecoverySummary, assumptions: &[String]) -> String {
     }
     for (name, keys) in [("Not reporting", &summary.unreported_signers), ("Ahead", &summary.ahead_reporters)] {
         fields.extend((!keys.is_empty()).then(|| (name, format_keys(keys))));
+    }
+    fields.extend((!summary.reporters.is_empty()).then(|| ("Reporters", format_keys(&summary.reporters))));
+    fields.extend(summary.abandoned_recovery_hashes.iter().map(|hash| ("Abandoned", hash.to_string())));
+    if let Some(height) = summary.claimed_height.filter(|height| summary.base_height.is_some_and(|base| base < *height))
+    {
+        fields.push((
+            "Warning",
+            format!("a peer or a client claims a final block at height {height}, which the proposal omits"),
+        ));
     }
     fields.extend(summary.wait_reason.iter().map(|reason| ("Proposal", format!("none, because {reason}"))));
     if let Some((hash, height)) = summary.proposal_hash.zip(summary.base_height) {

@@ -27,7 +27,8 @@ ORDINARY_REASONS = {"awaiting_block", "awaiting_certificate", "awaiting_votes", 
 # These errors are retryable, but usually last until the sender acts, so a call reports them before its timeout.
 STATE_ERROR_CODES = {"unfunded_fee", "unauthorized_signer"}
 HALT_MESSAGE = (
-    "a node has halted on conflicting certificates, so no outcome is reliable until its operator resolves that"
+    "a node has halted on conflicting certificates, or contradicts a block that this client has seen final, "
+    "so no outcome is reliable until an operator resolves that"
 )
 
 

@@ -28,7 +28,7 @@ impl Consensus {
         self.cut_at_boundary(self.chain.tree.tip()).state.table()
     }
 
-    fn is_recovery_signer(&self, key: &PublicKey) -> bool {
+    pub(super) fn is_recovery_signer(&self, key: &PublicKey) -> bool {
         self.table().find_index(key).is_some() || self.get_next_table().find_index(key).is_some()
     }
 
@@ -40,6 +40,8 @@ impl Consensus {
             return message;
         }
         let (term, height) = self.get_signing_position().max(self.signer.rules.get_report_position());
+        // The other reporters then wait as well, although they have no link to that peer.
+        let height = height.max(self.find_awaited_height().unwrap_or(0));
         for keyring in self.list_keyrings().filter(|keyring| self.is_recovery_signer(&keyring.public_key())) {
             let key = keyring.public_key();
             let known = recovery.reports.get(&key).map(|(report, _)| *report);
@@ -110,6 +112,9 @@ impl Consensus {
     fn select_approvals(&self, certificate: &RecoveryCertificate) -> Option<RecoveryCertificate> {
         let (proposal, hash) = (&certificate.proposal, certificate.proposal.compute_hash());
         let known = self.recovery.candidates.get(&hash);
+        if self.recovery.record.abandoned_hashes.contains(&hash) {
+            return None;
+        }
         if proposal.number <= self.recovery.count {
             let is_new = known.is_none() && self.recovery.rival.is_none() && self.is_rival(certificate);
             return is_new.then(|| certificate.clone());

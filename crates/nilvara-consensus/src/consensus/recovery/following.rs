@@ -7,7 +7,7 @@ use nilvara_types::{
 };
 
 use crate::{
-    Conflict, Consensus, Effect, TreeBlock,
+    Conflict, Consensus, Effect, RivalVerdict, TreeBlock,
     chain::ChainState,
     signing::{Listing, Term},
 };
@@ -58,14 +58,25 @@ impl Consensus {
             .then_some((replaced, proposal))
     }
 
-    /// Returns whether `certificate` has the weight to be an alternative to the last followed recovery. One that the operator
-    /// has confirmed has no alternative.
+    /// Returns whether the node still trusts the signers of the `replaced` checkpoint.
+    fn trusts_replaced_signers(&self, replaced: &Checkpoint) -> bool {
+        let mut recoveries = self.recovery.list_epoch_certificates(replaced.epoch, replaced.epoch_length);
+        recoveries.pop();
+        self.build_recovery_trust().judge_signers(replaced.epoch * replaced.epoch_length, &recoveries)
+            == RivalVerdict::Binding
+    }
+
+    /// Returns whether `certificate` has the weight to be an alternative to the last followed recovery. One that needs a
+    /// confirmation is an alternative only while the node has committed nothing since.
     pub(super) fn is_rival(&self, certificate: &RecoveryCertificate) -> bool {
         self.find_replaced_checkpoint().is_some_and(|(checkpoint, followed)| {
             certificate.proposal.number == followed.number
-                && !followed.needs_confirmation
                 && certificate.proposal != *followed
+                && (!certificate.proposal.needs_confirmation
+                    || checkpoint.epoch == self.epoch()
+                        && self.chain.pool.list_commits(self.epoch(), 0).next().is_none())
                 && checkpoint.apply_recovery(certificate).is_ok()
+                && self.trusts_replaced_signers(checkpoint)
         })
     }
 
@@ -118,16 +129,13 @@ impl Consensus {
     }
 
     /// Halts on two certificates that need no confirmation, since no honest key approves both. Returns whether the node has
-    /// left the followed recovery for a confirmed one, which it does only while it has committed nothing since.
+    /// left the followed recovery for a confirmed one.
     fn resolve_rival(&mut self, rival: &RecoveryCertificate) -> bool {
         let (replaced, followed) = self.find_replaced_checkpoint().expect("a rival has a replaced checkpoint");
         if !rival.proposal.needs_confirmation {
             let checkpoint = replaced.apply_recovery(rival).expect("a rival is complete");
             self.halt_on_old_branch(checkpoint.build_base_certificate(&rival.proposal));
             self.recovery.rival = Some(rival.clone());
-            return false;
-        }
-        if replaced.epoch != self.epoch() || self.chain.pool.list_commits(self.epoch(), 0).next().is_some() {
             return false;
         }
         let base_height = followed.base_height;
@@ -159,10 +167,10 @@ impl Consensus {
             false => statement.height > followed.base_height && followed.base_height < replaced.get_end_height(),
         };
         if is_omitted
-            && !followed.needs_confirmation
             && (statement.phase, statement.epoch, statement.boundary)
                 == (Phase::Commit, replaced.epoch, replaced.boundary)
             && self.finality.conflict.is_none()
+            && self.trusts_replaced_signers(replaced)
             && self.chain.pool.verify_certificate(&*self.keyring, replaced, certificate).is_ok()
         {
             self.halt_on_old_branch(certificate.clone());

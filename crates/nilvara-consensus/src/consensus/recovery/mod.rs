@@ -19,6 +19,7 @@ use nilvara_types::{
 
 use super::Consensus;
 use crate::{
+    LaterBlocks, RecoveryPromise, RecoveryTrust,
     chain::RecoveryLog,
     signing::{Position, Term},
 };
@@ -36,7 +37,7 @@ pub(super) struct RecoveryRecord {
     approvals: Vec<RecoveryProposal>,
     /// The keys that the operator has excluded from this node's proposal.
     excluded_keys: Vec<PublicKey>,
-    /// The complete recoveries that do not prevent the approval of another one.
+    /// The recoveries that the node never offers, approves or follows.
     abandoned_hashes: Vec<Hash>,
     /// The followed recoveries of the recent epochs, by number.
     followed: BTreeMap<u32, RecoveryCertificate>,
@@ -67,19 +68,31 @@ pub(super) struct Recovery {
     send_times: BTreeMap<PeerId, Duration>,
     next_send_time: Duration,
     change_time: Duration,
+    /// When this engine last executed `begin`.
+    begin_time: Option<Duration>,
+    /// The last [`Input::Syncing`](crate::Input::Syncing).
+    pub is_driver_syncing: bool,
+    pub later_blocks: LaterBlocks,
 }
 
 impl Recovery {
     /// `new_nonce` is present if the disk has failed its identity check. Its pledge may then have been used already.
-    pub fn new(mut record: RecoveryRecord, log: &RecoveryLog, new_nonce: Option<u64>) -> Self {
+    pub fn new(
+        mut record: RecoveryRecord,
+        promise: &RecoveryPromise,
+        log: &RecoveryLog,
+        new_nonce: Option<u64>,
+    ) -> Self {
         if let Some(nonce) = new_nonce {
             record.pledge = record.pledge.map(|_| Pledge { nonce, is_binding: false });
             record.nonces = Vec::from_iter(record.pledge.map(|pledge| pledge.nonce));
         }
         record.followed.extend(log.certificates.iter().map(|known| (known.proposal.number, known.clone())));
+        record.add_promise(promise, log.count());
         let pending =
             record.followed.values().chain(&record.blocking).filter(|known| known.proposal.number > log.count());
-        let candidates = pending.map(|known| (known.proposal.compute_hash(), known.clone())).collect();
+        let candidates = pending.map(|known| (known.proposal.compute_hash(), known.clone()));
+        let candidates = candidates.filter(|(hash, _)| !record.abandoned_hashes.contains(hash)).collect();
         record.close_recoveries(log.count());
         Self { record, count: log.count(), candidates, ..Self::default() }
     }
@@ -133,12 +146,40 @@ impl Recovery {
 }
 
 impl RecoveryRecord {
+    /// Rule G8, for a chain with `count` recoveries.
+    fn add_promise(&mut self, promise: &RecoveryPromise, count: u32) {
+        self.add_abandoned_hashes(promise.abandoned_hashes.iter().copied());
+        let known_count = self.followed.keys().copied().fold(count, u32::max);
+        let missing = promise.find_binding_certificate().filter(|promised| promised.proposal.number > known_count);
+        self.blocking = self.blocking.iter().chain(missing).max_by_key(|known| known.proposal.number).cloned();
+        for proposal in promise.approvals.iter().filter(|open| open.number > known_count) {
+            if !self.approvals.contains(proposal) {
+                self.approvals.push(proposal.clone());
+                self.number = self.number.max(proposal.number);
+            }
+        }
+    }
+
+    fn add_abandoned_hashes(&mut self, hashes: impl IntoIterator<Item = Hash>) {
+        self.abandoned_hashes.extend(hashes);
+        self.abandoned_hashes.sort();
+        self.abandoned_hashes.dedup();
+    }
+
+    pub fn into_promise(mut self) -> RecoveryPromise {
+        RecoveryPromise {
+            followed: self.followed.pop_last().map(|(_, certificate)| certificate),
+            approvals: self.approvals,
+            abandoned_hashes: self.abandoned_hashes.into_iter().collect(),
+        }
+    }
+
     /// Ends everything that waits for a recovery up to number `count`.
     fn close_recoveries(&mut self, count: u32) {
         self.blocking.take_if(|certificate| certificate.proposal.number <= count);
         if self.number <= count {
-            let Self { followed, blocking, bounded_height, .. } = std::mem::take(self);
-            *self = Self { followed, blocking, bounded_height, ..Self::default() };
+            let Self { abandoned_hashes, followed, blocking, bounded_height, .. } = std::mem::take(self);
+            *self = Self { abandoned_hashes, followed, blocking, bounded_height, ..Self::default() };
         }
     }
 }
@@ -153,6 +194,37 @@ impl Consensus {
         (self.get_term(), self.chain.tree.tip().height())
     }
 
+    pub(super) fn build_recovery_trust(&self) -> RecoveryTrust {
+        let (record, log) = (&self.recovery.record, self.chain.tree.committed().state.recoveries());
+        let confirmed_hashes = self.options.confirmed_recoveries.iter().chain(&*log.proposal_hashes).copied().collect();
+        let trust = RecoveryTrust {
+            confirmed_hashes,
+            abandoned_hashes: record.abandoned_hashes.iter().copied().collect(),
+            last_confirmed: None,
+            followed_count: self.recovery.count,
+            epoch_start_height: self.epoch() * self.parameters().epoch_length,
+        };
+        let proposals = record.followed.values().chain(&record.blocking).map(|known| &known.proposal);
+        let proposals = log.last_confirmed.as_deref().into_iter().chain(proposals);
+        let mut bases =
+            proposals.filter(|known| known.needs_confirmation).map(|known| (known.compute_hash(), known.base_height));
+        let last_confirmed =
+            bases.rfind(|(hash, _)| trust.confirmed_hashes.contains(hash) && !trust.abandoned_hashes.contains(hash));
+        RecoveryTrust { last_confirmed, ..trust }
+    }
+
+    pub(super) fn record_sync_state(&mut self, is_driver_syncing: bool, later_blocks: LaterBlocks) {
+        (self.recovery.is_driver_syncing, self.recovery.later_blocks) = (is_driver_syncing, later_blocks);
+        self.update_syncing();
+    }
+
+    /// A reporter signs nothing, so it need not wait for a block that no node has. It must still fetch those of other reporters.
+    fn update_syncing(&mut self) {
+        let recovery = &self.recovery;
+        self.is_syncing = recovery.is_driver_syncing
+            && (recovery.later_blocks.unavailable_height == 0 || recovery.record.pledge.is_none());
+    }
+
     pub(super) fn run_recovery_tasks(&mut self) {
         // A final block above the base proves that the proposal cannot complete without a false confirmation (rule G4).
         let (count, final_height) = (self.recovery.count, self.finality.height);
@@ -160,7 +232,9 @@ impl Consensus {
         let (epoch_length, stored_height) = (self.parameters().epoch_length, self.chain.tree.stored().height());
         let min_height = stored_height.saturating_sub(2 * epoch_length);
         self.recovery.record.followed.retain(|_, certificate| certificate.proposal.base_height >= min_height);
-        self.recovery.needs_check = true;
+        let mut reports = std::mem::take(&mut self.recovery.reports);
+        reports.retain(|key, _| self.is_recovery_signer(key));
+        (self.recovery.reports, self.recovery.needs_check) = (reports, true);
         self.update_own_proposal();
         self.publish_own_state();
         self.send_recovery_state();

@@ -1,6 +1,6 @@
 //! Executes the operator's commands, and derives the proposal that the operators compare.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use nilvara_risk::compute_recovered_bounds;
 use nilvara_types::{
@@ -13,14 +13,23 @@ use crate::{
 
 /// The proposal appears after this many `Δ` without a change, even if a running signer has not reported.
 const UNREPORTED_TIMEOUT_FACTOR: u32 = 10;
+/// Claims of peers delay a proposal for at most this long after `begin`, because anonymous peers can renew them for ever.
+const MAX_CLAIM_DELAY: Duration = Duration::from_secs(600);
 
 impl Consensus {
     pub(in crate::consensus) fn execute_recovery_command(&mut self, request_id: u64, command: RecoveryCommand) {
         let result = match command {
+            // The key must not follow that recovery again with an empty data directory.
+            RecoveryCommand::Begin { abandoned_hashes, .. }
+                if self.finality.conflict.is_some() && !abandoned_hashes.is_empty() =>
+            {
+                self.abandon_recoveries(abandoned_hashes);
+                Ok(())
+            }
             _ if self.finality.conflict.is_some() => Err(RecoveryRefusal::Halted),
             _ if self.signer.is_key_in_use => Err(RecoveryRefusal::KeyInUse),
             RecoveryCommand::Begin { is_restart, excluded_keys, abandoned_hashes } => {
-                self.recovery.record.abandoned_hashes = abandoned_hashes;
+                self.abandon_recoveries(abandoned_hashes);
                 self.begin_recovery(is_restart, excluded_keys);
                 Ok(())
             }
@@ -31,14 +40,22 @@ impl Consensus {
         };
         if result.is_ok() {
             self.signer.rules.set_stopped(self.recovery.is_stopped());
+            self.update_syncing();
             self.persist_own_state();
         }
         self.effects.push(Effect::RecoveryResult { request_id, result });
     }
 
+    /// An open approval stays, since the uniqueness of a recovery without a confirmation rests on it.
+    fn abandon_recoveries(&mut self, hashes: Vec<Hash>) {
+        self.recovery.candidates.retain(|hash, _| !hashes.contains(hash));
+        self.recovery.record.add_abandoned_hashes(hashes);
+    }
+
     /// Rule G1.
     fn begin_recovery(&mut self, is_restart: bool, excluded_keys: Vec<PublicKey>) {
         let (nonce, state) = (self.draw_entropy().get_prefix(), *self.signer.rules.state());
+        self.recovery.begin_time = Some(self.now.monotonic);
         let record = &mut self.recovery.record;
         record.excluded_keys = excluded_keys;
         if record.pledge.is_none() || is_restart {
@@ -54,12 +71,17 @@ impl Consensus {
         if let Some(proposal) = record.approvals.last() {
             return Err(RecoveryRefusal::AlreadyApproved(proposal.compute_hash()));
         }
-        record.pledge = None;
+        if record.pledge.take().is_some() {
+            record.abandoned_hashes.clear();
+        }
         Ok(())
     }
 
     /// Rules G3 to G5. A complete certificate needs only the confirmation, also from a node that is no reporter.
     fn approve_recovery(&mut self, hash: Hash, confirms_lost_signers: bool) -> Result<(), RecoveryRefusal> {
+        if self.recovery.record.abandoned_hashes.contains(&hash) {
+            return Err(RecoveryRefusal::Abandoned(hash));
+        }
         if self.chain.tree.committed().state.recoveries().proposal_hashes.contains(&hash)
             || self.recovery.list_followed().any(|known| known.proposal.compute_hash() == hash)
         {
@@ -109,7 +131,7 @@ impl Consensus {
         if let Some(open) = record.approvals.iter().find(|open| self.has_own_pledge(open)) {
             return if open == proposal { Ok(()) } else { Err(RecoveryRefusal::OtherApproval(open.compute_hash())) };
         }
-        if self.is_behind_reporters() {
+        if self.is_behind_reporters() || self.find_awaited_height().is_some() {
             return Err(RecoveryRefusal::Behind);
         }
         let is_justified = self.list_certified_blocks().any(|block| {
@@ -153,6 +175,9 @@ impl Consensus {
         reporters: &BTreeMap<PublicKey, Pledge>,
         needs_confirmation: bool,
     ) -> Option<RecoveryProposal> {
+        if !needs_confirmation && base.height() < self.recovery.later_blocks.unavailable_height {
+            return None;
+        }
         let (state, mut log) = (self.apply_base_recoveries(base), self.boundary_log.clone());
         if base.height() == self.chain.pool.checkpoint().get_end_height() {
             log.add_boundary(self.parameters(), base.block.header());
@@ -195,6 +220,14 @@ impl Consensus {
         reports.map(|(key, ..)| key)
     }
 
+    /// Returns the height that a peer claims, while the recovery waits for its proof or its blocks (rule G2).
+    pub(super) fn find_awaited_height(&self) -> Option<u64> {
+        let (blocks, begin_time) =
+            (self.recovery.later_blocks, self.recovery.begin_time.unwrap_or(self.start.monotonic));
+        let is_awaited = blocks.is_awaited && (self.is_syncing || self.now.monotonic < begin_time + MAX_CLAIM_DELAY);
+        (is_awaited && blocks.claimed_height > self.chain.tree.committed().height()).then_some(blocks.claimed_height)
+    }
+
     fn is_behind_reporters(&self) -> bool {
         self.is_syncing || self.list_ahead_reporters().next().is_some()
     }
@@ -215,6 +248,9 @@ impl Consensus {
         if reporters.is_empty() {
             return Err(RecoveryWait::InsufficientWeight);
         }
+        if let Some(height) = self.find_awaited_height() {
+            return Err(RecoveryWait::Claimed(height));
+        }
         if self.is_behind_reporters() {
             return Err(RecoveryWait::Behind);
         }
@@ -229,7 +265,9 @@ impl Consensus {
         if proposal.as_ref() != self.recovery.proposal.as_ref().map(|(known, _)| known) {
             self.recovery.proposal = proposal.map(|proposal| (proposal, now));
         }
-        if let Ok(proposal) = self.find_settled_proposal().cloned() {
+        if let Ok(proposal) = self.find_settled_proposal().cloned()
+            && !self.recovery.record.abandoned_hashes.contains(&proposal.compute_hash())
+        {
             self.insert_candidate(RecoveryCertificate { proposal, approvals: BTreeMap::new() });
         }
     }
@@ -252,7 +290,8 @@ impl Consensus {
             followed_proposals: recovery.list_followed().map(|known| known.proposal.clone()).collect(),
             first_confirmed_height: self.chain.tree.committed().state.recoveries().first_confirmed_height,
             is_reporting: recovery.record.pledge.is_some(),
-            abandoned_hashes: recovery.record.abandoned_hashes.clone(),
+            trust: self.build_recovery_trust(),
+            later_blocks: recovery.later_blocks,
             ..RecoveryStatus::default()
         };
         if recovery.reports.is_empty() && recovery.candidates.is_empty() {
@@ -262,10 +301,8 @@ impl Consensus {
         let settled = self.find_settled_proposal();
         let approved = recovery.record.approvals.iter().find(|open| self.has_own_pledge(open));
         let complete = recovery.candidates.values().find(|certificate| self.is_complete(certificate));
-        // A blocked node takes part in another recovery only once its operator has abandoned the certificate.
         let own = approved.or(settled.ok()).filter(|own| complete.is_none() || self.has_own_pledge(own));
-        let other = complete.or(recovery.record.blocking.as_ref()).map(|certificate| &certificate.proposal);
-        let shown = self.find_unfollowed_proposal().or(own).or(other);
+        let shown = self.find_unfollowed_proposal().or(own).or(complete.map(|certificate| &certificate.proposal));
         let candidate = shown.and_then(|proposal| recovery.candidates.get(&proposal.compute_hash()));
         let pledges = match candidate {
             Some(certificate) => certificate.proposal.reporters.clone(),
@@ -275,6 +312,7 @@ impl Consensus {
         RecoveryStatus {
             reported_weight_share: to_share(table.sum_weight(|key| pledges.contains_key(key))),
             trusted_weight_share: to_share(table.sum_weight(is_binding)),
+            reporters: pledges.keys().copied().collect(),
             unreported_signers: self.list_unreported_signers().collect(),
             ahead_reporters: self.list_ahead_reporters().collect(),
             wait_reason: candidate.is_none().then(|| settled.err().unwrap_or(RecoveryWait::Unsettled)),

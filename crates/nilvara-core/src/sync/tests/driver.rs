@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_consensus::{Conflict, Input};
-use nilvara_types::{EpochProof, ExecutedBlock, PeerId};
+use nilvara_types::{EpochProof, ExecutedBlock, PeerId, RecoveryCertificate, Vote};
 
 use crate::sync::{
     test_history::{TestHistory, create_key},
@@ -39,6 +39,8 @@ pub struct Driver<'a> {
     pub message_count: usize,
     /// The stored height at each `StartEngine`.
     pub engine_heights: Vec<u64>,
+    pub unconfirmed_recoveries: Vec<RecoveryCertificate>,
+    pub sent_votes: Vec<Vote>,
     /// Includes the resolved ones.
     pub conflicts: Vec<Conflict>,
     unresolved_conflict_heights: Vec<u64>,
@@ -70,6 +72,8 @@ impl<'a> Driver<'a> {
             syncing_changes: Vec::new(),
             message_count: 0,
             engine_heights: Vec::new(),
+            unconfirmed_recoveries: Vec::new(),
+            sent_votes: Vec::new(),
             conflicts: Vec::new(),
             unresolved_conflict_heights: Vec::new(),
             synchronizer,
@@ -174,7 +178,8 @@ impl<'a> Driver<'a> {
             SyncEffect::ResolveConflict { checkpoint_height } => {
                 self.unresolved_conflict_heights.retain(|height| *height > checkpoint_height)
             }
-            SyncEffect::UnconfirmedRecovery(_) => unreachable!("no test history has a recovery"),
+            SyncEffect::UnconfirmedRecovery(certificate) => self.unconfirmed_recoveries.push(*certificate),
+            SyncEffect::SendVote { vote, .. } => self.sent_votes.push(vote),
             SyncEffect::StoreRequiredProof(_) => {}
             SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
             SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),

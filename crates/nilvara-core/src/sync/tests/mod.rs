@@ -2,6 +2,7 @@
 
 mod driver;
 mod faulty_peers;
+mod rivals;
 mod state_fetch;
 
 use std::{cell::Cell, ops::Range, time::Duration};

@@ -1,0 +1,45 @@
+# Evidence of other histories
+
+## Problem
+
+The engine, sync and `recovery status` each decided what a commit of another history means, and disagreed. Sync halted on the dead branch that a recovery had omitted,
+while two live histories met without a halt, after rival recoveries or below the node's own checkpoint. Both come from one question: certificates by old or replaced keys prove nothing,
+yet a real second history has only such certificates.
+
+Section H of `docs/protocol.md` has the table, and `rivals.rs` in the consensus crate is its one implementation.
+
+## Telling a live history from old keys
+
+| Criterion | Problem |
+|---|---|
+| The rival's growth rate, or its timestamps | A hoard of votes fakes it, and so does a slow replay of omitted blocks |
+| Its total work since the fork | The dead branch of a recovery from backups has that work. It also needs blocks that peers prune |
+| A challenge that the peer answers by mining | A new message, and one peer has 1/800 of its network's rate |
+| **One own vote on the rival's newest block, and then the vote bound** | Chosen. Any honest network includes that vote, and rule V's theorem covers all keys and hoards. It needs no new message, so it works against release `1e56fed8` |
+
+The reduced bound fits, because the attacker is assumed to have `α` of the reference rate. A rival below 30% of that rate does not halt the node, but then halts itself.
+
+## The attack on paper
+
+An independent, model-run review of the table changed four things before it was built.
+
+- **Unconfirmed recoveries.** A third of any past validator set could have stopped a node, with new hashes after each `--abandon`. Only a recovery of the present set stops it now.
+- **Unrelated networks.** The first draft accepted any chain that excluded the node's block. A peer could have relayed a test network, whose miners include the anchor for free.
+  The review proposed a certified header, but old keys can certify that too. So the headers must lead from the fork.
+- **Claims.** The limit of 10 minutes first started with the stall, and would have been over before the operators arrived. It starts at `begin`.
+- **An alert** for every proven rival, since the side that halts first stops growing, and the other then cannot prove it live.
+
+## Other decisions
+
+- A returning signer with omitted blocks stops, and does not halt, while the recovery is of its own epoch. A halt would prevent the majority from abandoning a recovery that a minority has made from old backups.
+- `consensus.checkpoint` is the operator's choice of a side, as `--abandon` is. So a live rival below it raises only the alert.
+- Abandoning keeps an open approval. Otherwise a key could give two binding approvals.
+
+## Measured
+
+Real processes on one loaded machine, development build, one run: after two sides of two nodes had recovered and reconnected, one side had halted within 5 s.
+
+## Not solved
+
+- A halt on fresh work is not transferable. A node that has no link to the rival stalls with its neighbours, and keeps its outcomes.
+- A rival peer that lacks the headers since the fork, or whose history no longer finalizes, raises only the alert.
