@@ -14,6 +14,12 @@ def submit_query(page: Page, query: str) -> Locator:
     return page.locator("#lookup-result")
 
 
+def submit_filter(page: Page, address: str, key: str = "", reference: str = "") -> Locator:
+    page.get_by_label("Idempotency key").fill(key)
+    page.get_by_label("Reference").fill(reference)
+    return submit_query(page, address)
+
+
 def create_transaction(
     devnet: Devnet, lane: int, sequence: int, amount: str | None, recipient: str = "", reference: str = "invoice 7"
 ) -> Transaction:

@@ -5,19 +5,13 @@ import re
 from pathlib import Path
 
 import pytest
-from dashboard_support import create_transaction, submit_query, submit_transaction
-from playwright.sync_api import Locator, Page, expect
+from dashboard_support import create_transaction, submit_filter, submit_query, submit_transaction
+from playwright.sync_api import Page, expect
 
 from devnet import Devnet, create_address, create_funded_keys, run_command
 from nilvara import Transfer, Wallet
 from nilvara._operations import NOOP_TAG
 from nilvara.transaction import sign_transaction
-
-
-def submit_filter(page: Page, address: str, key: str = "", reference: str = "") -> Locator:
-    page.get_by_label("Idempotency key").fill(key)
-    page.get_by_label("Reference").fill(reference)
-    return submit_query(page, address)
 
 
 def test_key_or_payment_id_finds_exactly_its_payment(page: Page, devnet: Devnet) -> None:

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, StringWithSeparator, formats::CommaSeparator, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Cursor, Freshness, InstructionView, PaymentOutcome, Position, Reason, Risk, Status, TransferView};
+use crate::{
+    Cursor, DecisionView, Freshness, InstructionView, PaymentOutcome, Position, Reason, Risk, Status, TransferView,
+};
 
 /// The name of a server-sent message whose data is an [`Event`].
 pub const OUTCOME_MESSAGE: &str = "outcome";
@@ -56,6 +58,9 @@ pub struct Event {
     pub fee: Amount,
     /// A final batch lists only its settled transfers. Under an account filter, only the transfers from or to those accounts.
     pub transfers: Vec<TransferView>,
+    /// The transfers that a final batch has rejected, under the same filter. They moved no funds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rejected_transfers: Vec<TransferView>,
     /// Present for a batch: the outcomes of its payments. A skipped payment has none. Under an account filter without the
     /// sender and the fee payer, only those of `transfers`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -63,6 +68,9 @@ pub struct Event {
     /// The instructions that the transaction queues or resolves. Under an account filter, only those of these accounts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub instructions: Vec<InstructionView>,
+    /// The posts and voids among `payments`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub decisions: Vec<DecisionView>,
     /// Whether the ledger has created this batch, without a signature or a fee, to end instructions of `sender`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_resolution: bool,
@@ -139,7 +147,10 @@ pub struct RecentEventsQuery {
     /// Compares `reference` as `nilvara find` does, which ignores letter case, spacing and typographic variants.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub normalize: bool,
-    /// Lists only the account's cancellations. They have no reference, so this excludes `reference`.
+    /// Also lists the `instructions` and `rejected_transfers` with `reference`, so an event may have moved no funds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsettled: bool,
+    /// Lists only the cancellations that the account has signed. They have no reference, so this excludes `reference`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancellations: bool,
     /// The largest number of events to return. Default 1000, at most 4096.

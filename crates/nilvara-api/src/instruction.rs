@@ -58,6 +58,17 @@ impl InstructionView {
     }
 }
 
+/// The instruction that a post or a void names. Its resolution, which is another transaction, moves the funds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DecisionView {
+    /// Of the decision in its batch.
+    pub payment_index: u8,
+    #[schema(value_type = String)]
+    pub instruction_sender: PublicKey,
+    #[schema(value_type = String)]
+    pub instruction_id: PaymentId,
+}
+
 /// What an account owes and expects in one currency. Amounts are in minor units, and sums can exceed 64 bits.
 #[serde_as]
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

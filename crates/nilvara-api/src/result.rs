@@ -7,7 +7,7 @@ use nilvara_types::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{InstructionView, Leg, PaymentState, Reason, list_legs};
+use crate::{DecisionView, InstructionView, Leg, PaymentState, Reason, list_legs};
 
 /// The payment index stores the variant, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema)]
@@ -117,6 +117,17 @@ impl<'a> TransactionResult<'a> {
         })
     }
 
+    pub fn list_decisions(self) -> impl Iterator<Item = DecisionView> {
+        self.list_outcomes().filter_map(|(payment_index, payment, _)| {
+            let Action::Decide(decision) = &payment.action else { return None };
+            Some(DecisionView {
+                payment_index,
+                instruction_sender: decision.sender,
+                instruction_id: decision.payment_id,
+            })
+        })
+    }
+
     /// Returns the movements of funds that have happened.
     pub fn list_settled_legs(self) -> impl Iterator<Item = Leg<'a>> {
         list_legs(self.transaction)
@@ -130,6 +141,15 @@ impl<'a> TransactionResult<'a> {
             Some(reason) => is_rejected && reason != RejectionReason::Duplicate,
             None => !self.is_queued(leg),
         })
+    }
+
+    /// Returns the rejected legs that [`Self::list_reported_legs`] omits, because another payment of the batch took effect.
+    pub fn list_unreported_legs(self) -> impl Iterator<Item = Leg<'a>> {
+        let has_rejection = !self.rejections.is_empty() && self.find_rejection().is_none();
+        let is_rejected = move |leg: &Leg| {
+            self.find_reason(leg.operation_index).is_some_and(|reason| reason != RejectionReason::Duplicate)
+        };
+        has_rejection.then(|| list_legs(self.transaction).filter(is_rejected)).into_iter().flatten()
     }
 
     /// Only its resolution moves the funds of an instruction.

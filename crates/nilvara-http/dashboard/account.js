@@ -17,7 +17,9 @@ import {
   formatAmount,
   formatCount,
   formatTime,
+  listOmissionNotes,
 } from "./common.js";
+import { fetchPresentStates } from "./instruction.js";
 
 const EVENT_COUNT = 20;
 const MAX_ROW_COUNT = 200;
@@ -30,6 +32,7 @@ const PREDECESSOR_WARNING =
   "you pay again.";
 
 const HEADINGS = ["Status", "Direction", "Amount", "Time", "Counterparty", "Reference", "Transaction"];
+const INSTRUCTION_HEADINGS = ["Kind", "Direction", "Amount", "Deadline", "Counterparty", "Reference", "Payment id"];
 const CANCELLATION_ADVICE =
   "The ledger records no reference for a payment that was cancelled while it was pending, so it may be one of these. " +
   "Look its idempotency key up to be sure.";
@@ -51,7 +54,7 @@ function formatAge(seconds) {
  * If the node lacks the blocks of a page, the result has the earlier pages' events and the node's `refusal`.
  */
 async function fetchRecentPage(address, filter) {
-  const parameters = new URLSearchParams({ ...filter, normalize: true });
+  const parameters = new URLSearchParams({ ...filter, normalize: true, unsettled: true });
   const events = [];
   for (let requestCount = 1; ; requestCount++) {
     parameters.set("limit", EVENT_COUNT - events.length);
@@ -63,14 +66,26 @@ async function fetchRecentPage(address, filter) {
       return { events, refusal: error.message };
     }
     events.push(...page.events);
-    const isFull = events.length >= EVENT_COUNT || events.flatMap((event) => event.transfers).length >= MAX_ROW_COUNT;
+    const rowCount = events.flatMap((event) => event.payments ?? event.transfers).length;
+    const isFull = events.length >= EVENT_COUNT || rowCount >= MAX_ROW_COUNT;
     if (isFull || !page.has_more || requestCount === MAX_REQUEST_COUNT) return { ...page, events };
     parameters.set("before", page.next_cursor);
   }
 }
 
+/** Returns the cells of a leg from the account's side: the direction, the amount, the counterparty and the reference. */
+const listLegCells = (genesis, address, { sender, recipient, asset, amount, reference }) => [
+  sender !== address ? "in" : recipient === address ? "to itself" : "out",
+  createElement("span", asset.includes(":") ? "wrapping" : "", formatAmount(genesis, asset, amount)),
+  createShortLink(sender === address ? recipient : sender),
+  createUserText(reference),
+];
+
+const isParty = (address, leg) => leg.sender === address || leg.recipient === address;
+
+/** An instruction that `event` has queued gets a row only if it has a `presentStatus`, since its resolution has its own. */
 function listPaymentRows(genesis, address, event) {
-  const createRow = (direction, amount, counterparty, reference, status = event.status) => [
+  const createRow = (status, [direction, amount, counterparty, reference]) => [
     createStatusBadge(status),
     direction,
     amount,
@@ -80,39 +95,92 @@ function listPaymentRows(genesis, address, event) {
     createShortLink(event.id),
   ];
   const describe = (text, ...details) => createElement("span", "wrapping", createElement("i", "", text), ...details);
-  const createIdLink = (id) => createPaymentLink(event.sender, id, shortenText(id));
-  const listedIds = new Set(event.transfers.map((transfer) => transfer.payment_id));
-  const otherPayments = (event.payments ?? []).filter(({ payment_id }) => !listedIds.has(payment_id));
-  const otherRows = otherPayments.map(({ action, status, payment_id }) =>
-    createRow("none", "", "", describe(ACTION_NAMES[action], ": ", createIdLink(payment_id)), status),
-  );
-  const createFeeRow = (description, status) =>
-    createRow("fee only", formatAmount(genesis, genesis.currencies[0].code, event.fee), "", description, status);
-  if (event.transfers.length === 0 && event.fee_payer === address) {
-    return [createFeeRow(describe("The fee of another account"))];
+  const createFeeRow = (status, description) =>
+    createRow(status, ["fee only", formatAmount(genesis, genesis.currencies[0].code, event.fee), "", description]);
+  const { transfers, rejected_transfers = [], instructions = [], payments = [] } = event;
+  const findStatus = (leg, otherwise) =>
+    payments.find(({ payment_id }) => payment_id === leg.payment_id)?.status ?? otherwise;
+  const legs = [
+    ...transfers.map((leg) => [findStatus(leg, event.status), leg]),
+    ...rejected_transfers.map((leg) => [findStatus(leg, "rejected"), leg]),
+  ];
+  const listedIds = new Set(legs.map(([, leg]) => leg.payment_id));
+  for (const instruction of instructions.filter(({ payment_id }) => !listedIds.has(payment_id))) {
+    const status = instruction.status === "queued" ? instruction.presentStatus : instruction.status;
+    legs.push(...instruction.legs.filter((leg) => status && isParty(address, leg)).map((leg) => [status, leg]));
+    listedIds.add(instruction.payment_id);
   }
-  if (event.transfers.length === 0 && !event.payments) {
-    if (event.nonce !== "0") return [createFeeRow(describe("No payment"))];
-    const slot = `: number ${event.sequence} in lane ${event.lane}`;
-    return [createFeeRow(describe("A payment was cancelled", slot), "cancelled")];
+  const isNamed =
+    legs.length > 0 || instructions.some((instruction) => instruction.legs.some((leg) => isParty(address, leg)));
+  if (!isNamed && event.fee_payer === address)
+    return [createFeeRow(event.status, describe("The fee of another account"))];
+  if (!isNamed && !event.payments) {
+    if (event.nonce !== "0") return [createFeeRow(event.status, describe("No payment"))];
+    return [
+      createFeeRow(
+        "cancelled",
+        describe("A payment was cancelled", `: number ${event.sequence} in lane ${event.lane}`),
+      ),
+    ];
   }
-  const transferRows = event.transfers.map(({ sender, recipient, asset, amount, reference }) =>
-    createRow(
-      sender !== address ? "in" : recipient === address ? "to itself" : "out",
-      createElement("span", asset.includes(":") ? "wrapping" : "", formatAmount(genesis, asset, amount)),
-      createShortLink(sender === address ? recipient : sender),
-      createUserText(reference),
-    ),
-  );
-  return [...transferRows, ...(event.sender === address ? otherRows : [])];
+  const otherPayments = payments.filter(({ payment_id }) => event.sender === address && !listedIds.has(payment_id));
+  const createOtherRow = ({ action, status, payment_id, payment_index }) => {
+    const decision = event.decisions?.find((other) => other.payment_index === payment_index);
+    const [sender, id] = decision ? [decision.instruction_sender, decision.instruction_id] : [event.sender, payment_id];
+    return createRow(status, [
+      "none",
+      "",
+      "",
+      describe(ACTION_NAMES[action], ": ", createPaymentLink(sender, id, shortenText(id))),
+    ]);
+  };
+  return [
+    ...legs.map(([status, leg]) => createRow(status, listLegCells(genesis, address, leg))),
+    ...otherPayments.map(createOtherRow),
+  ];
 }
 
-/** Returns the cancellations that a search by reference cannot exclude, unless `page` has a settled match. */
+/** Gives `presentStatus` to the instructions that `page` has queued, unless their resolution has a row. */
+async function markOpenInstructions(page) {
+  const endedIds = new Set();
+  for (const { sender, position, instructions = [] } of page.events) {
+    const isQueued = ({ status, payment_id }) => status === "queued" && !endedIds.delete(sender + payment_id);
+    const queued = instructions.filter(isQueued);
+    const states = await fetchPresentStates(
+      sender,
+      queued.map(({ payment_id }) => payment_id),
+      position.height,
+    );
+    // A later resolution is on an earlier page, or has become final since this one was read.
+    queued.forEach(
+      (instruction, index) =>
+        (instruction.presentStatus = states[index].status === "final" ? "settled later" : states[index].status),
+    );
+    instructions.filter(({ number }) => number !== null).forEach(({ payment_id }) => endedIds.add(sender + payment_id));
+  }
+}
+
+/** Returns the cancellations that a search by reference cannot exclude, unless `page` has a settled or queued match. */
 async function fetchCancellations(address, filter, page) {
-  if (!filter.reference || page.events.some((event) => event.status === "final")) return null;
+  const hasMatch = (event) => (event.status === "final" && event.transfers.length > 0) || event.instructions;
+  if (!filter.reference || page.events.some(hasMatch)) return null;
   const { reference, ...position } = filter;
   const cancellations = await fetchRecentPage(address, { ...position, cancellations: true });
   return cancellations.events.length > 0 ? cancellations : null;
+}
+
+function describeOpenInstructions(genesis, address, { instructions, instruction_count }) {
+  const listRows = ({ action, sender, payment_id, deadline_ms, legs }) =>
+    legs.map((leg) => {
+      const [direction, amount, counterparty, reference] = listLegCells(genesis, address, leg);
+      const link = createPaymentLink(sender, payment_id, shortenText(payment_id));
+      return [ACTION_NAMES[action], direction, amount, formatTime(deadline_ms), counterparty, reference, link];
+    });
+  return [
+    createElement("h2", "", "Open instructions"),
+    createElement("div", "", createTable(INSTRUCTION_HEADINGS, instructions.flatMap(listRows))),
+    ...listOmissionNotes(instruction_count - instructions.length, "Later instructions"),
+  ];
 }
 
 function describeCancellations(genesis, address, { events, has_more }) {
@@ -124,17 +192,19 @@ function describeCancellations(genesis, address, { events, has_more }) {
   ];
 }
 
-function describePayments(genesis, address, filter, { page, cancellations }) {
+function describePayments(genesis, address, filter, { page, cancellations, open }) {
   const rows = page.events.flatMap((event) => listPaymentRows(genesis, address, event));
   const title = filter.reference
     ? ["Payments with the reference ", createUserText(filter.reference)]
     : "Recent payments";
   const blocks = filter.before ? "older blocks" : "final blocks";
-  const noneText = cancellations ? `None has settled in the ${blocks}, but it may be cancelled.` : `The ${blocks} have none.`;
+  const emptyListText = page.events.length > 0 ? "None has settled or ended." : `The ${blocks} have none.`;
+  const noneText = cancellations ? `None has settled in the ${blocks}, but it may be cancelled.` : emptyListText;
   const isSuccessor = SUCCESSOR_NAME_PATTERN.test(genesis.name);
   const emptyText = page.has_more || page.refusal || isSuccessor ? "None so far." : noneText;
   const olderLink = createLookupLink({ query: address, ...filter, before: page.next_cursor }, "Older payments");
   return [
+    ...(open.instruction_count > 0 && !filter.reference ? describeOpenInstructions(genesis, address, open) : []),
     createElement("h2", "", title, filter.before ? " (continued)" : ""),
     createElement("div", "", rows.length > 0 ? createTable(HEADINGS, rows) : createNote(emptyText)),
     ...(page.has_more ? [createElement("p", "", "Older blocks have not been searched. ", olderLink)] : []),
@@ -154,7 +224,10 @@ async function loadPayments(genesis, account, filter, cache) {
   if (cache.balances !== balances || performance.now() > cache.expiryTime) {
     const page = await fetchRecentPage(account.address, filter);
     const cancellations = await fetchCancellations(account.address, filter, page);
-    Object.assign(cache, { page, cancellations, balances, expiryTime: performance.now() + MAX_CACHE_AGE_MS });
+    // Without a reference, the open instructions have their own table.
+    if (filter.reference) await markOpenInstructions(page);
+    const open = await fetchJson(`v1/accounts/${account.address}/instructions?limit=${MAX_ROW_COUNT}`);
+    Object.assign(cache, { page, cancellations, open, balances, expiryTime: performance.now() + MAX_CACHE_AGE_MS });
   }
   return describePayments(genesis, account.address, filter, cache);
 }
@@ -164,6 +237,14 @@ export async function describeAccount(genesis, address, filter, cache) {
   const balances = Object.entries(account.balances).map(([code, amount]) =>
     createElement("p", "", formatAmount(genesis, code, amount)),
   );
+  const payments = await loadPayments(genesis, account, filter, cache);
+  const describeHeld = ({ asset, held, available }) =>
+    createElement(
+      "p",
+      "",
+      `${formatAmount(genesis, asset, held)}, which leaves ${formatAmount(genesis, asset, available)}`,
+    );
+  const heldAmounts = cache.open.positions.filter(({ held }) => held !== "0").map(describeHeld);
   const ranges = account.lanes.flatMap((lane) => lane.pending_sequences);
   const pendingCount = ranges.reduce((count, range) => count + range.last - range.first + 1, 0);
   const pendingText = account.oldest_pending_checked_height === null ? formatCount(pendingCount) : "at least one batch";
@@ -176,8 +257,9 @@ export async function describeAccount(genesis, address, filter, cache) {
     createFields([
       ["Account", createCode(account.address)],
       ["Balances", balances],
+      ...(heldAmounts.length > 0 ? [["Held", heldAmounts]] : []),
       ["Pending", `outgoing transactions: ${pendingText}`],
     ]),
-    ...(await loadPayments(genesis, account, filter, cache)),
+    ...payments,
   ];
 }

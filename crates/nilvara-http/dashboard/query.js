@@ -37,6 +37,9 @@ export function findQueryProblem(query) {
   if (/^[0-9a-f]{64}$/.test(query)) {
     return `This has 64 characters, like a block hash or a secret key, and was not sent. A transaction id has ${ID_LENGTH}.`;
   }
+  if (/^[0-9a-f]{32}$/.test(query)) {
+    return "This looks like a payment id, which belongs to one account. Enter the sender's address here, and the id as the key.";
+  }
   if (/^[0-9a-f]{24,}$/.test(query)) return describeLength("a transaction id", query, ID_LENGTH);
   if (/[0-9a-f]{24}/.test(query)) {
     return `A transaction id has only digits and the letters a to f, but this has “${query.match(/[^0-9a-f]/u)[0]}”.`;

@@ -1,6 +1,6 @@
 // Describes one transaction, and what to do about it.
 
-import { describeBatchPayments, summarizeBatch } from "./batch.js";
+import { describeBatchPayment, getSeverity, loadBatchPayments, summarizeBatch } from "./batch.js";
 import {
   REASONS,
   createBadge,
@@ -19,7 +19,6 @@ import {
   formatTime,
 } from "./common.js";
 
-const SEVERITIES = { final: "success", rejected: "error", pending: "warning", unknown: "" };
 const TRANSACTION_REASONS = {
   ...REASONS,
   awaiting_block: "No block contains it yet.",
@@ -47,6 +46,7 @@ const ADVICE = {
   halted: "Treat it as neither paid nor failed, and do not pay again. Tell the node's operator now.",
   not_seen:
     `Check the id and the network's name above. ${RESEND_ADVICE} Until then, do not make a new payment for it. ` +
+    "A transaction is one attempt: the sender's address with the idempotency key shows the status of the payment. " +
     "An offer that nobody has accepted reads the same, withdrawn or not. Its maker's “nilvara exchange withdraw” " +
     "with the offer file withdraws it if it is still open, and reports the outcome.",
   history_unavailable: `Look it up on a node that stores the whole history. ${NO_NEW_PAYMENT}`,
@@ -151,20 +151,23 @@ export async function describeTransaction(genesis, id, reference) {
     ADVICE[reason] ??
     (position ? null : `${await describePendingAction(reason, content)} ${NO_NEW_PAYMENT}`);
   const listFields = (transfer) => listTransferFields(genesis, transfer);
-  const payments = content?.payments
-    ? await describeBatchPayments(answer, content, listFields)
+  const batchPayments = content?.payments && (await loadBatchPayments(answer, content));
+  const payments = batchPayments
+    ? batchPayments.map((payment) => describeBatchPayment(genesis, answer.id, batchPayments, payment, listFields))
     : (content?.transfers ?? []).map(listFields).map(createFields);
   const [label, text] =
-    status === "final" && content.payments ? summarizeBatch(answer, content) : [status, describeState(reason, content)];
+    status === "final" && batchPayments ? summarizeBatch(batchPayments, content) : [status, describeState(reason, content)];
+  // The expiry limits only the inclusion in a block, and says nothing about an instruction.
+  const contentFields = content && listContentFields(genesis, content).filter(([name]) => !position || name !== "Expires");
   return [
     ...listReferenceWarnings(reference, content),
-    createSummary(SEVERITIES[label] ?? "warning", label, text),
+    createSummary(getSeverity(label), label, text),
     createFields([["Transaction", createCode(answer.id)], ...(advice ? [["What to do", advice]] : [])]),
     ...(answer.conflicting_id && !position
       ? [createFields([["If correct, lost to", createQueryLink(answer.conflicting_id)]])]
       : []),
     ...payments,
-    ...(content ? [createFields(listContentFields(genesis, content))] : []),
+    ...(content ? [createFields(contentFields)] : []),
     ...(position ? [createFields(listOutcomeFields(answer))] : []),
   ];
 }

@@ -3,12 +3,13 @@
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 
 /// The path, media type and content of each file.
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/dashboard/icon.svg", "image/svg+xml", include_str!("../dashboard/icon.svg")),
     ("/dashboard/style.css", "text/css", include_str!("../dashboard/style.css")),
     ("/dashboard/account.js", "text/javascript", include_str!("../dashboard/account.js")),
     ("/dashboard/batch.js", "text/javascript", include_str!("../dashboard/batch.js")),
+    ("/dashboard/instruction.js", "text/javascript", include_str!("../dashboard/instruction.js")),
     ("/dashboard/payment.js", "text/javascript", include_str!("../dashboard/payment.js")),
     ("/dashboard/query.js", "text/javascript", include_str!("../dashboard/query.js")),
     ("/dashboard/transaction.js", "text/javascript", include_str!("../dashboard/transaction.js")),

@@ -83,7 +83,12 @@ impl AccountFilter {
             fee: transaction.compute_charge(base_fee),
             payments: result.list_payment_outcomes().filter(is_listed).collect(),
             transfers,
+            rejected_transfers: convert_legs(
+                context,
+                result.list_unreported_legs().filter(|leg| self.includes_leg(leg)),
+            ),
             instructions,
+            decisions: if is_signer { result.list_decisions().collect() } else { Vec::new() },
             is_resolution: transaction.is_resolution(),
             risk: risk.clone(),
         })
@@ -221,7 +226,7 @@ impl PageBuilder {
     }
 
     pub fn add_event(&mut self, event: Event) {
-        self.transfer_count += event.transfers.len().max(event.payments.len());
+        self.transfer_count += (event.transfers.len() + event.rejected_transfers.len()).max(event.payments.len());
         self.event_count += 1;
         self.events.push(event);
     }

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use nilvara_api::{Cursor, Event, EventPage, PaymentState, RecentEventsQuery, unquote_reference};
+use nilvara_api::{Cursor, Event, EventPage, PaymentState, RecentEventsQuery, TransferView, unquote_reference};
 use nilvara_types::PublicKey;
 
 use crate::{
@@ -20,8 +20,11 @@ const MAX_SCANNED_TRANSACTION_COUNT: usize = 1 << 18;
 #[derive(Clone)]
 enum EventFilter {
     All,
-    ExactReference(String),
-    NormalizedReference(String),
+    Reference {
+        reference: String,
+        is_normalized: bool,
+        includes_unsettled: bool,
+    },
     /// Those that this account has sent.
     Cancellations(PublicKey),
 }
@@ -31,31 +34,46 @@ impl EventFilter {
         match (query.reference, query.cancellations) {
             (None, false) => Ok(Self::All),
             (None, true) => Ok(Self::Cancellations(account)),
-            (Some(reference), false) if query.normalize => Ok(Self::NormalizedReference(unquote_reference(&reference))),
-            (Some(reference), false) => Ok(Self::ExactReference(reference)),
+            (Some(reference), false) => Ok(Self::Reference {
+                reference: if query.normalize { unquote_reference(&reference) } else { reference },
+                is_normalized: query.normalize,
+                includes_unsettled: query.unsettled,
+            }),
             (Some(_), true) => Err(HttpError::from_malformed("reference and cancellations exclude each other")),
         }
     }
 
-    /// Removes the transfers and payments that do not match, and returns whether `event` is listed.
+    /// Removes the transfers, instructions and payments that do not match, and returns whether `event` is listed.
     fn filter_event(&self, event: &mut Event) -> bool {
         match self {
-            Self::All => return true,
-            Self::ExactReference(expected) => event.transfers.retain(|transfer| transfer.reference == *expected),
-            Self::NormalizedReference(expected) => {
-                event.transfers.retain(|transfer| unquote_reference(&transfer.reference) == *expected)
+            Self::All => true,
+            Self::Reference { reference, is_normalized, includes_unsettled } => {
+                let is_match = |leg: &TransferView| match is_normalized {
+                    true => unquote_reference(&leg.reference) == *reference,
+                    false => leg.reference == *reference,
+                };
+                event.transfers.retain(is_match);
+                event.rejected_transfers.retain(|leg| *includes_unsettled && is_match(leg));
+                event.instructions.retain(|instruction| instruction.legs.iter().any(is_match));
+                event.decisions.clear();
+                let instruction_legs =
+                    event.instructions.iter().filter(|_| *includes_unsettled).flat_map(|view| &view.legs);
+                let legs =
+                    Vec::from_iter(event.transfers.iter().chain(&event.rejected_transfers).chain(instruction_legs));
+                event.payments.retain(|payment| legs.iter().any(|leg| leg.payment_id == Some(payment.payment_id)));
+                !legs.is_empty()
             }
             Self::Cancellations(account) => {
-                // A plain cancellation is a no-op with the nonce 0.
-                let is_plain_cancellation = event.transfers.is_empty() && event.nonce == Some(0);
-                event.transfers.clear();
+                // A plain cancellation is a no-op with the nonce 0. A resolution has that nonce too.
+                let is_plain_cancellation =
+                    event.checked_height.is_none() && event.transfers.is_empty() && event.nonce == Some(0);
+                (event.transfers, event.rejected_transfers, event.instructions, event.decisions) = Default::default();
                 event.payments.retain(|payment| payment.status == PaymentState::Cancelled);
-                return event.sender == *account && (is_plain_cancellation || !event.payments.is_empty());
+                event.sender == *account
+                    && !event.is_resolution
+                    && (is_plain_cancellation || !event.payments.is_empty())
             }
         }
-        let has_transfer = |id| event.transfers.iter().any(|transfer| transfer.payment_id == Some(id));
-        event.payments.retain(|payment| has_transfer(payment.payment_id));
-        !event.transfers.is_empty()
     }
 }
 
