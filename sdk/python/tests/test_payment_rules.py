@@ -48,6 +48,8 @@ class ScriptedNode:
         }
         self.view: dict[str, Any] = {"status": "not_found"}
         self.refusal: dict[str, Any] = {}
+        # Whether a block becomes final after each request for the status.
+        self.is_advancing = False
         self.relation, self.first_stored_height = "contains", 1
         self.on_batch: Callable[[Batch], object] = lambda _: None
 
@@ -80,8 +82,10 @@ class ScriptedNode:
                     self.on_batch(batch)
             request.send_json({"results": results})
         elif request.path.startswith("/v1/status"):
-            heights = {"final_height": self.head["checked_height"], "first_stored_height": self.first_stored_height}
+            heights = dict.fromkeys(["final_height", "tip_height"], self.head["checked_height"])
+            heights["first_stored_height"] = self.first_stored_height
             request.send_json({"network_id": self.genesis.network_id.hex(), **heights})
+            self.head["checked_height"] += self.is_advancing
         elif request.path.startswith("/v1/blocks/"):
             request.send_json({"height": int(request.path.split("/")[3]), "hash": "0" * 64, "proof": "00"})
         elif request.path.startswith("/v1/finality-proofs"):
@@ -279,7 +283,7 @@ def test_taker_reports_final_only_for_the_transaction_of_the_offer(node: Scripte
 
 
 def test_offer_expires_by_ledger_time(node: ScriptedNode) -> None:
-    node.head["ledger_time_ms"] = DEADLINE_MS
+    node.head["ledger_time_ms"], node.is_advancing = DEADLINE_MS, True
     node.on_batch = lambda _: node.head.update(ledger_time_ms=DEADLINE_MS + 1)
     with pytest.raises(PermanentRefusalError, match="expired"):
         accept_offer(node)

@@ -9,10 +9,10 @@ from typing import NamedTuple
 from ._address import parse_address
 from ._batch import Batch, Payment, compute_content_hash, encode_decision, generate_payment_id
 from ._encoding import Json, Reader
+from ._freshness import LedgerHead
 from ._lanes import fetch_account
 from ._long_lived import settle_long_lived_batch
 from ._nodes import SYNC_POLL_INTERVAL, NodePool
-from ._payment_call import LedgerHead
 from ._payment_engine import PaymentEngine, look_up_payments
 from .errors import InvalidInputError, PaymentConflictError, RejectedError, RequestError, UnresolvedError
 from .status import PaymentStatus

@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import random
 import re
 import ssl
 import time
@@ -16,6 +17,7 @@ import urllib3
 
 from ._encoding import Json
 from ._fork import register_fork_handler
+from ._observations import Observations
 from .errors import InvalidInputError, RequestError
 from .genesis import Genesis
 
@@ -31,6 +33,8 @@ MAX_IDLE_CONNECTION_COUNT = 128
 NETWORK_ID_HEADER = "nilvara-network-id"
 # A proxy gives these statuses under load, or while it cannot reach its node.
 TEMPORARY_HTTP_STATUSES = {408, 429, 502, 503, 504}
+# A proxy's refusal within this time of a node's response counts as a rate limit, and is repeated for as long.
+RATE_LIMIT_DURATION, MIN_RATE_LIMIT_DELAY = 2.0, 0.1
 # The field of a response that repeats the last segment of these paths.
 SUBJECT_FIELDS = {"accounts": "address", "transactions": "id"}
 URL_PATTERN = re.compile(r"(https?://)(?:([^/?#]*)@)?((?:[\w.-]+|\[[0-9A-Fa-f:.]+\])(?::\d+)?(?:/[^@?#]*)?)")
@@ -118,13 +122,14 @@ def _split_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
 
 
 class Node:
-    """A client of one node, without retries."""
+    """A client of one node. It repeats only a request that a proxy's rate limit has refused."""
 
     def __init__(self, url: str) -> None:
         self.url, self._headers = split_credentials(url)
         self._tls_context = create_tls_context() if self.url.startswith("https") else None
         self._network_id: str | None = None
         self._expected_network_id: str | None = None
+        self.observations = Observations()
         self._reset_connections()
         register_fork_handler(self, Node._reset_connections)
 
@@ -141,6 +146,11 @@ class Node:
         self._check_network(self._network_id)
         return self
 
+    def probe_status(self, genesis: Genesis) -> None:
+        """Lets `observations` learn of a halt."""
+        self._expected_network_id = genesis.network_id.hex()
+        self.fetch_json("status")
+
     def _check_network(self, actual: str | None) -> None:
         if actual and (expected := self._expected_network_id) and actual != expected:
             raise RequestError(f"{self.url} serves network {actual}, expected {expected}", None, False)
@@ -150,11 +160,40 @@ class Node:
     ) -> Json:
         """Sends a POST request if there is a `body`, and otherwise a GET request."""
         with self._convert_transport_errors():
-            answer = self._read_json(self._send_request(path, query, body, timeout), timeout)
+            start_time, answer = time.monotonic(), self._fetch_within_rate_limit(path, query, body, timeout)
+            self._check_network(answer.get("network_id") if path == "status" else None)
+            self.observations.record_answer(start_time, answer)
+            if path.startswith("transactions") and any(
+                view.get("reason") == "halted" for view in answer.get("results", [answer])
+            ):
+                self.observations.record_halt()
             route, _, subject = path.rpartition("/")
             if body is None and route in SUBJECT_FIELDS and answer[SUBJECT_FIELDS[route]] != subject.lower():
                 raise RequestError(f"the response from {self.url} does not match the request for {path}")
             return answer
+
+    def _fetch_within_rate_limit(
+        self, path: str, query: Json | None, body: bytes | Json | None, timeout: float
+    ) -> Json:
+        """Repeats the refused request. A caller that started over would spend the allowance on its first request."""
+        start_time, delay, may_be_repeated = time.monotonic(), MIN_RATE_LIMIT_DELAY, False
+        while True:
+            response, now = self._send_request(path, query, body, timeout), time.monotonic()
+            if NETWORK_ID_HEADER in response.headers:
+                self.observations.response_time = now
+                break
+            deadline = min(start_time, self.observations.response_time) + RATE_LIMIT_DURATION
+            if response.status not in (429, 503) or now >= min(deadline, _call_deadline.get() - delay):
+                break
+            response.close()
+            may_be_repeated |= response.status != 429
+            time.sleep(delay * random.uniform(0.5, 1))
+            delay *= 2
+        answer = self._read_json(response, timeout)
+        # Another node behind the proxy may hold the transactions that this one has refused.
+        if may_be_repeated and response.status != 200:
+            raise self._convert_proxy_status(503)
+        return answer
 
     def stream_events(
         self, query: Json, get_timeout: Callable[[], float]
@@ -181,6 +220,8 @@ class Node:
         raise RequestError(f"{self.url} closed the stream")
 
     def convert_refusal(self, error: Json) -> RequestError:
+        if error["code"] == "halted":
+            self.observations.record_halt()
         return RequestError(f"{self.url} refused the request: {error['message']}", error["code"], error["retryable"])
 
     def _send_request(
@@ -234,5 +275,5 @@ class Node:
     def _convert_transport_errors(self) -> Iterator[None]:
         try:
             yield
-        except (urllib3.exceptions.HTTPError, OSError, ValueError, KeyError, TypeError) as error:
+        except (urllib3.exceptions.HTTPError, OSError, ValueError, KeyError, TypeError, AttributeError) as error:
             raise RequestError(f"no valid response from {self.url}: {error.__cause__ or error}") from error

@@ -18,7 +18,9 @@ POLICY_LANE = DRAFT_LANES[-1]
 def fetch_account(pool: NodePool, address: str) -> Json:
     """Returns the answer with the highest final height."""
     parse_address(address)
-    return pool.record_fees(max(pool.fetch_from_all(f"accounts/{address}"), key=lambda view: view["height"]))
+    views = pool.fetch_from_all(f"accounts/{address}")
+    pool.check_halts(awaits_probes=False)
+    return pool.record_fees(max(views, key=lambda view: (view["height"], not view.get("withheld_reason"))))
 
 
 def get_lane_state(pool: NodePool, address: str, lane: int) -> tuple[int, list[range]]:

@@ -5,6 +5,7 @@ A node cannot detect that its whole disk has been rolled back, but a client that
 
 import math
 import os
+import secrets
 import threading
 import time
 from contextlib import suppress
@@ -83,14 +84,21 @@ class LastFinalBlock:
         return None
 
     def _write_file(self, block: Json) -> None:
-        """Replaces the file unless another process is writing it, or has stored a block that is as high."""
-        lock_path, temporary_path = (self._path.with_name(f"{self._path.name}.{suffix}") for suffix in ("lock", "tmp"))
+        """Replaces the file unless another process has stored a block that is as high."""
+        lock_path = self._path.with_name(f"{self._path.name}.lock")
         self._path.parent.mkdir(parents=True, exist_ok=True)
         lock_path.touch()
         with lock_file(lock_path, is_exclusive=True) as lock:
-            if not lock or ((stored := self._read_file()) and stored["height"] >= block["height"]):
+            if (stored := self._read_file()) and stored["height"] >= block["height"]:
                 return
-            temporary_path.write_text(format_json({"version": FORMAT_VERSION, "block": block}))
-            with temporary_path.open("r+b", buffering=0) as file:
-                os.fsync(file)
-            temporary_path.replace(self._path)
+            # The lock's owner may be paused. At worst, it later stores its own block, which is final too.
+            suffix = "tmp" if lock else f"{secrets.token_hex(8)}.tmp"
+            temporary_path = self._path.with_name(f"{self._path.name}.{suffix}")
+            try:
+                temporary_path.write_text(format_json({"version": FORMAT_VERSION, "block": block}))
+                with temporary_path.open("r+b", buffering=0) as file:
+                    os.fsync(file)
+                temporary_path.replace(self._path)
+            except OSError:
+                temporary_path.unlink(missing_ok=True)
+                raise

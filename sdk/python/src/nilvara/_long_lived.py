@@ -17,8 +17,9 @@ from ._batch import (
     get_not_before_ms,
 )
 from ._encoding import Reader
+from ._freshness import LedgerHead
 from ._nodes import NodePool
-from ._payment_call import Attempt, LedgerHead, PaymentCall, ResolutionCall
+from ._payment_call import Attempt, PaymentCall, ResolutionCall
 from ._payment_engine import PaymentEngine, PaymentRun, look_up_payments
 from ._settlement import DEFAULT_TIMEOUT
 from .errors import (
@@ -111,6 +112,14 @@ class PresignedCall(PaymentCall):
         is_other_trade = status.is_queued or status.queuing_id not in (None, *self._own_ids)
         return self._is_same_instruction(status) and not (self._batch.is_exchange and is_other_trade)
 
+    def _ends_call(self, status: PaymentStatus, head: LedgerHead) -> bool:
+        return super()._ends_call(status, head) or self._has_expired(head)
+
+    def _has_expired(self, head: LedgerHead) -> bool:
+        batch, deadline_ms = self._batch, self._batch.payments[0].get_inclusion_deadline_ms()
+        has_left_window = not batch.is_long_lived and head.checked_height >= batch.checked_height + WINDOW_HEIGHTS
+        return has_left_window or (deadline_ms is not None and head.ledger_time_ms > deadline_ms)
+
     def _report_outcome(self, status: PaymentStatus, meets_max_risk: bool) -> None:
         is_duplicate = (self._batch.is_exchange and status.is_final) or not status.is_permanent
         if is_duplicate and not self._is_own_outcome(status):
@@ -124,9 +133,7 @@ class PresignedCall(PaymentCall):
     def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> None:
         # Only now has a look-up confirmed `checked_height`, which is just the assertion of whoever prepared the batch.
         self._may_submit = True
-        batch, deadline_ms = self._batch, self._batch.payments[0].get_inclusion_deadline_ms()
-        has_left_window = not batch.is_long_lived and head.checked_height >= batch.checked_height + WINDOW_HEIGHTS
-        if has_left_window or (deadline_ms is not None and head.ledger_time_ms > deadline_ms):
+        if self._has_expired(head):
             if self.action == CANCEL:
                 self.fail("the draft of the cancellation has expired")
             else:

@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
 from pathlib import Path
@@ -34,6 +35,9 @@ MIN_RESPONSE_TIMEOUT = 1.0
 # How long a node may take, beyond the request's wait, before the next node gets a request for payments too. It exceeds
 # a round trip between continents, and each payment's status gets the time of a link of 20 Mbit/s.
 MIN_HEDGE_DELAY, HEDGE_DELAY_PER_PAYMENT = 0.5, 4e-4
+# The shortest time between two probes of one node, and how long an outcome waits for the first. A new payment takes
+# about as long to become final.
+PROBE_INTERVAL, FIRST_PROBE_TIMEOUT = 1.0, 2.0
 # These refusals show that the other nodes' answers may be wrong.
 DECISIVE_CODES = {"halted", "mistyped_id"}
 # If all nodes fail, the error with the lowest rank is raised. Other codes have rank 2.
@@ -58,15 +62,27 @@ def _start_call(call: Callable[[], T]) -> Future[T]:
     return future
 
 
+def try_start_daemon(target: Callable[[], None]) -> bool:
+    try:
+        threading.Thread(target=target, name="nilvara", daemon=True).start()
+    except RuntimeError:
+        # Python 3.12 starts no thread during the interpreter's shutdown.
+        return False
+    return True
+
+
 def _merge_errors(errors: list[RequestError]) -> RequestError:
     """Prefers a node's refusal to other errors.
 
     `history_unavailable` describes only one node's storage, so it is permanent only if no other node can answer later.
     """
     merged, *other_errors = sorted(errors, key=lambda error: ERROR_RANKS.get(error.code, 2))
-    other_error = next((error for error in other_errors if error.is_retryable), None)
-    if merged.code == "history_unavailable" and other_error:
-        return RequestError(f"{merged}; another node may store that history: {other_error}", merged.code)
+    other_errors = [error for error in other_errors if error.code != "history_unavailable"]
+    if merged.code == "history_unavailable" and other_errors:
+        # The node's own message advises `from_height`, which is wrong while another node may have the history.
+        other_error = max(other_errors, key=lambda error: error.is_retryable)
+        message = f"a node lacks some of the history; another node may store that history: {other_error}"
+        return RequestError(message, merged.code, other_error.is_retryable)
     return merged
 
 
@@ -86,9 +102,13 @@ class NodePool:
         # For each node, the callbacks that make its waiting calls hedge at once.
         self.silence_callbacks: dict[Node, set[Callable[[], None]]] = {node: set() for node in self.nodes}
         self._recent_height, self._recent_height_time = 1, -math.inf
+        self._has_genesis = False
         self.genesis = genesis or Genesis(
             self._call_any_node(lambda node, timeout: node.fetch_json("network", timeout=timeout))["genesis"]
         )
+        self._has_genesis = True
+        for node in self._silence_deadlines:
+            self.start_probe(node)
         # The fees at the last read of an account or of the height rate.
         self.operation_fee = self.plain_fee = self.genesis.operation_fee
         self.last_final_block = LastFinalBlock(
@@ -108,6 +128,39 @@ class NodePool:
     def mark_silent(self, node: Node) -> None:
         """Keeps requests to all nodes from waiting for `node` until it answers one promptly."""
         self._silence_deadlines[node] = time.monotonic() + SILENCE_DURATION
+        self.start_probe(node)
+
+    def start_probe(self, node: Node) -> None:
+        """Requests the status in the background, so that a slow node's halt becomes known although no call waits."""
+        observations, now = node.observations, time.monotonic()
+
+        def probe_node() -> None:
+            with suppress(RequestError):
+                node.probe_status(self.genesis)
+            observations.next_probe_time, observations.first_probe_deadline = now + PROBE_INTERVAL, -math.inf
+
+        if self._has_genesis and now >= observations.next_probe_time:
+            if observations.next_probe_time == -math.inf and not observations.final_height:
+                observations.first_probe_deadline = now + FIRST_PROBE_TIMEOUT
+            observations.next_probe_time = now + REQUEST_TIMEOUT
+            try_start_daemon(probe_node)
+
+    def get_seen_height(self) -> int:
+        """Returns the highest final height that any node has reported."""
+        return max(node.observations.final_height for node in self.nodes)
+
+    def check_halts(self, height: float = math.inf, *, awaits_probes: bool = True) -> None:
+        """Raises `halted` if a node has reported a halt that withdraws `height`, until that node reports otherwise.
+
+        First waits for the nodes that the client has passed over before their first answer.
+        """
+        for node in self.nodes:
+            observations = node.observations
+            while awaits_probes and time.monotonic() < observations.first_probe_deadline:
+                time.sleep(MIN_BACKOFF)
+            if (conflict_height := observations.conflict_height) is not None and conflict_height <= height:
+                self.start_probe(node)
+                raise RequestError(f"{node.url} has halted on conflicting certificates", "halted")
 
     def leave_silent_node(self, silent_node: Node, node: Node) -> None:
         """Moves to the node that has answered first, unless another thread has already left `silent_node`."""
@@ -187,6 +240,7 @@ class NodePool:
     def record_outcomes(self, node: Node, views: list[Json], timeout: float) -> None:
         """Precedes the report of any outcome among the statuses `views` of `node`, unless a later call will."""
         if heights := [view["position"]["height"] for view in views if view.get("position")]:
+            self.check_halts(max(heights))
             self.last_final_block.advance(node, max(heights), timeout)
 
     def _call_all_nodes_once(self, call: Callable[[Node, float], T]) -> list[T]:
@@ -302,6 +356,8 @@ class Failover:
                 # After a halt, another node's outcome would be misleading.
                 if not isinstance(error, RequestError) or error.code == "halted":
                     value = future.result()
+                    for passed_node in list(requests.values()) if node is not first_node else []:
+                        self._pool.start_probe(passed_node)
                     if is_overdue and node is not first_node:
                         self._hedge_factor *= 2
                         self._pool.leave_silent_node(first_node, node)

@@ -3,6 +3,7 @@
 Each holds one signed plain transaction.
 """
 
+import sys
 import unicodedata
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -13,7 +14,7 @@ from ._address import format_address
 from ._batch import PAYMENT_ID_LENGTH
 from ._encoding import Json, Reader, convert_errors, decode_hex, parse_versioned_json
 from ._http import Node
-from ._lanes import RETIRED_LANES
+from ._lanes import RETIRED_LANES, fetch_account
 from ._nodes import NodePool
 from ._operations import read_operation
 from ._payment_engine import look_up_payments
@@ -25,6 +26,8 @@ from .status import PaymentStatus, TransactionStatus
 from .transaction import VERSION_3_PREFIX, Body, Transaction, hash_body
 
 PAYMENT_ID_BLOCK_VERSION = 4
+# A call has removed the entry, or on Windows holds its lock.
+UNREADABLE_ERRORS = [FileNotFoundError, PermissionError] if sys.platform == "win32" else [FileNotFoundError]
 
 
 class OldEntry(NamedTuple):
@@ -73,14 +76,17 @@ def find_old_entry(
     """Returns an abandoned entry for the transfer `action`, also one of a network that this one has replaced."""
     for path in sorted(state_directory.glob("payments-v1/*.json")):
         # An entry without a complete transaction belongs to a call that has sent nothing.
-        with ExitStack() as lock, suppress(InvalidInputError), convert_errors("journal entry"):
-            if not (file := lock.enter_context(lock_file(path, is_exclusive=is_exclusive))):
-                continue
-            text = parse_versioned_json(file.read())["transaction"]
+        with ExitStack() as lock, suppress(InvalidInputError, *UNREADABLE_ERRORS), convert_errors("journal entry"):
+            text = parse_versioned_json(path.read_bytes())["transaction"]
             encoding = bytes.fromhex(text)
             body = Body.from_reader(Reader(encoding.removeprefix(VERSION_3_PREFIX)), genesis)
             [expected_leg] = read_operation(Reader(action), genesis, sender, 0).legs
-            if list(map(_list_terms, body.list_legs())) == [_list_terms(expected_leg)] and not _is_reported(path):
+            # A lock on another payment's entry would make that look like a running call's, and so hide it.
+            if (
+                list(map(_list_terms, body.list_legs())) == [_list_terms(expected_leg)]
+                and lock.enter_context(lock_file(path, is_exclusive=is_exclusive))
+                and not _is_reported(path)
+            ):
                 entry = OldEntry(path, hash_body(genesis, body.encoding)[0], body)
                 stack.push(lock.pop_all())
                 break
@@ -108,6 +114,8 @@ def look_up_old_entry(pool: NodePool, entry: OldEntry) -> PaymentStatus:
         body = {"ids": [entry.transaction_id], "are_computed": True}
         statuses = pool.call_all_nodes(partial(_fetch_status, body, min_height))
         status = max(statuses, key=lambda status: status.is_outcome)
+        if not entry.can_settle and not status.is_outcome:
+            _check_unused_sequence(pool, entry, min_height)
         if not entry.can_settle and not status.is_final:
             _check_rows(pool, entry)
             # The upgrade has retired the transaction, so a later use of its sequence number decides nothing.
@@ -116,6 +124,14 @@ def look_up_old_entry(pool: NodePool, entry: OldEntry) -> PaymentStatus:
     except RequestError as error:
         raise entry.create_error(error) from error
     return convert_status(status) if status.is_outcome else PaymentStatus("", "not_found", None, status.id)
+
+
+def _check_unused_sequence(pool: NodePool, entry: OldEntry, min_height: int) -> None:
+    """A status states no height, and behind a load balancer it can come from any node. The account states its own."""
+    account, body = fetch_account(pool, format_address(entry.body.sender)), entry.body
+    is_used = any(view["lane"] == body.lane and body.sequence < view["next_sequence"] for view in account["lanes"])
+    if is_used or account["height"] < min_height:
+        raise RequestError(f"a node that has answered is below height {min_height}", "syncing")
 
 
 def _is_after_upgrade(pool: NodePool, height: int) -> bool:

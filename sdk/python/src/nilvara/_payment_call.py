@@ -3,10 +3,10 @@
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from ._batch import CANCEL, CLOSE, QUEUE_TAG, WINDOW_HEIGHTS, Payment, compute_content_hash, get_not_before_ms
 from ._encoding import Json
+from ._freshness import UNCONFIRMED_MESSAGE, LedgerHead, can_be_outdated
 from ._http import MIN_CALL_DURATION, Node, check_timeout
 from ._settlement import TIMEOUT_MARGIN, check_max_risk
 from .errors import NilvaraError, PaymentConflictError, UnresolvedError
@@ -18,14 +18,6 @@ NEUTRAL_CONTENT_HASHES = {None, compute_content_hash(CANCEL), compute_content_ha
 NO_NODES = frozenset[Node]()
 
 Result = PaymentStatus | NilvaraError
-
-
-class LedgerHead(NamedTuple):
-    """The final block at which a look-up holds."""
-
-    checked_height: int
-    ledger_time_ms: int
-    operation_fee: int
 
 
 @dataclass(eq=False)
@@ -66,6 +58,10 @@ class PaymentCall:
         self.timeout_time = self.start_time + timeout
         # The nodes that cannot answer for this id.
         self.failed_nodes = NO_NODES
+        # Set if one of them has another cause than missing history.
+        self.last_refusal: NilvaraError | None = None
+        # Whether the last status would decide the call, but is not known to be current.
+        self.is_unconfirmed = False
         self._wait_cause = ""
         self._content_hash = compute_content_hash(action)
         self._own_ids: tuple[str, ...] = ()
@@ -84,17 +80,23 @@ class PaymentCall:
         """Returns the height above which the call awaits an outcome."""
         return self.attempt.checked_height if self.attempt else None
 
-    def handle_lookup(self, view: Json, head: LedgerHead) -> Payment | None:
-        """Returns the payment to sign at `head`, if the call needs a new attempt. `view` must not be `unknown`."""
+    def handle_lookup(self, view: Json, head: LedgerHead, is_current: Callable[[], bool]) -> Payment | None:
+        """Returns the payment to sign at `head`, if the call needs a new attempt. `view` must not be `unknown`.
+
+        A signature needs no current answer, because an outcome above the signed height voids the attempt.
+        """
         status, is_late = PaymentStatus.from_json(view), time.monotonic() > self.get_end_time()
         self.has_answer = True
+        self.is_unconfirmed = can_be_outdated(status.status) and self._ends_call(status, head) and not is_current()
+        if self.is_unconfirmed:
+            return None
         if self._is_result(status):
             self._report_outcome(status, bool(view.get("meets_max_risk")))
             return None
         # The node can lag behind one that has answered before.
         if self.status.is_outcome or self.status.is_queued:
             return None
-        if status.is_queued and self.action == CANCEL and status.action != "queued_transfer":
+        if self._is_irrevocable(status):
             self.update_status(status)
             self.fail("an open hold or trade cannot be cancelled; its recipient, or both of its parties, can void it")
             return None
@@ -103,6 +105,15 @@ class PaymentCall:
             if head.checked_height < self.attempt.checked_height:
                 return None
         return None if is_late else self._select_payment(status, head)
+
+    def has_signed(self, transaction_id: str | None) -> bool:
+        return transaction_id in self._own_ids
+
+    def _ends_call(self, status: PaymentStatus, head: LedgerHead) -> bool:
+        return self._is_result(status) or self._is_irrevocable(status)
+
+    def _is_irrevocable(self, status: PaymentStatus) -> bool:
+        return status.is_queued and self.action == CANCEL and status.action != "queued_transfer"
 
     def _is_result(self, status: PaymentStatus) -> bool:
         """Another attempt's rejection is no result, because a later attempt of that caller may settle."""
@@ -162,7 +173,7 @@ class PaymentCall:
 
     def needs_submission(self) -> bool:
         """Returns whether the node of the last look-up may lack the attempt."""
-        if self.is_done or not self.attempt or self.status.is_outcome or self.status.is_queued:
+        if self.is_done or self.is_unconfirmed or not self.attempt or self.status.is_outcome or self.status.is_queued:
             return False
         return (self.status.status, self.status.transaction_id) != ("pending", self.attempt.transaction_id)
 
@@ -192,6 +203,7 @@ class PaymentCall:
         return self.result
 
     def fail(self, cause: str, source: BaseException | None = None) -> None:
+        cause += f"; {UNCONFIRMED_MESSAGE}" if self.is_unconfirmed else ""
         error = UnresolvedError(
             f"payment {self.id.hex()} is {self.status}: {cause}{self._wait_cause}. Repeat the call", [self.status], []
         )

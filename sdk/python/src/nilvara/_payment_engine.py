@@ -14,9 +14,10 @@ from ._address import format_address
 from ._batch import Payment, create_batch, pack_payments
 from ._encoding import Json
 from ._fork import register_fork_handler
+from ._freshness import CONFIRMATION_POLL_INTERVAL, Confirmation, LedgerHead, can_be_outdated, confirm_answer
 from ._http import TIMEOUT_PER_BYTE, Node, limit_requests
-from ._nodes import Failover, NodePool
-from ._payment_call import Attempt, LedgerHead, PaymentCall, Result
+from ._nodes import Failover, NodePool, try_start_daemon
+from ._payment_call import Attempt, PaymentCall, Result
 from ._settlement import HALT_MESSAGE, MAX_BATCH_LENGTH, POLL_WAIT, STATUS_BYTES, is_lasting_refusal
 from .errors import RejectedError, RequestError
 from .keys import SecretKey
@@ -43,14 +44,22 @@ def _read_head(node: Node, answer: Json, ids: list[str]) -> LedgerHead:
         raise RequestError(f"the results from {node.url} do not match the requested payment ids")
     if "halted" in (answer["withheld_reason"], *(view["reason"] for view in answer["results"])):
         raise RequestError(f"{node.url} has halted on conflicting certificates", "halted")
-    return LedgerHead(answer["checked_height"], answer["ledger_time_ms"], int(answer["operation_fee"]))
+    fee = int(answer["operation_fee"])
+    return LedgerHead(answer["checked_height"], answer["ledger_time_ms"], fee, answer["withheld_reason"])
+
+
+def _is_permanent(statuses: list[PaymentStatus]) -> bool:
+    return not any(can_be_outdated(status.status) for status in statuses)
 
 
 def look_up_payments(
     pool: NodePool, address: str, payment_ids: list[bytes], from_height: int | None, min_height: int = 0
 ) -> tuple[LedgerHead, list[PaymentStatus]]:
-    """Returns the answer with the highest `checked_height`, which is at least `min_height`. No status is `unknown`."""
-    ids = [id.hex() for id in payment_ids]
+    """Returns the answer with the highest `checked_height`, which is at least `min_height`. No status is `unknown`.
+
+    The answer can be outdated, so report only that of `look_up_current_payments`.
+    """
+    ids, seen_height = [id.hex() for id in payment_ids], pool.get_seen_height()
 
     def fetch_statuses(node: Node, timeout: float) -> tuple[LedgerHead, list[PaymentStatus]]:
         body = {"ids": ids, "from_height": from_height}
@@ -60,11 +69,22 @@ def look_up_payments(
         if "history_unavailable" in reasons:
             raise RequestError(f"{node.url} answers unknown: {UNKNOWN_HISTORY_MESSAGE}", "history_unavailable", False)
         is_stale = answer["withheld_reason"] == "syncing" and not all(status.is_permanent for status in statuses)
+        is_stale |= not (head.withheld_reason or head.is_advancing(seen_height) or _is_permanent(statuses))
         if reasons or is_stale or head.checked_height < min_height:
             raise RequestError(f"{node.url} is behind, at height {head.checked_height}; retry later", "syncing")
         return head, statuses
 
-    return max(pool.call_all_nodes(fetch_statuses), key=lambda answer: answer[0])
+    answers = pool.call_all_nodes(fetch_statuses)
+    pool.check_halts()
+    return max(answers, key=lambda answer: (answer[0].checked_height, not answer[0].withheld_reason))
+
+
+def look_up_current_payments(
+    pool: NodePool, address: str, payment_ids: list[bytes], from_height: int | None, min_height: int = 0
+) -> list[PaymentStatus]:
+    """Like `look_up_payments`, but each status is permanent, `pending` or current, and so fit to report."""
+    read = partial(look_up_payments, pool, address, payment_ids, from_height, min_height)
+    return confirm_answer(pool, read, _is_permanent)
 
 
 class PaymentRun:
@@ -82,7 +102,7 @@ class PaymentRun:
         """`is_busy` returns whether later runs will follow. `is_in_stream` is set if another has just started."""
         self._is_busy, self._poll_wait = is_busy, STREAM_POLL_WAIT if is_in_stream else POLL_WAIT
         self._pool, self._address, self._calls, self._sign_payments = pool, address, calls, sign_payments
-        self._failover = Failover(pool)
+        self._failover, self._confirmation = Failover(pool), Confirmation(pool)
         # The node of this round, and that of the last one if it has submitted everything.
         self._node = pool.current_node
         self._previous_node: Node | None = None
@@ -102,7 +122,7 @@ class PaymentRun:
                 call.fail(f"unexpected {error!r}", error)
 
     def _run_round(self) -> None:
-        self._node, error, is_unfit = self._pool.current_node, None, False
+        self._node, error, is_unfit, start_time = self._pool.current_node, None, False, time.monotonic()
         try:
             is_unfit = self._look_up_and_sign()
             self._submit_attempts()
@@ -116,17 +136,21 @@ class PaymentRun:
             self._failover.record_progress()
         if end_times := [call.get_end_time() for call in self._calls if not call.is_done]:
             self._failover.end_round(self._node, error, is_unfit, min(end_times) - time.monotonic())
+            # The node answers at once for an id that has an outcome.
+            if not (error or is_unfit) and any(call.is_unconfirmed for call in self._calls):
+                time.sleep(max(0.0, start_time + CONFIRMATION_POLL_INTERVAL - time.monotonic()))
 
     def _check_failure(self, call: PaymentCall, node: Node, error: RequestError | None) -> None:
         node_count, now = len(self._pool.nodes), time.monotonic()
         if error and not error.is_retryable and not call.attempt:
             call.failed_nodes |= {node}
+            call.last_refusal = error
         # After a halt, another node's outcome would be misleading.
         if error and error.code == "halted":
             call.update_status(call.status.withdraw_outcome())
             call.fail(f"{HALT_MESSAGE} ({error})", error)
         elif len(call.failed_nodes) == node_count or (call.attempt and len(call.attempt.refusing_nodes) == node_count):
-            call.fail(str(error or UNKNOWN_HISTORY_MESSAGE), error)
+            call.fail(str(error or call.last_refusal or UNKNOWN_HISTORY_MESSAGE), error)
         elif now >= call.get_end_time():
             call.fail("the timeout has passed" + (f"; {error}" if error else ""), error)
         elif error and not call.has_answer and now > call.start_time + self._pool.failover_timeout:
@@ -166,8 +190,15 @@ class PaymentRun:
             query = {"wait": f"{wait * 1000:.0f}ms", "max_risk": calls[0].max_risk}
             return node.fetch_json(f"accounts/{self._address}/payments/lookup", query, body, timeout)
 
+        seen_height = self._pool.get_seen_height()
         answer, node = self._call_nodes(wait, look_up_ids), self._node
         head, views = _read_head(node, answer, ids), dict(zip(ids, answer["results"], strict=True))
+        self._pool.check_halts(awaits_probes=any(view["position"] for view in views.values()))
+        self._prepare_confirmation(head, views)
+
+        def is_current() -> bool:
+            return self._confirmation.is_new_height(head.checked_height) and head.is_advancing(seen_height)
+
         # Storing the last final block takes two requests and two syncs. The last run of a burst waits for that.
         is_recorded_later = self._is_busy()
         if not is_recorded_later:
@@ -178,7 +209,7 @@ class PaymentRun:
             if view["status"] == "unknown":
                 if view["reason"] == "history_unavailable":
                     call.failed_nodes |= {node}
-            elif not call.is_done and (payment := call.handle_lookup(view, head)):
+            elif not call.is_done and (payment := call.handle_lookup(view, head, is_current)):
                 unsigned[payment].append(call)
         payments = list(unsigned)
         for indexes in pack_payments(payments):
@@ -190,7 +221,20 @@ class PaymentRun:
                 call.record_attempt(attempt)
         if is_recorded_later:
             self._record_outcomes(node, answer)
-        return answer["withheld_reason"] is not None or any(view["status"] == "unknown" for view in views.values())
+        # A node that is only a block behind another one still serves new payments.
+        is_behind = not head.is_advancing(seen_height) and any(call.is_unconfirmed for call in calls)
+        return bool(head.withheld_reason) or is_behind or any(view["status"] == "unknown" for view in views.values())
+
+    def _prepare_confirmation(self, head: LedgerHead, views: dict[str, Json]) -> None:
+        """Lets the block of an attempt's outcome count as new, so that reporting it takes no further round."""
+        for call in self._calls:
+            view = views[call.id.hex()]
+            if not self._sign_payments:
+                # The transaction may be older than the call.
+                if view["status"] not in ("final", "cancelled"):
+                    self._confirmation.request_tips(head.checked_height)
+            elif view["position"] and call.has_signed(view["transaction_id"]):
+                self._confirmation.record_new_height(view["position"]["height"])
 
     def _record_outcomes(self, node: Node, answer: Json) -> None:
         with limit_requests(self._request_deadline):
@@ -297,7 +341,7 @@ class PaymentEngine:
         with self._lock:
             self._queue += calls
             # The flag is set after the start, so that an exception in between leaves at most a spare thread.
-            if self._is_scheduled or _try_start_thread(self._dispatch_queue):
+            if self._is_scheduled or try_start_daemon(self._dispatch_queue):
                 self._is_scheduled = True
                 return
         self._dispatch_queue()
@@ -320,7 +364,7 @@ class PaymentEngine:
             for start in range(0, len(group), MAX_BATCH_LENGTH):
                 run_calls = group[start : start + MAX_BATCH_LENGTH]
                 run = PaymentRun(self._pool, address, run_calls, self.sign_payments, is_busy, is_in_stream)
-                if not _try_start_thread(run.complete_calls_in_background):
+                if not try_start_daemon(run.complete_calls_in_background):
                     run.complete_calls_in_background()
 
     def sign_payments(self, payments: Sequence[Payment], head: LedgerHead) -> Transaction:
@@ -335,12 +379,3 @@ class PaymentEngine:
 def _put_status(messages: SimpleQueue[Result | list[PaymentStatus]], status: PaymentStatus) -> None:
     """The list tells a change of the status from the result."""
     messages.put([status])
-
-
-def _try_start_thread(target: Callable[[], None]) -> bool:
-    try:
-        threading.Thread(target=target, name="nilvara-payments", daemon=True).start()
-    except RuntimeError:
-        # Python 3.12 starts no thread during the interpreter's shutdown.
-        return False
-    return True

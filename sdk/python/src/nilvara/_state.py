@@ -3,11 +3,11 @@
 import os
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from ._fork import register_fork_handler
+from ._fork import fork_lock, register_fork_handler
 
 if sys.platform == "win32":
     import msvcrt
@@ -25,19 +25,17 @@ def find_state_directory(state_directory: PathName | None) -> Path:
 @contextmanager
 def lock_file(path: Path, *, is_exclusive: bool, is_new: bool = False) -> Iterator[BinaryIO | None]:
     """Yields None if another call holds the lock or has removed the file."""
-    try:
-        descriptor = os.open(path, os.O_RDWR | (os.O_CREAT | os.O_EXCL if is_new else 0), 0o600)
-    except FileNotFoundError:
-        if is_new:
-            raise
-        descriptor = None
-    if descriptor is None:
-        yield None
-        return
-    # A buffered file has a lock, for which `close` could wait forever in a forked child.
-    with open(descriptor, "r+b", buffering=0) as file:
-        # A child's copy of the descriptor would keep the lock after a crash of this process.
-        register_fork_handler(file, lambda inherited: inherited.close())
+    with ExitStack() as stack:
+        file = None
+        # A child's copy of the descriptor would keep the lock after a crash of this process, so each child closes it.
+        with fork_lock, suppress(*([] if is_new else [FileNotFoundError])):
+            descriptor = os.open(path, os.O_RDWR | (os.O_CREAT | os.O_EXCL if is_new else 0), 0o600)
+            # A buffered file has a lock, for which `close` could wait forever in a forked child.
+            file = stack.enter_context(open(descriptor, "r+b", buffering=0))
+            register_fork_handler(file, lambda inherited: inherited.close())
+        if file is None:
+            yield None
+            return
         try:
             yield file if _try_lock(file, is_exclusive) and os.fstat(descriptor).st_nlink else None
         finally:

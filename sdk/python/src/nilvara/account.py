@@ -19,7 +19,8 @@ from ._batch import (
     is_batch_id,
     select_payment_id,
 )
-from ._encoding import MAX_U64, Reader
+from ._encoding import MAX_U64, Json, Reader
+from ._freshness import check_withheld_reason
 from ._http import limit_call
 from ._lanes import compute_expiry_height, fetch_account, get_lane_state, select_draft_lane, select_policy_slot
 from ._long_lived import check_open_payment, create_long_lived_batch, retain_payment, settle_long_lived_batch
@@ -74,11 +75,21 @@ class Account:
         self._retention_payer = PaymentEngine(self._pool, retention_key) if retention_key else None
 
     def get_policy(self) -> SigningPolicy:
+        """Raises `RequestError` while finality is withheld, as `get_reserve` does."""
+        return SigningPolicy.from_json(self._fetch_current_account()["signing_policy"])
+
+    def _fetch_stored_policy(self) -> SigningPolicy:
+        """The ledger refuses a draft for an outdated policy, so one can be prepared while finality is withheld."""
         return SigningPolicy.from_json(fetch_account(self._pool, self.address)["signing_policy"])
+
+    def _fetch_current_account(self) -> Json:
+        account = fetch_account(self._pool, self.address)
+        check_withheld_reason(account["withheld_reason"])
+        return account
 
     def get_reserve(self) -> Decimal:
         """Returns the part of the native balance that can pay only fees."""
-        return self._genesis.currencies[0].to_major_units(fetch_account(self._pool, self.address)["reserve"])
+        return self._genesis.currencies[0].to_major_units(self._fetch_current_account()["reserve"])
 
     def prepare_transfers(
         self, transfers: Iterable[Transfer], *, validity: float = DEFAULT_VALIDITY, idempotency_key: str | None = None
@@ -133,7 +144,7 @@ class Account:
         offer = Offer.from_json(offer.to_json(), self._genesis)
         batch = Batch.from_reader(Reader(offer.to_batch().to_bytes()), self._genesis)
         check_open_payment(self._pool, batch.sender, batch.payments[0], self._from_height, batch.checked_height)
-        return Draft(self._genesis, "acceptance", self.get_policy(), batch, dict(offer.maker_approvals))
+        return Draft(self._genesis, "acceptance", self._fetch_stored_policy(), batch, dict(offer.maker_approvals))
 
     def prepare_withdrawal(self, offer: Offer) -> Draft:
         """Prepares the cancellation of the offer's id. It lasts as long as the offer, and needs no `retention_key`."""
@@ -263,7 +274,7 @@ class Account:
         return self._create_batch_draft(checked_height, payment, taker)
 
     def _create_batch_draft(self, checked_height: int, payment: Payment, taker: bytes | None) -> Draft:
-        policy = self.get_policy()
+        policy = self._fetch_stored_policy()
         kind: DraftKind = "offer" if taker else "transaction"
         batch = create_long_lived_batch(self._pool, self._sender, taker, checked_height, payment, policy.threshold)
         return Draft(self._genesis, kind, policy, batch)
@@ -271,7 +282,7 @@ class Account:
     def _create_plain_draft(
         self, lane: int, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int
     ) -> Draft:
-        genesis, policy = self._genesis, self.get_policy()
+        genesis, policy = self._genesis, self._fetch_stored_policy()
         body = encode_body(
             genesis,
             self._sender,

@@ -12,7 +12,7 @@ from ._history import format_cursor, search_history
 from ._lanes import fetch_account
 from ._long_lived import settle_long_lived_batch, wait_for_resolution
 from ._nodes import SYNC_POLL_INTERVAL, NodePool
-from ._payment_engine import look_up_payments
+from ._payment_engine import look_up_current_payments
 from ._proofs import FinalityProof
 from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
 from ._state import PathName, find_state_directory
@@ -84,12 +84,14 @@ class Client:
         payment_id: str | None = None,
         from_height: int | None = None,
     ) -> PaymentStatus:
-        """Returns the status of one payment of the sender `address`, without waiting.
+        """Returns the status of one payment of the sender `address`.
 
-        Raises `RequestError` if every node lacks the account's history from `from_height` on.
+        Unless that is `final`, `cancelled` or `pending`, first waits for a new final block. Raises `RequestError` if
+        there is none, or if every node lacks the account's history from `from_height` on.
         """
         parse_address(address)
-        return look_up_payments(self.pool, address, [select_payment_id(idempotency_key, payment_id)], from_height)[1][0]
+        payment_ids = [select_payment_id(idempotency_key, payment_id)]
+        return look_up_current_payments(self.pool, address, payment_ids, from_height)[0]
 
     def wait_for_offer(
         self, offer: Offer, *, timeout: float = DEFAULT_TIMEOUT, max_risk: float = 1.0, from_height: int | None = None
@@ -130,7 +132,7 @@ class Client:
                 raise InvalidInputError(str(error)) from error
             raise
         statuses = map(TransactionStatus.from_json, views)
-        return max(
+        status = max(
             statuses,
             key=lambda status: (
                 status.reason == "halted",
@@ -139,6 +141,9 @@ class Client:
                 bool(status.conflicting_id),
             ),
         )
+        if status.position:
+            self.pool.check_halts(status.position.height)
+        return status
 
     def find_transfers(self, address: str, reference: str, *, from_height: int | None = None) -> ReferenceMatches:
         """Searches the history of `address` for transfers, sent or received, with any spelling of `reference`."""
