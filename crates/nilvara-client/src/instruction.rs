@@ -24,6 +24,7 @@ impl Wallet {
         options: PaymentOptions,
     ) -> Result<PaymentOutcome, Error> {
         let id = PaymentId::from_idempotency_key(idempotency_key)?;
+        let options = PaymentOptions { refuses_paid_rows: true, ..options };
         Ok(self
             .send_payment(create_instruction(id, Terms::Transfer(transfer), not_before_ms, duration), options)
             .await?)

@@ -10,11 +10,12 @@ use std::{
 };
 
 use nilvara_api::{
-    ActionKind, ApiError, ErrorCode, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, Status,
-    TransactionStatus, WaitQuery,
+    ActionKind, ApiError, ErrorCode, MAX_BATCH_LENGTH, PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus,
+    Reason, Status, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{
-    Action, Amount, Batch, ContentHash, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PublicKey, Transaction,
+    Action, Amount, Batch, ContentHash, MAX_OPERATIONS, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, PublicKey,
+    Transaction,
 };
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +25,7 @@ use crate::{
     failover::{Failover, MIN_BACKOFF, POLL_WAIT, STATUS_BYTES},
     freshness::{CONFIRMATION_POLL_INTERVAL, Confirmation, can_be_outdated, check_advancing},
     lookup::check_completeness,
+    paid_rows::{RowState, compute_row_id, find_invoice_transfer},
     settlement::check_max_risk,
     signer::Signer,
 };
@@ -37,6 +39,14 @@ pub(crate) struct GroupOptions {
     max_checked_height: Option<u64>,
     keeps_first_outcome: bool,
     waits_for_resolution: bool,
+    refuses_paid_rows: bool,
+}
+
+impl GroupOptions {
+    /// A look-up has one id per entry, and one per row.
+    pub fn get_max_entry_count(&self) -> usize {
+        MAX_BATCH_LENGTH / (1 + usize::from(self.refuses_paid_rows))
+    }
 }
 
 impl From<PaymentOptions> for GroupOptions {
@@ -48,6 +58,7 @@ impl From<PaymentOptions> for GroupOptions {
             max_checked_height,
             keeps_first_outcome,
             waits_for_resolution,
+            refuses_paid_rows,
         } = options;
         Self {
             max_risk: wait.max_risk,
@@ -56,6 +67,7 @@ impl From<PaymentOptions> for GroupOptions {
             max_checked_height,
             keeps_first_outcome,
             waits_for_resolution,
+            refuses_paid_rows,
         }
     }
 }
@@ -64,6 +76,8 @@ impl From<PaymentOptions> for GroupOptions {
 pub(crate) struct Entry {
     pub payment: Payment,
     content_hash: ContentHash,
+    /// The id of the row that must be unpaid, until the first attempt is signed.
+    row_id: Option<PaymentId>,
     /// The payment's index in its call.
     index: usize,
     /// `None` once the result is sent.
@@ -88,6 +102,7 @@ impl Entry {
         Self {
             payment,
             content_hash,
+            row_id: None,
             index,
             observer,
             attempt_indexes: Vec::new(),
@@ -210,7 +225,10 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub fn new(client: Client, signer: Arc<Signer>, options: GroupOptions, entries: Vec<Entry>) -> Self {
+    pub fn new(client: Client, signer: Arc<Signer>, options: GroupOptions, mut entries: Vec<Entry>) -> Self {
+        for entry in entries.iter_mut().filter(|_| options.refuses_paid_rows) {
+            entry.row_id = find_invoice_transfer(&entry.payment.action).map(compute_row_id);
+        }
         let (sender, failover) = (signer.key.address(), Failover::new(client.clone()));
         Self {
             client,
@@ -281,9 +299,13 @@ impl Group {
         let completeness = check_completeness(&node, &list, self.options.from_height);
         let advancement = check_advancing(&node, &list, seen_height);
         self.prepare_confirmation(&list);
+        let mut steps = Vec::from_iter(
+            self.entries.iter().zip(&list.results).map(|(entry, status)| self.select_step(entry, status, &list)),
+        );
+        let row_check = self.check_rows(&node, &mut list, &mut steps, &advancement).await;
         let (mut resent_indexes, mut unsigned) = (BTreeSet::new(), Vec::new());
-        for (index, status) in std::mem::take(&mut list.results).into_iter().enumerate() {
-            let (step, entry) = (self.select_step(&self.entries[index], &status, &list), &mut self.entries[index]);
+        for (index, (status, step)) in std::mem::take(&mut list.results).into_iter().zip(steps).enumerate() {
+            let entry = &mut self.entries[index];
             entry.is_unconfirmed = step.needs_current_answer(&status)
                 && !(self.confirmation.is_new_height(&self.client, list.checked_height) && advancement.is_ok());
             if entry.is_unconfirmed {
@@ -299,6 +321,7 @@ impl Group {
                 Step::Finish(outcome) => entry.finish(Ok(*outcome)),
                 Step::Fail(cause) => entry.fail(cause),
                 Step::AwaitResolution { queued_height, is_own } => {
+                    entry.row_id = None;
                     (entry.queued_height, entry.has_queued) = (entry.queued_height.max(Some(queued_height)), is_own)
                 }
                 Step::Resend(attempt_index) if entry.is_open() => drop(resent_indexes.insert(attempt_index)),
@@ -327,10 +350,51 @@ impl Group {
                 attempt.last_height = Some(last_height);
             }
         }
-        completeness.and(submission)?;
+        completeness.and(submission).and(row_check)?;
         // A node that is only a block behind another one still serves new payments.
         let needs_other_node = list.withheld_reason.is_some() || self.entries.iter().any(|entry| entry.is_unconfirmed);
         if needs_other_node { advancement } else { Ok(()) }
+    }
+
+    /// Withholds the first signature of each entry whose row is not known to be unpaid. `list` ends in the statuses of the rows.
+    async fn check_rows(
+        &self,
+        node: &NodeClient,
+        list: &mut PaymentList,
+        steps: &mut [Step],
+        advancement: &Result<(), RequestError>,
+    ) -> Result<(), RequestError> {
+        let indexes = (0..self.entries.len()).filter(|&index| self.entries[index].row_id.is_some());
+        let mut rows = Vec::new();
+        for (index, row) in indexes.zip(list.results.split_off(self.entries.len())) {
+            if matches!(steps[index], Step::Sign { is_close: false, .. }) {
+                rows.push((index, RowState::from(&row)));
+                if row.status == PaymentState::Unknown {
+                    list.results[index] = PaymentStatus { payment_id: self.entries[index].payment.id, ..row };
+                }
+            }
+        }
+        let Some(signer) = self.signer.as_ref().filter(|_| !rows.is_empty()) else { return Ok(()) };
+        let legacy_rows = async {
+            advancement.clone()?;
+            let actions = rows.iter().map(|(index, _)| &self.entries[*index].payment.action);
+            let transfers = Vec::from_iter(actions.filter_map(find_invoice_transfer));
+            let source = (&self.client, &self.failover.limit_request(node, transfers.len() * STATUS_BYTES));
+            let from_height = self.options.from_height;
+            signer.legacy_rows.find_rows(source, &self.sender, &transfers, list.checked_height, from_height).await
+        }
+        .await;
+        for (row_index, (index, state)) in rows.into_iter().enumerate() {
+            steps[index] = match (state, legacy_rows.as_ref().map(|ids| ids[row_index])) {
+                (RowState::Unpaid, Ok(None)) => continue,
+                // An earlier call's pending attempt decides this one.
+                (RowState::Paid(id), _) | (_, Ok(Some(id))) if can_be_outdated(list.results[index].status) => {
+                    Step::Fail(PaymentFailure::PaidRow(id))
+                }
+                _ => Step::Wait,
+            };
+        }
+        legacy_rows.map(drop)
     }
 
     /// Lets the block of an attempt's outcome count as new, so that reporting it takes no further round of finality.
@@ -350,8 +414,9 @@ impl Group {
 
     async fn look_up_entries(&mut self, may_wait: bool) -> Result<(NodeClient, PaymentList), RequestError> {
         let after_height = self.entries.iter().filter_map(|entry| self.find_awaited_height(entry)).min();
+        let row_ids = self.entries.iter().filter_map(|entry| entry.row_id);
         let request = PaymentLookupRequest {
-            ids: self.entries.iter().map(|entry| entry.payment.id).collect(),
+            ids: self.entries.iter().map(|entry| entry.payment.id).chain(row_ids).collect(),
             // A pending attempt hides the outcomes up to `after_height`.
             after_height: if self.options.keeps_first_outcome { Some(0) } else { after_height },
             from_height: self.options.from_height,
@@ -528,7 +593,7 @@ impl Group {
                     match &result {
                         Ok(_) => {
                             entry.attempt_indexes.push(self.attempts.len());
-                            entry.is_closing = close_flags[index];
+                            (entry.is_closing, entry.row_id) = (close_flags[index], None);
                         }
                         // An attempt that a node may hold still decides the outcome. The next round signs again.
                         Err(_) if entry.may_be_pending() => {}

@@ -22,6 +22,9 @@ pub struct PaymentOptions {
     pub keeps_first_outcome: bool,
     /// Continues after `queued`, until the ledger settles, cancels or expires the instruction.
     pub waits_for_resolution: bool,
+    /// Fails with [`PaymentFailure::PaidRow`] instead of paying the recipient, asset and reference of a row that `nilvara pay` has
+    /// paid without a key. A transfer with a reference is then signed only while finality advances.
+    pub refuses_paid_rows: bool,
 }
 
 impl From<WaitOptions> for PaymentOptions {
@@ -143,6 +146,11 @@ pub enum PaymentFailure {
     Unresolved(#[from] SettlementFailure),
     #[error("its idempotency key belongs to a different payment, in transaction {0}")]
     KeyReuse(TransactionId),
+    #[error(
+        "a row of `nilvara pay` has paid or queued this recipient, asset and reference in transaction {0}; use a new reference \
+         for an additional payment"
+    )]
+    PaidRow(TransactionId),
     #[error("{0}")]
     Invalid(String),
     /// No attempt of this call can settle. Repeat the checks, and then the call.

@@ -10,7 +10,6 @@ use std::{
 };
 
 use futures::{StreamExt, stream::BoxStream};
-use nilvara_api::MAX_BATCH_LENGTH;
 use nilvara_types::{Action, Payment, PaymentId, PublicKey};
 use parking_lot::Mutex;
 use tokio::{
@@ -114,7 +113,7 @@ impl PaymentQueue {
             *self.last_start_time.lock() = Some(Instant::now());
             let mut waiting = self.waiting.lock();
             let (options, mut entries) = waiting.pop_front().expect("only the dispatcher empties the queue");
-            let group_entries = entries.drain(..entries.len().min(MAX_BATCH_LENGTH)).collect();
+            let group_entries = entries.drain(..entries.len().min(options.get_max_entry_count())).collect();
             waiting.extend((!entries.is_empty()).then_some((options, entries)));
             let (group, queue) = (Group::new(client.clone(), signer.clone(), options, group_entries), self.clone());
             self.running_count.fetch_add(1, Ordering::Relaxed);

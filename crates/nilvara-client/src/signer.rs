@@ -1,13 +1,16 @@
 //! The keys that sign a wallet's batches.
 
+use std::sync::Arc;
+
 use nilvara_types::{Amount, Batch, Payment, PublicKey, Role, SignedBatch, Transaction};
 
-use crate::{AccountKey, Client, SignerError};
+use crate::{AccountKey, Client, SignerError, paid_rows::LegacyRows};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Signer {
     pub key: AccountKey,
     pub fee_payer_key: Option<AccountKey>,
+    pub legacy_rows: Arc<LegacyRows>,
 }
 
 impl Signer {

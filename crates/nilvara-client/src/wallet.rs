@@ -10,8 +10,8 @@ use nilvara_types::{Action, Payment, PaymentId, PublicKey, Transfer};
 use tokio::time::Instant;
 
 use crate::{
-    AccountKey, Client, Error, PaymentOutcome, WaitOptions, get_clock_ms, get_default_state_directory, lane::Lane,
-    payment_queue::PaymentQueue, signer::Signer,
+    AccountKey, Client, Error, PaymentOptions, PaymentOutcome, WaitOptions, get_clock_ms, get_default_state_directory,
+    lane::Lane, payment_queue::PaymentQueue, signer::Signer,
 };
 
 /// Any number of tasks may share one wallet, and any number of wallets one key.
@@ -32,7 +32,7 @@ impl Wallet {
     pub fn new(client: Client, key: impl Into<AccountKey>) -> Self {
         Self {
             client,
-            signer: Signer { key: key.into(), fee_payer_key: None }.into(),
+            signer: Signer { key: key.into(), fee_payer_key: None, legacy_rows: Arc::default() }.into(),
             queue: Arc::default(),
             lane: Lane::default(),
             validity: None,
@@ -75,7 +75,8 @@ impl Wallet {
         self.signer.key.address()
     }
 
-    /// Pays `transfer` at most once for `idempotency_key`, whichever processes and nodes repeat the call.
+    /// Pays `transfer` at most once for `idempotency_key`, whichever processes and nodes repeat the call. Sets
+    /// [`PaymentOptions::refuses_paid_rows`].
     pub async fn send_transfer_once(
         &self,
         transfer: Transfer,
@@ -84,7 +85,7 @@ impl Wallet {
     ) -> Result<PaymentOutcome, Error> {
         let id = PaymentId::from_idempotency_key(idempotency_key)?;
         let payment = Payment::new(id, self.compute_deadline_ms(), Action::Transfer(transfer));
-        Ok(self.send_payment(payment, options.into()).await?)
+        Ok(self.send_payment(payment, PaymentOptions { refuses_paid_rows: true, ..options.into() }).await?)
     }
 
     pub(crate) fn compute_deadline_ms(&self) -> Option<u64> {

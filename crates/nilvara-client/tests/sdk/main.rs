@@ -9,6 +9,7 @@ mod freshness;
 mod history;
 mod instructions;
 mod last_final_block;
+mod paid_rows;
 mod payments;
 mod policy_changes;
 mod proxy;

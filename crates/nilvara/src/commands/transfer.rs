@@ -262,7 +262,7 @@ impl Run {
             Identity::Key(id, action) => {
                 eprintln!("Sending payment {id}");
                 let payment = Payment::new(*id, deadline_ms, action.clone());
-                Ok(wallet.send_payment(payment, options).await?)
+                Ok(wallet.send_payment(payment, PaymentOptions { refuses_paid_rows: true, ..options }).await?)
             }
             Identity::File { transaction, .. } => {
                 eprintln!("Sending transaction {}", transaction.id());

@@ -1,0 +1,129 @@
+//! Keeps a transfer with an idempotency key from paying an invoice that a row of `nilvara pay` without one has paid.
+
+use std::collections::BTreeSet;
+
+use nilvara_api::{
+    ActionKind, BlockPageQuery, ErrorCode, PaymentState, PaymentStatus, ReferenceLookupRequest, ReferenceQuery,
+    is_number, normalize_reference, unquote_reference,
+};
+use nilvara_types::{
+    Action, Domain, Hash, LaneKey, PaymentId, PublicKey, RETIRED_LANES, Terms, TransactionId, Transfer,
+};
+use tokio::sync::OnceCell;
+
+use crate::{Client, NodeClient, RequestError};
+
+/// Earlier releases replaced the later digits of a number with zeros before they selected its lane.
+const LANE_DIGIT_COUNT: usize = 15;
+
+/// Returns the id of a row that has no idempotency key. References that a look-up treats as equal give one id. The ledger stores
+/// it, so its derivation never changes.
+pub fn compute_row_id(transfer: &Transfer) -> PaymentId {
+    let Transfer { recipient, asset, reference, .. } = transfer;
+    Hash::compute(Domain::PaymentRow, &(recipient, asset, unquote_reference(reference))).into()
+}
+
+/// Yields the lanes in which the releases `c5a38ba` and `9d47542` signed the row, with or without the key of `key_id`. Their
+/// cancellations name only a lane.
+pub fn list_retired_lanes(transfer: &Transfer, key_id: Option<PaymentId>) -> impl Iterator<Item = u16> {
+    let reference_prefixes = [unquote_reference, normalize_reference].map(|normalize| {
+        let mut text = normalize(&transfer.reference);
+        if is_number(&text) {
+            text = format!("{:0<width$.LANE_DIGIT_COUNT$}", text, width = text.len()).trim_start_matches('0').into();
+        }
+        Hash::compute(Domain::BulkPaymentLane, &(transfer.recipient, text)).get_prefix()
+    });
+    let key_prefix = key_id.map(|id| u128::from_be_bytes(id.0) as u64);
+    let select_lane = |prefix: u64| RETIRED_LANES.start + (prefix % RETIRED_LANES.len() as u64) as u16;
+    reference_prefixes.into_iter().chain(key_prefix).map(select_lane)
+}
+
+/// Returns the transfer of `action`, if a row can be the same payment.
+pub(crate) fn find_invoice_transfer(action: &Action) -> Option<&Transfer> {
+    let transfer = match (action, action.find_instruction().map(|instruction| &instruction.terms)) {
+        (Action::Transfer(transfer), _) | (_, Some(Terms::Transfer(transfer))) => transfer,
+        _ => return None,
+    };
+    (!transfer.reference.is_empty()).then_some(transfer)
+}
+
+pub(crate) enum RowState {
+    Unpaid,
+    /// Settled or queued by this transaction.
+    Paid(TransactionId),
+    Undecided,
+}
+
+impl From<&PaymentStatus> for RowState {
+    fn from(row: &PaymentStatus) -> Self {
+        match (row.status, row.transaction_id) {
+            (PaymentState::Final | PaymentState::Queued, Some(id)) => Self::Paid(id),
+            (PaymentState::Pending, _) if matches!(row.action, Some(ActionKind::Cancel | ActionKind::Close)) => {
+                Self::Unpaid
+            }
+            (PaymentState::NotFound | PaymentState::Rejected | PaymentState::Expired | PaymentState::Cancelled, _) => {
+                Self::Unpaid
+            }
+            (PaymentState::Final | PaymentState::Queued | PaymentState::Pending | PaymentState::Unknown, _) => {
+                Self::Undecided
+            }
+        }
+    }
+}
+
+/// The rows that releases before block version 4 have paid for one account. They have no payment id.
+#[derive(Debug, Default)]
+pub(crate) struct LegacyRows {
+    /// The retired lanes that the account has used, which no later block changes.
+    lanes: OnceCell<BTreeSet<u16>>,
+}
+
+impl LegacyRows {
+    /// Returns the transaction of the row that has paid each of `transfers`. `node` has finalized the upgrade by `checked_height`.
+    /// For an account without such lanes, only the first call sends a request.
+    pub async fn find_rows(
+        &self,
+        (client, node): (&Client, &NodeClient),
+        sender: &PublicKey,
+        transfers: &[&Transfer],
+        checked_height: u64,
+        from_height: Option<u64>,
+    ) -> Result<Vec<Option<TransactionId>>, RequestError> {
+        let fetch_lanes = async || {
+            let account = node.get_account(sender).await?;
+            if account.height < checked_height {
+                return Err(RequestError::Behind { url: node.url().to_owned(), height: checked_height });
+            }
+            Ok(account.lanes.iter().map(|view| view.lane).filter(|lane| RETIRED_LANES.contains(lane)).collect())
+        };
+        let (lanes, mut rows) = (self.lanes.get_or_try_init(fetch_lanes).await?, vec![None; transfers.len()]);
+        let is_candidate = |&index: &usize| {
+            !lanes.is_empty() && list_retired_lanes(transfers[index], None).any(|lane| lanes.contains(&lane))
+        };
+        let indexes = Vec::from_iter((0..transfers.len()).filter(is_candidate));
+        if indexes.is_empty() {
+            return Ok(rows);
+        }
+        let create_query = |&index: &usize| {
+            let Transfer { recipient, asset, reference, .. } = transfers[index];
+            let asset = client.genesis().get_currency(asset).code.clone();
+            ReferenceQuery { recipient: *recipient, asset, reference: reference.clone(), amount: None }
+        };
+        let request = ReferenceLookupRequest { queries: indexes.iter().map(create_query).collect(), from_height };
+        for (index, matches) in indexes.into_iter().zip(node.look_up_references(sender, &request).await?.results) {
+            let lane_keys =
+                Vec::from_iter(list_retired_lanes(transfers[index], None).map(|lane| LaneKey::new(sender, lane)));
+            for transfer in matches.iter().filter(|transfer| lane_keys.contains(&transfer.transaction_id.lane_key)) {
+                let Some(position) = transfer.position else { continue };
+                // A payment with a key can be in the same lane, and has a nonce. Without its block, it may be the row.
+                let query = BlockPageQuery { from_index: position.index, limit: Some(1) };
+                let has_key = match node.get_block_transactions(position.height, query).await {
+                    Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => false,
+                    result => result?.events.iter().any(|event| event.nonce.is_some()),
+                };
+                rows[index] = rows[index].or((!has_key).then_some(transfer.transaction_id));
+            }
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,48 @@
+//! A keyed transfer beside the rows of `nilvara pay` that have no key.
+
+use nilvara_client::{
+    Error, PaymentFailure,
+    api::PaymentState,
+    compute_row_id, list_retired_lanes,
+    types::{Action, BLOCK_VERSION, Payment, TransactionBody, Transfer},
+};
+use nilvara_http::test_node::*;
+
+use crate::{SHORT_WAIT, WAIT, create_wallet, get_balance_change};
+
+fn create_invoice_transfer(reference: &str) -> Transfer {
+    Transfer { reference: reference.into(), ..create_transfer(1, 5) }
+}
+
+#[tokio::test]
+async fn keyed_transfer_waits_for_a_pending_row_and_refuses_a_paid_one_of_any_release() {
+    let node = TestNode::start();
+    let sign_legacy_transfer = |reference, nonce| {
+        let transfer = create_invoice_transfer(reference);
+        let lane = list_retired_lanes(&transfer, None).next().unwrap();
+        let body =
+            TransactionBody { lane, nonce, ..node.sign_transfer(0, 0, transfer).as_plain().unwrap().body.clone() };
+        body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
+    };
+    let (legacy_row, legacy_keyed) = (sign_legacy_transfer("INV-1", None), sign_legacy_transfer("INV-2", Some(7)));
+    node.set_block_version(3);
+    node.finalize_transactions(&[legacy_row.clone(), legacy_keyed]);
+    node.set_block_version(BLOCK_VERSION);
+    node.finalize_mempool();
+    let (wallet, transfer) = (create_wallet(&[&node]), create_invoice_transfer("INV-3"));
+    let row =
+        node.sign_batch(0, 2, vec![Payment::new(compute_row_id(&transfer), None, Action::Transfer(transfer.clone()))]);
+    wallet.client().submit_transactions(std::slice::from_ref(&row), WAIT.timeout).await.unwrap();
+    assert!(wallet.send_transfer_once(transfer, "a", SHORT_WAIT).await.unwrap_err().is_unresolved(true));
+
+    let send_transfer = async |reference| {
+        node.finalize_until(wallet.send_transfer_once(create_invoice_transfer(reference), "a", WAIT)).await
+    };
+    for (reference, row) in [("inv-1", &legacy_row), (" inv-3", &row)] {
+        let result = send_transfer(reference).await;
+        let expected = PaymentFailure::PaidRow(*row.id());
+        assert!(matches!(&result, Err(Error::Payment(error)) if error.cause == expected), "{result:?}");
+    }
+    assert_eq!(send_transfer("INV-2").await.unwrap().status, PaymentState::Final);
+    assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 20);
+}
