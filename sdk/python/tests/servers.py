@@ -13,6 +13,7 @@ import urllib3
 
 class Request(BaseHTTPRequestHandler):
     body: bytes
+    extra_headers: tuple[tuple[str, str], ...] = ()
 
     def send_json(self, document: Any, status: int = 200) -> None:
         self.send_content(json.dumps(document).encode(), status)
@@ -20,6 +21,8 @@ class Request(BaseHTTPRequestHandler):
     def send_content(self, content: bytes, status: int) -> None:
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(content)))
+        for name, value in self.extra_headers:
+            self.send_header(name, value)
         self.end_headers()
         self.wfile.write(content)
 

@@ -6,7 +6,10 @@ from collections.abc import Iterable
 from decimal import Decimal
 from pathlib import Path
 
+import pytest
+
 from devnet import Devnet, create_address, run_command, start_command, wait_until
+from nilvara import PaidRowError, Transfer, Wallet
 
 
 def test_killed_and_concurrent_runs_pay_each_row_once(devnet: Devnet, tmp_path: Path) -> None:
@@ -50,3 +53,17 @@ def test_killed_and_concurrent_runs_pay_each_row_once(devnet: Devnet, tmp_path: 
     )
     closing_balances = {row["asset"]: Decimal(row["balance"]) for row in rows if row["kind"] == "closing_balance"}
     assert closing_balances == devnet.client.get_balances(sender)
+
+
+def test_keyed_transfer_refuses_an_invoice_that_a_keyless_row_has_paid(devnet: Devnet, tmp_path: Path) -> None:
+    recipient, path, wallet = create_address(), tmp_path / "payments.csv", Wallet(devnet.client, devnet.keys[2])
+    path.write_text(f"recipient,asset,amount,reference\n{recipient},USD,5.00,INV-1\n{recipient},USD,5.00,17\n")
+    run_command("pay", path, "--key", devnet.key_files[2], "--node", devnet.urls[0])
+    devnet.client.get_balances(recipient)
+    for reference in ("INV-1", " inv\u20131", '="017"'):
+        with pytest.raises(PaidRowError):
+            wallet.send_transfer(Transfer(recipient, "USD", 5, reference), idempotency_key=recipient)
+    terms = ["--to", recipient, "--asset", "USD", "--amount", "5", "--reference", "INV-1", "--node", devnet.urls[0]]
+    run_command("transfer", "--key", devnet.key_files[2], *terms, "--idempotency-key", recipient, expected_exit_code=1)
+    wallet.send_transfer(Transfer(recipient, "USD", 5, "INV-2"), idempotency_key=recipient)
+    assert devnet.client.get_balances(recipient)["USD"] == 15

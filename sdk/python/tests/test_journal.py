@@ -292,6 +292,18 @@ def test_guarded_entry_of_a_release_pays_once_from_any_copy(devnet: Devnet, rele
     lane_wallet = Wallet(devnet.client, devnet.keys[1], 471)
     [outcome] = lane_wallet.settle_transactions(lane_wallet.sign_transfers([Transfer(create_address(), "USD", 1)]))
     wait_for_all_nodes(devnet, outcome)
+
+    def answer_from_lagging_node(path: str, document: Any) -> Any:
+        if "transactions/lookup" in path:
+            return {
+                "results": [
+                    {"id": document["results"][0]["id"], "status": "unknown", "reason": "not_seen", "position": None}
+                ]
+            }
+        return document
+
+    with run_proxy(devnet.urls[0], answer_from_lagging_node) as url, pytest.raises(UnresolvedError, match="below"):
+        Wallet(Client(url), devnet.keys[1]).send_transfer(transfer, is_retry=True)
     shutil.copytree(tmp_path / "payments-v1", tmp_path / "backup/payments-v1")
     shutil.copytree(tmp_path / "payments-v1", tmp_path / "command/payments-v1")
     wallets = [sender, Wallet(devnet.client, devnet.keys[1], state_directory=tmp_path / "backup")]

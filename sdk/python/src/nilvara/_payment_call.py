@@ -8,8 +8,9 @@ from ._batch import CANCEL, CLOSE, QUEUE_TAG, WINDOW_HEIGHTS, Payment, compute_c
 from ._encoding import Json
 from ._freshness import UNCONFIRMED_MESSAGE, LedgerHead, can_be_outdated
 from ._http import MIN_CALL_DURATION, Node, check_timeout
+from ._paid_rows import Row
 from ._settlement import TIMEOUT_MARGIN, check_max_risk
-from .errors import NilvaraError, PaymentConflictError, UnresolvedError
+from .errors import NilvaraError, PaidRowError, PaymentConflictError, UnresolvedError
 from .status import PaymentStatus, PaymentStatusCallback
 
 # These actions claim or void an id, so their hashes say nothing about the payment's content.
@@ -47,6 +48,8 @@ class PaymentCall:
         self.deadline_ms: int | None = None
         self.validity: float | None = None
         self.from_height: int | None = None
+        # The row that must be unpaid, until the first attempt is signed.
+        self.row: Row | None = None
         # Each container of a waiting call makes the garbage collector's pauses longer, so empty ones are shared.
         self.on_result: Callable[[Result], object] | None = None
         self.on_status: PaymentStatusCallback | None = None
@@ -166,8 +169,21 @@ class PaymentCall:
             return None
         return Payment(self.id, None, CLOSE) if self._is_closing else Payment(self.id, self.deadline_ms, self.action)
 
+    def check_row(self, view: Json, row: Json, legacy_id: str | None, is_current: Callable[[], bool]) -> bool:
+        """Returns whether the row is unpaid. `legacy_id` is the transaction in which an earlier release has paid it."""
+        paying_id = row["transaction_id"] if row["status"] in ("final", "queued") else legacy_id
+        # An earlier call's pending attempt decides this one.
+        if paying_id and view["status"] != "pending":
+            self.is_unconfirmed = not is_current()
+            if not self.is_unconfirmed:
+                self.finish(PaidRowError(paying_id))
+        elif row["status"] == "pending" and row["content_hash"] not in NEUTRAL_CONTENT_HASHES:
+            self._wait_cause = f"; a row of `nilvara pay` with its reference is pending in {row['transaction_id']}"
+            return False
+        return not paying_id
+
     def record_attempt(self, attempt: Attempt) -> None:
-        self.attempt, self._wait_cause = attempt, ""
+        self.attempt, self._wait_cause, self.row = attempt, "", None
         self._own_ids += (attempt.transaction_id,)
         self.status = self._create_unknown_status()
 

@@ -11,12 +11,20 @@ from queue import SimpleQueue
 from typing import cast
 
 from ._address import format_address
-from ._batch import Payment, create_batch, pack_payments
+from ._batch import CLOSE, Payment, create_batch, pack_payments
 from ._encoding import Json
 from ._fork import register_fork_handler
-from ._freshness import CONFIRMATION_POLL_INTERVAL, Confirmation, LedgerHead, can_be_outdated, confirm_answer
+from ._freshness import (
+    CONFIRMATION_POLL_INTERVAL,
+    Confirmation,
+    LedgerHead,
+    can_be_outdated,
+    check_withheld_reason,
+    confirm_answer,
+)
 from ._http import TIMEOUT_PER_BYTE, Node, limit_requests
 from ._nodes import Failover, NodePool, try_start_daemon
+from ._paid_rows import LegacyRows
 from ._payment_call import Attempt, PaymentCall, Result
 from ._settlement import HALT_MESSAGE, MAX_BATCH_LENGTH, POLL_WAIT, STATUS_BYTES, is_lasting_refusal
 from .errors import RejectedError, RequestError
@@ -98,15 +106,19 @@ class PaymentRun:
         sign_payments: Signer | None,
         is_busy: Callable[[], bool] = lambda: False,
         is_in_stream: bool = False,
+        legacy_rows: LegacyRows | None = None,
     ) -> None:
         """`is_busy` returns whether later runs will follow. `is_in_stream` is set if another has just started."""
         self._is_busy, self._poll_wait = is_busy, STREAM_POLL_WAIT if is_in_stream else POLL_WAIT
         self._pool, self._address, self._calls, self._sign_payments = pool, address, calls, sign_payments
+        self._legacy_rows = legacy_rows or LegacyRows(pool.genesis, address)
         self._failover, self._confirmation = Failover(pool), Confirmation(pool)
         # The node of this round, and that of the last one if it has submitted everything.
         self._node = pool.current_node
         self._previous_node: Node | None = None
         self._request_deadline = math.inf
+        # Why this round's calls with a row are not signed. The others continue.
+        self._row_error: RequestError | None = None
 
     def complete_calls(self) -> None:
         while calls := [call for call in self._calls if not call.is_done]:
@@ -126,8 +138,10 @@ class PaymentRun:
         try:
             is_unfit = self._look_up_and_sign()
             self._submit_attempts()
+            error = self._row_error
         except RequestError as request_error:
             error = request_error
+        self._row_error = None
         self._previous_node = None if error else self._node
         for call in self._calls:
             if not call.is_done:
@@ -170,7 +184,8 @@ class PaymentRun:
 
     def _look_up_and_sign(self) -> bool:
         """Returns whether the node is unfit, because it withholds finality or cannot answer for an id."""
-        calls, ids = self._calls, list(dict.fromkeys(call.id.hex() for call in self._calls))
+        calls, row_ids = self._calls, [call.row.payment_id for call in self._calls if call.row]
+        ids = list(dict.fromkeys([*(call.id.hex() for call in calls), *row_ids]))
         remaining_time = min(call.get_end_time() for call in calls) - time.monotonic()
         wait = 0.0
         if self._node is self._previous_node:
@@ -204,12 +219,27 @@ class PaymentRun:
         if not is_recorded_later:
             self._record_outcomes(node, answer)
         unsigned: dict[Payment, list[PaymentCall]] = defaultdict(list)
+        row_calls: list[tuple[PaymentCall, Payment]] = []
         for call in calls:
             view = views[call.id.hex()]
+            if call.row and view["status"] in ("not_found", "rejected", "expired"):
+                view = row if (row := views[call.row.payment_id])["status"] == "unknown" else view
             if view["status"] == "unknown":
                 if view["reason"] == "history_unavailable":
                     call.failed_nodes |= {node}
             elif not call.is_done and (payment := call.handle_lookup(view, head, is_current)):
+                if call.row and payment.action != CLOSE:
+                    row_calls.append((call, payment))
+                else:
+                    unsigned[payment].append(call)
+        try:
+            legacy_ids = self._find_legacy_rows([call for call, _ in row_calls], head, seen_height)
+        except RequestError as error:
+            self._row_error, row_calls = error, []
+        for call, payment in row_calls:
+            row = views[call.row.payment_id if call.row else ""]
+            is_unpaid = call.check_row(views[call.id.hex()], row, legacy_ids.get(row["payment_id"]), is_current)
+            if is_unpaid and row["status"] != "unknown":
                 unsigned[payment].append(call)
         payments = list(unsigned)
         for indexes in pack_payments(payments):
@@ -224,6 +254,17 @@ class PaymentRun:
         # A node that is only a block behind another one still serves new payments.
         is_behind = not head.is_advancing(seen_height) and any(call.is_unconfirmed for call in calls)
         return bool(head.withheld_reason) or is_behind or any(view["status"] == "unknown" for view in views.values())
+
+    def _find_legacy_rows(self, calls: list[PaymentCall], head: LedgerHead, seen_height: int) -> dict[str, str]:
+        """Raises `RequestError` unless the node can show that a row is unpaid."""
+        if not (rows := [call.row for call in calls if call.row]):
+            return {}
+        check_withheld_reason(head.withheld_reason)
+        if not head.is_advancing(seen_height):
+            raise RequestError(f"the final height of {self._node.url} is below {seen_height}", "syncing")
+        timeout = self._failover.response_timeout + len(rows) * STATUS_BYTES * TIMEOUT_PER_BYTE
+        with limit_requests(self._request_deadline):
+            return self._legacy_rows.find_rows(self._node, rows, head.checked_height, calls[0].from_height, timeout)
 
     def _prepare_confirmation(self, head: LedgerHead, views: dict[str, Json]) -> None:
         """Lets the block of an attempt's outcome count as new, so that reporting it takes no further round."""
@@ -291,6 +332,7 @@ class PaymentEngine:
     def __init__(self, pool: NodePool, key: SecretKey, fee_payer: SecretKey | None = None) -> None:
         self._pool, self._key = pool, key
         self._fee_payer = None if fee_payer and fee_payer.account_key == key.account_key else fee_payer
+        self._legacy_rows = LegacyRows(pool.genesis, format_address(key.account_key))
         self._reset_queue()
         register_fork_handler(self, PaymentEngine._reset_queue)
 
@@ -361,9 +403,13 @@ class PaymentEngine:
             groups[call.max_risk, call.from_height].append(call)
         address = format_address(self._key.account_key)
         for group in groups.values():
-            for start in range(0, len(group), MAX_BATCH_LENGTH):
-                run_calls = group[start : start + MAX_BATCH_LENGTH]
-                run = PaymentRun(self._pool, address, run_calls, self.sign_payments, is_busy, is_in_stream)
+            # A look-up has one id per call, and one per row.
+            run_length = MAX_BATCH_LENGTH // (2 if any(call.row for call in group) else 1)
+            for start in range(0, len(group), run_length):
+                run_calls = group[start : start + run_length]
+                run = PaymentRun(
+                    self._pool, address, run_calls, self.sign_payments, is_busy, is_in_stream, self._legacy_rows
+                )
                 if not try_start_daemon(run.complete_calls_in_background):
                     run.complete_calls_in_background()
 

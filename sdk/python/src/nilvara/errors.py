@@ -42,6 +42,17 @@ class PaymentConflictError(InvalidInputError):
         self.status = status
 
 
+class PaidRowError(InvalidInputError):
+    """A row of `nilvara pay` without a key has paid or queued the recipient, asset and reference of a keyed call."""
+
+    def __init__(self, transaction_id: str) -> None:
+        super().__init__(
+            "a row of `nilvara pay` has paid or queued this recipient, asset and reference in transaction "
+            f"{transaction_id}; use a new reference for an additional payment"
+        )
+        self.transaction_id = transaction_id
+
+
 class RejectedError(NilvaraError):
     """The call never moves funds: `status` is `rejected`, `expired` or `cancelled`."""
 

@@ -26,6 +26,7 @@ from ._lanes import WALLET_LANES, check_validity
 from ._long_lived import settle_long_lived_batch
 from ._old_journal import OldEntry, convert_status, find_old_entry, look_up_old_entry
 from ._operations import check_operation_count
+from ._paid_rows import Row
 from ._payment_call import PaymentCall
 from ._payment_engine import PaymentEngine, look_up_payments
 from ._settlement import DEFAULT_TIMEOUT, StatusCallback
@@ -105,6 +106,7 @@ class Wallet:
         payment_id = b"" if idempotency_key is None else derive_payment_id(idempotency_key)
         call = self._create_call(payment_id, transfer.to_operation(self._genesis), deadline, timeout, max_risk)
         if payment_id:
+            call.row = Row.from_transfer(transfer, self._genesis)
             return _require_success(self._engine.run_call(call, on_status))
         with ExitStack() as locks:
             with limit_call(timeout):
@@ -130,7 +132,9 @@ class Wallet:
         The future's callbacks run in a thread that also serves other payments, so they must not block.
         """
         payment_id, action = derive_payment_id(idempotency_key), transfer.to_operation(self._genesis)
-        return self._engine.start_call(self._create_call(payment_id, action, deadline, timeout, max_risk))
+        call = self._create_call(payment_id, action, deadline, timeout, max_risk)
+        call.row = Row.from_transfer(transfer, self._genesis)
+        return self._engine.start_call(call)
 
     def send_transfers(
         self,
@@ -151,6 +155,7 @@ class Wallet:
             except (InvalidInputError, TypeError) as error:
                 raise type(error)(f"transfers[{key!r:.80}]: {error}") from None
             calls.append(self._create_call(payment_id, action, deadline, timeout, max_risk))
+            calls[-1].row = Row.from_transfer(transfer, self._genesis)
         results = dict(zip(transfers, self._engine.run_calls(calls), strict=True))
         outcomes = {key: result for key, result in results.items() if isinstance(result, PaymentStatus)}
         for key, result in results.items():
@@ -177,9 +182,9 @@ class Wallet:
         """
         not_before_ms = convert_time("not_before", not_before) if not_before else 0
         action = encode_instruction(transfer.to_operation(self._genesis), not_before_ms)
-        return self._queue_instruction(
-            PaymentCall(derive_payment_id(idempotency_key), action, timeout, max_risk), duration
-        )
+        call = PaymentCall(derive_payment_id(idempotency_key), action, timeout, max_risk)
+        call.row = Row.from_transfer(transfer, self._genesis)
+        return self._queue_instruction(call, duration)
 
     def create_hold(
         self,
