@@ -85,6 +85,8 @@ pub(crate) struct Entry {
     /// The call's own attempts. Only the last one is resent.
     attempt_indexes: Vec<usize>,
     is_closing: bool,
+    /// Whether another entry with an equal payment owns the last attempt.
+    shares_attempt: bool,
     /// The height at which the ledger has queued the payment, while the call waits for its resolution.
     queued_height: Option<u64>,
     /// Whether an attempt of this call has queued it.
@@ -107,6 +109,7 @@ impl Entry {
             observer,
             attempt_indexes: Vec::new(),
             is_closing: false,
+            shares_attempt: false,
             queued_height: None,
             has_queued: false,
             last_status: None,
@@ -119,7 +122,8 @@ impl Entry {
         self.finish(Err(self.create_error(cause)));
     }
 
-    fn finish(&mut self, result: PaymentResult) {
+    fn finish(&mut self, mut result: PaymentResult) {
+        result.iter_mut().for_each(|outcome| outcome.is_repeated |= self.shares_attempt);
         if let Some(observer) = self.observer.take() {
             observer.receive_report(self.index, PaymentReport::Result(result.into()));
         }
@@ -475,6 +479,8 @@ impl Group {
         };
         match (status.status, status.transaction_id) {
             (PaymentState::Unknown, _) => return Step::Wait,
+            // A change of the sender's keys has voided the instruction, and its rejection follows.
+            (PaymentState::Queued, _) if status.reason.is_some() && !cancels_instruction => return Step::Wait,
             (_, Some(id)) if is_decisive && has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
             (PaymentState::Queued, _) if is_decisive && self.options.waits_for_resolution => {
                 let queued_height = status.position.map_or(0, |position| position.height);
@@ -588,11 +594,12 @@ impl Group {
             for chunk in partition.chunks(MAX_OPERATIONS) {
                 let payments = chunk.iter().map(|(payment, _)| payment.clone()).collect();
                 let result = signer.sign_batch(&self.client, checked_height, operation_fee, payments).await;
-                for index in chunk.iter().flat_map(|(_, indexes)| indexes) {
+                for (rank, index) in chunk.iter().flat_map(|(_, indexes)| indexes.iter().enumerate()) {
                     let entry = &mut self.entries[*index];
                     match &result {
                         Ok(_) => {
                             entry.attempt_indexes.push(self.attempts.len());
+                            entry.shares_attempt = rank > 0;
                             (entry.is_closing, entry.row_id) = (close_flags[index], None);
                         }
                         // An attempt that a node may hold still decides the outcome. The next round signs again.

@@ -98,3 +98,10 @@ def test_payment_settles_behind_a_proxy_that_refuses_every_second_request(genesi
 
     with run_server(limit_rate) as node.url:
         assert node.send_transfer().is_final
+
+
+def test_instruction_that_a_change_of_keys_has_voided_is_not_reported_as_queued(nodes: list[ScriptedNode]) -> None:
+    node, wallet = nodes[0], Wallet(Client(nodes[0].url, nodes[0].genesis), KEY)
+    node.view["reason"], node.is_advancing = "keys_changed", True
+    with pytest.raises(UnresolvedError):
+        wallet.create_hold(TRANSFER, 60, idempotency_key="a", timeout=1)

@@ -6,7 +6,7 @@ use nilvara_client::{
     Client, Error, PaymentFailure, PaymentOptions, RequestError, SettlementFailure, WaitOptions, Wallet,
     api::{ErrorCode, PaymentState},
     create_instruction,
-    types::{BLOCK_VERSION, Payment, PendingReason, RETIRED_LANES, Terms, TransactionBody},
+    types::{Action, BLOCK_VERSION, Payment, PendingReason, RETIRED_LANES, SigningPolicy, Terms, TransactionBody},
 };
 use nilvara_http::test_node::*;
 
@@ -173,4 +173,16 @@ async fn payment_settles_behind_a_proxy_that_refuses_every_second_request() {
         (Wallet::new(proxy.client.clone(), derive_account_key(0)), WaitOptions { timeout: DURATION / 120, ..WAIT });
     let outcome = node.finalize_until(wallet.send_payment(create_payment("a", 5), options.into())).await.unwrap();
     assert_eq!(outcome.status, PaymentState::Final);
+}
+
+#[tokio::test]
+async fn instruction_that_a_change_of_keys_has_voided_is_not_reported_as_queued() {
+    let (node, terms) = (start_node(), Terms::Transfer(create_transfer(1, OPENING_BALANCE + 1)));
+    let payment = create_instruction(create_hold().id, terms, 0, DURATION);
+    let policy = SigningPolicy::new(1, vec![derive_address(1)]).unwrap();
+    let rotation = Payment { action: Action::SetPolicy(policy), ..create_payment("rotation", 1) };
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![payment.clone()])]);
+    node.finalize_transactions(&[node.sign_batch(0, 2, vec![rotation])]);
+    let result = node.finalize_until(create_wallet(&[&node]).send_payment(payment, ONE_SECOND.into())).await;
+    assert!(result.unwrap_err().is_unresolved());
 }

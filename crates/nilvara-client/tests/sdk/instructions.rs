@@ -335,7 +335,10 @@ async fn a_second_trade_offer_with_equal_terms_is_a_duplicate() {
         acceptances.push(client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap());
     }
     node.finalize_until(client.queue_trade(&acceptances[0], WAIT)).await.unwrap();
-    assert_eq!(client.queue_trade(&acceptances[1], WAIT).await.unwrap().describe_state(), "rejected (duplicate)");
+    assert_eq!(
+        node.finalize_until(client.queue_trade(&acceptances[1], WAIT)).await.unwrap().describe_state(),
+        "rejected (duplicate)"
+    );
     pay_in(&node).await;
     for (acceptance, expected) in acceptances.iter().zip(["final", "rejected (duplicate)"]) {
         let outcome = resolve_until(&node, client.settle_transaction(acceptance, WAIT)).await;

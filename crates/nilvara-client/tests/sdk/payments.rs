@@ -61,7 +61,9 @@ async fn concurrent_calls_share_transactions_and_have_their_own_outcomes() {
     payments.splice(0..0, [create_payment("7", 1), create_payment("zero", 0), create_payment("large", u64::MAX / 2)]);
     let calls = payments.into_iter().map(|payment| wallet.send_payment(payment, WAIT.into()));
     let results = node.finalize_until(join_all(calls)).await;
-    assert_eq!(results[0], results[10]);
+    let (first, repeated) = (results[0].clone().unwrap(), results[10].clone().unwrap());
+    assert!(!first.is_repeated);
+    assert_eq!(repeated, nilvara_client::PaymentOutcome { is_repeated: true, ..first });
     assert!(matches!(get_failure(results[1].clone()), PaymentFailure::Invalid(_)));
     assert_eq!(results[2].as_ref().unwrap().reason, Some(Reason::InsufficientFunds));
     let ids = std::collections::HashSet::<_>::from_iter(results[3..].iter().map(|result| result.as_ref().unwrap().id));

@@ -90,6 +90,9 @@ class PaymentCall:
         """
         status, is_late = PaymentStatus.from_json(view), time.monotonic() > self.get_end_time()
         self.has_answer = True
+        # A change of the sender's keys has voided the instruction, and its rejection follows.
+        if status.is_queued and status.reason and self.action != CANCEL:
+            return None
         self.is_unconfirmed = can_be_outdated(status.status) and self._ends_call(status, head) and not is_current()
         if self.is_unconfirmed:
             return None
