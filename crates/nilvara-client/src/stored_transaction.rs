@@ -6,9 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilvara_api::{
-    Encoded, Lane, PaymentLookupRequest, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference,
-};
+use nilvara_api::{Encoded, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference};
 use nilvara_types::{
     LEDGER_TIME_BLOCK_VERSION, LaneKey, Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody,
     TransactionId, Transfer, verify_transactions,
@@ -18,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::{
     Client, Error, NodeClient, PaymentOptions, PaymentOutcome, RequestError, VersionedFile, WaitOptions, Wallet,
-    lookup::check_completeness, state_file::list_paths,
+    state_file::list_paths,
 };
 
 pub const TRANSACTIONS_DIRECTORY: &str = "payments-v1";
@@ -163,41 +161,47 @@ impl Client {
         body: &TransactionBody,
         options: WaitOptions,
     ) -> Result<TransactionStatus, Error> {
-        // Each request can reach another node behind a load balancer, so each answer must prove its own claim.
-        let read_status = |node: NodeClient| async move {
-            // A node answers a look-up only once a block of version 4 is final.
-            let from_height = Some(node.get_status().await?.final_height + 1);
-            let request = PaymentLookupRequest { ids: vec![PaymentId([0; 16])], from_height, after_height: None };
-            let list = node.look_up_payments(&body.sender, &request, WaitQuery::default()).await?;
-            check_completeness(&node, &list, None)?;
-            let (status, url) =
-                (node.get_transactions(&[*transaction.id()], WaitQuery::default()).await?.remove(0), node.url().into());
-            match status.reason {
-                Some(reason @ (Reason::HistoryUnavailable | Reason::Halted | Reason::Syncing)) => {
-                    Err(RequestError::IncompleteIndex { url, reason })
-                }
-                // The upgrade has retired the transaction, so a later use of its sequence number decides nothing.
-                Some(Reason::Conflict) if let Some(position) = status.position => Ok((
-                    node.get_executed_block(position.height).await?.block.header().version < LEDGER_TIME_BLOCK_VERSION,
-                    status,
-                )),
-                _ if status.status.is_outcome() => Ok((true, status)),
-                // The status states no height. Only a sequence number that is unused after the upgrade shows that it never settles.
-                _ => {
-                    let account = node.get_account(&body.sender).await?;
-                    let is_used = |view: &Lane| view.lane == body.lane && body.sequence < view.next_sequence;
-                    if account.height < list.checked_height || account.lanes.iter().any(is_used) {
-                        return Err(RequestError::Behind { url, height: list.checked_height });
-                    }
-                    Ok((false, status))
-                }
-            }
-        };
-        let (is_decided, status) = self.call_with_retries(read_status).await?;
-        let may_continue = !is_decided || status.reason == Some(Reason::GuardConflict);
+        let status = if self.has_used_sequence(body).await? { self.read_outcome(transaction).await? } else { None };
+        let may_continue = status.as_ref().is_none_or(|status| status.reason == Some(Reason::GuardConflict));
         let other_id = if may_continue { self.find_other_attempt(transaction, body).await? } else { None };
-        let id = other_id.or(is_decided.then_some(status.id)).ok_or(Error::RetiredTransaction(status.id))?;
+        let id = other_id.or(status.map(|status| status.id)).ok_or(Error::RetiredTransaction(*transaction.id()))?;
         Ok(self.wait_for_ids(&[id], true, options).await?.remove(0))
+    }
+
+    /// Returns whether the sequence number of `body` is used at a height after the upgrade. A transaction's status cannot show
+    /// that it is not: it states no height, and behind a load balancer each request can reach another node.
+    async fn has_used_sequence(&self, body: &TransactionBody) -> Result<bool, RequestError> {
+        // A node answers a look-up only once a block of version 4 is final.
+        let from_height = self.get_next_height(&body.sender).await?;
+        let height =
+            self.look_up_payments(&body.sender, &[PaymentId([0; 16])], Some(from_height)).await?.checked_height;
+        let read_account = |node: NodeClient| async move {
+            let account = Some(node.get_account(&body.sender).await?).filter(|account| account.height >= height);
+            account.ok_or_else(|| RequestError::Behind { url: node.url().to_owned(), height })
+        };
+        let lanes = self.call_with_retries(read_account).await?.lanes;
+        Ok(lanes.iter().any(|view| view.lane == body.lane && body.sequence < view.next_sequence))
+    }
+
+    /// For a retired `transaction` whose sequence number is used. Returns `None` if that happened after the upgrade, and so
+    /// decides nothing.
+    async fn read_outcome(&self, transaction: &Transaction) -> Result<Option<TransactionStatus>, RequestError> {
+        let read_status = |node: NodeClient| async move {
+            let status = node.get_transactions(&[*transaction.id()], WaitQuery::default()).await?.remove(0);
+            let reason = match status.reason {
+                _ if status.status.is_outcome() => return Ok(status),
+                Some(reason @ (Reason::HistoryUnavailable | Reason::Halted)) => reason,
+                _ => Reason::Syncing,
+            };
+            Err(RequestError::IncompleteIndex { url: node.url().to_owned(), reason })
+        };
+        let status = self.call_with_retries(read_status).await?;
+        let Some(position) = status.position.filter(|_| status.reason == Some(Reason::Conflict)) else {
+            return Ok(Some(status));
+        };
+        let winner =
+            self.call_with_retries(|node| async move { node.get_executed_block(position.height).await }).await?;
+        Ok((winner.block.header().version < LEDGER_TIME_BLOCK_VERSION).then_some(status))
     }
 
     /// A guard made a transfer yield to a row of `pay`, and its signer sent it again after an unrelated conflict. Returns such a
