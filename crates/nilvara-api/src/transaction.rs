@@ -198,6 +198,9 @@ pub struct TransactionContent {
     pub sequence: u64,
     /// The last height at which the transaction can settle. Null if no height limits it.
     pub expiry_height: Option<u64>,
+    /// Present if a plain transaction states the last ledger time at which it can settle. That needs block version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
     /// The final height that the signer had read, as its guard states. Null without a guard.
     #[schema(required)]
     pub read_height: Option<u64>,

@@ -68,7 +68,8 @@ impl PaymentFile {
         Ok(())
     }
 
-    /// No unpaid row had settled at `checked_height`.
+    /// No unpaid row had settled at `checked_height`. Only with `has_acceptance_deadlines`, which needs block version 5, does
+    /// `deadline_ms` limit the scheduled rows.
     pub(crate) fn to_draft(
         &self,
         client: &Client,
@@ -76,13 +77,16 @@ impl PaymentFile {
         checked_height: u64,
         deadline_ms: u64,
         is_long_lived: bool,
+        has_acceptance_deadlines: bool,
     ) -> FileDraft {
         let (policy, rows) = (&sender.signing_policy, Vec::from_iter(self.list_rows(RowStatus::Unpaid)));
         let operation_fee = sender.operation_fee.unwrap_or(client.genesis().operation_fee);
         let batches = rows.chunks(MAX_OPERATIONS).map(|rows| {
-            let payments = rows
-                .iter()
-                .map(|row| Payment { deadline_ms: row.queue_deadline_ms.or(Some(deadline_ms)), ..row.to_payment() });
+            let payments = rows.iter().map(|row| Payment {
+                deadline_ms: row.queue_deadline_ms.or(Some(deadline_ms)),
+                acceptance_deadline_ms: row.queue_deadline_ms.min(has_acceptance_deadlines.then_some(deadline_ms)),
+                ..row.to_payment()
+            });
             let (sender, nonce, payments) = (sender.address, rand::random(), payments.collect());
             let batch = Batch {
                 sender,

@@ -73,6 +73,11 @@ impl FileDraft {
         self.list_batches().flat_map(|batch| &batch.payments)
     }
 
+    /// Returns the last ledger time at which a block can settle or queue a payment.
+    pub fn find_last_deadline_ms(&self) -> u64 {
+        self.list_payments().filter_map(Payment::get_inclusion_deadline_ms).max().unwrap_or_default()
+    }
+
     /// All batches have its sender and checked height, if [`Self::verify_signers`] succeeds.
     pub fn get_first_batch(&self) -> Result<&Batch> {
         self.list_batches().next().context("the draft has no payments")

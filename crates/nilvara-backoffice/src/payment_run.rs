@@ -145,7 +145,24 @@ impl PaymentRun {
             );
         }
         ensure!(self.file.count_rows(RowStatus::Unpaid) > 0, "no row is unpaid, so there is nothing to approve");
-        Ok(self.file.to_draft(&self.client, &self.account, self.checked_height, deadline_ms, is_long_lived))
+        let has_acceptance_deadlines = self.client.get_height_rate().await?.tip_time_ms.is_some();
+        Ok(self.file.to_draft(
+            &self.client,
+            &self.account,
+            self.checked_height,
+            deadline_ms,
+            is_long_lived,
+            has_acceptance_deadlines,
+        ))
+    }
+
+    /// Fails if the payer is an expired draft, and a row is unpaid.
+    pub fn check_expiry(&self) -> Result<()> {
+        let (Payer::Draft(draft), 1..) = (&self.payer, self.file.count_rows(RowStatus::Unpaid)) else { return Ok(()) };
+        let (first, deadline_ms) = (draft.get_first_batch()?, draft.find_last_deadline_ms());
+        let has_left_window = !first.is_long_lived && self.checked_height >= first.get_last_window_height();
+        ensure!(!has_left_window && deadline_ms >= self.ledger_time_ms, "the draft has expired; prepare a new one");
+        Ok(())
     }
 
     /// Fails if the payer is a draft that its signatures do not authorize.

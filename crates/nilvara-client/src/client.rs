@@ -257,9 +257,13 @@ impl Client {
         Ok(rate)
     }
 
-    /// Returns the height that the chain reaches after `validity`, at the measured rate.
+    /// Returns the `expiry_height` of a plain transaction that can settle for `validity`. From block version 5 on that is a ledger
+    /// time. Before, it is the height at the measured rate.
     pub async fn compute_expiry_height(&self, validity: Duration) -> Result<u64> {
-        let HeightRate { tip_height, height_interval_ms, .. } = self.get_height_rate().await?;
+        let HeightRate { tip_height, height_interval_ms, tip_time_ms, .. } = self.get_height_rate().await?;
+        if let Some(time_ms) = tip_time_ms {
+            return Ok(crate::add_duration(time_ms, validity).saturating_add(nilvara_types::EXPIRY_TIME_FLAG));
+        }
         let height_count = validity.as_millis().div_ceil(height_interval_ms.max(1).into());
         Ok(tip_height.saturating_add(height_count.try_into().unwrap_or(u64::MAX)))
     }

@@ -1,15 +1,15 @@
 //! Posts and voids. A decision names only a sender and an id, which that sender can queue again with other terms. So it is
 //! signed at the height at which its instruction was read, and the ledger applies it to no later one.
 
-use nilvara_api::{ActionKind, InstructionQuery, InstructionView, PaymentState, PaymentStatus};
+use nilvara_api::{ActionKind, InstructionQuery, InstructionView, PaymentState, PaymentStatus, Reason};
 use nilvara_types::{
     Action, Amount, Asset, Decision, Domain, Genesis, Hash, Payment, PaymentId, PublicKey, TransactionFormatError,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    CancellationError, Client, Error, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, RequestError,
-    WaitOptions, Wallet, client::SYNC_POLL_INTERVAL,
+    CancellationError, Client, Error, HeightAnswer, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome,
+    RequestError, WaitOptions, Wallet, client::SYNC_POLL_INTERVAL,
 };
 
 /// This call has not posted or voided anything.
@@ -31,6 +31,22 @@ pub enum DecisionError {
 pub struct DecisionTarget {
     pub instruction: Option<InstructionView>,
     pub checked_height: u64,
+    withheld_reason: Option<Reason>,
+}
+
+impl HeightAnswer for DecisionTarget {
+    fn get_height(&self) -> u64 {
+        self.checked_height
+    }
+
+    fn get_withheld_reason(&self) -> Option<Reason> {
+        self.withheld_reason
+    }
+
+    /// If the instruction has ended since, the ledger rejects the decision.
+    fn can_be_outdated(&self) -> bool {
+        self.instruction.is_none()
+    }
 }
 
 impl DecisionTarget {
@@ -61,24 +77,21 @@ impl Client {
         let (sender, payment_id) = (Some(decision.sender), Some(decision.payment_id));
         let query = InstructionQuery { sender, payment_id, page_only: Some(true), ..Default::default() };
         let mut page = self.list_instructions(party, &query).await?;
-        Ok(DecisionTarget { instruction: page.instructions.pop(), checked_height: page.height })
+        Ok(DecisionTarget {
+            instruction: page.instructions.pop(),
+            checked_height: page.height,
+            withheld_reason: page.freshness.withheld_reason,
+        })
     }
 
-    /// Like [`Self::read_decision_target`], but reports an absence only from a final block above the nodes' present tips,
-    /// because another node may have reported the instruction already. The caller limits the wait.
+    /// Like [`Self::read_decision_target`], but reports an absence only from a new final block, because another node may
+    /// have reported the instruction already.
     pub async fn find_decision_target(
         &self,
         party: &PublicKey,
         decision: &Decision,
     ) -> Result<DecisionTarget, RequestError> {
-        let mut target = self.read_decision_target(party, decision).await?;
-        let statuses = if target.instruction.is_none() { self.list_node_statuses().await? } else { Vec::new() };
-        let tip_height = statuses.iter().map(|status| status.tip_height).fold(target.checked_height, u64::max);
-        while target.instruction.is_none() && target.checked_height <= tip_height {
-            sleep(SYNC_POLL_INTERVAL).await;
-            target = self.read_decision_target(party, decision).await?;
-        }
-        Ok(target)
+        self.confirm_answer(|| self.read_decision_target(party, decision)).await
     }
 
     /// Fails if the id of `decision`, which became final at `height`, has named another instruction since.

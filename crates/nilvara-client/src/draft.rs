@@ -275,9 +275,11 @@ impl Client {
         match &draft.body {
             DraftBody::Batch(Encoded(batch)) => self.check_batch(batch).await,
             DraftBody::Plain(Encoded(body))
-                if body.lane == POLICY_LANE && body.sequence > select_policy_slot(&account).1 =>
+                if body.lane == POLICY_LANE
+                    && (body.sequence > select_policy_slot(&account).1
+                        || body.find_policy_height() > Some(account.height)) =>
             {
-                Err(DraftError::Edited("its sequence number is that of a later policy change").into())
+                Err(DraftError::Edited("its sequence number or checked height is ahead of the node's").into())
             }
             DraftBody::Plain(_) => Ok(()),
         }
@@ -293,26 +295,35 @@ impl Client {
         operations: Vec<Operation>,
         validity: Duration,
     ) -> Result<Draft, Error> {
-        let slot = if operations.iter().any(|operation| matches!(operation, Operation::SetPolicy(_))) {
-            select_policy_slot(&self.get_account(&sender).await?)
-        } else {
-            let lane = rand::random_range(FIRST_DRAFT_LANE..POLICY_LANE);
-            (lane, self.get_lane_state(&sender, lane).await?.next_free_sequence)
-        };
-        self.prepare_in_slot(sender, slot, operations, validity).await
+        if operations.iter().any(|operation| matches!(operation, Operation::SetPolicy(_))) {
+            return self.prepare_policy_change(&self.get_account(&sender).await?, operations, validity).await;
+        }
+        let lane = rand::random_range(FIRST_DRAFT_LANE..POLICY_LANE);
+        let slot = (lane, self.get_lane_state(&sender, lane).await?.next_free_sequence);
+        self.create_plain_draft(self.build_draft_body(sender, slot, operations, validity).await?).await
     }
 
-    async fn prepare_in_slot(
+    /// The slot excludes other plain changes since `account` was read, and the nonce those in batches.
+    async fn prepare_policy_change(
+        &self,
+        account: &Account,
+        operations: Vec<Operation>,
+        validity: Duration,
+    ) -> Result<Draft, Error> {
+        let body = self.build_draft_body(account.address, select_policy_slot(account), operations, validity).await?;
+        let nonce = body.find_deadline_ms().map(|_| account.height).or(body.nonce);
+        self.create_plain_draft(TransactionBody { nonce, ..body }).await
+    }
+
+    async fn build_draft_body(
         &self,
         sender: PublicKey,
         (lane, sequence): (u16, u64),
         operations: Vec<Operation>,
         validity: Duration,
-    ) -> Result<Draft, Error> {
+    ) -> Result<TransactionBody, Error> {
         let expiry_height = self.compute_expiry_height(validity).await?;
-        let body =
-            TransactionBody { sender, lane, sequence, expiry_height, fee: 0, operations, nonce: Some(rand::random()) };
-        self.create_plain_draft(body).await
+        Ok(TransactionBody { sender, lane, sequence, expiry_height, fee: 0, operations, nonce: Some(rand::random()) })
     }
 
     /// Replaces the keys of the account that `key` controls alone, and returns the outcome.
@@ -326,7 +337,7 @@ impl Client {
         self.replace_policy(&key, &self.get_account(&key.address()).await?, policy, options).await
     }
 
-    /// Like [`Self::set_policy`], but the outcome is `conflict` if the policy has changed since `account` was read.
+    /// Like [`Self::set_policy`], but the reason is `conflict` or `keys_changed` if the policy has changed since `account` was read.
     pub async fn replace_policy(
         &self,
         key: impl Into<AccountKey>,
@@ -334,9 +345,8 @@ impl Client {
         policy: SigningPolicy,
         options: WaitOptions,
     ) -> Result<PaymentOutcome, Error> {
-        let (key, slot, operations) = (key.into(), select_policy_slot(account), vec![Operation::SetPolicy(policy)]);
-        let draft = self.prepare_in_slot(key.address(), slot, operations, IMMEDIATE_VALIDITY).await?;
-        self.settle_transaction(&draft.sign_alone(&key).await?, options).await
+        let draft = self.prepare_policy_change(account, vec![Operation::SetPolicy(policy)], IMMEDIATE_VALIDITY).await?;
+        self.settle_transaction(&draft.sign_alone(&key.into()).await?, options).await
     }
 
     /// Sets the fee of `body` to the minimum under the account's current policy.

@@ -8,7 +8,7 @@ use nilvara_types::{
     Action, ApprovalList, Asset, Batch, Decision, MAX_OPERATIONS, MAX_RETENTION_SECONDS, PAYMENT_WINDOW_HEIGHTS,
     Payment, PaymentId, PublicKey, Retention, Transaction,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::{
     Client, DecisionError, DecisionTarget, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError,
@@ -56,8 +56,7 @@ impl Client {
     }
 
     async fn find_open_target(&self, party: &PublicKey, decision: &Decision) -> Result<DecisionTarget, Error> {
-        let search = timeout(WaitOptions::default().timeout, self.find_decision_target(party, decision));
-        let target = search.await.map_err(|_| Error::Timeout)??;
+        let target = self.find_decision_target(party, decision).await?;
         if target.instruction.is_some() { Ok(target) } else { Err(DecisionError::NotOpen(decision.payment_id).into()) }
     }
 

@@ -228,7 +228,7 @@ impl CertificatePool {
     pub(crate) fn is_useful_attestation(&self, attestation: &Attestation, is_requested: bool) -> bool {
         let Attestation { statement, signer_index, .. } = attestation;
         let is_open = match statement.phase {
-            Phase::Prepare => statement.height + LATE_PREPARE_HEIGHTS >= self.highest_height,
+            Phase::Prepare => statement.height.saturating_add(LATE_PREPARE_HEIGHTS) >= self.highest_height,
             Phase::Commit => {
                 !self.certificates.contains_key(statement)
                     || self.tallies.get(statement).map_or(0, |tally| tally.weight) < self.relayed_commit_weight

@@ -219,6 +219,7 @@ pub struct TransactionDetails {
     /// The same for the maker of an exchange.
     pub maker_signers: Vec<Symbol>,
     pub policy: Option<Policy<Symbol>>,
+    pub policy_height: Option<u64>,
     /// The offer that an exchange accepts.
     pub offer: Option<Symbol>,
     /// A withdrawn offer, and its taker's slot.
@@ -231,6 +232,7 @@ pub static NO_DETAILS: TransactionDetails = TransactionDetails {
     signers: Vec::new(),
     maker_signers: Vec::new(),
     policy: None,
+    policy_height: None,
     offer: None,
     withdrawal: None,
     guard: None,

@@ -301,6 +301,7 @@ impl History {
             signers: self.intern_keys(&record.signers),
             maker_signers: self.intern_keys(&record.maker_signers),
             policy: record.policy.map(|policy| self.intern_policy(&policy)),
+            policy_height: record.policy_height,
             offer: record.offer.map(|offer| self.symbols.intern_text(offer)),
             withdrawal: record.withdrawal.map(|WithdrawalRecord { offer, taker, lane, sequence }| {
                 (self.symbols.intern_text(offer), Slot { sender: self.symbols.intern_text(taker), lane, sequence })

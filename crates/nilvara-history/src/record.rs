@@ -174,6 +174,8 @@ pub struct TransactionRecord<'a> {
     #[serde(default)]
     pub maker_signers: Vec<&'a str>,
     pub policy: Option<Policy<&'a str>>,
+    /// The height at which the signer of `policy` has read the one that it replaces.
+    pub policy_height: Option<u64>,
     pub offer: Option<&'a str>,
     pub withdrawal: Option<WithdrawalRecord<'a>>,
     pub guard: Option<Guard>,

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Batch, Content, Genesis, InvalidKey, MAX_BASE_FEE_FACTOR, PAYMENT_WINDOW_HEIGHTS,
-    Payment, PaymentId, Priority, Transaction,
+    Action, Amount, Asset, AssetId, Batch, Content, DEADLINE_BLOCK_VERSION, Genesis, InvalidKey, MAX_BASE_FEE_FACTOR,
+    PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, Priority, Transaction,
 };
 
 use crate::{
     WindowError,
     account::Field,
-    execution::{check_signer_order, find_unknown_asset, has_retired_format, is_noncanonical_exchange, list_credits},
+    execution::{
+        check_signer_order, find_unknown_asset, has_retired_format, is_noncanonical_exchange, list_credits,
+        needs_deadline_version,
+    },
     pricing::{InclusionPrice, PriceSchedule, RowKind, compute_byte_reserve, compute_minimum_fee},
     records::StateReader,
     state::Tip,
@@ -126,6 +129,8 @@ pub enum AdmissionError {
     TooManyAttempts(PaymentId),
     #[error("guards and the lanes from 31744 to 32767 are retired; upgrade the client, or sign in another lane")]
     RetiredFormat,
+    #[error("the acceptance deadline of a queued transfer needs block version 5, which this node has not reached")]
+    InactiveFormat,
     #[error("only a block's leader creates resolutions; offer a set at /v1/settlement-sets")]
     Resolution,
     #[error("the sender's waiting transactions exceed its share of the mempool; retry later")]
@@ -170,6 +175,7 @@ impl AdmissionError {
                 | Self::BaseFeeTooHigh { .. }
                 | Self::Full
                 | Self::CheckedHeightAhead { .. }
+                | Self::InactiveFormat
                 | Self::TooManyAttempts(_)
         )
     }
@@ -330,6 +336,10 @@ pub fn check_includable(
     }
     if has_retired_format(transaction) {
         return Err(AdmissionError::RetiredFormat);
+    }
+    // A peer of an earlier release would take it for a malformed message.
+    if tables.final_version < DEADLINE_BLOCK_VERSION && needs_deadline_version(transaction) {
+        return Err(AdmissionError::InactiveFormat);
     }
     check_signer_order(transaction)?;
     list_credits(transaction).try_for_each(|(recipient, ..)| recipient.check_order())?;

@@ -158,7 +158,7 @@ impl BlockTree {
         }
         self.active_branch.pop_front();
         let block = self.remove_block(hash);
-        state.publish_delta(&block.delta, block.timestamp_ms);
+        state.publish_delta(&block.delta, block.timestamp_ms, block.version);
         let mut siblings = self.children.remove(&self.final_hash).unwrap_or_default();
         siblings.retain(|sibling| sibling != hash);
         (self.final_hash, self.final_height, self.final_version) = (block.hash, block.height, block.version);

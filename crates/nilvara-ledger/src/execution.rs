@@ -7,9 +7,9 @@ mod resolutions;
 use std::{borrow::Borrow, ops::RangeInclusive};
 
 use nilvara_types::{
-    Action, Amount, Asset, AssetId, Content, Genesis, InstructionNumber, InvalidKey, Operation, PlainTransaction,
-    PublicKey, RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction, TransactionBody, TransactionId,
-    compute_max_use_units, split_payload,
+    Action, Amount, Asset, AssetId, Content, DEADLINE_BLOCK_VERSION, Genesis, InstructionNumber, InvalidKey, Operation,
+    PlainTransaction, PublicKey, RETIRED_LANES, Rejection, RejectionReason, Rejections, Transaction, TransactionBody,
+    TransactionId, compute_max_use_units, split_payload,
 };
 
 use crate::{
@@ -25,7 +25,7 @@ use crate::{
         FREE_REWARD_ACCOUNT_COUNT, PriceSchedule, RowKind, compute_byte_reserve, compute_max_growth_units,
         compute_max_operation_count, compute_max_payment_count, compute_minimum_fee,
     },
-    records::StateReader,
+    records::{StateReader, create_policy_height_key},
     state::{Delta, State},
 };
 
@@ -104,10 +104,18 @@ pub fn has_retired_format(transaction: &Transaction) -> bool {
         .is_some_and(|plain| plain.body.find_guard().is_some() || RETIRED_LANES.contains(&plain.body.lane))
 }
 
+/// Returns whether `transaction` has a format that nodes without [`DEADLINE_BLOCK_VERSION`] cannot decode.
+pub fn needs_deadline_version(transaction: &Transaction) -> bool {
+    transaction.as_batch().is_some_and(|batch| {
+        batch.payments.iter().any(|payment| payment.acceptance_deadline_ms.is_some()) && batch.find_trade().is_none()
+    })
+}
+
 /// Returns whether a block of `version` can contain `transaction`.
 fn is_allowed_in_version(transaction: &Transaction, version: u8) -> bool {
     match version {
-        BATCH_RULES_VERSION.. => !has_retired_format(transaction),
+        DEADLINE_BLOCK_VERSION.. => !has_retired_format(transaction),
+        BATCH_RULES_VERSION => !has_retired_format(transaction) && !needs_deadline_version(transaction),
         RULES_VERSION => transaction.as_plain().is_some(),
         _ => {
             transaction.as_plain().is_some_and(|plain| plain.approvals().is_none() && plain.body.find_guard().is_none())
@@ -420,8 +428,14 @@ impl<'a> Executor<'a> {
         start: Savepoint,
     ) -> Result<Option<Failure<'t>>, InclusionError> {
         let body = &plain.body;
-        if self.height > body.expiry_height {
+        let deadline_ms = body.find_deadline_ms().filter(|_| self.version >= DEADLINE_BLOCK_VERSION);
+        if self.height > body.expiry_height || deadline_ms.is_some_and(|deadline_ms| self.clock.is_past(deadline_ms)) {
             return Ok(Some((RejectionReason::Expired, &body.sender)));
+        }
+        if let [Operation::SetPolicy(_)] = body.operations[..]
+            && let Err(failure) = self.claim_policy_change(&body.sender, body.find_policy_height().unwrap_or(u64::MAX))
+        {
+            return Ok(Some(failure));
         }
         if body.find_guard().zip(self.prices.capacity).is_some_and(|(guard, capacity)| {
             !self.writer.apply_guard(id, body.lane, guard, sender, self.height, capacity)
@@ -435,6 +449,20 @@ impl<'a> Executor<'a> {
             self.check_growth()?;
         }
         Ok(self.raise_reserve(sender, start, 0).err().map(|reason| (reason, &body.sender)))
+    }
+
+    /// Fails if the policy of `address` has changed above `checked_height`, because the signers have approved the replacement
+    /// of an earlier one. The caller rolls a later failure back.
+    fn claim_policy_change<'t>(&mut self, address: &'t PublicKey, checked_height: u64) -> Result<(), Failure<'t>> {
+        if self.version < DEADLINE_BLOCK_VERSION {
+            return Ok(());
+        }
+        let key = create_policy_height_key(address);
+        if self.writer.read_value::<u64>(&key) > Some(checked_height) {
+            return Err((RejectionReason::KeysChanged, address));
+        }
+        self.writer.write_value(key, &self.height);
+        Ok(())
     }
 
     fn count_growth_units(&self) -> u64 {

@@ -19,6 +19,7 @@
 //! | 9; 10 | Number / 1,024, with the remainder as the member; sender and id | An instruction; its number |
 //! | 11; 12 | Address and asset; address | The sum of its holds; the first instruction number after its last change of keys |
 //! | 13 | Number / 1,024 | A bitmap of resolved instructions, and the next entry of a stack. Each block pops entries until it has removed 1,024 more instructions than it has queued |
+//! | 14 | Address | The height of its last policy change, from block version 5 on |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_state::{Key, Record};
@@ -54,6 +55,8 @@ const HELD: u8 = 11;
 pub const POLICY_CHANGE: u8 = 12;
 /// Marks the resolved instructions of one group.
 pub const RESOLVED: u8 = 13;
+/// The height of an account's last policy change.
+const POLICY_HEIGHT: u8 = 14;
 
 /// This many consecutive entries of a list are one group, and so adjacent on disk.
 const LIST_GROUP_LENGTH: u64 = 64;
@@ -146,6 +149,10 @@ pub fn create_policy_change_key(address: &PublicKey) -> Key {
     Key::new(POLICY_CHANGE, &address.0, 0)
 }
 
+pub fn create_policy_height_key(address: &PublicKey) -> Key {
+    Key::new(POLICY_HEIGHT, &address.0, 0)
+}
+
 /// Returns whether the value of `record` has the format of its kind.
 pub fn is_well_formed(record: &Record) -> bool {
     fn has_format<T: BorshDeserialize>(record: &Record) -> bool {
@@ -164,7 +171,7 @@ pub fn is_well_formed(record: &Record) -> bool {
         (RETENTION_QUEUE, _) => has_format::<QueueEntry>(record),
         (INSTRUCTION, _) => has_format::<OpenInstruction>(record),
         (RESOLVED, _) => has_format::<ResolvedGroup>(record),
-        (INSTRUCTION_ID | HELD | POLICY_CHANGE, _) => has_format::<u64>(record),
+        (INSTRUCTION_ID | HELD | POLICY_CHANGE | POLICY_HEIGHT, _) => has_format::<u64>(record),
         _ => false,
     }
 }

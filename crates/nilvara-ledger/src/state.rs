@@ -93,7 +93,13 @@ impl State {
         let globals = decode_value(&records.cache().read_record(&create_globals_key()))
             .ok_or(SnapshotError::Malformed("the record of the global values is missing"))?;
         let (final_height, final_time_ms) = (header.height, header.timestamp_ms);
-        let tables = Tables { records: records.cache().clone(), globals, final_height, final_time_ms };
+        let tables = Tables {
+            records: records.cache().clone(),
+            globals,
+            final_height,
+            final_time_ms,
+            final_version: header.version,
+        };
         let tip = Tip { globals, window: PaymentWindow::read_final(&tables), legacy, ..Tip::default() };
         Ok(Self { tables: Arc::new(RwLock::new(tables)), tip, records, opening_balances })
     }
@@ -164,12 +170,13 @@ impl State {
     }
 
     /// Moves the lowest delta of the active branch to the final state, atomically for readers. [`Self::release_delta`] must follow.
-    pub fn publish_delta(&mut self, delta: &Delta, time_ms: u64) {
+    pub fn publish_delta(&mut self, delta: &Delta, time_ms: u64, version: u8) {
         let height = self.tables.read().final_height + 1;
         self.records.apply_changes(&delta.changes, |write_records| {
             let mut tables = self.tables.write();
             write_records();
             (tables.globals, tables.final_height, tables.final_time_ms) = (delta.globals, height, time_ms);
+            tables.final_version = version;
         });
     }
 

@@ -14,6 +14,7 @@ pub struct Tables {
     pub globals: Globals,
     pub final_height: u64,
     pub final_time_ms: u64,
+    pub final_version: u8,
 }
 
 impl Tables {

@@ -215,7 +215,11 @@ impl LedgerWorker {
         let min_bytes = self.context.genesis.parameters.max_payload_bytes / EARLY_PAYLOAD_DIVISOR;
         // The ledger time is not known yet. The payload is built again if a deadline lies between it and this estimate.
         let status = self.context.consensus_status.read();
-        let version = status.schedules.version.get_value(status.signing.epoch);
+        let version = if height == 1 {
+            nilvara_types::BLOCK_VERSION
+        } else {
+            status.schedules.version.get_value(status.signing.epoch)
+        };
         drop(status);
         let block_context =
             BlockContext { version, ..BlockContext::new(parent, height, self.context.read_clocks().wall_ms) };

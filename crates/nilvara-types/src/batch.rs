@@ -60,7 +60,7 @@ impl Batch {
         }
         for payment in &self.payments {
             if let Some(time_ms) = payment.acceptance_deadline_ms
-                && (payment.action.find_instruction().and_then(Instruction::find_trade).is_none()
+                && (payment.action.find_instruction().is_none_or(Instruction::is_hold)
                     || Some(time_ms) > payment.deadline_ms)
             {
                 return Err(TransactionFormatError::AcceptanceDeadline(time_ms));

@@ -10,7 +10,11 @@ use crate::{
 };
 
 /// The latest version that this build has. A header only gains fields at its end, and a block's version is at least its parent's.
-pub const BLOCK_VERSION: u8 = 4;
+pub const BLOCK_VERSION: u8 = 5;
+
+/// The first version in which a plain transaction can have a deadline, a queued transfer an acceptance deadline, and a policy
+/// change a precondition.
+pub const DEADLINE_BLOCK_VERSION: u8 = 5;
 
 /// The first version with [`BlockBody::operations`], and whose `timestamp_ms` is the ledger time.
 pub const LEDGER_TIME_BLOCK_VERSION: u8 = 4;

@@ -95,7 +95,8 @@ pub struct Payment {
     pub secondary_id: Option<PaymentId>,
     /// A block with a later ledger time records `expired`, unless the action is [`Action::Cancel`].
     pub deadline_ms: Option<u64>,
-    /// Only for a trade. Replaces `deadline_ms` until a block has queued it, so that the taker holds no option until the value date.
+    /// Only for a trade or a queued transfer. Replaces `deadline_ms` until a block has queued it, so that whoever has the signed
+    /// batch holds no option until the value date.
     pub acceptance_deadline_ms: Option<u64>,
     pub action: Action,
 }

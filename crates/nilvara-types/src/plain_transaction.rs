@@ -21,6 +21,10 @@ pub const POLICY_LANE: u16 = u16::MAX;
 /// cannot contain them, so that such an attempt never settles beside a batch with the same payment.
 pub const RETIRED_LANES: Range<u16> = 31_744..32_768;
 
+/// From [`DEADLINE_BLOCK_VERSION`](crate::DEADLINE_BLOCK_VERSION) on, an `expiry_height` with this bit has a ledger time in its other
+/// bits. To earlier versions it is a height that never passes.
+pub const EXPIRY_TIME_FLAG: u64 = 1 << 63;
+
 /// The signed part of a plain transaction. Either all of its operations settle or none does.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransactionBody {
@@ -28,7 +32,8 @@ pub struct TransactionBody {
     pub lane: u16,
     /// Counts from 0 in each lane.
     pub sequence: u64,
-    /// The last height at which the operations can settle. A later block rejects the transaction as expired.
+    /// The last height at which the operations can settle. A later block rejects the transaction as expired. See also
+    /// [`EXPIRY_TIME_FLAG`].
     pub expiry_height: u64,
     /// The fee for the whole transaction, in the native asset.
     pub fee: Amount,
@@ -86,6 +91,18 @@ impl TransactionBody {
     /// Returns whether leaders prefer this transaction to others of its slot. A gap filler has no nonce.
     pub fn is_cancellation(&self) -> bool {
         self.nonce == Some(0) && self.operations == [Operation::Noop]
+    }
+
+    /// Returns the last ledger time at which the operations can settle, if `expiry_height` has one.
+    pub fn find_deadline_ms(&self) -> Option<u64> {
+        self.expiry_height.checked_sub(EXPIRY_TIME_FLAG).filter(|_| self.expiry_height < u64::MAX)
+    }
+
+    /// Returns the height at which the signer has read the policy that it replaces. That is the nonce of a policy change with
+    /// a deadline.
+    pub fn find_policy_height(&self) -> Option<u64> {
+        let is_policy_change = matches!(self.operations[..], [Operation::SetPolicy(_)]);
+        self.find_deadline_ms().filter(|_| is_policy_change).map(|_| self.nonce.unwrap_or(0))
     }
 
     pub fn find_exchange(&self) -> Option<&Exchange> {

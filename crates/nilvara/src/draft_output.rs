@@ -76,7 +76,13 @@ impl Description<'_> {
             format!("lane {}, sequence {}, which no other transaction can then use", body.lane, body.sequence),
         ));
         (self.result["lane"], self.result["sequence"]) = (json!(body.lane), json!(body.sequence));
-        self.fields.push(("Expiry height", body.expiry_height.to_string()));
+        self.fields.extend(body.find_policy_height().map(|height| ("Checked height", height.to_string())));
+        self.fields.push(match body.find_deadline_ms() {
+            Some(time_ms) => ("Deadline", format_time(time_ms)),
+            None => ("Expiry height", body.expiry_height.to_string()),
+        });
+        self.result["deadline_ms"] = json!(body.find_deadline_ms());
+        self.result["checked_height"] = json!(body.find_policy_height());
         self.result["expiry_height"] = json!(body.expiry_height.to_string());
         Ok(())
     }

@@ -70,7 +70,7 @@ pub fn print_file_draft(output: Output, draft: &FileDraft, lists_rows: bool) -> 
     let recipient_count = HashSet::<_>::from_iter(transfers.clone().map(|(_, transfer, _)| transfer.recipient)).len();
     let (payment_count, queued_count) =
         (transfers.clone().count(), transfers.filter(|(.., start_ms)| start_ms.is_some()).count());
-    let deadline_ms = draft.list_payments().filter_map(|payment| payment.deadline_ms).max().unwrap_or_default();
+    let deadline_ms = draft.find_last_deadline_ms();
     let fee: i128 = draft.list_batches().map(|batch| i128::from(batch.fee)).sum();
     let last_height = (!first.is_long_lived).then(|| first.get_last_window_height());
     let mut fields = vec![
@@ -118,7 +118,8 @@ fn print_rows(output: Output, draft: &FileDraft) -> Result<()> {
             });
             writeln!(lines, "{row}")?;
         } else {
-            let start = start_ms.map(|time_ms| format!(" from {}", format_time(time_ms))).unwrap_or_default();
+            let period = start_ms.zip(*deadline_ms).map(|times_ms| <[_; 2]>::from(times_ms).map(format_time));
+            let start = period.map(|[start, end]| format!(" from {start} until {end}")).unwrap_or_default();
             let (amount, code) = (currency.format_amount(*amount), currency.code.escape_debug());
             writeln!(lines, "{id} {recipient} {amount} {code} {reference:?}{start}")?;
         }

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from decimal import Decimal
 from pathlib import Path
 
@@ -173,3 +174,13 @@ def test_mistyped_id_cancels_no_other_transaction(devnet: Devnet) -> None:
             transactions[1].id[:32] + "00" + transactions[1].id[34:], key
         )
     assert all(outcome.is_final for outcome in wallet.settle_transactions(transactions))
+
+
+def test_a_plain_policy_change_has_a_deadline_and_fails_after_a_keyed_one(devnet: Devnet) -> None:
+    [key] = create_funded_keys(devnet, 1)
+    account, policy = Account(devnet.client, key.address), SigningPolicy(1, [key.address, create_address()])
+    draft = account.prepare_policy(policy, validity=3600).add_signature(key, devnet.client)
+    assert draft.deadline and abs(draft.deadline.timestamp() - time.time() - 3600) < 600
+    Wallet(devnet.client, key).set_policy(SigningPolicy(1, [key.address]), idempotency_key="1")
+    with pytest.raises(RejectedError, match="keys_changed"):
+        account.submit_draft(draft)

@@ -203,3 +203,13 @@ async fn draft_is_sent_only_with_the_rows_that_it_pays() {
     advance_time(&node, DAY * 3 / 2);
     assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 300);
 }
+
+#[tokio::test]
+async fn expired_draft_does_not_queue_a_scheduled_row() {
+    let (node, rows) = (start_node_with_policy().await, "@,USD,2.00,INV-2,order-2,2100-01-09\n");
+    let draft = create_signed_draft(&node, rows, false).await;
+    advance_time(&node, DAY * 2);
+    let mut run = prepare_submission(&node, rows, &draft).await.unwrap();
+    assert_eq!(settle_run(&node, &mut run).await, [0, 0, 1]);
+    assert!(prepare_submission(&node, rows, &draft).await.unwrap().check_expiry().is_err());
+}

@@ -169,6 +169,7 @@ async fn stricter_risk_is_awaited_unless_it_is_unreachable() {
 #[tokio::test]
 async fn sequence_and_expiry_come_from_a_node_that_has_caught_up() {
     let node = TestNode::start();
+    node.set_block_version(4);
     node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::Syncing));
     let client = nilvara_client::Client::new([node.url()], node.genesis().clone()).unwrap();
     let finish_sync = async {

@@ -35,15 +35,18 @@ pub struct Schedules {
 
 impl Default for Schedules {
     fn default() -> Self {
-        let version = LEDGER_TIME_BLOCK_VERSION;
+        Self::from_version(LEDGER_TIME_BLOCK_VERSION)
+    }
+}
+
+impl Schedules {
+    pub(super) fn from_version(version: u8) -> Self {
         Self {
             version: Schedule { previous: version, latest: version, first_epoch: 0 },
             vote_rate: Schedule::default(),
         }
     }
-}
 
-impl Schedules {
     /// Returns the parameters of `epoch`, which must not precede that of the last proposal. With `u64::MAX`, the latest ones.
     pub fn get_parameters(&self, genesis: &Parameters, epoch: u64) -> Parameters {
         let (votes_per_block, block_interval_ms) =

@@ -5,9 +5,9 @@ use std::{borrow::Cow, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::SignerSample;
 use nilvara_types::{
-    Block, BlockBody, Certificate, ChainOperation, Checkpoint, ClockProof, ClockReading, Domain, Genesis, Hash,
-    HashRate, LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable, TableBounds,
-    UpgradeHistory, Vote, Work, encode,
+    BLOCK_VERSION, Block, BlockBody, Certificate, ChainOperation, Checkpoint, ClockProof, ClockReading, Domain,
+    Genesis, Hash, HashRate, LEDGER_TIME_BLOCK_VERSION, MIN_ENGINE_BLOCK_VERSION, Parameters, PublicKey, SignerTable,
+    TableBounds, UpgradeHistory, Vote, Work, encode,
 };
 
 use super::{
@@ -232,7 +232,7 @@ impl ChainState {
         self.get_schedules().get_parameters(&genesis.parameters, self.get_child_epoch(&genesis.parameters, body))
     }
 
-    /// Returns the version of a new child with `body`.
+    /// Returns the version of a new child with `body`. The first block can also have a later one.
     pub(super) fn get_child_version(&self, parameters: &Parameters, body: &BlockBody) -> u8 {
         self.get_schedules().version.get_value(self.get_child_epoch(parameters, body))
     }
@@ -392,9 +392,11 @@ impl ChainState {
             state.weights.add_handover(handover);
         }
         if version >= LEDGER_TIME_BLOCK_VERSION {
-            let expected = self.get_child_version(parameters, body);
+            // The first block selects the network's version, so a new network has the latest rules of its founders' build.
+            let expected =
+                if height == 1 { version.min(BLOCK_VERSION) } else { self.get_child_version(parameters, body) };
             ensure!(version == expected, BlockError::ScheduledVersion { actual: version, expected });
-            let extension = state.extension.insert(self.apply_operations(genesis, body)?);
+            let extension = state.extension.insert(self.apply_operations(genesis, version, body)?);
             let (reference, time_ms) = (extension.lost_work.reference_hash_rate, extension.ledger_time.proven_time_ms);
             state.retarget.revert_to_reference(parameters, reference, time_ms);
         }
@@ -410,7 +412,7 @@ impl ChainState {
     }
 
     /// Returns the extension after a child with `body`, apart from the changes of a boundary.
-    fn apply_operations(&self, genesis: &Genesis, body: &BlockBody) -> Result<StateExtension, BlockError> {
+    fn apply_operations(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<StateExtension, BlockError> {
         let has_clock_proof =
             body.operations.iter().any(|operation| matches!(operation, ChainOperation::ClockProof(_)));
         ensure!(has_clock_proof || !self.needs_clock_proof(), BlockError::MissingClockProof);
@@ -422,6 +424,7 @@ impl ChainState {
         };
         if self.height() == 0 {
             extension.lost_work.start_time_ms = Some(body.compute_vote_time_ms());
+            extension.schedules = Schedules::from_version(version);
         }
         for operation in &body.operations {
             match operation {

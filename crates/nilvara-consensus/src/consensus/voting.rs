@@ -47,6 +47,11 @@ impl Consensus {
             operations: self.list_operations(parent)?,
             ..BlockBody::default()
         };
-        Some(BlockDraft::complete_body(&self.genesis, &parent.state, quorum_votes, &sources, body))
+        let draft = BlockDraft::complete_body(&self.genesis, &parent.state, quorum_votes, &sources, body);
+        if parent.block.height() > 0 {
+            return Some(draft);
+        }
+        let version = self.options.first_block_version.unwrap_or(nilvara_types::BLOCK_VERSION);
+        BlockDraft::from_versioned_body(&self.genesis, &parent.state, version, draft.body().clone()).ok()
     }
 }

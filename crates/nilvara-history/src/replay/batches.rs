@@ -122,6 +122,9 @@ impl<'a> Replay<'a> {
             Action::Cancel => self.book.cancel_instruction((sender, payment.id)),
             Action::Close => return Err(ExecutionResult::Expired),
             Action::Legs(range) => return self.move_funds(&transaction.transfers[range.clone()]),
+            Action::SetPolicy(_) if self.has_policy_change_above(sender, batch.checked_height) => {
+                return Err(ExecutionResult::KeysChanged);
+            }
             Action::SetPolicy(policy) => self.create_policy_cells(transaction.sender, policy),
             Action::Queue(terms, range) => {
                 let (legs, payer) = (&transaction.transfers[range.clone()], batch.fee_payer.unwrap_or(sender));

@@ -33,6 +33,8 @@ pub struct Replay<'a> {
     pub state: State,
     pub(super) book: Book<'a>,
     policies: HashMap<Symbol, &'a Policy<Symbol>>,
+    /// Of each account's last policy change, from block version 5 on.
+    policy_heights: HashMap<Symbol, u64>,
     pub(super) payments: PaymentMemory,
     pub(super) height: u64,
     pub version: u8,
@@ -58,6 +60,7 @@ impl<'a> Replay<'a> {
         }
         Self {
             history,
+            policy_heights: HashMap::default(),
             state,
             book: Book::default(),
             policies: HashMap::default(),
@@ -118,6 +121,11 @@ impl<'a> Replay<'a> {
     pub(super) fn replace_policy(&mut self, address: Symbol, policy: &'a Policy<Symbol>) {
         self.policies.insert(address, policy);
         self.book.record_policy_change(address);
+        self.policy_heights.extend((self.version >= 5).then_some((address, self.height)));
+    }
+
+    pub(super) fn has_policy_change_above(&self, address: Symbol, height: u64) -> bool {
+        self.policy_heights.get(&address) > Some(&height)
     }
 
     /// Without `signers`, the key of `address` has signed.
@@ -145,8 +153,12 @@ impl<'a> Replay<'a> {
         };
         let signature_count = if details.offer.is_some() { 1 } else { details.signers.len().max(1) as u64 };
         self.charge_fee(transaction, slot.sender, u64::from(transaction.operation_count) + signature_count - 1)?;
-        let result = if self.height > expiry_height {
+        let deadline_ms = expiry_height.checked_sub(1 << 63).filter(|_| self.version >= 5);
+        let result = if self.height > expiry_height || deadline_ms.is_some_and(|deadline_ms| self.time_ms > deadline_ms)
+        {
             Err(ExecutionResult::Expired)
+        } else if details.policy_height.is_some_and(|height| self.has_policy_change_above(slot.sender, height)) {
+            Err(ExecutionResult::KeysChanged)
         } else {
             self.execute_operations(transaction, slot)
         };

@@ -2,6 +2,7 @@
 
 use axum::{Json, extract::State};
 use nilvara_api::{ErrorResponse, HeightRate};
+use nilvara_types::DEADLINE_BLOCK_VERSION;
 
 use super::SharedContext;
 use crate::{
@@ -21,10 +22,18 @@ const MIN_UNMEASURED_INTERVAL_MS: u64 = 1_000;
 ))]
 pub async fn get_height_rate(State(context): SharedContext) -> Result<Json<HeightRate>> {
     context.check_current()?;
-    let height_interval_ms = context.run_blocking(Pool::PointReads, measure_height_interval).await?;
-    let tip_height = context.backend.get_consensus_status().tip_height.max(context.get_final_height());
+    let final_height = context.get_final_height();
+    let read_store = move |context: &Context| {
+        let header = context.backend.store().read_header(final_height)?.into_option();
+        let time_ms =
+            header.filter(|header| header.version >= DEADLINE_BLOCK_VERSION).map(|header| header.timestamp_ms);
+        Ok((measure_height_interval(context)?, time_ms))
+    };
+    let (height_interval_ms, final_time_ms) = context.run_blocking(Pool::PointReads, read_store).await?;
+    let tip_height = context.backend.get_consensus_status().tip_height.max(final_height);
+    let tip_time_ms = final_time_ms.map(|time_ms| time_ms + (tip_height - final_height) * height_interval_ms);
     let plain_fee = Some(context.backend.ledger().get_fees().compute_plain_fee());
-    Ok(Json(HeightRate { tip_height, height_interval_ms, plain_fee }))
+    Ok(Json(HeightRate { tip_height, height_interval_ms, tip_time_ms, plain_fee }))
 }
 
 fn measure_height_interval(context: &Context) -> Result<u64> {

@@ -190,7 +190,11 @@ pub async fn get_transaction_content(
         checked_height: batch.map(|batch| batch.checked_height),
         lane: body.map_or(0, |body| body.lane),
         sequence: body.map_or(0, |body| body.sequence),
-        expiry_height: body.map(|body| body.expiry_height).or(last_window_height).filter(|&height| height < u64::MAX),
+        expiry_height: body
+            .map(|body| body.expiry_height)
+            .or(last_window_height)
+            .filter(|&height| height < nilvara_types::EXPIRY_TIME_FLAG),
+        deadline_ms: body.and_then(|body| body.find_deadline_ms()),
         read_height: body.and_then(|body| body.find_guard()).map(|guard| guard.read_height),
         fee: transaction.compute_charge(base_fee),
         max_fee: Some(transaction.fee()),

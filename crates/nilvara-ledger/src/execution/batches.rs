@@ -129,7 +129,10 @@ impl Executor<'_> {
                     }
                     failure => failure,
                 })?,
-            Action::SetPolicy(policy) => self.writer.set_policy(open.sender, policy),
+            Action::SetPolicy(policy) => {
+                self.claim_policy_change(address, open.batch.checked_height)?;
+                self.writer.set_policy(open.sender, policy);
+            }
             Action::Cancel => self.touched_numbers.extend(self.writer.cancel_instruction(address, payment)),
             Action::Close => return Err((RejectionReason::Expired, address)),
             Action::Retain(retention) => self.writer.retain_id(retention, self.height, self.clock.read_exact_time()),

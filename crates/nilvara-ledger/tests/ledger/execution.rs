@@ -82,3 +82,16 @@ fn invalid_opening_balances_are_refused() {
     altered.balances[0].amount += 1;
     assert_eq!(altered.create_ledger().err(), Some(GenesisError::BalancesHash));
 }
+
+#[test]
+fn a_plain_transaction_expires_at_its_deadline_from_version_5_on() {
+    for (version, delay_ms, is_expired) in [(4, 1, false), (5, 0, false), (5, 1, true)] {
+        let mut chain = Chain { version, ..Setup::with_two_accounts().create_chain() };
+        let expiry_height = EXPIRY_TIME_FLAG + create_context(&chain.final_block).timestamp_ms - delay_ms;
+        let transaction = edit_transaction(create_noop(0, 0), |body| body.expiry_height = expiry_height);
+        assert_eq!(
+            chain.settle_all(&[transaction]),
+            Vec::from_iter(is_expired.then_some((0, RejectionReason::Expired)))
+        );
+    }
+}

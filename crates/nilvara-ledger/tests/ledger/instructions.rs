@@ -328,14 +328,9 @@ fn a_change_of_keys_voids_transfers_and_trades_but_no_hold() {
     ];
     network.send_payments(payments);
     // The account ends with its first key again.
-    let set_policy = |id, key, signer| {
-        approve_batch(
-            draft_batch(1, 1, &[create_payment(id, Action::SetPolicy(create_policy(1, &[key])))]),
-            &[signer],
-            &[],
-        )
-    };
-    network.append_block(&[set_policy(5, 7, 1), set_policy(6, 1, 7)]);
+    let change = create_batch(1, 1, &[create_payment(5, Action::SetPolicy(create_policy(1, &[7])))]);
+    let reversal = create_transaction(1, 0, 0, &[Operation::SetPolicy(create_policy(1, &[1]))]);
+    network.append_block(&[change, replace_signers(reversal, &[7])]);
     assert_eq!(
         network.send_payments([(1, queue_transfer(7, 0, 50))]),
         expect_resolved(&[(1, KeysChanged), (2, KeysChanged)])
@@ -690,4 +685,18 @@ fn random_histories_keep_the_balances_that_their_blocks_state() {
         }
     }
     assert_eq!(result_kinds.len(), 5);
+}
+
+#[test]
+fn the_acceptance_deadline_of_a_queued_transfer_needs_version_5() {
+    let payment = Payment { acceptance_deadline_ms: Some(0), ..queue_transfer(1, 1, 10) };
+    let (mut chain, batch) =
+        (Chain { version: 4, ..Setup::with_two_accounts().create_chain() }, [create_batch(0, 1, &[payment])]);
+    chain.advance_to(1);
+    assert_eq!(chain.admit_one(&batch[0]), Err(AdmissionError::InactiveFormat));
+    let cause = InclusionError::TransactionVersion;
+    assert_eq!(chain.check_settlement(4, &batch), Err(PayloadError::Transaction { index: 0, cause }));
+    chain.version = 5;
+    chain.advance_to(2);
+    assert_eq!(chain.settle_all(&batch), [(0, RejectionReason::Expired)]);
 }

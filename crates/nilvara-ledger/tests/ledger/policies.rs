@@ -121,3 +121,25 @@ fn exchange_needs_the_current_policy_of_its_maker() {
     assert_eq!(rejections, [0, 2, 3].map(|index| (index, OfferUnauthorized)));
     assert_eq!(chain.get_account(0).balances[1..], [(USD, 99), (EUR, 1)]);
 }
+
+#[test]
+fn a_policy_change_fails_after_one_above_its_checked_height_from_version_5_on() {
+    let create_change = |is_batch, signer, checked_height| {
+        let policy = create_policy(1, &[0, signer]);
+        if is_batch {
+            return create_batch(0, checked_height, &[create_payment(signer, Action::SetPolicy(policy))]);
+        }
+        let transaction = create_transaction(0, signer as u16, 0, &[Operation::SetPolicy(policy)]);
+        edit_transaction(transaction, |body| (body.expiry_height, body.nonce) = (u64::MAX - 1, Some(checked_height)))
+    };
+    for (version, expected) in [(4, &[][..]), (5, &[(0, KeysChanged)])] {
+        for [is_first_batch, is_second_batch] in [[false, true], [true, false], [true, true]] {
+            let setup = Setup::with_two_accounts();
+            let mut chain = Chain { version, ..setup.create_chain() };
+            assert_eq!(chain.settle_all(&[create_change(is_first_batch, 5, 0)]), []);
+            chain.restart_from_snapshot(&setup);
+            assert_eq!(chain.settle_all(&[create_change(is_second_batch, 6, 0)]), expected);
+            assert_eq!(chain.settle_all(&[create_change(is_second_batch, 7, 2)]), []);
+        }
+    }
+}

@@ -350,7 +350,9 @@ fn add_plain_fields(record: &mut Value, plain: &PlainTransaction, id: &Transacti
     }
     match body.operations.last() {
         Some(Operation::Noop) => record["is_cancellation"] = body.is_cancellation().into(),
-        Some(Operation::SetPolicy(policy)) => record["policy"] = json!(policy),
+        Some(Operation::SetPolicy(policy)) => {
+            (record["policy"], record["policy_height"]) = (json!(policy), json!(body.find_policy_height()))
+        }
         Some(Operation::Exchange(exchange)) => record["offer"] = json!(identify_offer(&exchange.terms)),
         Some(Operation::WithdrawOffer(terms)) => {
             let ExchangeTerms { taker, taker_lane: lane, taker_sequence: sequence, .. } = **terms;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_types::BLOCK_VERSION;
+use nilvara_types::{BLOCK_VERSION, LEDGER_TIME_BLOCK_VERSION};
 use rand::{RngExt, seq::SliceRandom};
 
 use super::{harness::Harness, random::inject_overlapping_faults};
@@ -46,7 +46,7 @@ pub(super) async fn replace_release(harness: &mut Harness, node_count: usize) ->
     let start_time = Instant::now();
     harness.replace_build(&last_nodes, "node").await?;
     harness.expect_recovery(start_time).await?;
-    harness.expect_block_version(&harness.list_nodes(), BLOCK_VERSION).await
+    harness.expect_block_version(&harness.list_nodes(), LEDGER_TIME_BLOCK_VERSION).await
 }
 
 /// Upgrades random groups of nodes, with kills and pauses before and after each.
@@ -62,7 +62,7 @@ pub(super) async fn replace_release_randomly(harness: &mut Harness) -> Result<()
     }
     inject_overlapping_faults(harness, 2).await?;
     harness.expect_recovery(Instant::now()).await?;
-    harness.expect_block_version(&harness.list_nodes(), BLOCK_VERSION).await
+    harness.expect_block_version(&harness.list_nodes(), LEDGER_TIME_BLOCK_VERSION).await
 }
 
 /// All nodes but one get a test version and approve it. That one exits when the version starts, and continues once it has it.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nilvara_api::{PaymentState, Reason};
-use nilvara_client::{AccountKey, Error, Wallet};
+use nilvara_client::{AccountKey, Error, PaymentError, PaymentFailure, PaymentOptions, Wallet};
 use nilvara_config::write_key_file;
 use nilvara_storage::initialize_signing_state;
 use nilvara_types::{Action, Payment, PaymentId, SecretKey, SigningPolicy};
@@ -53,7 +53,7 @@ struct RotateArguments {
     /// The key file to create, or the PKCS#11 URI of a key in a token, with account=ADDRESS.
     #[arg(long = "output", value_name = "KEY")]
     new_key_source: KeySource,
-    /// Names the rotation. Runs with one key rotate at most once in total, but a concurrent change of the policy is overwritten.
+    /// Names the rotation. Runs with one key rotate at most once in total.
     #[arg(long, value_name = "KEY", value_parser = PaymentId::from_idempotency_key)]
     idempotency_key: Option<PaymentId>,
     #[command(flatten)]
@@ -122,7 +122,10 @@ async fn rotate_key(
             Some(id) => {
                 let payment = Payment::new(id, None, Action::SetPolicy(policy));
                 Wallet::new(client.clone(), old_key.clone())
-                    .send_payment(payment, options.into())
+                    .send_payment(
+                        payment,
+                        PaymentOptions { max_checked_height: Some(account.height), ..options.into() },
+                    )
                     .await
                     .map_err(Into::into)
             }
@@ -130,11 +133,17 @@ async fn rotate_key(
         };
         match &result {
             Err(error) if error.is_signer_failure() => bail!("{error}; keep both keys and repeat the command"),
+            Err(Error::Payment(PaymentError { cause: PaymentFailure::OutdatedCheck(_), .. }))
+                if !options.timeout.is_zero() =>
+            {
+                account = client.get_account(&address).await?;
+                continue;
+            }
             Err(Error::Payment(error)) => ensure!(error.is_unresolved(), "{error}"),
             _ => {}
         }
         let status = result.context("the rotation may still settle; keep both key files and repeat the command")?;
-        if status.reason != Some(Reason::Conflict) {
+        if !matches!(status.reason, Some(Reason::Conflict | Reason::KeysChanged)) {
             ensure!(
                 status.status == PaymentState::Final,
                 "the rotation is {}; keep both key files",

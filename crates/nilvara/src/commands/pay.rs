@@ -182,9 +182,7 @@ async fn pay_file(mut arguments: Arguments) -> Result<()> {
         create_versioned_file(path, &draft)?;
         return print_file_draft(arguments.output, &draft, false);
     }
-    if !arguments.dry_run {
-        run.check_signatures().context("nothing was sent")?;
-    }
+    if arguments.dry_run { run.check_expiry() } else { run.check_signatures() }.context("nothing was sent")?;
     progress_bar.set_message("final");
     let settlement = if arguments.dry_run { Ok(()) } else { run.settle_rows(report_progress).await };
     progress_bar.finish_and_clear();

@@ -111,3 +111,29 @@ async fn accept_without_its_key_or_file_does_not_deny_an_earlier_settlement() {
         assert_eq!(fixture.run_command(&format!("exchange accept {arguments}")).await.exit_code, 4, "{arguments}");
     }
 }
+
+#[tokio::test]
+async fn a_plain_draft_expires_by_time_however_few_blocks_follow() {
+    let fixture = Fixture::create();
+    fixture.prepare_transfer(" --expires-in 1h").await;
+    fixture.sign_draft().await.parse_json(0);
+    fixture.1.advance_ledger_time(std::time::Duration::from_secs(3_601));
+    assert_eq!(fixture.run_command("draft submit draft.json").await.parse_json(1)["reason"], "expired");
+}
+
+#[tokio::test]
+async fn of_a_keyed_and_a_plain_policy_change_only_the_first_settles() {
+    for files in [["keyed.json", "plain.json"], ["plain.json", "keyed.json"]] {
+        let (fixture, address) = (Fixture::create(), derive_address(0));
+        for (index, (file, options)) in (5..).zip([("plain.json", ""), ("keyed.json", " --idempotency-key a")]) {
+            let policy = format!("--account {address} --threshold 1 --signer {address},{}", derive_address(index));
+            fixture.run_command(&format!("draft set-policy {policy} --output {file}{options}")).await.parse_json(0);
+            fixture.run_command(&format!("draft sign {file} --key 0.key")).await.parse_json(0);
+        }
+        fixture.run_command(&format!("draft submit {}", files[0])).await.parse_json(0);
+        assert_eq!(
+            fixture.run_command(&format!("draft submit {}", files[1])).await.parse_json(1)["reason"],
+            "keys_changed"
+        );
+    }
+}

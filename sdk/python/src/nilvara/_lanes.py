@@ -13,6 +13,8 @@ WALLET_LANES = range(31_744)
 RETIRED_LANES = range(WALLET_LANES.stop, 1 << 15)
 DRAFT_LANES = range(RETIRED_LANES.stop, 1 << 16)
 POLICY_LANE = DRAFT_LANES[-1]
+# From block version 5 on, an expiry height with this bit has a ledger time in its other bits.
+EXPIRY_TIME_FLAG = 1 << 63
 
 
 def fetch_account(pool: NodePool, address: str) -> Json:
@@ -53,7 +55,9 @@ def check_validity(validity: float) -> None:
 
 
 def compute_expiry_height(pool: NodePool, validity: float) -> int:
-    """Returns the height that the chain reaches after `validity` seconds, at the measured rate."""
+    """Returns the ledger time after `validity` seconds, or before block version 5 the height at the measured rate."""
     check_validity(validity)
     rate = pool.record_fees(max(pool.fetch_from_all("height-rate"), key=lambda view: view["tip_height"]))
+    if "tip_time_ms" in rate:
+        return EXPIRY_TIME_FLAG + int(rate["tip_time_ms"]) + math.ceil(validity * 1000)
     return int(rate["tip_height"] + math.ceil(validity * 1000 / rate["height_interval_ms"]))

@@ -22,7 +22,14 @@ from ._batch import (
 from ._encoding import MAX_U64, Json, Reader
 from ._freshness import check_withheld_reason
 from ._http import limit_call
-from ._lanes import compute_expiry_height, fetch_account, get_lane_state, select_draft_lane, select_policy_slot
+from ._lanes import (
+    EXPIRY_TIME_FLAG,
+    compute_expiry_height,
+    fetch_account,
+    get_lane_state,
+    select_draft_lane,
+    select_policy_slot,
+)
 from ._long_lived import check_open_payment, create_long_lived_batch, retain_payment, settle_long_lived_batch
 from ._operations import NOOP_TAG, SET_POLICY_TAG
 from ._payment_call import PaymentCall
@@ -108,13 +115,15 @@ class Account:
     def prepare_policy(
         self, policy: SigningPolicy, *, validity: float = DEFAULT_VALIDITY, idempotency_key: str | None = None
     ) -> Draft:
-        """Prepares new keys for the account. Of the keyless changes from one state of it, at most one settles."""
+        """Prepares new keys for the account. Of the changes from one state of it, at most one settles."""
         if idempotency_key is not None:
             action = _batch.SET_POLICY_TAG + policy.to_bytes()
             return self._prepare_payment(derive_payment_id(idempotency_key), action, validity)
-        lane, sequence = select_policy_slot(fetch_account(self._pool, self.address))
+        account = fetch_account(self._pool, self.address)
         expiry_height, operations = compute_expiry_height(self._pool, validity), [SET_POLICY_TAG + policy.to_bytes()]
-        return self._create_plain_draft(lane, sequence, expiry_height, operations, secrets.randbits(64))
+        # The slot excludes other plain changes since `account` was read, and the nonce those in batches.
+        nonce = account["height"] if expiry_height >= EXPIRY_TIME_FLAG else secrets.randbits(64)
+        return self._create_plain_draft(*select_policy_slot(account), expiry_height, operations, nonce)
 
     def prepare_offer(
         self,

@@ -17,8 +17,17 @@ from ._batch import (
     Batch,
     get_not_before_ms,
 )
-from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
-from ._lanes import POLICY_LANE, fetch_account, select_policy_slot
+from ._encoding import (
+    FORMAT_VERSION,
+    MAX_U64,
+    Json,
+    convert_errors,
+    decode_hex,
+    format_json,
+    is_same_json,
+    parse_versioned_json,
+)
+from ._lanes import EXPIRY_TIME_FLAG, POLICY_LANE, fetch_account, select_policy_slot
 from ._long_lived import check_open_payment
 from ._operations import TRANSFER_TAG
 from .client import Client
@@ -157,7 +166,11 @@ class Draft:
 
     @property
     def deadline(self) -> datetime | None:
-        deadline_ms = self.body.payments[0].deadline_ms if isinstance(self.body, Batch) else None
+        if isinstance(self.body, Batch):
+            deadline_ms = self.body.payments[0].deadline_ms
+        else:
+            has_deadline = EXPIRY_TIME_FLAG <= self.body.expiry_height < MAX_U64
+            deadline_ms = self.body.expiry_height - EXPIRY_TIME_FLAG if has_deadline else None
         return None if deadline_ms is None else datetime.fromtimestamp(deadline_ms / 1000, UTC)
 
     @property
@@ -183,8 +196,10 @@ class Draft:
             is_current = SigningPolicy.from_json(account["signing_policy"]) == self.policy
             verify_condition(is_current, "the draft's signing policy is not the account's current one")
             if isinstance(self.body, Body) and self.body.lane == POLICY_LANE:
-                is_next = self.body.sequence <= select_policy_slot(account)[1]
-                verify_condition(is_next, "the draft's sequence number is that of a later policy change")
+                # The nonce, which ends the encoding, is the checked height of a change with a deadline.
+                height = int.from_bytes(self.body.encoding[-8:], "little") if self.new_policy and self.deadline else 0
+                is_known = self.body.sequence <= select_policy_slot(account)[1] and height <= account["height"]
+                verify_condition(is_known, "the draft's sequence number or checked height is ahead of the node's")
         elif batch and not is_offline:
             raise InvalidInputError("client is None, but each signer of a keyed draft must look its payment id up")
         self._get_signatures()[key.public_key] = key.sign_message(self._compute_signing_hash())

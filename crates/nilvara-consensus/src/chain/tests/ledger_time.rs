@@ -27,7 +27,7 @@ fn add_block(tip: &Tip, version: u8, vote_time_ms: u64, operations: Vec<ChainOpe
         Vec::from_iter((0..51).map(|nonce| Vote::new(tip.block.hash(), create_key(0), vote_time_ms, nonce)));
     votes.sort_by_key(Vote::hash);
     let certificates = Vec::from_iter((tip.block.height() > 0).then(|| tip.create_certificate()));
-    let needs_history = version >= BLOCK_VERSION && tip.state.needs_upgrade_history();
+    let needs_history = version >= LEDGER_TIME_BLOCK_VERSION && tip.state.needs_upgrade_history();
     let operations = operations
         .into_iter()
         .chain(needs_history.then(|| ChainOperation::UpgradeHistory(UpgradeHistory::default())))
@@ -50,15 +50,16 @@ fn votes_move_the_time_only_within_four_delay_bounds_above_the_proven_time() {
         (FUTURE_MS, Some(102_000), 110_000),
     ] {
         let operations = proven_time_ms.map(|time_ms| create_valid_proof(&tip, time_ms)).unwrap_or_default();
-        tip = add_block(&tip, BLOCK_VERSION, vote_time_ms, operations).unwrap();
+        tip = add_block(&tip, LEDGER_TIME_BLOCK_VERSION, vote_time_ms, operations).unwrap();
         assert_eq!(tip.block.header().timestamp_ms, expected);
     }
 }
 
 #[test]
 fn a_clock_proof_needs_recent_readings_of_over_half_of_the_weight() {
-    let tip =
-        (0..80).fold(create_tip(), |tip, height| add_block(&tip, BLOCK_VERSION, height * 15_000, Vec::new()).unwrap());
+    let tip = (0..80).fold(create_tip(), |tip, height| {
+        add_block(&tip, LEDGER_TIME_BLOCK_VERSION, height * 15_000, Vec::new()).unwrap()
+    });
     for (last_reading, expected) in [
         (Some((3, 9, 70)), None),
         (None, Some(BlockError::ClockProof(9))),
@@ -68,7 +69,11 @@ fn a_clock_proof_needs_recent_readings_of_over_half_of_the_weight() {
         (Some((4, 9, 80)), Some(BlockError::OperationSigners)),
     ] {
         let readings = Vec::from_iter([(0, 9, 80), (1, 10, 80)].into_iter().chain(last_reading));
-        assert_eq!(add_block(&tip, BLOCK_VERSION, 0, create_proof(9, &readings)).err(), expected, "{last_reading:?}");
+        assert_eq!(
+            add_block(&tip, LEDGER_TIME_BLOCK_VERSION, 0, create_proof(9, &readings)).err(),
+            expected,
+            "{last_reading:?}"
+        );
     }
 }
 
@@ -76,8 +81,8 @@ fn a_clock_proof_needs_recent_readings_of_over_half_of_the_weight() {
 fn the_first_block_of_version_4_proves_its_time_and_ignores_that_of_its_parent() {
     let parent = add_block(&create_tip(), 3, FUTURE_MS, Vec::new()).unwrap();
     assert_eq!(parent.block.header().timestamp_ms, FUTURE_MS);
-    assert_eq!(add_block(&parent, BLOCK_VERSION, 0, Vec::new()).err(), Some(BlockError::MissingClockProof));
-    let tip = add_block(&parent, BLOCK_VERSION, 61_000, create_valid_proof(&parent, 60_000)).unwrap();
+    assert_eq!(add_block(&parent, LEDGER_TIME_BLOCK_VERSION, 0, Vec::new()).err(), Some(BlockError::MissingClockProof));
+    let tip = add_block(&parent, LEDGER_TIME_BLOCK_VERSION, 61_000, create_valid_proof(&parent, 60_000)).unwrap();
     assert_eq!(tip.block.header().timestamp_ms, 61_000);
     assert_eq!(add_block(&tip, 3, 62_000, Vec::new()).err(), Some(BlockError::VersionDecrease(3)));
 }
@@ -86,7 +91,7 @@ fn the_first_block_of_version_4_proves_its_time_and_ignores_that_of_its_parent()
 fn nodes_that_start_from_any_snapshot_agree_after_the_upgrade() {
     let mut tips = vec![create_tip()];
     for height in 1..=20 {
-        let (version, time_ms) = (if height < 10 { 3 } else { BLOCK_VERSION }, height * 15_000);
+        let (version, time_ms) = (if height < 10 { 3 } else { LEDGER_TIME_BLOCK_VERSION }, height * 15_000);
         let operations = if height < 10 { Vec::new() } else { create_valid_proof(&tips[0], time_ms) };
         let tip = add_block(&tips[0], version, time_ms, operations).unwrap();
         tips = tips.iter().map(|other| other.apply_block(tip.block.clone()).unwrap()).collect();
@@ -101,9 +106,21 @@ fn nodes_that_start_from_any_snapshot_agree_after_the_upgrade() {
 
 #[test]
 fn a_block_without_its_clock_readings_yields_the_same_state_and_is_valid_only_by_a_commit() {
-    let parent = add_block(&create_tip(), BLOCK_VERSION, 0, Vec::new()).unwrap();
-    let tip = add_block(&parent, BLOCK_VERSION, 0, create_valid_proof(&parent, 60_000)).unwrap();
+    let parent = add_block(&create_tip(), LEDGER_TIME_BLOCK_VERSION, 0, Vec::new()).unwrap();
+    let tip = add_block(&parent, LEDGER_TIME_BLOCK_VERSION, 0, create_valid_proof(&parent, 60_000)).unwrap();
     let pruned = tip.block.prune_signatures();
     assert_eq!(check_transition(&tip.genesis, &parent.state, &pruned), Ok(tip.state));
     assert_eq!(parent.apply_block(pruned).err(), Some(BlockError::PrunedSignatures));
+}
+
+#[test]
+fn the_first_block_selects_the_version_of_its_network() {
+    let create_error = |actual, expected| Some(BlockError::ScheduledVersion { actual, expected });
+    for (version, other) in [(4, 5), (5, 4)] {
+        let tip = add_block(&create_tip(), version, 0, Vec::new()).unwrap();
+        assert_eq!(add_block(&tip, version, 0, Vec::new()).err(), None);
+        assert_eq!(add_block(&tip, other, 0, Vec::new()).err(), create_error(other, version));
+    }
+    let latest = nilvara_types::BLOCK_VERSION;
+    assert_eq!(add_block(&create_tip(), latest + 1, 0, Vec::new()).err(), create_error(latest + 1, latest));
 }

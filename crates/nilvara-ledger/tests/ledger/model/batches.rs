@@ -7,6 +7,7 @@ use crate::fixture::*;
 
 impl ModelState {
     pub fn begin_block(&mut self, header: &BlockHeader) {
+        self.policy_height = if header.version >= 5 { header.height } else { 0 };
         if header.version >= 4 {
             self.last_legacy_height.get_or_insert(header.height - 1);
         }
@@ -96,6 +97,9 @@ impl ModelState {
                             reason => reason,
                         },
                     )?;
+                }
+                Action::SetPolicy(_) if next.open_account(batch.sender).policy_height > batch.checked_height => {
+                    return Err(RejectionReason::KeysChanged);
                 }
                 Action::SetPolicy(policy) => next.set_policy(batch.sender, policy),
                 Action::Cancel => {}

@@ -210,7 +210,10 @@ impl Simulation {
 
     fn add_block(&mut self, parent_index: usize, miners: &[PublicKey], selection: Selection) {
         let ModelBlock { block: parent, mut state, .. } = self.blocks[parent_index].clone();
-        self.leader.version = if parent.header().version == 4 || self.rng.random_bool(0.3) { 4 } else { 3 };
+        self.leader.version = match parent.header().version {
+            4.. => 4 + u8::from(parent.height() >= 20),
+            _ => 3 + u8::from(self.rng.random_bool(0.3)),
+        };
         let (block, payload) = self.leader.propose_on(&parent, miners, selection);
         assert_eq!(self.validator.check_payload(&block, payload.transactions.clone(), START).unwrap(), payload);
 

@@ -21,6 +21,7 @@ pub struct ModelAccount {
     depositors: BTreeMap<Asset, Option<PublicKey>>,
     policy: Option<SigningPolicy>,
     pub chain: OutcomeChain,
+    pub policy_height: u64,
 }
 
 impl ModelAccount {
@@ -47,6 +48,8 @@ impl ModelAccount {
 #[derive(Clone, Default)]
 pub struct ModelState {
     pub accounts: BTreeMap<PublicKey, ModelAccount>,
+    /// What a policy change in the current block records.
+    pub policy_height: u64,
     pub last_legacy_height: Option<u64>,
     /// The height of the last outcome of each id.
     pub outcome_heights: BTreeMap<(PublicKey, PaymentId), u64>,
@@ -117,6 +120,7 @@ impl ModelState {
     pub fn set_policy(&mut self, address: PublicKey, policy: &SigningPolicy) {
         self.open_account(policy.keys[0]);
         self.open_account(address).policy = Some(policy.clone());
+        self.open_account(address).policy_height = self.policy_height;
     }
 
     pub fn move_funds(
