@@ -158,6 +158,31 @@ pub(crate) fn list_entries<'a>(
             ..Entry::new(EntryKind::Fee, -i128::from(event.fee))
         });
     }
+    // These come last, because the `AcctSvcrRef` of an entry has its index. A recipient gets no event for them alone.
+    for transfer in event.rejected_transfers.iter().filter(|transfer| transfer.sender == address) {
+        let payment = event.payments.iter().find(|payment| Some(payment.payment_id) == transfer.payment_id);
+        let Some(payment) =
+            payment.filter(|payment| event.instructions.iter().all(|view| view.payment_id != payment.payment_id))
+        else {
+            continue;
+        };
+        let asset = genesis.parse_asset(&transfer.asset)?;
+        let kind = match transfer.kind {
+            _ if asset.is_issued_by(&address) => EntryKind::Issue,
+            TransferKind::Transfer => EntryKind::Outgoing,
+            TransferKind::Exchange => EntryKind::ExchangeOutgoing,
+        };
+        entries.push(Entry {
+            status: PaymentState::Rejected,
+            reason: payment.reason,
+            payment_id: transfer.payment_id,
+            asset,
+            amount: transfer.amount,
+            counterparty: Some(transfer.recipient),
+            reference: &transfer.reference,
+            ..Entry::new(kind, 0)
+        });
+    }
     for entry in &mut entries {
         let balance = balances.entry(entry.asset.clone()).or_default();
         *balance += entry.change;

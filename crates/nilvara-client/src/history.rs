@@ -11,7 +11,8 @@ use crate::{Client, NodeClient, RequestError};
 /// The outcomes with one payment reference, oldest first.
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct ReferenceMatches {
-    /// Each has only the matching transfers.
+    /// Each has only the matching transfers. Those that a final batch has rejected, and the instructions that have ended
+    /// unsettled, are in a `rejected` copy of their event.
     pub events: Vec<Event>,
     /// The queued transfers, trades and holds that can still settle.
     pub open_instructions: Vec<InstructionView>,
@@ -61,7 +62,9 @@ impl Client {
                 }
             }
             event.transfers.retain(|transfer| unquote_reference(&transfer.reference) == reference);
-            events.extend((!event.transfers.is_empty()).then_some(event));
+            event.rejected_transfers.retain(|transfer| unquote_reference(&transfer.reference) == reference);
+            let rejection = take_rejection(&mut event);
+            events.extend((!event.transfers.is_empty()).then_some(event).into_iter().chain(rejection));
             Ok::<_, RequestError>(())
         };
         self.scan_history(&account.address, from_height, account.height, add_event).await?;
@@ -119,4 +122,17 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Returns the legs of `event` that will move no funds, and that its `transfers` lack, as a rejected event.
+fn take_rejection(event: &mut Event) -> Option<Event> {
+    let mut transfers = std::mem::take(&mut event.rejected_transfers);
+    let is_listed = |id| event.transfers.iter().chain(&transfers).any(|transfer| transfer.payment_id == Some(id));
+    let has_failed = |view: &&InstructionView| !matches!(view.status, PaymentState::Final | PaymentState::Queued);
+    let views = event.instructions.iter().filter(has_failed).filter(|view| !is_listed(view.payment_id));
+    transfers.extend(Vec::from_iter(views.flat_map(|view| view.legs.clone())));
+    let payment_id = transfers.first()?.payment_id;
+    let reason =
+        event.payments.iter().find(|payment| Some(payment.payment_id) == payment_id).and_then(|payment| payment.reason);
+    Some(Event { status: Status::Rejected, reason, transfers, ..event.clone() })
 }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 
+use nilvara_api::Reason;
 use nilvara_types::{Asset, Instruction, OpeningBalance, PublicKey, Signature, Terms, TransactionBody};
 
 use super::*;
@@ -111,4 +112,27 @@ async fn held_funds_are_not_available() {
     node.finalize_transactions(&[node.sign_batch(0, 1, vec![payment])]);
     assert_refused(prepare_run(&node, &format_rows(0..2)).await, "of which holds lock");
     assert_eq!(pay_rows(&node, &format_rows(0..1)).await, [1, 0, 0]);
+}
+
+#[tokio::test]
+async fn search_by_reference_lists_a_rejected_row_of_a_final_batch_and_an_expired_one() {
+    let node = start_node();
+    let unfunded_transfer = |index| Transfer { amount: u64::MAX, ..create_row_transfer(index) };
+    let instruction = Instruction { not_before_ms: 0, terms: Terms::Transfer(unfunded_transfer(2)) };
+    let payments = vec![
+        Payment::new(PaymentId([0; 16]), None, Action::Transfer(create_row_transfer(0))),
+        Payment::new(PaymentId([1; 16]), None, Action::Transfer(unfunded_transfer(1))),
+        Payment::new(PaymentId([2; 16]), Some(60_000), Action::Queue(instruction.into())),
+    ];
+    node.finalize_transactions(&[node.sign_batch(0, 1, payments)]);
+    scheduling::advance_time(&node, scheduling::DAY);
+    for (index, expected) in [None, Some(Reason::InsufficientFunds), Some(Reason::Expired)].into_iter().enumerate() {
+        let matches =
+            create_client(&[&node]).find_transfers(&derive_address(0), &format!("INV-{index}"), 1).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(matches.events.iter().map(|event| (event.reason, event.transfers.len()))),
+            [(expected, 1)]
+        );
+        assert_eq!(matches.has_final_event(), expected.is_none());
+    }
 }

@@ -236,3 +236,27 @@ async fn row_that_has_expired_in_the_queue_is_reported_as_rejected() {
         scheduling::advance_time(&node, 3 * scheduling::DAY);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn overlapping_statements_book_vote_rewards_once() {
+    let node = start_node();
+    node.finalize_mempool();
+    let (client, mut amounts) = (create_client(&[&node]), std::collections::BTreeMap::new());
+    let mut total = 0.0;
+    for to_height in [1, 2] {
+        let writer = CamtStatement::new(CamtVersion::V02, TimeZone::UTC, IsoNames::default());
+        let mut statement =
+            Statement::read(&client, node.genesis().founders[0].key, 1..=to_height, writer).await.unwrap();
+        statement.read_period(&client, None, None).await.unwrap();
+        let mut bytes = Vec::new();
+        statement.write_document(&mut bytes).unwrap();
+        total = 0.0;
+        for entry in list_texts(str::from_utf8(&bytes).unwrap(), "Ntry") {
+            let amount: f64 = list_texts(entry, "Amt Ccy=\"NIL\"")[0].parse().unwrap();
+            amounts.insert(list_texts(entry, "AcctSvcrRef")[0].to_owned(), amount);
+            total += amount;
+        }
+    }
+    assert!((amounts.values().sum::<f64>() - total).abs() < 1e-9, "known issue: {amounts:?} for rewards of {total}");
+}

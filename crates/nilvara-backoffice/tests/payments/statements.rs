@@ -98,6 +98,7 @@ async fn statement_lists_the_settled_payments_of_a_batch_and_charges_its_fee_pay
             0,
             vec![
                 format!("outgoing final  -0.05 {first}"),
+                format!("outgoing {rejection} 0.00 {second}"),
                 format!("outgoing {rejection} 0.00 {fourth}"),
                 format!("fee {rejection} -0.000020 "),
             ],

@@ -265,6 +265,7 @@ async fn a_joined_node_answers_from_the_batches_of_a_peer() {
     let mut expected = look_up(&NodeClient::new(&source.url()).unwrap(), 0, &request).await.results;
     for index in [0, 1, 4] {
         expected[index].position.as_mut().unwrap().block_hash = None;
+        expected[index].timestamp_ms = None;
         expected[index].risk = list.results[index].risk.clone().filter(|risk| risk.vote_risk.is_none());
     }
     assert_eq!(list.results, expected);
