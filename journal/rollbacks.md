@@ -46,7 +46,7 @@ A client keeps the finality proof of the highest block that it has seen final, a
 | The node | Answers | And |
 |---|---|---|
 | Has reported the block | `contains` | Verifies no signature |
-| Is below it | `behind` | Is `syncing`, and signs nothing, until it has that height. The proof is stored, so a restart changes nothing |
+| Is below it | `behind` | Is `syncing`, and signs nothing, until it has that height. An engine that advances first gets `2Δ` for up to 24 heights. The proof is stored, so a restart changes nothing |
 | Has another block | `conflict` | Halts, as on any rival certificate |
 | Lacks the table of the proof's epoch | `unverifiable` | Changes nothing. The client still refuses it |
 

@@ -39,6 +39,8 @@ const MAX_UNAPPLIED_COUNT: usize = 2;
 const MINORITY_LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this time plus four block intervals without a new height, an empty node stops waiting for a snapshot above its checkpoint.
 const NETWORK_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long an advancing engine may commit nothing below a height that a peer has proven.
+const ENGINE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_OLD_CERTIFICATES: usize = 16;
 /// Each has one open request per peer, which counts toward the network's limit.
 const MAX_GAP_CHECKS: usize = 3;
@@ -92,8 +94,8 @@ pub struct Synchronizer {
     proven_height: u64,
     /// When `own_height` last advanced, or was not below `proven_height`.
     progress_time: Duration,
-    /// When `own_height` was last at or above the height that clients have proven.
-    client_lag_time: Duration,
+    /// The oldest height that clients have proven above `own_height`, and since when. Newer proofs may always be ahead.
+    client_lag: (u64, Duration),
     engine_progress: EngineProgress,
     /// The result of [`Downloader::compute_network_height`] at the last start of a job, and since when it has been that.
     network_height: (u64, Duration),
@@ -137,7 +139,7 @@ impl Synchronizer {
             own_height: 0,
             proven_height: 0,
             progress_time: Duration::ZERO,
-            client_lag_time: Duration::ZERO,
+            client_lag: (0, Duration::ZERO),
             engine_progress: EngineProgress::default(),
             network_height: (0, Duration::ZERO),
             failed_job_count: 0,
@@ -189,9 +191,6 @@ impl Synchronizer {
         if own_height > self.own_height || own_height >= self.proven_height {
             self.progress_time = now;
         }
-        if own_height >= self.client_proofs.get_required_height(&self.setup) {
-            self.client_lag_time = now;
-        }
         self.engine_progress.record_heights(now, &self.setup.genesis.parameters, committed_height, stored_height);
         if own_height > std::mem::replace(&mut self.own_height, own_height) {
             (self.failed_job_count, self.has_switched_job, self.has_unproven_ancestry) = (0, false, false);
@@ -209,6 +208,10 @@ impl Synchronizer {
         self.poll_rival_peers(history);
         let has_new_proof = !self.client_proofs.new_proofs.is_empty();
         let mut rivals = self.client_proofs.poll_conflicts(&self.setup, history, effects);
+        let required_height = self.client_proofs.get_required_height(&self.setup);
+        if own_height >= self.client_lag.0 || required_height < self.client_lag.0 {
+            self.client_lag = (required_height, now);
+        }
         rivals.extend(self.check_old_certificates(history));
         rivals.into_iter().for_each(|rival| self.report_conflict(rival));
         self.survey.compare_heights(&mut self.downloader, own_height);
@@ -272,7 +275,7 @@ impl Synchronizer {
     /// Returns the value for `Input::LaterBlocks`.
     pub fn get_later_blocks(&self) -> LaterBlocks {
         let (claims, is_behind) = (|| self.survey.list_claims(&self.downloader), self.is_behind_peers());
-        let is_overdue = !is_behind && !self.survey.is_recent(self.downloader.now, self.client_lag_time);
+        let is_overdue = !is_behind && !self.survey.is_recent(self.downloader.now, self.client_lag.1);
         LaterBlocks {
             claimed_height: claims().map(|(height, _)| height).max().unwrap_or(0),
             is_awaited: is_behind || claims().any(|(_, is_recent)| is_recent),
@@ -282,19 +285,22 @@ impl Synchronizer {
 
     fn is_behind_peers(&self) -> bool {
         self.checkpoint_height.is_none()
-            || self.own_height.max(self.get_engine_height(self.progress_time)) < self.proven_height
-                && !self.is_lag_left_to_engine()
+            || self.own_height.max(self.get_engine_height()) < self.proven_height && !self.is_lag_left_to_engine()
     }
 
     /// Returns the height that a client has proven, if the node must not sign below it.
     fn find_missing_client_height(&self) -> Option<u64> {
-        let height = self.own_height.max(self.recovery_base_height).max(self.get_engine_height(self.client_lag_time));
+        // A client can have a commit from a node with a faster link, `Δ` before the block and its payload arrive here.
+        let deadline = self.client_lag.1 + 2 * Duration::from_millis(self.setup.genesis.parameters.delay_bound_ms);
+        let engine_height = self.engine_progress.get_reachable_height(self.downloader.now, deadline);
+        let height = self.own_height.max(self.recovery_base_height).max(engine_height);
         Some(self.client_proofs.get_required_height(&self.setup)).filter(|required_height| *required_height > height)
     }
 
-    /// Returns the height up to which sync leaves the blocks to the engine, after a lag since `lag_time`.
-    fn get_engine_height(&self, lag_time: Duration) -> u64 {
-        if self.is_syncing { 0 } else { self.engine_progress.get_reachable_height(self.downloader.now, lag_time) }
+    /// Returns the height up to which sync leaves the blocks to the engine.
+    fn get_engine_height(&self) -> u64 {
+        let deadline = self.progress_time + ENGINE_GRACE_PERIOD;
+        if self.is_syncing { 0 } else { self.engine_progress.get_reachable_height(self.downloader.now, deadline) }
     }
 
     /// Returns whether the engine must sign despite `proven_height`. A faulty peer can withhold the blocks of a certificate that it
@@ -314,7 +320,7 @@ impl Synchronizer {
             _ => None,
         };
         let Self { own_height: height, proven_height, has_unproven_ancestry, .. } = *self;
-        (height.max(self.get_engine_height(self.progress_time)) < proven_height).then_some(SyncProgress {
+        (height.max(self.get_engine_height()) < proven_height).then_some(SyncProgress {
             height,
             proven_height,
             missing_chunk_count,
@@ -435,7 +441,7 @@ impl Synchronizer {
         if !ready!(self.poll_boundary_ancestors(history)) {
             self.end_job();
         }
-        let engine_height = self.get_engine_height(self.progress_time);
+        let engine_height = self.get_engine_height();
         let (setup, downloader) = (&self.setup, &mut self.downloader);
         match &mut self.job {
             Job::Idle => match self.select_job(history) {
@@ -501,6 +507,10 @@ impl Synchronizer {
 
     fn request_write(&mut self, effect: SyncEffect) {
         self.unapplied_count += 1;
+        self.engine_progress.synced_height = match &effect {
+            SyncEffect::StoreBatch(batch) => batch.proof.headers[0].height,
+            _ => self.proven_height,
+        };
         self.downloader.effects.push(effect);
     }
 

@@ -185,10 +185,23 @@ fn true_proofs_of_fresh_commits_neither_stop_a_level_node_nor_replace_its_engine
         assert!(!driver.syncing_changes.contains(&true), "is_client: {is_client}");
         if is_client {
             driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(source.proofs[&101].clone()));
-            driver.run_for(Duration::from_secs(2));
+            driver.run_for(Duration::from_secs(4));
             assert_eq!(driver.syncing_changes.last(), Some(&true));
         }
     }
+}
+
+#[test]
+fn clients_whose_proofs_are_always_a_message_delay_ahead_do_not_stop_the_node() {
+    let source = TestHistory::new(64, 16, 1).with_blocks(60, None);
+    let mut driver = Driver::new(TestHistory::new(64, 16, 1).with_blocks(1, None), Vec::new(), |_| ());
+    // The engine has yet to show that it advances.
+    driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(source.proofs[&17].clone()));
+    follow_engine(&mut driver, &source, 11..50, |driver, height| {
+        driver.synchronizer.handle_input(driver.now, SyncInput::ClientProof(source.proofs[&(height + 7)].clone()));
+    });
+    driver.syncing_changes.dedup();
+    assert_eq!(driver.syncing_changes, [true, false]);
 }
 
 #[test]
