@@ -28,6 +28,9 @@ pub struct RecoveryModel {
     pub max_begin_counts: [u64; HONEST_COUNT],
     /// Whether signer 0 can return from a copy of its disk, once.
     pub has_restore: bool,
+    /// Whether the operators truly confirm the loss of the signers that never begin. Those return and sign at any time.
+    /// Signer 0 is restored only after its approval, with its `key-state`.
+    pub is_confirmed: bool,
     pub weakening: Option<RecoveryWeakening>,
 }
 
@@ -50,6 +53,8 @@ pub enum RecoveryWeakening {
     FalseConfirmation,
     /// G6: a base at a boundary needs the weight only in the epoch that it closes.
     OneTable,
+    /// G8: a restored disk forgets the key's approval.
+    LostPromise,
 }
 
 #[derive(Debug)]
@@ -211,7 +216,7 @@ impl RecoveryModel {
             }
             let encoded = RecoveryProposal {
                 attacker_share: (faulty_weight * 1_000_000).div_ceil(total_weight) as u32,
-                needs_confirmation: self.is_weakened(RecoveryWeakening::FalseConfirmation),
+                needs_confirmation: self.is_confirmed || self.is_weakened(RecoveryWeakening::FalseConfirmation),
                 reporters: reporters.clone(),
                 ..RecoveryProposal::default()
             };
@@ -346,11 +351,15 @@ impl RecoveryModel {
     /// Rules R1 and R2 for signer 0.
     fn add_restore_steps(&self, state: &State, steps: &mut Vec<(Step, Option<State>)>) {
         let Some((reporters, highest_report)) = state.reports else {
-            for is_empty in [false, true] {
+            let has_approved = state.proposals.iter().any(|proposal| proposal.approvers & 1 != 0);
+            for is_empty in [false, true].into_iter().filter(|_| has_approved || !self.is_confirmed) {
                 let mut next = State { reports: Some(Default::default()), ..state.clone() };
                 let node = &mut next.nodes[0];
                 node.rules = SigningRules::new(Some(*node.rules.state()).filter(|_| !is_empty), false);
-                (node.context, node.pledge, node.has_approval) = (Context::default(), None, false);
+                // A recovery without a confirmation is safe even if the key has lost its `key-state`.
+                let has_promise = self.is_confirmed && !self.is_weakened(RecoveryWeakening::LostPromise);
+                (node.context, node.pledge, node.has_approval) = (Context::default(), None, has_promise);
+                node.rules.set_stopped(has_promise);
                 node.first_nonce = node.begin_count + 1;
                 steps.push((Step::Restore { is_empty }, Some(next)));
             }

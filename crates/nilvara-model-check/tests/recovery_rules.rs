@@ -11,6 +11,7 @@ const RESTORED_DISK: RecoveryModel = RecoveryModel {
     max_proposal_count: 1,
     max_begin_counts: [2, 1, 0],
     has_restore: true,
+    is_confirmed: false,
     weakening: None,
 };
 
@@ -54,4 +55,11 @@ fn two_recoveries_in_a_row_or_as_rivals_keep_one_history() {
     let model = RecoveryModel { max_proposal_count: 2, has_restore: false, ..RESTORED_DISK };
     assert_rules(RecoveryModel { max_begin_counts: [2, 2, 0], ..model }, 2, &[]);
     assert_rules(RecoveryModel { max_begin_counts: [2, 1, 1], ..model }, 1, &[BindingPledge]);
+}
+
+#[test]
+fn a_restored_survivor_of_a_confirmed_recovery_cannot_resume_with_the_returning_signers() {
+    let (weights, max_begin_counts) = ([[18, 18, 59, 5]; 2], [1, 1, 0]);
+    let model = RecoveryModel { weights, max_begin_counts, max_block_count: 3, is_confirmed: true, ..RESTORED_DISK };
+    assert_rules(model, 1, &[LostPromise]);
 }
