@@ -17,6 +17,8 @@ use crate::{Client, Error, VersionedFile};
 
 /// Limits the size of a receipt, and the number of times that its epoch proofs are verified.
 const MAX_FETCHED_STATE_COUNT: usize = 8;
+/// The version of a checkpoint file with a history and without `recovery_bases`.
+const HISTORY_VERSION: u32 = 2;
 /// A boundary with a larger signed share has a rival only if about two thirds of the weight are faulty, which no receipt withstands.
 const MAX_BOUNDARY_SHARE: f64 = 0.99;
 
@@ -61,8 +63,17 @@ pub struct TrustAnchor {
     work_history: Vec<EpochWork>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     boundary_timestamps_ms: Vec<u64>,
+    /// Of the checkpoint's epoch, as far as the node had it. Only a recovery that needs a confirmation can omit final blocks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    recovery_bases: Vec<RecoveryBase>,
     #[serde(skip)]
     confirmed_recoveries: ConfirmedRecoveries,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct RecoveryBase {
+    hash: Hash,
+    base_height: u64,
 }
 
 impl VersionedFile for Receipt {
@@ -77,8 +88,8 @@ impl VersionedFile for Receipt {
 impl VersionedFile for TrustAnchor {
     const NAME: &str = "checkpoint";
     const VERSION: u32 = 1;
-    /// Version 1 has no history.
-    const LAST_VERSION: u32 = 2;
+    /// Version 1 has no history. Version 3 has `recovery_bases`.
+    const LAST_VERSION: u32 = 3;
     const MAX_BYTES: usize = 16 << 20;
 }
 
@@ -98,6 +109,8 @@ pub enum ReceiptError {
     BeforeCheckpoint { epoch: u64, checkpoint_epoch: u64 },
     #[error("the receipt's history differs from the checkpoint of epoch {0}")]
     CheckpointMismatch(u64),
+    #[error("recovery {hash} has discarded the receipt's blocks above height {base_height}")]
+    Discarded { hash: Hash, base_height: u64 },
     #[error("the epoch proofs exceed the size limit of a receipt; start from a later checkpoint")]
     TooLarge,
     #[error("state_proofs is invalid, expected states of ascending epochs of the receipt")]
@@ -135,6 +148,7 @@ impl TrustAnchor {
             genesis,
             work_history: Vec::new(),
             boundary_timestamps_ms: Vec::new(),
+            recovery_bases: Vec::new(),
             confirmed_recoveries: ConfirmedRecoveries::new(),
         }
     }
@@ -147,9 +161,29 @@ impl TrustAnchor {
     }
 
     /// Returns the checkpoint whose table has signed `proof`, which is of this anchor's epoch.
-    fn verify_signatures(&self, proof: &FinalityProof) -> Result<Cow<'_, Checkpoint>, ProofError> {
+    fn verify_signatures(&self, proof: &FinalityProof) -> Result<Cow<'_, Checkpoint>, ReceiptError> {
+        for &RecoveryBase { hash, base_height } in &self.recovery_bases {
+            let is_kept = proof.headers[0].height <= base_height
+                || proof.recoveries.iter().any(|recovery| recovery.proposal.compute_hash() == hash);
+            check_condition(is_kept, ReceiptError::Discarded { hash, base_height })?;
+        }
         self.checkpoint().verify_signatures(proof, &self.confirmed_recoveries, verify_batch)?;
-        self.checkpoint().apply_recoveries(proof)
+        Ok(self.checkpoint().apply_recoveries(proof)?)
+    }
+
+    /// Records the recoveries of `proof`, which is of this anchor's epoch. That trusts none of them.
+    fn add_recovery_bases(&mut self, proof: &FinalityProof) -> Result<(), ProofError> {
+        let proposals = proof.recoveries.iter().map(|recovery| &recovery.proposal);
+        for proposal in proposals.filter(|proposal| proposal.needs_confirmation) {
+            self.checkpoint().check_finality_headers(proof)?;
+            self.checkpoint().verify_any_signers(proof, verify_batch)?;
+            let base = RecoveryBase { hash: proposal.compute_hash(), base_height: proposal.base_height };
+            if !self.recovery_bases.contains(&base) {
+                self.recovery_bases.push(base);
+                self.version = Self::LAST_VERSION;
+            }
+        }
+        Ok(())
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -192,8 +226,8 @@ impl TrustAnchor {
     fn advance_epoch(&mut self, proof: &EpochProof, checkpoint: Checkpoint) {
         let mut history = self.build_history();
         history.add_epoch(&self.genesis.parameters, &proof.finality.headers[0]);
-        self.version = if history.timestamps_ms.is_empty() { Self::VERSION } else { Self::LAST_VERSION };
-        self.checkpoint = Encoded(checkpoint);
+        self.version = if history.timestamps_ms.is_empty() { Self::VERSION } else { HISTORY_VERSION };
+        (self.checkpoint, self.recovery_bases) = (Encoded(checkpoint), Vec::new());
         (self.work_history, self.boundary_timestamps_ms) = (history.works.0, history.timestamps_ms);
     }
 
@@ -228,7 +262,14 @@ impl TrustAnchor {
             }
             let Some(Encoded(proof)) = proofs.next() else { break };
             let checkpoint = anchor.checkpoint().check_epoch_headers(proof)?;
-            let signers = anchor.verify_signatures(&proof.finality)?;
+            // The trusted checkpoint confirms the recoveries before it, since the chain must lead there.
+            let signers = match anchor.checkpoint().epoch < trusted.epoch {
+                true => {
+                    anchor.checkpoint().verify_any_signers(&proof.finality, verify_batch)?;
+                    anchor.checkpoint().apply_recoveries(&proof.finality)?
+                }
+                false => anchor.verify_signatures(&proof.finality)?,
+            };
             ambiguous_rate.take_if(|_| has_confirmed_recovery(&proof.finality));
             let signed_share = compute_signed_share(&signers.table, &proof.finality.certificate);
             let is_unique = (ambiguous_rate.is_none() && signed_share > MAX_BOUNDARY_SHARE)
@@ -237,7 +278,7 @@ impl TrustAnchor {
             anchor.advance_epoch(proof, checkpoint);
             if anchor.checkpoint().epoch == trusted.epoch {
                 check_condition(anchor.checkpoint() == trusted, ReceiptError::CheckpointMismatch(trusted.epoch))?;
-                ambiguous_rate = None;
+                (ambiguous_rate, anchor.recovery_bases) = (None, self.recovery_bases.clone());
             }
         }
         check_condition(states.next().is_none(), ReceiptError::InvalidStateProofs)?;
@@ -464,10 +505,27 @@ impl Client {
         while anchor.checkpoint().epoch < epoch {
             let proof = self.get_epoch_proof(anchor.checkpoint().epoch).await?;
             let checkpoint = anchor.checkpoint().check_epoch_headers(&proof).map_err(ReceiptError::from)?;
-            anchor.verify_signatures(&proof.finality).map_err(ReceiptError::from)?;
+            anchor.verify_signatures(&proof.finality)?;
             anchor.advance_epoch(&proof, checkpoint);
         }
+        if let Some(proof) = self.find_last_proof(anchor.checkpoint()).await? {
+            anchor.add_recovery_bases(&proof).map_err(ReceiptError::from)?;
+        }
         Ok(anchor)
+    }
+
+    /// Returns the proof of the highest final block in the epoch of `checkpoint`, if that has one.
+    async fn find_last_proof(&self, checkpoint: &Checkpoint) -> Result<Option<FinalityProof>, Error> {
+        let (epoch, end_height) = (checkpoint.epoch, checkpoint.get_end_height());
+        let start_height = end_height - checkpoint.epoch_length;
+        let fetched = self.call_any_node(|node| async move {
+            Ok(match node.get_status().await?.final_height {
+                height if height <= start_height => None,
+                height if height < end_height => Some(node.get_finality_proof(height).await?.proof.0),
+                _ => Some(node.get_epoch_proof(epoch).await?.finality),
+            })
+        });
+        Ok(fetched.await?)
     }
 
     async fn get_epoch_proof(&self, epoch: u64) -> Result<EpochProof, Error> {

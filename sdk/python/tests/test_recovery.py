@@ -31,6 +31,7 @@ def test_clients_continue_and_a_receipt_needs_the_confirmation(tmp_path: Path) -
 
         wait_until(lambda: len(hashes := list_proposal_hashes()) == 1 and None not in hashes)
         [proposal_hash] = filter(None, list_proposal_hashes())
+        base_height = json.loads(run_command("recovery", "status", *options[0], "--json"))["base_height"]
         for config in options:
             run_command("recovery", "approve", proposal_hash, *config, "--confirm-lost-signers")
         outcomes = [first_outcome, pending_call.result(), wallet.send_transfer(transfer, idempotency_key="after")]
@@ -41,6 +42,26 @@ def test_clients_continue_and_a_receipt_needs_the_confirmation(tmp_path: Path) -
         assert [outcome.risk.is_after_confirmed_recovery for outcome in outcomes[::2]] == [False, True]
         anchor = TrustAnchor.from_genesis(client.genesis).with_confirmed_recoveries([proposal_hash])
         (path := tmp_path / "receipt.json").write_text(client.get_receipt(outcomes[-1], anchor))
+        first_receipt = client.get_receipt(first_outcome, anchor)
+        first_height, epoch_length = json.loads(first_receipt)["summary"]["height"], anchor.checkpoint.epoch_length
+        recovery_anchor = client.advance_anchor(anchor, base_height // epoch_length)
+        checkpoint = json.loads(client.advance_anchor(anchor, (first_height - 1) // epoch_length).to_json())
+        later_epoch = base_height // epoch_length + 1
+        wait_until(lambda: client.pool.fetch_from_any("status")["final_height"] > later_epoch * epoch_length)
+        later_anchor = TrustAnchor.from_json(client.advance_anchor(anchor, later_epoch).to_json())
+        later_receipt = client.get_receipt(wallet.send_transfer(transfer, idempotency_key="later"), anchor)
+
+    verify_receipt(later_receipt, later_anchor)
+    assert TrustAnchor.from_json(recovery_anchor.to_json()).recovery_bases == ((proposal_hash, base_height),)
+    # These checkpoints are those of recoveries from backups, with and without the first payment.
+    checkpoint |= {"version": 3, "recovery_bases": [{"hash": proposal_hash, "base_height": first_height}]}
+    verify_receipt(first_receipt, TrustAnchor.from_json(json.dumps(checkpoint)))
+    checkpoint["recovery_bases"][0]["base_height"] -= 1
+    (checkpoint_path := tmp_path / "checkpoint.json").write_text(json.dumps(checkpoint))
+    (first_path := tmp_path / "first.json").write_text(first_receipt)
+    with pytest.raises(VerificationError, match="has discarded"):
+        verify_receipt(first_receipt, TrustAnchor.from_json(checkpoint_path.read_text()))
+    run_command("receipt", "verify", first_path, "--checkpoint", checkpoint_path, expected_exit_code=1)
 
     summary = verify_receipt(path.read_text(), anchor)
     with pytest.raises(VerificationError, match=proposal_hash):

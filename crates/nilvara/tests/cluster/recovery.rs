@@ -55,6 +55,7 @@ async fn a_pending_payment_settles_and_its_receipt_needs_the_confirmation() {
     let has_proposal = async || get_hash(&configs[0]).await.is_string() && get_hash(&configs[1]).await.is_string();
     wait_until("a proposal", TIMEOUT, has_proposal).await;
     let hash = get_hash(&configs[0]).await.as_str().unwrap().to_owned();
+    let base_height = run(format!("recovery status {}", configs[0])).await.unwrap()["base_height"].as_u64().unwrap();
     for config in &configs {
         run(format!("recovery approve {hash} {config} --confirm-lost-signers")).await.unwrap();
     }
@@ -81,4 +82,33 @@ async fn a_pending_payment_settles_and_its_receipt_needs_the_confirmation() {
             assert!(summary["signer_risk"].as_f64().unwrap() <= 1e-9, "{summary}");
         }
     }
+    let get_epoch = |outcome: &Value| (outcome["position"]["height"].as_u64().unwrap() - 1) / 20;
+    let create_checkpoint = async |name: &str, epoch: u64| {
+        run(format!("receipt checkpoint --epoch {epoch} --output {name} --confirm-recovery {hash} {node}"))
+            .await
+            .unwrap();
+        serde_json::from_slice::<Value>(&std::fs::read(directory.path().join(name)).unwrap()).unwrap()
+    };
+    let recovery_checkpoint = create_checkpoint("recovery.checkpoint", base_height / 20).await;
+    assert_eq!(
+        recovery_checkpoint["recovery_bases"],
+        serde_json::json!([{ "hash": hash, "base_height": base_height }])
+    );
+    create_checkpoint("later.checkpoint", get_epoch(&later)).await;
+    run("receipt verify later.json --checkpoint later.checkpoint".into()).await.unwrap();
+
+    // A starting node's first answer already has the assumptions of its chain.
+    devnet.kill_node(0).unwrap();
+    let id = later["id"].as_str().unwrap().parse().unwrap();
+    let look_up_payment = async {
+        loop {
+            match client.get_transaction(&id, Default::default()).await {
+                Ok(status) if status.position.is_some() => break serde_json::to_value(status).unwrap(),
+                _ => tokio::task::yield_now().await,
+            }
+        }
+    };
+    let (restarted, outcome) = tokio::join!(devnet.restart_node(0), tokio::time::timeout(TIMEOUT, look_up_payment));
+    restarted.unwrap();
+    assert_eq!(outcome.unwrap()["assumptions"], later["assumptions"]);
 }

@@ -224,6 +224,12 @@ class Client:
         last_epoch = self.pool.fetch_from_any("checkpoint")["epoch"] if epoch is None else epoch
         for next_epoch in range(anchor.checkpoint.epoch, last_epoch):
             anchor, _ = anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)])
+        epoch_length, final_height = anchor.checkpoint.epoch_length, self.pool.fetch_from_any("status")["final_height"]
+        offset = final_height - anchor.checkpoint.epoch * epoch_length
+        if offset >= epoch_length:
+            return anchor.add_recovery_bases(self._get_epoch_proof(anchor.checkpoint.epoch))
+        if offset > 0:
+            return anchor.add_recovery_bases(self.pool.fetch_from_any(f"blocks/{final_height}/proof")["proof"])
         return anchor
 
     def _find_state_proof(self, epoch: int) -> str | None:

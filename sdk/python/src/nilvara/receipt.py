@@ -43,6 +43,8 @@ MAX_BOUNDARY_SHARE = 0.99
 MAX_FETCHED_STATE_COUNT = 8
 # A checkpoint file of version 1 has no history.
 WORK_HISTORY_VERSION = 2
+# This version has `recovery_bases`.
+RECOVERY_BASES_VERSION = 3
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
 # The transaction index in three bytes and the payment index in the fourth, then the reason.
 REJECTION_LAYOUT = struct.Struct("<IB")
@@ -86,6 +88,8 @@ class TrustAnchor:
     history: ProofHistory = field(default_factory=ProofHistory)
     # Not part of the file.
     confirmed_recoveries: frozenset[str] = frozenset()
+    # The hash and the base height of each recovery of the checkpoint's epoch that may have omitted final blocks.
+    recovery_bases: tuple[tuple[str, int], ...] = ()
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
@@ -96,13 +100,15 @@ class TrustAnchor:
     @classmethod
     def from_json(cls, text: str | bytes) -> Self:
         with convert_errors("checkpoint", VerificationError):
-            document = parse_versioned_json(text, (FORMAT_VERSION, WORK_HISTORY_VERSION))
+            document = parse_versioned_json(text, (FORMAT_VERSION, WORK_HISTORY_VERSION, RECOVERY_BASES_VERSION))
             works = tuple((int(value), int(peak), int(age)) for value, peak, age in document.get("work_history", ()))
             history = ProofHistory(works, tuple(map(int, document.get("boundary_timestamps_ms", ()))))
             checkpoint = decode_hex(document["checkpoint"], Checkpoint.from_reader)
             anchor = cls(Genesis(document["genesis"]), checkpoint, history)
             anchor.genesis.verify_network_id(anchor.checkpoint.network_id.hex())
-            return anchor if checkpoint.epoch else replace(cls.from_genesis(anchor.genesis), checkpoint=checkpoint)
+            bases = tuple((str(base["hash"]), int(base["base_height"])) for base in document.get("recovery_bases", ()))
+            anchor = anchor if checkpoint.epoch else cls.from_genesis(anchor.genesis)
+            return replace(anchor, checkpoint=checkpoint, recovery_bases=bases)
 
     def to_json(self) -> str:
         checkpoint = self.checkpoint.to_bytes().hex()
@@ -113,7 +119,28 @@ class TrustAnchor:
                 "work_history": self.history.works,
                 "boundary_timestamps_ms": self.history.timestamps_ms,
             }
+        if self.recovery_bases:
+            bases = [{"hash": hash, "base_height": height} for hash, height in self.recovery_bases]
+            document |= {"version": RECOVERY_BASES_VERSION, "recovery_bases": bases}
         return format_json(document)
+
+    def add_recovery_bases(self, proof: str) -> Self:
+        """Records the recoveries of the finality or epoch `proof` of this anchor's epoch. That trusts none of them."""
+        with convert_errors("proof", VerificationError):
+            recoveries = [recovery for recovery in _read_finality(proof).recoveries if recovery.needs_confirmation]
+            if recoveries:
+                self.checkpoint.verify_finality(Reader(bytes.fromhex(proof)))
+        bases = [(recovery.hash.hex(), recovery.base_height) for recovery in recoveries]
+        return replace(self, recovery_bases=tuple(dict.fromkeys([*self.recovery_bases, *bases])))
+
+    def check_recovery_bases(self, proof: FinalityProof) -> None:
+        """Refuses a block of this anchor's epoch that one of its recoveries has omitted."""
+        hashes = {recovery.hash.hex() for recovery in proof.recoveries}
+        for hash, base_height in self.recovery_bases:
+            verify_condition(
+                proof.headers[0].height <= base_height or hash in hashes,
+                f"recovery {hash} has discarded the receipt's blocks above height {base_height}",
+            )
 
     def with_confirmed_recoveries(self, proposal_hashes: Iterable[str]) -> Self:
         """Also trusts the operators' statement, in each of these recoveries, that the other signers were lost."""
@@ -170,7 +197,10 @@ class TrustAnchor:
                 checkpoint.verify_state(states_by_epoch[checkpoint.epoch])
             is_consistent = checkpoint.epoch != trusted.epoch or checkpoint == trusted
             verify_condition(is_consistent, f"its history differs from the checkpoint of epoch {trusted.epoch}")
-            self.check_confirmations(finality := _read_finality(proof))
+            anchor.check_recovery_bases(finality := _read_finality(proof))
+            # The trusted checkpoint confirms the recoveries before it, since the chain must lead there.
+            if checkpoint.epoch > trusted.epoch:
+                self.check_confirmations(finality)
             signing = anchor.checkpoint.apply_recoveries(finality)
             signed_share = compute_signed_share(signing, finality)
             ambiguous_rate = None if finality.needs_confirmation else ambiguous_rate
@@ -181,7 +211,8 @@ class TrustAnchor:
             )
             ambiguous_rate = None if is_unique else compute_ambiguous_rate(self.genesis, signing, ambiguous_rate)
             history = append_epoch(self.genesis, anchor.history, finality.headers[0])
-            anchor = replace(anchor, checkpoint=checkpoint, history=history)
+            bases = self.recovery_bases if checkpoint.epoch == trusted.epoch else ()
+            anchor = replace(anchor, checkpoint=checkpoint, history=history, recovery_bases=bases)
         for state in states:
             self.check_confirmations(state.finality)
         epoch = anchor.checkpoint.epoch
@@ -226,6 +257,7 @@ def build_receipt(
         decode_hex(proof["finality"], anchor.checkpoint.verify_finality),
         _read_finality(proof["finality"]),
     )
+    anchor.check_recovery_bases(finality)
     anchor.check_confirmations(finality)
     genesis, checkpoint = anchor.genesis, anchor.checkpoint.apply_recoveries(finality)
     transaction, transfers = decode_hex(proof["transaction"], lambda reader: read_transaction(reader, genesis))
