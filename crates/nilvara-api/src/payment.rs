@@ -170,6 +170,9 @@ pub struct PaymentList {
     #[serde_as(as = "serde_with::DisplayFromStr")]
     #[schema(value_type = String)]
     pub operation_fee: u64,
+    /// The node's clock minus `ledger_time_ms`. Nodes of earlier releases omit it.
+    #[serde(default)]
+    pub age_seconds: Option<f64>,
     /// Null while finality advances. Otherwise other nodes may have later outcomes.
     pub withheld_reason: Option<Reason>,
     /// One result per id, in the order of the request.

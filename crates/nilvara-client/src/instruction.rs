@@ -24,7 +24,7 @@ impl Wallet {
         options: PaymentOptions,
     ) -> Result<PaymentOutcome, Error> {
         let id = PaymentId::from_idempotency_key(idempotency_key)?;
-        let options = PaymentOptions { refuses_paid_rows: true, ..options };
+        let options = PaymentOptions { refuses_paid_rows: true, validity: Some(duration), ..options };
         Ok(self
             .send_payment(create_instruction(id, Terms::Transfer(transfer), not_before_ms, duration), options)
             .await?)
@@ -39,7 +39,8 @@ impl Wallet {
         options: WaitOptions,
     ) -> Result<PaymentOutcome, Error> {
         let id = PaymentId::from_idempotency_key(idempotency_key)?;
-        Ok(self.send_payment(create_instruction(id, Terms::Hold(transfer), 0, duration), options.into()).await?)
+        let options = PaymentOptions { validity: Some(duration), ..options.into() };
+        Ok(self.send_payment(create_instruction(id, Terms::Hold(transfer), 0, duration), options).await?)
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use nilvara_api::{
@@ -21,9 +21,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, NodeClient, PaymentError, PaymentFailure, PaymentObserver, PaymentOptions, PaymentOutcome, PaymentReport,
-    PaymentResult, RequestError, SettlementFailure,
+    PaymentResult, RequestError, SettlementFailure, add_duration,
+    clock::measure_clock_offset_ms,
     failover::{Failover, MIN_BACKOFF, POLL_WAIT, STATUS_BYTES},
     freshness::{CONFIRMATION_POLL_INTERVAL, Confirmation, can_be_outdated, check_advancing},
+    get_clock_ms,
     lookup::check_completeness,
     paid_rows::{RowState, compute_row_id, find_invoice_transfer},
     settlement::check_max_risk,
@@ -59,6 +61,7 @@ impl From<PaymentOptions> for GroupOptions {
             keeps_first_outcome,
             waits_for_resolution,
             refuses_paid_rows,
+            validity: _,
         } = options;
         Self {
             max_risk: wait.max_risk,
@@ -75,6 +78,8 @@ impl From<PaymentOptions> for GroupOptions {
 #[derive(Debug)]
 pub(crate) struct Entry {
     pub payment: Payment,
+    /// See [`PaymentOptions::validity`].
+    pub validity: Option<Duration>,
     content_hash: ContentHash,
     /// The id of the row that must be unpaid, until the first attempt is signed.
     row_id: Option<PaymentId>,
@@ -103,6 +108,7 @@ impl Entry {
         let (content_hash, observer) = (payment.action.compute_content_hash(), Some(observer));
         Self {
             payment,
+            validity: None,
             content_hash,
             row_id: None,
             index,
@@ -224,6 +230,8 @@ pub(crate) struct Group {
     attempts: Vec<Attempt>,
     failover: Failover,
     confirmation: Confirmation,
+    /// What the nodes have shown the local clock to lack.
+    clock_offset_ms: i64,
     /// The nodes that lack history for some id.
     incomplete_urls: BTreeSet<String>,
 }
@@ -243,6 +251,7 @@ impl Group {
             attempts: Vec::new(),
             failover,
             confirmation: Confirmation::default(),
+            clock_offset_ms: 0,
             incomplete_urls: BTreeSet::new(),
         }
     }
@@ -266,6 +275,7 @@ impl Group {
             attempts,
             failover,
             confirmation: Confirmation::default(),
+            clock_offset_ms: 0,
             incomplete_urls: BTreeSet::new(),
         }
     }
@@ -303,6 +313,7 @@ impl Group {
         let completeness = check_completeness(&node, &list, self.options.from_height);
         let advancement = check_advancing(&node, &list, seen_height);
         self.prepare_confirmation(&list);
+        self.correct_clock(&list);
         let mut steps = Vec::from_iter(
             self.entries.iter().zip(&list.results).map(|(entry, status)| self.select_step(entry, status, &list)),
         );
@@ -401,6 +412,24 @@ impl Group {
         legacy_rows.map(drop)
     }
 
+    fn get_time_ms(&self) -> u64 {
+        get_clock_ms().saturating_add_signed(self.clock_offset_ms)
+    }
+
+    /// If the local clock is wrong, recomputes each deadline that was derived from it and is not signed yet.
+    fn correct_clock(&mut self, list: &PaymentList) {
+        let Some(offset_ms) = measure_clock_offset_ms(list, self.client.get_confirmation_timeout()) else { return };
+        self.clock_offset_ms = offset_ms;
+        let time_ms = self.get_time_ms();
+        for entry in self.entries.iter_mut().filter(|entry| offset_ms != 0 && entry.attempt_indexes.is_empty()) {
+            if let Some(validity) = entry.validity.take() {
+                let start_ms =
+                    entry.payment.action.find_instruction().map_or(0, |instruction| instruction.not_before_ms);
+                entry.payment.deadline_ms = Some(add_duration(time_ms.max(start_ms), validity));
+            }
+        }
+    }
+
     /// Lets the block of an attempt's outcome count as new, so that reporting it takes no further round of finality.
     fn prepare_confirmation(&mut self, list: &PaymentList) {
         for (entry, status) in self.entries.iter().zip(&list.results) {
@@ -430,7 +459,7 @@ impl Group {
             .iter()
             .filter(|entry| !entry.is_closing && self.signer.is_some())
             .filter_map(Entry::get_close_time_ms);
-        let close_delay_ms = close_times.min().map_or(u64::MAX, |time_ms| time_ms.saturating_sub(get_clock_ms()));
+        let close_delay_ms = close_times.min().map_or(u64::MAX, |time_ms| time_ms.saturating_sub(self.get_time_ms()));
         let wait = may_wait.then(|| POLL_WAIT.min(Duration::from_millis(close_delay_ms.saturating_add(1))));
         let (sender, request, max_risk) = (&self.sender, &request, self.options.max_risk);
         let look_up = |node: NodeClient, wait| async move {
@@ -519,7 +548,7 @@ impl Group {
         };
         // The local clock is ahead of the last final block, so a close takes one round of finality instead of two.
         let is_close = entry.is_closing
-            || entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms.max(get_clock_ms()));
+            || entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms.max(self.get_time_ms()));
         if let Some(&index) = entry.attempt_indexes.last()
             && is_valid_from(self.attempts[index].get_batch().checked_height)
             && self.attempts[index].operation_fee >= Some(list.operation_fee)
@@ -692,9 +721,4 @@ impl Group {
 fn needs_sender(error: &ApiError, can_sign: bool) -> bool {
     let is_outdated = error.code == ErrorCode::OutdatedBatch || (can_sign && error.code == ErrorCode::OutdatedFee);
     error.code.depends_on_state() || !(error.retryable || is_outdated)
-}
-
-/// Returns the local time in milliseconds since the Unix epoch.
-pub fn get_clock_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_millis() as u64)
 }

@@ -1,6 +1,6 @@
 //! The options and results of a payment with an id.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use nilvara_api::{PaymentState, PaymentStatus, Position, Reason, Risk, TransactionStatus};
 use nilvara_types::{Amount, PaymentId, TransactionId};
@@ -25,6 +25,9 @@ pub struct PaymentOptions {
     /// Fails with [`PaymentFailure::PaidRow`] instead of paying the recipient, asset and reference of a row that `nilvara pay` has
     /// paid without a key. A transfer with a reference is then signed only while finality advances.
     pub refuses_paid_rows: bool,
+    /// Set if the payment's deadline is this long after the local time, or after its `not_before_ms`. If a node shows that the
+    /// local clock is wrong, the deadline counts from the node's.
+    pub validity: Option<Duration>,
 }
 
 impl From<WaitOptions> for PaymentOptions {

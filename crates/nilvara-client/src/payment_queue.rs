@@ -86,6 +86,7 @@ impl Wallet {
 
     fn enqueue_entries(&self, mut entries: Vec<Entry>, options: PaymentOptions) {
         entries.retain_mut(|entry| {
+            entry.validity = options.validity;
             let result = self.check_payment(&entry.payment).map_err(|cause| entry.fail(PaymentFailure::Invalid(cause)));
             result.is_ok()
         });

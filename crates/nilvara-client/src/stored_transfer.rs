@@ -89,7 +89,8 @@ impl Wallet {
     }
 
     async fn finish_transfer(&self, stored: StoredTransfer, options: WaitOptions) -> Result<PaymentOutcome, Error> {
-        let result = self.settle_transfer(&stored, self.compute_deadline_ms(), options.into(), || {}).await;
+        let options = PaymentOptions { validity: self.validity, ..options.into() };
+        let result = self.settle_transfer(&stored, self.compute_deadline_ms(), options, || {}).await;
         if !result.as_ref().is_err_and(|error| stored.is_unresolved(error)) {
             // A remaining file refuses identical calls, which is safe, while an error would hide the outcome.
             let _ = stored.remove_file();

@@ -85,7 +85,12 @@ impl Wallet {
     ) -> Result<PaymentOutcome, Error> {
         let id = PaymentId::from_idempotency_key(idempotency_key)?;
         let payment = Payment::new(id, self.compute_deadline_ms(), Action::Transfer(transfer));
-        Ok(self.send_payment(payment, PaymentOptions { refuses_paid_rows: true, ..options.into() }).await?)
+        Ok(self
+            .send_payment(
+                payment,
+                PaymentOptions { refuses_paid_rows: true, validity: self.validity, ..options.into() },
+            )
+            .await?)
     }
 
     pub(crate) fn compute_deadline_ms(&self) -> Option<u64> {

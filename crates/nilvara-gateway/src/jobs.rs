@@ -40,8 +40,8 @@ struct Answer {
     is_confirming: bool,
 }
 
-/// The content hash, the deadline and `max_risk`.
-type JobKey = (ContentHash, Option<u64>, Option<f64>);
+/// The content hash, the deadline or else the duration from which it was computed, and `max_risk`.
+type JobKey = (ContentHash, Option<u64>, Option<Duration>, Option<f64>);
 type JobEntries = SmallVec<[(JobKey, watch::Receiver<Answer>); 1]>;
 
 /// The wallet owns it.
@@ -109,15 +109,17 @@ impl JobHandle {
     }
 }
 
-/// Joins the job with the same `payment` and `max_risk`, or starts one. `payment` has passed the wallet's check.
+/// Joins the job with the same `payment` and `max_risk`, or starts one. `payment` has passed the wallet's check. For
+/// `validity`, see [`PaymentOptions`].
 pub fn start_job(
     context: &Arc<Context>,
-    payment: Payment,
+    (payment, validity): (Payment, Option<Duration>),
     max_risk: Option<f64>,
     max_checked_height: Option<u64>,
 ) -> Result<JobHandle> {
     let (table, id, is_cancellation) = (&context.jobs, payment.id, payment.action == Action::Cancel);
-    let key = (payment.action.compute_content_hash(), payment.deadline_ms, max_risk);
+    let key =
+        (payment.action.compute_content_hash(), payment.deadline_ms.filter(|_| validity.is_none()), validity, max_risk);
     let mut jobs = table.jobs.lock();
     if let Some((_, answers)) = jobs.get(&id).and_then(|entries| entries.iter().find(|entry| entry.0 == key)) {
         return Ok(JobHandle { id, answers: answers.clone(), _permit: Some(table.waiters.acquire_permit(1)?) });
@@ -130,7 +132,7 @@ pub fn start_job(
     let job = Job { context: context.clone(), id, key, start_time: Instant::now(), _permit, answers: sender };
     // A cancellation must also claim an id whose attempt was rejected, since other clients of the account may retry that.
     let wait = WaitOptions { timeout: JOB_TIMEOUT, max_risk };
-    let options = PaymentOptions { keeps_first_outcome: !is_cancellation, max_checked_height, ..wait.into() };
+    let options = PaymentOptions { keeps_first_outcome: !is_cancellation, max_checked_height, validity, ..wait.into() };
     context.wallet.start_payment(payment, options, Arc::new(job));
     Ok(JobHandle { id, answers, _permit: None })
 }

@@ -36,6 +36,7 @@ use crate::{
     payments::forward_final_heights,
     response_body::limit_response,
     routes::build_router,
+    visibility::INITIAL_REASON,
 };
 
 /// Closes a connection that is idle, or whose request header arrives too slowly.
@@ -144,7 +145,7 @@ impl Server {
     async fn handle_request(&self, request: Request<Incoming>) -> Result<Response> {
         self.check_host(&request)?;
         let activity = ActivityGuard::begin_request();
-        let Ok(response) = self.router.call(request).await;
+        let Ok(response) = INITIAL_REASON.scope(self.context.get_withheld_reason(), self.router.call(request)).await;
         limit_response(self.context.clone(), response, activity)
     }
 

@@ -19,6 +19,17 @@ use crate::{
 /// Unless the node is syncing, it reports a block right after the ledger has applied it.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
+tokio::task_local! {
+    /// The node's `withheld_reason` when the current request began.
+    pub static INITIAL_REASON: Option<Reason>;
+}
+
+/// Returns the time since the ledger time `timestamp_ms`, by the node's clock.
+pub fn compute_age_seconds(timestamp_ms: u64) -> f64 {
+    let age = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(timestamp_ms));
+    age.as_millis() as f64 / 1000.0
+}
+
 impl Context {
     pub fn get_final_height(&self) -> u64 {
         self.finality.borrow().height
@@ -46,6 +57,14 @@ impl Context {
     pub fn get_withheld_reason(&self) -> Option<Reason> {
         let halted = self.get_halt_height().map(|_| Reason::Halted);
         halted.or(self.backend.get_consensus_status().withheld_reason.map(Reason::from))
+    }
+
+    /// Returns the `withheld_reason` of an answer at `height`. The node may have caught up since the request read that height.
+    pub fn get_answer_reason(&self, height: u64) -> Option<Reason> {
+        self.get_withheld_reason().or_else(|| {
+            let was_withheld = INITIAL_REASON.try_with(Option::is_some).unwrap_or(false);
+            (was_withheld && height < self.get_final_height()).then_some(Reason::Syncing)
+        })
     }
 
     fn is_syncing(&self) -> bool {
@@ -133,9 +152,8 @@ impl Context {
 
     /// Describes a response that reflects the reported blocks up to `final_height`, whose block has `timestamp_ms`.
     pub fn build_freshness(&self, final_height: u64, timestamp_ms: u64) -> Freshness {
-        let age = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(timestamp_ms));
-        let age_seconds = age.as_millis() as f64 / 1000.0;
-        Freshness { final_height, age_seconds, withheld_reason: self.get_withheld_reason() }
+        let age_seconds = compute_age_seconds(timestamp_ms);
+        Freshness { final_height, age_seconds, withheld_reason: self.get_answer_reason(final_height) }
     }
 
     pub fn read_timestamp_ms(&self, height: u64) -> Result<u64> {

@@ -105,3 +105,11 @@ def test_instruction_that_a_change_of_keys_has_voided_is_not_reported_as_queued(
     node.view["reason"], node.is_advancing = "keys_changed", True
     with pytest.raises(UnresolvedError):
         wallet.create_hold(TRANSFER, 60, idempotency_key="a", timeout=1)
+
+
+def test_deadline_counts_from_the_time_of_the_node_if_the_local_clock_is_ahead(nodes: list[ScriptedNode]) -> None:
+    node, ledger_time_ms = nodes[0], round((time.time() - 7_200) * 1000)
+    node.view, node.on_batch = {"status": "not_found"}, lambda batch: node.record_outcome("queued", batch)
+    node.head |= {"ledger_time_ms": ledger_time_ms, "age_seconds": 2.0}
+    Wallet(Client(node.url, node.genesis), KEY).create_hold(TRANSFER, 600, idempotency_key="a")
+    assert 600_000 < node.batches[0].payments[0].deadline_ms - ledger_time_ms < 660_000

@@ -345,3 +345,17 @@ async fn a_second_trade_offer_with_equal_terms_is_a_duplicate() {
         assert_eq!(outcome.unwrap().describe_state(), expected);
     }
 }
+
+#[tokio::test]
+async fn a_hold_lasts_its_duration_although_the_local_clock_is_wrong() {
+    let node = start_node();
+    // The node's clock is the local one, so only a ledger time ahead of both can differ from it.
+    pass_deadlines(&node);
+    let start_ms = node.finalize_mempool().block.header().timestamp_ms;
+    let wallet = open_wallet(&node, 0);
+    let outcome = node.finalize_until(wallet.create_hold(create_transfer(1, 5), KEY, DURATION, WAIT)).await.unwrap();
+    assert_eq!(outcome.status, PaymentState::Queued);
+    let page = wallet.client().list_instructions(&derive_address(0), &InstructionQuery::default()).await.unwrap();
+    let duration = Duration::from_millis(page.instructions[0].deadline_ms - start_ms);
+    assert!((DURATION..DURATION * 3 / 2).contains(&duration), "{duration:?}");
+}

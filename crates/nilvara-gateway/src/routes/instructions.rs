@@ -94,7 +94,7 @@ pub async fn create_decision(
         Err(error) => return convert_decision_error(id, error),
     };
     let payment = Payment::new(id, None, Action::Decide(decision));
-    let view = query.run_job(&context, payment, Some(target.checked_height)).await?;
+    let view = query.run_job(&context, (payment, None), Some(target.checked_height)).await?;
     if let Some(position) = view.position.filter(|_| view.status == Status::Final && view.is_repeated) {
         let check = timeout(search_timeout, context.client().check_earlier_decision(&decision, position.height));
         if let Err(error) = check.await.unwrap_or(Err(Error::Timeout)) {

@@ -44,7 +44,7 @@ impl WaitQuery {
     pub async fn run_job(
         &self,
         context: &Arc<Context>,
-        payment: Payment,
+        payment: (Payment, Option<Duration>),
         checked_height: Option<u64>,
     ) -> Result<PaymentView> {
         start_job(context, payment, self.max_risk, checked_height)?
@@ -91,7 +91,13 @@ pub struct PaymentRequest {
 }
 
 impl PaymentRequest {
-    fn into_payment(self, context: &Context, token: &Token, idempotency_key: &str) -> Result<Payment> {
+    /// Also returns the duration from which the payment's deadline is computed.
+    fn into_payment(
+        self,
+        context: &Context,
+        token: &Token,
+        idempotency_key: &str,
+    ) -> Result<(Payment, Option<Duration>)> {
         let Self { recipient, asset, amount, reference, deadline_ms, queue, not_before_ms, hold } = self;
         let id = token.derive_payment_id(idempotency_key)?;
         let asset = context.client().genesis().parse_asset(&asset).map_err(create_malformed_error)?;
@@ -109,7 +115,7 @@ impl PaymentRequest {
             }
         };
         context.wallet.check_payment(&payment).map_err(create_malformed_error)?;
-        Ok(payment)
+        Ok((payment, queue.or(hold)))
     }
 }
 
@@ -260,5 +266,5 @@ pub async fn cancel_payment(
     Query(query): Query<WaitQuery>,
 ) -> Result<PaymentView> {
     token.check_scope(&[Scope::Cancel])?;
-    query.run_job(&context, Payment::new(token.derive_payment_id(&key)?, None, Action::Cancel), None).await
+    query.run_job(&context, (Payment::new(token.derive_payment_id(&key)?, None, Action::Cancel), None), None).await
 }

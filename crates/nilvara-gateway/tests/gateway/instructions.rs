@@ -140,3 +140,12 @@ async fn a_fee_payer_gets_no_event_of_a_hold_between_other_accounts() {
     assert_eq!(Vec::from_iter(events.iter().map(|event| &event["type"])), ["fee"]);
     assert!(events[0]["id"].as_str().unwrap().ends_with("-00001"), "the id must equal that of earlier releases");
 }
+
+#[tokio::test]
+async fn repetitions_of_a_pending_instruction_share_one_job() {
+    let (node, body) = (start_node(), create_instruction_body(5, "queue"));
+    let gateway = TestGateway::start_with(&node, TOKEN, &["--max-pending-payments", "1"]).await;
+    for _ in 0..3 {
+        assert_eq!(gateway.post_payment("first", &body, "10ms").await.0, 202);
+    }
+}

@@ -297,7 +297,8 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
         checked_height: answer.checked_height,
         ledger_time_ms: answer.ledger_time_ms,
         operation_fee: context.backend.ledger().get_fee_schedule().get_fee(answer.checked_height + 1),
-        withheld_reason: context.get_withheld_reason(),
+        age_seconds: Some(crate::visibility::compute_age_seconds(answer.ledger_time_ms)),
+        withheld_reason: context.get_answer_reason(answer.checked_height),
         results: answer.records.into_iter().zip(ids).map(build_status).collect(),
     }
 }

@@ -134,7 +134,11 @@ pub async fn find_references(
             let mut list = list.ok_or_else(create_limit_error)?;
             list.unstable_transfers.append(&mut truncated_transfers);
             context.check_not_withdrawn(checked_height)?;
-            return Ok(ReferenceList { checked_height, withheld_reason: context.get_withheld_reason(), ..list });
+            return Ok(ReferenceList {
+                checked_height,
+                withheld_reason: context.get_answer_reason(checked_height),
+                ..list
+            });
         }
     }
 }

@@ -199,3 +199,26 @@ async fn an_unconfirmed_history_answers_unknown_for_a_status_and_refuses_the_oth
         assert_eq!(get_json(&node, &format!("/v1/{path}")).await.1["error"]["code"], "syncing", "{path}");
     }
 }
+
+#[tokio::test]
+async fn an_answer_from_before_a_catch_up_keeps_a_withheld_reason() {
+    let (node, client) = start_node();
+    let node = std::sync::Arc::new(node);
+    node.finalize_mempool();
+    for read_count in 0..12 {
+        node.set_status_hook(|| {});
+        node.update_consensus(|status| {
+            status.withheld_reason = Some(nilvara_types::PendingReason::InsufficientSigners)
+        });
+        let old_height = node.finalize_mempool().block.height();
+        let (weak_node, mut read_indexes) = (std::sync::Arc::downgrade(&node), 0..);
+        node.set_status_hook(move || {
+            if let Some(node) = weak_node.upgrade().filter(|_| read_indexes.next() == Some(read_count)) {
+                node.finalize_mempool();
+                node.update_consensus(|status| status.withheld_reason = None);
+            }
+        });
+        let account = client.get_account(&derive_address(0)).await.unwrap();
+        assert!(account.height > old_height || account.freshness.withheld_reason.is_some(), "{read_count}");
+    }
+}

@@ -136,8 +136,11 @@ impl Arguments {
 
     fn compute_deadline_ms(&self) -> Option<u64> {
         let start_ms = get_clock_ms().max(self.queue.get_not_before_ms().unwrap_or(0));
-        let validity = self.expires_in.or(self.queue.queue).or(self.hold);
-        self.deadline.or(validity.map(|validity| add_duration(start_ms, validity)))
+        self.deadline.or(self.get_validity().map(|validity| add_duration(start_ms, validity)))
+    }
+
+    fn get_validity(&self) -> Option<Duration> {
+        self.expires_in.or(self.queue.queue).or(self.hold)
     }
 
     fn create_action(&self, transfer: Transfer) -> Action {
@@ -205,7 +208,12 @@ impl Run {
     async fn settle_transfer(mut self, arguments: &Arguments, start_time: Instant) -> Result<()> {
         let wait = arguments.wait.to_options().subtract_elapsed(start_time);
         let waits_for_resolution = !arguments.no_wait && arguments.hold.is_none();
-        let options = PaymentOptions { skips_outcome: arguments.no_wait, waits_for_resolution, ..wait.into() };
+        let options = PaymentOptions {
+            skips_outcome: arguments.no_wait,
+            waits_for_resolution,
+            validity: arguments.get_validity(),
+            ..wait.into()
+        };
         let shutdown = listen_for_shutdown().map_err(|error| UnresolvedOutcome(error.into()))?;
         let result = tokio::select! {
             result = self.send_transfer(arguments.compute_deadline_ms(), options) => result,

@@ -29,6 +29,11 @@ class LedgerHead(NamedTuple):
     ledger_time_ms: int
     operation_fee: int
     withheld_reason: str | None = None
+    # What the node has shown a wrong local clock to lack.
+    clock_offset_ms: int = 0
+
+    def get_time_ms(self) -> int:
+        return max(self.ledger_time_ms, time.time_ns() // 1_000_000 + self.clock_offset_ms)
 
     def is_advancing(self, seen_height: int) -> bool:
         return self.withheld_reason is None and self.checked_height >= seen_height
@@ -79,14 +84,16 @@ class Confirmation:
         return self._new_height <= final_height
 
 
+def get_confirmation_timeout(pool: NodePool) -> float:
+    return max(MIN_CONFIRMATION_TIMEOUT, CONFIRMATION_TIMEOUT_BLOCK_COUNT * pool.genesis.get_block_interval_ms() / 1000)
+
+
 def confirm_answer(pool: NodePool, read: Callable[[], tuple[LedgerHead, T]], is_permanent: Callable[[T], bool]) -> T:
     """Repeats `read` until its answer is permanent or current, which takes one round of finality.
 
     Raises `RequestError` if finality is withheld, or after the longer of 10 s and 10 block intervals.
     """
-    block_interval = pool.genesis.get_block_interval_ms() / 1000
-    timeout = max(MIN_CONFIRMATION_TIMEOUT, CONFIRMATION_TIMEOUT_BLOCK_COUNT * block_interval)
-    deadline, confirmation = time.monotonic() + timeout, Confirmation(pool)
+    deadline, confirmation = time.monotonic() + get_confirmation_timeout(pool), Confirmation(pool)
     while True:
         seen_height, (head, answer) = pool.get_seen_height(), read()
         if is_permanent(answer) or (confirmation.is_new_height(head.checked_height) and head.is_advancing(seen_height)):

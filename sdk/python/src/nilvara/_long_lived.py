@@ -1,7 +1,6 @@
 """Batches of one payment that collect signatures for longer than the ledger's window: offers and keyed drafts."""
 
 import math
-import time
 
 from ._address import format_address
 from ._batch import (
@@ -63,7 +62,7 @@ def retain_payment(
         if seconds is not None and not 0 < seconds <= MAX_RETENTION_SECONDS:
             raise InvalidInputError(f"{name} is {seconds}, expected a positive number of seconds up to 366 days")
     head = check_open_payment(pool, sender, payment, from_height)
-    now_ms = max(head.ledger_time_ms, time.time_ns() // 1_000_000)
+    now_ms = head.get_time_ms()
     deadline_ms = max(now_ms, get_not_before_ms(payment.action) or 0) + math.ceil(validity * 1000)
     payment = payment._replace(deadline_ms=deadline_ms)
     if acceptance_period is not None:

@@ -97,6 +97,8 @@ class NodePool:
         self.nodes = [Node(url) for url in urls]
         self.current_node = self.nodes[0]
         self.failover_timeout = failover_timeout
+        # What the nodes have shown a wrong local clock to lack.
+        self.clock_offset_ms = 0
         self.max_fee_factor = DEFAULT_MAX_FEE_FACTOR
         self._silence_deadlines: dict[Node, float] = {}
         # For each node, the callbacks that make its waiting calls hedge at once.

@@ -153,7 +153,7 @@ class PaymentCall:
             self.fail(f"waiting cannot lower signer_risk to max_risk {self.max_risk}")
 
     def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> Payment | None:
-        attempt, now_ms = self.attempt, max(head.ledger_time_ms, time.time_ns() // 1_000_000)
+        attempt, now_ms = self.attempt, head.get_time_ms()
         is_attempt_valid = (
             attempt is not None
             and not self._is_above_attempt(status)

@@ -21,6 +21,7 @@ from ._freshness import (
     can_be_outdated,
     check_withheld_reason,
     confirm_answer,
+    get_confirmation_timeout,
 )
 from ._http import TIMEOUT_PER_BYTE, Node, limit_requests
 from ._nodes import Failover, NodePool, try_start_daemon
@@ -39,6 +40,8 @@ BUSY_DURATION = 0.2
 # The wait of the first poll in a stream of runs, which halves their requests. A newer run finds a failed node, and
 # then ends the polls of the others. See journal/python-payment-engine.md.
 STREAM_POLL_WAIT = 2.5
+# A smaller difference between the local clock and a node's can be the latency of the response.
+MIN_CLOCK_ERROR = 20.0
 UNKNOWN_HISTORY_MESSAGE = (
     "no node has the account's complete history, so an earlier attempt may have settled. Add a node that has it, or "
     "set from_height, which lets a key from below that height pay again"
@@ -47,13 +50,19 @@ UNKNOWN_HISTORY_MESSAGE = (
 Signer = Callable[[Sequence[Payment], LedgerHead], Transaction]
 
 
-def _read_head(node: Node, answer: Json, ids: list[str]) -> LedgerHead:
+def _read_head(pool: NodePool, node: Node, answer: Json, ids: list[str]) -> LedgerHead:
     if [view["payment_id"] for view in answer.get("results", [])] != ids:
         raise RequestError(f"the results from {node.url} do not match the requested payment ids")
     if "halted" in (answer["withheld_reason"], *(view["reason"] for view in answer["results"])):
         raise RequestError(f"{node.url} has halted on conflicting certificates", "halted")
-    fee = int(answer["operation_fee"])
-    return LedgerHead(answer["checked_height"], answer["ledger_time_ms"], fee, answer["withheld_reason"])
+    fee, age = int(answer["operation_fee"]), answer.get("age_seconds")
+    # The node's clock is right if it is close to a ledger time that advances.
+    if age is not None and age <= get_confirmation_timeout(pool) and not answer["withheld_reason"]:
+        offset = answer["ledger_time_ms"] / 1000 + age - time.time()
+        pool.clock_offset_ms = round(offset * 1000) if abs(offset) >= MIN_CLOCK_ERROR else 0
+    return LedgerHead(
+        answer["checked_height"], answer["ledger_time_ms"], fee, answer["withheld_reason"], pool.clock_offset_ms
+    )
 
 
 def _is_permanent(statuses: list[PaymentStatus]) -> bool:
@@ -72,7 +81,7 @@ def look_up_payments(
     def fetch_statuses(node: Node, timeout: float) -> tuple[LedgerHead, list[PaymentStatus]]:
         body = {"ids": ids, "from_height": from_height}
         answer = node.fetch_json(f"accounts/{address}/payments/lookup", None, body, timeout)
-        head, statuses = _read_head(node, answer, ids), list(map(PaymentStatus.from_json, answer["results"]))
+        head, statuses = _read_head(pool, node, answer, ids), list(map(PaymentStatus.from_json, answer["results"]))
         reasons = {status.reason for status in statuses if status.status == "unknown"}
         if "history_unavailable" in reasons:
             raise RequestError(f"{node.url} answers unknown: {UNKNOWN_HISTORY_MESSAGE}", "history_unavailable", False)
@@ -189,7 +198,7 @@ class PaymentRun:
         remaining_time = min(call.get_end_time() for call in calls) - time.monotonic()
         wait = 0.0
         if self._node is self._previous_node:
-            close_time = min(call.deadline_ms or math.inf for call in calls) / 1000
+            close_time = (min(call.deadline_ms or math.inf for call in calls) - self._pool.clock_offset_ms) / 1000
             wait = max(0.0, min(self._poll_wait, max(POLL_WAIT, close_time - time.time()), remaining_time))
             self._poll_wait = POLL_WAIT
         body = {
@@ -207,7 +216,7 @@ class PaymentRun:
 
         seen_height = self._pool.get_seen_height()
         answer, node = self._call_nodes(wait, look_up_ids), self._node
-        head, views = _read_head(node, answer, ids), dict(zip(ids, answer["results"], strict=True))
+        head, views = _read_head(self._pool, node, answer, ids), dict(zip(ids, answer["results"], strict=True))
         self._pool.check_halts(awaits_probes=any(view["position"] for view in views.values()))
         self._prepare_confirmation(head, views)
 
