@@ -13,7 +13,7 @@ Such a node withholds finality only after about 7 s. Until then the gateway's 40
 | **Wait for a final block above the nodes' present tips** | Chosen. It needs no clock, and is the rule of `find --reference` and `pay` |
 
 On real nodes, a gateway whose only node had been cut off for one payment answered 404 before the change, and `unknown` after it. An absent key now costs one round of finality, 2.0 s, and every other status is as fast as before. The answer can still be stale if all of a client's nodes lag by more than that round and keep advancing.
-Python's `get_payment` does not wait, and a node's own answer states its height. No payment depends on either: an attempt signs the height of its look-up.
+The rule [now covers](current-answers.md) every state that is not permanent, in both SDKs.
 
 ## Two `cancelled` events
 

@@ -63,4 +63,4 @@ A model that read the code found that Python doubled its hedge delay after every
 After 35 of them the timeout overflowed, and the waiting calls ended as unresolved. A cap would have hidden the cause. Now only a request that was overdue lengthens the delay, or marks its node as silent.
 The fix follows `b89b1c64`, so the figures of that commit and the check scripts' runs lack it.
 
-By reading, a halted node that answers later than the hedge is passed over, like one that is down. The call then reports the next node's outcome.
+By reading, a halted node that answers later than the hedge is passed over, like one that is down. The call then reported the next node's outcome, until [the client remembered halts](current-answers.md#halts).
