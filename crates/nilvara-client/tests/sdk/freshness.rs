@@ -105,7 +105,8 @@ async fn first_outcome_is_not_reported_below_a_height_that_the_client_has_seen()
     while wallet.client().list_node_statuses().await.unwrap().len() < 2 {}
     node.stop_server();
     let options = PaymentOptions { keeps_first_outcome: true, ..ONE_SECOND.into() };
-    assert!(lagging.finalize_until(wallet.send_payment(create_payment("a", 5), options)).await.is_err());
+    let result = lagging.finalize_until(wallet.send_payment(create_payment("a", u64::MAX / 2), options)).await;
+    assert!(result.unwrap_err().is_unresolved());
 }
 
 #[tokio::test]
