@@ -144,15 +144,25 @@ pub fn run_node(
     create_engine: EngineFactory,
     action_hook: Option<ActionHook>,
 ) -> anyhow::Result<()> {
-    open_and_run_node(config, create_engine, action_hook, true)
+    open_and_run_node(config, create_engine, action_hook, FetchMode::Optional)
 }
 
-/// Calls itself after it has repaired the data directory, with `may_fetch_state` unset.
+/// Whether a node without a snapshot asks its peers for one.
+#[derive(Clone, Copy, PartialEq)]
+enum FetchMode {
+    /// It has just fetched one.
+    Never,
+    Optional,
+    /// It cannot replay from the genesis.
+    Required,
+}
+
+/// Calls itself after it has repaired the data directory.
 fn open_and_run_node(
     mut config: NodeConfig,
     create_engine: EngineFactory,
     action_hook: Option<ActionHook>,
-    may_fetch_state: bool,
+    fetch_mode: FetchMode,
 ) -> anyhow::Result<()> {
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
@@ -170,12 +180,7 @@ fn open_and_run_node(
         // The remaining start needs space, which such a node frees only by pruning.
         store.prune_history()?;
     }
-    let index_options = IndexOptions {
-        unused_archive: store
-            .create_reader()
-            .open_unused_archive(&config.data_directory, genesis.compute_network_id())?,
-        ..IndexOptions::new(&pinned_config.data_directory, &store_options)
-    };
+    let index_options = IndexOptions::new(&pinned_config.data_directory, &store_options);
     let has_retired_log = has_retired_log(&store, &recovered);
     let state_store = StateStore::open(&pinned_config, lower_thread_priority)?;
     let public_keys = [&key].into_iter().chain(&previous_key).map(SecretKey::public_key);
@@ -195,22 +200,44 @@ fn open_and_run_node(
         ..SyncSetup::new(genesis.clone(), Arc::new(key.clone()))
     };
     let base_state = open_latest_snapshot(&store.create_reader(), &state_store)?;
-    if base_state.is_none() && may_fetch_state && should_fetch_state(&config, &genesis, &recovered) {
-        let snapshot = fetch_state(&pinned_config, sync_setup.clone(), &store.create_reader(), &recovered)?;
+    // A rollback needs peers too, and would discard blocks that they may lack. A retired node follows no newer snapshot.
+    let can_wait = base_state.is_none() && !recovered.is_retired;
+    let lacks_blocks = store.create_reader().get_first_contiguous_height() > 1;
+    let must_fetch = can_wait && (lacks_blocks || fetch_mode == FetchMode::Required);
+    if must_fetch
+        || base_state.is_none() && fetch_mode != FetchMode::Never && should_fetch_state(&config, &genesis, &recovered)
+    {
+        let snapshot = loop {
+            match fetch_state(&pinned_config, sync_setup.clone(), &store.create_reader(), &recovered)? {
+                None if must_fetch => tracing::warn!(
+                    "no peer has delivered a snapshot, and the stored blocks cannot rebuild the state; connect a peer that has \
+                     one, or restore snapshots/ and state/"
+                ),
+                snapshot => break snapshot,
+            }
+        };
         if let Some(mut snapshot) = snapshot {
             state_store.store_snapshot(&mut store, &mut snapshot)?;
             let (height, byte_count) = (snapshot.metadata.block.height(), snapshot.importer.count_bytes());
             tracing::info!(height, byte_count, "fetched a snapshot");
             drop((snapshot, store, state_store, recovered, sync_setup));
-            return open_and_run_node(config, create_engine, action_hook, false);
+            return open_and_run_node(config, create_engine, action_hook, FetchMode::Never);
         }
         tracing::warn!("no peer has delivered a snapshot; rebuilding the state from the genesis");
     }
     let state = match recover_state(&config, &genesis, &store.create_reader(), &state_store, &recovered, base_state) {
         Err(error) if let Some(&UnreadableBlock(height)) = error.downcast_ref() => {
             tracing::warn!("{error:#}");
-            store.roll_back_log(&genesis, height)?;
-            return open_and_run_node(config, create_engine, action_hook, false);
+            let fetch_mode = if can_wait && height + 2 * genesis.parameters.snapshot_interval <= recovered.stored_height
+            {
+                drop(store);
+                FetchMode::Required
+            } else {
+                store.roll_back_log(&genesis, height)?;
+                FetchMode::Optional
+            };
+            drop((state_store, recovered, sync_setup));
+            return open_and_run_node(config, create_engine, action_hook, fetch_mode);
         }
         state => state?,
     };
