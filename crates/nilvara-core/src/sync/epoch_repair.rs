@@ -61,6 +61,11 @@ impl EpochRepair {
         let (proof, next_checkpoint) = verified?;
         if boundary.is_some() {
             self.confirmed_boundaries.extend(unconfirmed_boundaries);
+            // Only a failure waits for `RETRY_INTERVAL`. The request for the next proof leaves at once.
+            if history.read_epoch_proof(next_checkpoint.epoch).is_none() {
+                self.job = self.create_job(&setup.genesis, history, next_checkpoint);
+                self.job.is_some().then(|| self.poll_proof(setup, history, downloader));
+            }
             return Some(proof);
         }
         unconfirmed_boundaries.push((checkpoint.epoch, next_checkpoint.boundary));

@@ -249,6 +249,15 @@ fn damaged_epoch_proofs_are_fetched_before_the_node_catches_up() {
 }
 
 #[test]
+fn lost_epoch_proofs_are_fetched_without_a_pause_between_them() {
+    let source = build_history(100);
+    let own = TestHistory { damaged_epochs: (0..30).collect(), ..source.clone() };
+    let mut driver = Driver::new(own, vec![create_honest_peer(&source)], |_| ());
+    assert!(driver.run_until(15, |driver| driver.history.damaged_epochs.is_empty()));
+    assert_eq!(driver.history.epoch_proofs, source.epoch_proofs);
+}
+
+#[test]
 fn adjacent_epoch_proofs_below_the_held_headers_are_repaired_only_from_the_own_history() {
     let source = build_history(14);
     let fork = TestHistory::new(3, 4, 1).with_blocks(14, Some(2));
