@@ -73,6 +73,29 @@ def test_data_directory_needs_no_birth_times_and_no_size(tmp_path: Path) -> None
         assert process.poll() is None
 
 
+def test_node_that_prunes_for_space_restarts_after_a_full_disk(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        mount_file_system(stack, "tmpfs", "size=64m", tmp_path / "data")
+        url = found_network(tmp_path)
+        with (tmp_path / "node.toml").open("a") as file:
+            file.write("storage.min_free_bytes = 8_000_000")
+        process = start_process(stack, [BINARY, "node", "--config", str(tmp_path / "node.toml")])
+        wait_until(lambda: fetch_signing(url))
+        with (tmp_path / "data/filler").open("wb", buffering=0) as file:
+
+            def has_stopped() -> bool:
+                with suppress(OSError):
+                    file.write(bytes(64 << 20))
+                return not fetch_signing(url)
+
+            wait_until(has_stopped)
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(7)
+        (tmp_path / "data/filler").unlink()
+        wait_until(lambda: process.poll() is not None or fetch_signing(url))
+        assert process.poll() is None
+
+
 def test_node_restarts_after_a_full_disk_although_its_binary_was_deleted(tmp_path: Path) -> None:
     with ExitStack() as stack:
         mount_file_system(stack, "tmpfs", "size=64m", tmp_path / "data")

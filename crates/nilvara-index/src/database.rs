@@ -13,10 +13,9 @@ use std::{
 
 use foldhash::HashSet;
 use itertools::Itertools;
-use nilvara_storage::{AccountSet, BlockSummary, StoreReader, read_available_bytes};
+use nilvara_storage::{AccountSet, BlockSummary, read_available_bytes};
 use nilvara_types::PublicKey;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 
 use crate::{
     AccountView, IndexError, Result, TableBuilder,
@@ -49,8 +48,6 @@ pub struct IndexOptions {
     pub stores_bodies: bool,
     /// If this is not empty, the index drops the other accounts' old entries.
     pub served_accounts: Arc<AccountSet>,
-    /// From [`StoreReader::open_unused_archive`]. The index copies the transactions that it lacks from there.
-    pub unused_archive: Option<(StoreReader, RangeSet<u64>)>,
     /// Runs first in each of the index's threads.
     pub initialize_thread: fn(),
 }
@@ -62,7 +59,6 @@ impl IndexOptions {
             min_free_bytes: (store_options.min_free_bytes / 2).max(MIN_FREE_BYTES),
             stores_bodies: store_options.min_free_bytes > 0 || store_options.retained_heights.is_some(),
             served_accounts: store_options.served_accounts.clone().unwrap_or_default(),
-            unused_archive: None,
             initialize_thread: store_options.initialize_thread,
         }
     }

@@ -7,6 +7,7 @@
 use std::{
     cmp::Reverse,
     collections::VecDeque,
+    ops::RangeInclusive,
     sync::{Arc, atomic::Ordering},
     thread,
     time::{Duration, Instant},
@@ -88,10 +89,19 @@ impl Failure {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum FetchScope {
+    Batches,
+    /// The plain transactions too.
+    Plain,
+    /// The batches, also where the index only points to blocks that the store has lost.
+    Bodies,
+}
+
 #[derive(Clone, Copy)]
 struct Job {
     account: PublicKey,
-    needs_plain: bool,
+    scope: FetchScope,
     is_large: bool,
 }
 
@@ -99,8 +109,8 @@ struct Job {
 pub(crate) struct FetchQueue {
     waiting: VecDeque<Job>,
     running: HashMap<PublicKey, (Job, Instant)>,
-    /// By account and `needs_plain`.
-    failures: HashMap<(PublicKey, bool), Failure>,
+    /// The last attempts that were incomplete.
+    failures: HashMap<(PublicKey, FetchScope), Failure>,
     /// The peer that has supplied the last account.
     preferred_peer: Option<PeerId>,
 }
@@ -115,30 +125,31 @@ impl FetchQueue {
         Some(job)
     }
 
-    fn finish_job(&mut self, Job { account, needs_plain, .. }: Job, failure: Option<Failure>) {
+    fn finish_job(&mut self, Job { account, scope, .. }: Job, failure: Option<Failure>) {
         self.running.remove(&account);
         if self.failures.len() >= MAX_FAILURE_COUNT {
             self.failures.clear();
         }
-        self.failures.remove(&(account, needs_plain));
-        self.failures.extend(failure.map(|failure| ((account, needs_plain), failure)));
+        self.failures.remove(&(account, scope));
+        self.failures.extend(failure.map(|failure| ((account, scope), failure)));
     }
 }
 
 impl SharedState {
     /// Starts to fetch `account`, unless that is under way or has just failed.
-    pub(crate) fn request_account(self: &Arc<Self>, account: PublicKey, needs_plain: bool) -> FetchState {
-        let is_large = needs_plain || self.ledger.get_outcome_state(&account).chain.count > MAX_SMALL_PAYMENT_COUNT;
+    pub(crate) fn request_account(self: &Arc<Self>, account: PublicKey, scope: FetchScope) -> FetchState {
+        let is_large =
+            scope == FetchScope::Plain || self.ledger.get_outcome_state(&account).chain.count > MAX_SMALL_PAYMENT_COUNT;
         let peers = self.peers.list_peers();
         let mut queue = self.fetch_queue.lock();
-        let failure = queue.failures.get(&(account, needs_plain));
+        let failure = queue.failures.get(&(account, scope));
         let is_due = failure.is_none_or(|failure| failure.retry_time <= Instant::now());
         let has_failed = failure.is_some();
         let answered_peers = failure.and_then(|failure| failure.answered_peers.as_ref());
         let lacks_source = answered_peers.is_some_and(|answered| peers.iter().all(|peer| answered.contains(peer)));
         let is_known = queue.running.contains_key(&account) || queue.waiting.iter().any(|job| job.account == account);
         if !is_known && queue.waiting.len() < MAX_QUEUE_LENGTH && is_due {
-            queue.waiting.push_back(Job { account, needs_plain, is_large });
+            queue.waiting.push_back(Job { account, scope, is_large });
         }
         if let Some(first_job) = queue.start_job() {
             let shared = self.clone();
@@ -158,7 +169,7 @@ impl SharedState {
         (self.options.initialize_thread)();
         let mut next_job = Some(first_job);
         while let Some(job) = next_job {
-            let failure = self.complete_account(job.account, job.needs_plain);
+            let failure = self.complete_account(job.account, job.scope);
             let mut queue = self.fetch_queue.lock();
             queue.finish_job(job, failure);
             next_job = queue.start_job();
@@ -167,8 +178,8 @@ impl SharedState {
         }
     }
 
-    /// Returns `None` if the index now has all batches of `account`, and if `needs_plain`, all its plain transactions.
-    pub(crate) fn complete_account(&self, account: PublicKey, needs_plain: bool) -> Option<Failure> {
+    /// Returns `None` if the index now has everything of `account` within `scope`.
+    pub(crate) fn complete_account(&self, account: PublicKey, scope: FetchScope) -> Option<Failure> {
         let (counts, deadline) = (AccountCounts::read(&self.ledger, &account), Instant::now() + INDEX_TIMEOUT);
         while self.state.borrow().height < counts.outcomes.final_height && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(2));
@@ -181,7 +192,7 @@ impl SharedState {
         let may_recover = database.has_new_damage.load(Ordering::SeqCst);
         let fetch =
             Fetch { shared: self, view: database.create_view(account), database: &database, counts, may_recover };
-        fetch.try_sources(needs_plain).unwrap_or_else(|error| {
+        fetch.try_sources(scope).unwrap_or_else(|error| {
             tracing::warn!(%account, %error, "cannot complete the payment index of an account");
             self.report_error(&error);
             Some(Failure::new(start_time.elapsed(), None))
@@ -216,7 +227,7 @@ struct Fetch<'a> {
 }
 
 impl Fetch<'_> {
-    fn try_sources(&self, needs_plain: bool) -> Result<Option<Failure>> {
+    fn try_sources(&self, scope: FetchScope) -> Result<Option<Failure>> {
         let AccountCounts { outcomes: OutcomeState { final_height, chain, last_legacy_height }, plain_count } =
             self.counts;
         if self.view.height() < final_height {
@@ -224,7 +235,12 @@ impl Fetch<'_> {
         }
         let batch_heights = last_legacy_height.unwrap_or(final_height) + 1..=final_height;
         let mut batch_gap = self.view.find_batch_gap(batch_heights).filter(|_| chain.count > 0);
-        let mut plain_gap = self.view.find_plain_gap(1..=final_height).filter(|_| needs_plain && plain_count > 0);
+        if batch_gap.is_some() || scope == FetchScope::Bodies && chain.count > 0 {
+            let end_height = self.shared.store.get_first_contiguous_height().min(final_height + 1);
+            batch_gap = batch_gap.max(self.database.read_coverage(|coverage| coverage.find_pointer_height(end_height)));
+        }
+        let mut plain_gap =
+            self.view.find_plain_gap(1..=final_height).filter(|_| scope == FetchScope::Plain && plain_count > 0);
         let mut peers = self.shared.peers.list_peers();
         peers.shuffle(&mut rand::rng());
         let preferred_peer = self.shared.fetch_queue.lock().preferred_peer;
@@ -272,7 +288,10 @@ impl Fetch<'_> {
                 self.shared.fetch_queue.lock().preferred_peer = batch_gap.is_none().then_some(peer);
             }
         }
-        Ok(batch_gap.or(plain_gap).map(|_| Failure::new(work_duration, have_all_answered.then_some(peers))))
+        let is_complete = batch_gap.or(plain_gap).is_none();
+        // A read that still lacks its block needs a plain transaction, which no peer supplies.
+        let answered_peers = (is_complete || have_all_answered).then_some(peers);
+        Ok((!is_complete || scope == FetchScope::Bodies).then(|| Failure::new(work_duration, answered_peers)))
     }
 
     /// Verifies the transactions of `source` up to `last_height`, and adds them to the index.
@@ -366,24 +385,12 @@ impl Fetch<'_> {
         if self.view.is_retained { self.view.covered_heights.get(&height).map_or(height, |range| range.end) } else { 1 }
     }
 
-    /// A search of the archive fails at its timeout, so the heights per search adapt to its latency.
     fn copy_stored_transactions(&self, last_height: u64, copy: &mut AccountCopy) -> Result<()> {
         let (store, account) = (&self.shared.store, self.view.account);
-        let (mut first_height, mut max_count) = (1, 1);
-        while first_height <= last_height {
+        let find_heights = |heights, max_count| store.find_account_heights(&account, heights, max_count);
+        for heights in search_heights(last_height, find_heights) {
             self.database.check_open()?;
-            let start_time = Instant::now();
-            let heights = match store.find_account_heights(&account, first_height..=last_height, max_count) {
-                Err(StorageError::Archive(_)) if max_count > 1 => {
-                    max_count = max_count.div_ceil(4);
-                    continue;
-                }
-                heights => heights?,
-            };
-            if start_time.elapsed() < TARGET_SEARCH_TIME {
-                max_count = MAX_HEIGHTS_PER_SEARCH.min(2 * max_count);
-            }
-            first_height = heights.last().unwrap_or(&last_height) + 1;
+            let heights = heights?;
             // The payments of a larger account in one block can take over 100 MiB.
             let is_small = self.counts.outcomes.chain.count + self.counts.plain_count <= MAX_SMALL_PAYMENT_COUNT;
             for heights in heights.chunks(if is_small { CONCURRENT_READ_COUNT } else { 1 }) {
@@ -420,4 +427,29 @@ impl Fetch<'_> {
             threads.into_iter().map(|thread| thread.join().expect("a read does not panic")).collect()
         })
     }
+}
+
+/// Yields the heights up to `last_height` that `find_heights` returns. A search of the archive fails at its timeout, so the
+/// `max_count` of each call adapts to the latency. The caller must stop at an error.
+pub(crate) fn search_heights(
+    last_height: u64,
+    find_heights: impl Fn(RangeInclusive<u64>, usize) -> nilvara_storage::Result<Vec<u64>>,
+) -> impl Iterator<Item = nilvara_storage::Result<Vec<u64>>> {
+    let (mut first_height, mut max_count) = (1, 1_usize);
+    std::iter::from_fn(move || {
+        let start_time = Instant::now();
+        let result = (first_height <= last_height).then(|| find_heights(first_height..=last_height, max_count))?;
+        match &result {
+            Err(StorageError::Archive(_)) if max_count > 1 => {
+                max_count = max_count.div_ceil(4);
+                return Some(Ok(Vec::new()));
+            }
+            Err(_) => {}
+            Ok(heights) => first_height = heights.last().unwrap_or(&last_height) + 1,
+        }
+        if start_time.elapsed() < TARGET_SEARCH_TIME {
+            max_count = MAX_HEIGHTS_PER_SEARCH.min(2 * max_count);
+        }
+        Some(result)
+    })
 }

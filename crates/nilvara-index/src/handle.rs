@@ -15,7 +15,11 @@ use nilvara_types::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{FetchState, IndexDatabase, IndexError, IndexOptions, Peers, fetcher::FetchQueue, peer_protocol};
+use crate::{
+    FetchState, IndexDatabase, IndexError, IndexOptions, Peers,
+    fetcher::{FetchQueue, FetchScope},
+    peer_protocol,
+};
 
 /// Changes after each block, and after each fetch of an account.
 #[derive(Clone, Default)]
@@ -83,7 +87,12 @@ impl PaymentIndex {
     /// Starts to complete the index for `account` from the peers and the store: its batches, and if `needs_plain` its plain
     /// transactions.
     pub fn request_account(&self, account: PublicKey, needs_plain: bool) -> FetchState {
-        self.shared.request_account(account, needs_plain)
+        self.shared.request_account(account, if needs_plain { FetchScope::Plain } else { FetchScope::Batches })
+    }
+
+    /// Starts to fetch the batches of `account` after a read has failed with [`IndexError::MissingBlock`].
+    pub fn request_bodies(&self, account: PublicKey) -> FetchState {
+        self.shared.request_account(account, FetchScope::Bodies)
     }
 
     /// Blocks. Returns the response to a peer, or `None` if `body` is of another protocol.

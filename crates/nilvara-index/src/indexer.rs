@@ -59,15 +59,8 @@ impl SharedState {
             discard_files(&self.options.directory, self.options.has_bodies()?)?;
         }
         let database = Arc::new(IndexDatabase::open(self.options.clone())?);
-        let unused_heights =
-            self.options.unused_archive.as_ref().map(|(_, heights)| heights.clone()).unwrap_or_default();
-        let indexer = Indexer {
-            shared: self,
-            database: &database,
-            is_flush_failing: false.into(),
-            gaps: Mutex::default(),
-            unused_heights: unused_heights.into(),
-        };
+        let indexer =
+            Indexer { shared: self, database: &database, is_flush_failing: false.into(), gaps: Mutex::default() };
         thread::scope(|scope| {
             let create_builder = |name: &str| thread::Builder::new().name(name.into());
             let mut threads = Vec::new();
@@ -102,8 +95,6 @@ struct Indexer<'a> {
     is_flush_failing: AtomicBool,
     /// The heights that the store holds, and that [`Self::fill_gaps`] has yet to read.
     gaps: Mutex<RangeSet<u64>>,
-    /// The heights of the unused archive that are not read yet. Nothing repairs its packs, so each is tried once.
-    unused_heights: Mutex<RangeSet<u64>>,
 }
 
 impl Indexer<'_> {
@@ -184,7 +175,6 @@ impl Indexer<'_> {
             {
                 self.shared.report_error(&error);
             }
-            self.unused_heights.lock().remove(height..height + 1);
             self.gaps.lock().remove(height..height + 1);
             if self.get_first_gap_height().is_none() || self.database.is_flush_due() {
                 waiting_threads.iter().for_each(Thread::unpark);
@@ -232,8 +222,6 @@ impl Indexer<'_> {
     /// Returns `None` if the store cannot supply the payload. The height then remains a gap, and the store repairs damage.
     fn read_block(&self, height: u64) -> Option<(BlockSummary, TableBuilder)> {
         let SharedState { store, ledger, options, .. } = self.shared;
-        let unused_archive = options.unused_archive.as_ref().filter(|_| self.unused_heights.lock().contains(&height));
-        let store = unused_archive.map_or(store, |(reader, _)| reader);
         let (summary, mut builder) =
             (store.read_payload_summary(height).ok()?.into_option()?, self.database.create_builder());
         let is_legacy = ledger.get_last_legacy_height().is_none_or(|legacy_height| height <= legacy_height);
@@ -272,9 +260,7 @@ impl Indexer<'_> {
             return gaps;
         }
         let held_ranges = self.shared.store.list_held_ranges().into_iter();
-        let mut held_heights = self.unused_heights.lock().clone();
-        held_heights.extend(held_ranges.map(|range| *range.start()..range.end().saturating_add(1)));
-        &gaps & &held_heights
+        &gaps & &RangeSet::from_iter(held_ranges.map(|range| *range.start()..range.end().saturating_add(1)))
     }
 
     fn publish_state(&self, is_filling_gaps: bool) {

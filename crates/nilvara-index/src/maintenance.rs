@@ -10,7 +10,7 @@ use std::{
 use foldhash::HashSet;
 use nilvara_storage::allow_archive_reads;
 
-use crate::{IndexDatabase, handle::SharedState, manifest::Coverage};
+use crate::{IndexDatabase, fetcher::FetchScope, handle::SharedState, manifest::Coverage};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -80,7 +80,8 @@ impl SharedState {
             if std::mem::replace(&mut last_gap, gap) != gap {
                 (accounts, retry_interval) = (self.options.served_accounts.iter().copied().collect(), RETRY_INTERVAL);
             }
-            let is_complete = |account| allow_archive_reads(|| self.complete_account(account, false).is_none());
+            let is_complete =
+                |account| allow_archive_reads(|| self.complete_account(account, FetchScope::Batches).is_none());
             accounts.retain(|&account| database.check_open().is_ok() && !is_complete(account));
             thread::park_timeout(if accounts.is_empty() { POLL_INTERVAL } else { retry_interval });
             retry_interval = (2 * retry_interval).min(10 * MERGE_RETRY_INTERVAL);

@@ -90,6 +90,14 @@ impl Coverage {
         heights.is_empty() || self.list_covered_heights(u64::MAX).gaps(&heights).next().is_none()
     }
 
+    /// Returns the highest height below `end_height` at which the tables may refer to the store's blocks.
+    pub fn find_pointer_height(&self, end_height: u64) -> Option<u64> {
+        self.pointer_ranges
+            .iter()
+            .rfind(|heights| heights.start < end_height)
+            .map(|heights| heights.end.min(end_height) - 1)
+    }
+
     pub fn add_damaged_table(&mut self, info: TableInfo) {
         self.remove_heights(info.first_height..info.last_height + 1);
         self.damaged_tables.push(info);

@@ -364,3 +364,30 @@ fn a_search_decodes_each_transaction_once_for_all_keys() {
     let amounts = search.entries.iter().map(|entries| Vec::from_iter(entries.iter().map(|entry| entry.amount)));
     assert_eq!((step_count, Vec::from_iter(amounts)), (69, vec![(2..=70).collect(), (2..=70).collect(), Vec::new()]));
 }
+
+#[test]
+fn a_copy_needs_free_space_in_proportion_to_its_size() {
+    let directory = tempfile::tempdir().unwrap();
+    let available_bytes = nilvara_storage::read_available_bytes(directory.path()).unwrap();
+    // A node that prunes for space has about `min_free_bytes`, and may have less.
+    let store_options =
+        StoreOptions { min_free_bytes: available_bytes + available_bytes / 4, ..StoreOptions::default() };
+    let database = IndexDatabase::open(IndexOptions::new(directory.path(), &store_options)).unwrap();
+    let mut copy = crate::account_copy::AccountCopy::new(&database, Some(0));
+    let (location, transaction) = create_batch(0, 1);
+    copy.add_record(&Record { location, transaction, rejections: Vec::new() }).unwrap();
+    copy.write_tables().unwrap();
+    assert_eq!(copy.tables.len(), 1);
+}
+
+#[test]
+fn an_account_is_copied_from_an_archive_whose_search_exceeds_its_timeout() {
+    for (max_searched_count, expected) in [(10, Some(Vec::from_iter((3..=900).step_by(3)))), (0, None)] {
+        let find_heights = |heights: std::ops::RangeInclusive<u64>, max_count| match max_count <= max_searched_count {
+            true => Ok(heights.filter(|height| height % 3 == 0).take(max_count).collect()),
+            false => Err(nilvara_storage::StorageError::Archive("timeout".into())),
+        };
+        let parts: Result<Vec<_>, _> = crate::fetcher::search_heights(901, find_heights).collect();
+        assert_eq!(parts.ok().map(|parts| parts.concat()), expected);
+    }
+}

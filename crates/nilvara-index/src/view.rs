@@ -62,6 +62,10 @@ pub struct AccountView {
 }
 
 impl AccountView {
+    pub fn account(&self) -> PublicKey {
+        self.account
+    }
+
     pub fn height(&self) -> u64 {
         self.height
     }

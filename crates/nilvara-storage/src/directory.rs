@@ -45,10 +45,21 @@ pub fn get_address_path(data_directory: &Path) -> PathBuf {
     data_directory.join(NETWORK_DIRECTORY).join(ADDRESS_FILE)
 }
 
+/// Returns `None` if the format file at `path` is missing or damaged.
+fn read_format(path: &Path) -> Result<Option<String>> {
+    let content = match fs::read(path).with_path(path) {
+        Err(error) if error.is_damage() => return Ok(None),
+        content => content?,
+    };
+    let found = String::from_utf8_lossy(&content).trim().to_owned();
+    let version = found.strip_prefix("nilvara-storage ");
+    Ok(version.is_some_and(|version| version.starts_with(|first: char| first.is_ascii_digit())).then_some(found))
+}
+
 /// Returns when a directory of format 1 was created, copied or restored, in Unix milliseconds. `None` for any other format.
 pub fn read_legacy_creation_time_ms(data_directory: &Path) -> Result<Option<u64>> {
     let path = data_directory.join(FORMAT_FILE);
-    if !path.try_exists().with_path(&path)? || fs::read_to_string(&path).with_path(&path)?.trim() != LEGACY_FORMAT {
+    if read_format(&path)?.as_deref() != Some(LEGACY_FORMAT) {
         return Ok(None);
     }
     let metadata = fs::metadata(&path).with_path(&path)?;
@@ -64,7 +75,7 @@ pub fn has_previous_format(data_directory: &Path) -> bool {
 /// A data directory that no other process can open while this value exists.
 pub struct DataDirectory {
     pub path: PathBuf,
-    /// Whether the format file exists. It is written after the first log segment.
+    /// Whether the format file is intact. It is written after the first log segment.
     pub is_initialized: bool,
     pub has_legacy_format: bool,
     is_format_outdated: bool,
@@ -99,10 +110,10 @@ impl DataDirectory {
         create_directory(&path)?;
         let lock = FileLock::try_acquire(&path.join(LOCK_FILE))?.ok_or_else(|| StorageError::Locked(path.clone()))?;
         let format_path = path.join(FORMAT_FILE);
-        let is_initialized = format_path.try_exists().with_path(&format_path)?;
+        let format = read_format(&format_path)?;
+        let is_initialized = format.is_some();
         let (mut has_legacy_format, mut is_format_outdated) = (false, false);
-        if is_initialized {
-            let found = fs::read_to_string(&format_path).with_path(&format_path)?.trim().to_owned();
+        if let Some(found) = format {
             has_legacy_format = found == LEGACY_FORMAT || found == PREVIOUS_FORMAT;
             is_format_outdated = has_legacy_format || found == THIRD_FORMAT;
             if found != FORMAT && !is_format_outdated {

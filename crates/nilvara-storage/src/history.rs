@@ -76,7 +76,7 @@ impl HistoryView {
     /// Records that the log, or the fetched tier, has deleted its blocks below `height`.
     pub fn raise_contiguous_height(&mut self, height: u64) {
         self.first_contiguous_height = self.first_contiguous_height.max(height);
-        while self.has_archive
+        while (self.has_archive || !self.packed_heights.is_empty())
             && let Some(start) = self.find_unlogged_start(self.first_contiguous_height - 1)
         {
             self.first_contiguous_height = start;

@@ -253,12 +253,13 @@ impl StoreReader {
     ) -> Result<Vec<u64>> {
         let view = self.history.view.read();
         let last_height = view.get_stored_height().min(*heights.end());
+        let archived_heights = (*heights.start()).max(1)..=last_height;
         let [logged_heights, heights] =
             [view.get_first_height(), view.get_min_height()].map(|min| min.max(*heights.start())..=last_height);
         drop(view);
         let logged = self.index.find_account_heights(account, logged_heights, max_count)?;
-        let fetched = self.fetched_index.find_account_heights(account, heights.clone(), max_count)?;
-        let archived = self.find_archived_account_heights(account, heights, max_count)?;
+        let fetched = self.fetched_index.find_account_heights(account, heights, max_count)?;
+        let archived = self.find_archived_account_heights(account, archived_heights, max_count)?;
         Ok(logged.into_iter().merge(fetched).merge(archived).dedup().take(max_count).collect())
     }
 

@@ -118,12 +118,15 @@ impl Store {
         let signers = Signers::open(&directory.path, &log, genesis, *key, &options, key_state_directories)?;
         let stored_height = log.state.stored_height;
         let served_accounts = options.served_accounts.clone().unwrap_or_default();
-        let open_archive = |options: &Arc<_>| {
-            Archive::open(&directory.path, log.state.network_id, options, stored_height, &served_accounts)
+        let archive = match &options.archive {
+            Some(options) => {
+                Some(Archive::open(&directory.path, log.state.network_id, options, stored_height, &served_accounts)?)
+            }
+            None => Archive::open_unused(&directory.path, log.state.network_id, stored_height, &served_accounts)?,
         };
-        let archive = options.archive.as_ref().map(open_archive).transpose()?.map(Arc::new);
+        let archive = archive.map(Arc::new);
         let mut view = log.history.view.write();
-        view.has_archive = archive.is_some();
+        view.has_archive = options.archive.is_some();
         view.packed_heights = archive.iter().flat_map(|archive| archive.list_packed_heights()).collect();
         let (first_logged_height, min_height) = (view.get_first_height(), view.get_min_height());
         drop(view);
@@ -558,7 +561,7 @@ impl Store {
             .find_downloaded_height()
             .filter(|_| available_bytes >= options.min_free_bytes.saturating_add(required_bytes));
         let pruning_limit = pruning_limit.min(downloaded_height.unwrap_or(u64::MAX));
-        let mut height = match &self.reader.archive {
+        let mut height = match self.reader.archive.as_ref().filter(|_| options.archive.is_some()) {
             Some(archive) => {
                 archive.max_height.store(self.get_max_archived_height(), Ordering::SeqCst);
                 0

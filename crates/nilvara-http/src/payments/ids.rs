@@ -132,7 +132,7 @@ async fn read_answer(
                 ids[first_index..].chunks(IDS_PER_READ).zip(attempts[first_index..].chunks(IDS_PER_READ))
             {
                 let found = read_records(context, index, ids, attempts.to_vec(), after_height);
-                records.extend(found.map_err(|error| convert_index_error(context, error))?);
+                records.extend(found.map_err(|error| convert_index_error(context, account, error))?);
                 if start_time.elapsed() >= STEP_DURATION {
                     break;
                 }

@@ -8,9 +8,10 @@ mod truncations;
 use std::{sync::Arc, time::Duration};
 
 pub use ids::wait_for_payments;
-use nilvara_api::Position;
-use nilvara_index::{IndexError, Location};
+use nilvara_api::{ErrorCode, Position};
+use nilvara_index::{FetchState, IndexError, Location};
 use nilvara_storage::BlockSummary;
+use nilvara_types::PublicKey;
 pub use references::find_references;
 
 use crate::{context::Context, error::HttpError};
@@ -30,9 +31,15 @@ pub async fn forward_final_heights(context: Arc<Context>) {
     }
 }
 
-fn convert_index_error(context: &Context, error: IndexError) -> HttpError {
+fn convert_index_error(context: &Context, account: PublicKey, error: IndexError) -> HttpError {
     context.backend.payment_index().report_error(&error);
     match error {
+        IndexError::MissingBlock(height)
+            if context.backend.payment_index().request_bodies(account) != FetchState::Failed =>
+        {
+            let message = format!("this node is fetching the account's payments at height {height}; retry later");
+            HttpError::new(ErrorCode::Syncing, message)
+        }
         IndexError::MissingBlock(height) => context.create_history_error(&format!("the block at height {height}")),
         IndexError::Store(error) => error.into(),
         error => HttpError::from_internal(error),

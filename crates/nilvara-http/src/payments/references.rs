@@ -125,7 +125,7 @@ pub async fn find_references(
     };
     let run_step = move |context: &Context| {
         let mut reader = view.create_reader(Some(context.backend.store()), checked_height);
-        advance_search(&mut reader).map_err(|error| convert_index_error(context, error))
+        advance_search(&mut reader).map_err(|error| convert_index_error(context, account, error))
     };
     loop {
         let progress_bytes = progress.lock().as_ref().map_or(0, TransferSearch::estimate_memory_bytes);

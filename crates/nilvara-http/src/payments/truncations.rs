@@ -87,7 +87,9 @@ pub async fn find_truncated_transfers(
         let (mut reader, mut search) =
             (view.create_reader(Some(context.backend.store()), last_legacy_height), search.lock());
         let result = search.run_step(&mut reader, context.backend.genesis());
-        Ok(result.map_err(|error| convert_index_error(context, error))?.then(|| search.transfers.clone()))
+        Ok(result
+            .map_err(|error| convert_index_error(context, view.account(), error))?
+            .then(|| search.transfers.clone()))
     };
     loop {
         if let Some(transfers) = context.run_blocking(Pool::Scans, run_step.clone()).await? {

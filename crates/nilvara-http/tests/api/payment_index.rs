@@ -8,7 +8,7 @@ use std::{
 };
 
 use nilvara_http::test_node::*;
-use nilvara_index::{AccountView, IndexOptions, IndexState, PaymentIndex};
+use nilvara_index::{AccountView, IndexError, IndexOptions, IndexState, PaymentIndex};
 use nilvara_storage::StoreOptions;
 use nilvara_types::{Action, Outcome};
 use tempfile::TempDir;
@@ -224,4 +224,25 @@ async fn the_only_copy_of_pruned_payments_survives_a_lost_manifest_and_a_table_t
         fs::write(&path, content).unwrap();
         check_own_copy(&node, options).await;
     }
+}
+
+#[tokio::test]
+async fn a_peer_supplies_the_batches_whose_blocks_the_store_has_lost() {
+    let (source, node, directory) = (TestNode::start(), TestNode::start(), TempDir::new().unwrap());
+    finalize_outcomes(&source, 3 * EPOCH_LENGTH);
+    check_index(&source, create_options(&directory)).await;
+    node.install_snapshot(&source);
+    node.index_peers().add_node(&source, |_| {});
+    let index = start_index(&node, create_options(&directory));
+    let find_outcome =
+        |view: &AccountView| view.create_reader(Some(node.store()), u64::MAX).find_outcomes(&[derive_id(0)]);
+    assert!(matches!(find_outcome(&wait_for_view(&node, &index).await), Err(IndexError::MissingBlock(2))));
+    let fetch_bodies = async {
+        while find_outcome(&wait_for_view(&node, &index).await).is_err() {
+            index.request_bodies(derive_address(0));
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(100), fetch_bodies).await.unwrap();
+    check_outcomes(&node, &wait_for_view(&node, &index).await, false);
 }

@@ -337,6 +337,24 @@ async fn the_history_is_unavailable_only_after_every_peer_has_answered() {
 }
 
 #[tokio::test]
+async fn a_slow_peer_supplies_an_account_that_no_faster_source_has() {
+    let ((source, source_client), (node, client)) = (start_node(), start_node());
+    source.finalize_transactions(&Vec::from_iter((0..4).map(|index| source.sign_batch(0, 0, vec![pay(index, 1)]))));
+    finalize_until_height(&source, EPOCH_LENGTH);
+    node.install_snapshot(&source);
+    look_up(&source_client, 0, &build_lookup(&[4])).await;
+    // Each page has one batch, and takes 1 s.
+    node.index_peers().add_node(&source, |response| {
+        let (mut records, _) = borsh::from_slice::<Option<(Vec<([u8; 12], Vec<u8>)>, u8)>>(response).unwrap().unwrap();
+        let next = records.split_off(1).first().map(|record| record.0);
+        *response = encode(&Some((records, next)));
+        std::thread::sleep(Duration::from_secs(1));
+    });
+    let list = client.look_up_payments(&derive_address(0), &build_lookup(&[3]), wait_for(60)).await.unwrap();
+    assert_eq!(describe_states(&list), ["final"]);
+}
+
+#[tokio::test]
 async fn a_slow_peer_that_lies_gets_time_only_for_the_payments_that_it_sends() {
     let (source, node, client) = start_joined_node().await;
     // The order of the two peers is random, so the first that gets a request is the one that lies.

@@ -28,7 +28,7 @@ pub struct ArchiverThread(Option<JoinHandle<()>>);
 
 impl ArchiverThread {
     pub fn spawn(reader: &StoreReader, genesis: &Genesis, close_signal: Receiver<()>) -> Self {
-        Self(reader.archive.clone().map(|archive| {
+        Self(reader.archive.clone().filter(|_| reader.options.archive.is_some()).map(|archive| {
             let add_signal = |bucket: &Bucket| bucket.with_close_signal(close_signal.clone());
             let archiver = Archiver {
                 reader: reader.clone(),

@@ -404,7 +404,12 @@ impl Bucket {
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, thread};
+    use std::{
+        fs,
+        io::{BufRead, BufReader, Read, Write},
+        net::TcpListener,
+        thread,
+    };
 
     use super::*;
 
@@ -427,6 +432,30 @@ mod tests {
         bucket.write_object("a/b", vec![7]).unwrap();
         assert_eq!(fs::read(path.join("v1/a/b")).unwrap(), [7]);
         assert_eq!(bucket.list_objects("a").unwrap(), [("a/b".into(), 1)]);
+    }
+
+    #[test]
+    fn an_equal_object_in_a_write_once_bucket_counts_as_written() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        // Refuses every upload, and has the content `abc` under every name.
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten().map(BufReader::new) {
+                let head =
+                    Vec::from_iter(stream.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+                let (status, body) = match head[0].split(' ').next() {
+                    Some("PUT") => stream.read_exact(&mut [0; 3]).map(|()| (403, "abc")).unwrap(),
+                    Some("HEAD") => (200, ""),
+                    _ => (206, "abc"),
+                };
+                let headers = "Content-Length: 3\r\nContent-Range: bytes 0-2/3\r\nConnection: close";
+                write!(stream.get_mut(), "HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{body}").unwrap();
+            }
+        });
+        let location =
+            S3Location { endpoint, region: "a".into(), bucket: "b".into(), prefix: "".into(), credentials: None };
+        let bucket = Bucket::open(&BucketLocation::S3(location), "v1", Duration::from_secs(100)).unwrap();
+        assert_eq!(["abc", "abd"].map(|content| bucket.write_object("a", content.into()).is_ok()), [true, false]);
     }
 
     #[test]

@@ -1,14 +1,14 @@
-//! Fills the newest gap of the history from `.blocks` objects: those of the own archive after a disk replacement, or another broker's.
+//! Fills the gaps of the history from `.blocks` objects: those of the own archive after a disk replacement, or another broker's.
 //!
 //! Leaked keys of an old epoch can certify another branch. So an object counts only if its headers lead to a block whose hash
 //! the node knows, and the import moves from the newest block to the oldest. The node builds its own pack from the verified blocks.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     ops::{Range, RangeInclusive},
     sync::{Arc, atomic::Ordering},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use borsh::BorshDeserialize;
@@ -37,6 +37,9 @@ const MAX_CHUNK_BYTES: usize = 2 << 20;
 const MAX_DOWNLOAD_COUNT: usize = 32;
 const MAX_DOWNLOAD_BYTES: u64 = 48 << 20;
 const MAX_REFUSED_COUNT: usize = 1_024;
+/// The search inside the gaps lists each of their epochs in each bucket.
+const SEARCHED_EPOCHS_PER_STEP: usize = 8;
+const SEARCH_INTERVAL: Duration = Duration::from_secs(3_600);
 
 #[derive(Clone, PartialEq)]
 struct Offer {
@@ -55,6 +58,11 @@ pub struct ImportState {
     listing_expiry_time: Option<Instant>,
     /// Each with the time until which it is skipped.
     refused_offers: VecDeque<(Offer, Instant)>,
+    has_failed_listing: bool,
+    /// The search for objects inside the gaps continues below this height.
+    search_height: u64,
+    /// When that search has started, and the first contiguous height since then.
+    search_start: Option<(Instant, u64)>,
 }
 
 fn require_valid(is_valid: bool, describe_cause: impl FnOnce() -> String) -> io::Result<()> {
@@ -206,6 +214,7 @@ impl Archiver {
             let list_offers = || {
                 let objects = bucket.list_objects(&get_epoch_directory(epoch)).unwrap_or_else(|error| {
                     tracing::warn!(location = ?bucket.location, %error, "cannot list an archive");
+                    state.has_failed_listing = true;
                     Vec::new()
                 });
                 let create_offer = |(name, length): (String, u64)| {
@@ -231,15 +240,59 @@ impl Archiver {
         }
     }
 
-    /// Returns the heights of the newest gap, and the hash at its end.
-    fn find_gap(&self) -> Option<(Range<u64>, Hash)> {
-        let (reader, end_height) = (&self.reader, self.reader.get_first_contiguous_height());
-        let min_height = reader.get_min_kept_height();
-        (end_height > min_height && end_height - 1 <= self.archive.max_height.load(Ordering::SeqCst)).then_some(())?;
-        let gap =
-            reader.list_held_heights().gaps(&(min_height..end_height)).last().filter(|gap| gap.end == end_height)?;
-        let read_parent = || Some(reader.read_header(end_height).ok()?.into_option()?.parent);
-        Some((gap, reader.find_cataloged_hash(end_height - 1).or_else(read_parent)?))
+    /// Returns the newest missing heights whose last block some object has, and the trusted hash of that block.
+    fn find_gap(&mut self) -> Option<(Range<u64>, Hash)> {
+        let (reader, max_height) = (self.reader.clone(), self.archive.max_height.load(Ordering::SeqCst));
+        let (min_height, end_height) = (reader.get_min_kept_height(), reader.get_first_contiguous_height());
+        (end_height > min_height && max_height > 0).then_some(())?;
+        let gaps = Vec::from_iter(reader.list_held_heights().gaps(&(min_height..end_height)));
+        for gap in gaps.iter().rev().filter(|gap| gap.end - 1 <= max_height) {
+            let read_parent = || Some(reader.read_header(gap.end).ok()?.into_option()?.parent);
+            if self.find_offer(gap.end - 1, |_| true).is_some()
+                && let Some(hash) = reader.find_cataloged_hash(gap.end - 1).or_else(read_parent)
+            {
+                return Some((gap.clone(), hash));
+            }
+        }
+        self.search_gaps(&gaps, max_height)
+    }
+
+    /// Like [`Self::find_gap`], below blocks that no source has. An epoch proof or a pruned header then names the hash.
+    fn search_gaps(&mut self, gaps: &[Range<u64>], max_height: u64) -> Option<(Range<u64>, Hash)> {
+        let (reader, state, end_height) = (self.reader.clone(), &mut self.import, gaps.last()?.end);
+        let interval = if state.has_failed_listing { 2 * RETRY_INTERVAL } else { SEARCH_INTERVAL };
+        let is_due = |(time, height): (Instant, u64)| {
+            end_height > height || state.search_height == 0 && time.elapsed() >= interval
+        };
+        if state.search_start.is_none_or(is_due) {
+            (state.search_start, state.search_height) = (Some((Instant::now(), end_height)), end_height);
+            state.has_failed_listing = false;
+        }
+        for _ in 0..SEARCHED_EPOCHS_PER_STEP {
+            let search_height = std::mem::take(&mut self.import.search_height).min(max_height + 1);
+            let gap = gaps.iter().rfind(|gap| gap.start < search_height)?;
+            let last_height = gap.end.min(search_height) - 1;
+            let epoch = (last_height - 1) / reader.epoch_length;
+            let first_height = gap.start.max(epoch * reader.epoch_length + 1);
+            // This lists the epoch in every bucket.
+            self.find_offer(last_height, |_| false);
+            let offers = self.import.listings.range((epoch, 0)..(epoch + 1, 0)).flat_map(|(_, offers)| offers);
+            let heights = BTreeSet::from_iter(offers.map(|offer| last_height.min(*offer.heights.end())));
+            for &height in heights.range(first_height..).rev() {
+                let header = match height.is_multiple_of(reader.epoch_length) {
+                    true => reader.read_epoch_proof(epoch).ok().flatten().map(|proof| proof.finality.headers),
+                    false => reader.read_pruned_headers(height).ok(),
+                };
+                if let Some(header) = header.iter().flatten().next()
+                    && self.find_offer(height, |_| true).is_some()
+                {
+                    self.import.search_height = height + 1;
+                    return Some((gap.start..height + 1, header.compute_hash()));
+                }
+            }
+            self.import.search_height = first_height;
+        }
+        None
     }
 
     pub fn import_next_pack(&mut self) -> Result<bool> {
@@ -252,8 +305,8 @@ impl Archiver {
     }
 
     fn import_newest_missing_pack(&mut self) -> Result<bool> {
-        let Some((gap, last_hash)) = self.find_gap() else { return Ok(false) };
         self.expire_listings();
+        let Some((gap, last_hash)) = self.find_gap() else { return Ok(false) };
         let last_height = gap.end - 1;
         // Peers may have delivered blocks meanwhile.
         self.import.downloads.retain(|(offer, _)| *offer.heights.start() <= last_height);

@@ -4,16 +4,12 @@
 //! the archive has the marker that preceded its first pack.
 
 use std::{
-    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use nilvara_types::NetworkId;
-use rangemap::RangeSet;
-
 use super::{
-    Archive, ArchiveOptions, CATALOG_DIRECTORY,
+    Archive,
     archiver::{Archiver, RETRY_INTERVAL, create_bucket_error},
     bucket::{Bucket, BucketError, BucketLocation, BucketResult},
     format::{PackEntry, PackObjects},
@@ -48,24 +44,6 @@ fn check_objects(bucket: &Bucket, entry: &PackEntry, objects: &PackObjects, read
 }
 
 impl StoreReader {
-    /// If the store has no archive, and the default one of an earlier run remains in `data_directory`, returns a reader whose
-    /// reads of single blocks continue there, and the heights of its packs.
-    pub fn open_unused_archive(
-        &self,
-        data_directory: &Path,
-        network_id: NetworkId,
-    ) -> Result<Option<(Self, RangeSet<u64>)>> {
-        if self.archive.is_some() || !data_directory.join(CATALOG_DIRECTORY).exists() {
-            return Ok(None);
-        }
-        let (options, stored_height) = (ArchiveOptions::new(data_directory), self.get_stored_height());
-        let archive = Archive::open(data_directory, network_id, &options, stored_height, self.get_served_accounts())?;
-        let heights = RangeSet::from_iter(archive.list_packed_heights());
-        let is_usable =
-            !heights.is_empty() && !matches!(archive.bucket.read_length(MARKER_NAME), Err(BucketError::Missing));
-        Ok(is_usable.then(|| (Self { archive: Some(archive.into()), ..self.clone() }, heights)))
-    }
-
     /// Returns whether the archive answers, and has lost the pack of `height`. Waits for the archive.
     pub fn is_pack_damaged(&self, height: u64) -> bool {
         self.archive.as_deref().is_some_and(|Archive { bucket, catalog, .. }| {

@@ -154,6 +154,29 @@ impl Archive {
         })
     }
 
+    /// Opens the default archive of an earlier run, if it still has packs. A store without an archive only reads it.
+    pub fn open_unused(
+        data_directory: &Path,
+        network_id: NetworkId,
+        stored_height: u64,
+        served_accounts: &AccountSet,
+    ) -> Result<Option<Self>> {
+        if !data_directory.join(CATALOG_DIRECTORY).exists() {
+            return Ok(None);
+        }
+        let options = ArchiveOptions::new(data_directory);
+        let archive = Self::open(data_directory, network_id, &options, stored_height, served_accounts)?;
+        let is_missing = matches!(archive.bucket.read_length(inspection::MARKER_NAME), Err(BucketError::Missing));
+        if is_missing || archive.list_packed_heights().next().is_none() {
+            return Ok(None);
+        }
+        tracing::info!(
+            "the packs in {:?} stay readable, but pruning neither extends nor deletes them",
+            options.location
+        );
+        Ok(Some(archive))
+    }
+
     pub fn list_packed_heights(&self) -> impl Iterator<Item = Range<u64>> {
         self.catalog.list_packs(0..u64::MAX).map(|entry| entry.get_heights())
     }

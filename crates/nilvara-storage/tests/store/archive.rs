@@ -475,19 +475,32 @@ fn a_path_with_a_link_and_two_dots_names_what_the_kernel_opens_and_gets_the_pack
 }
 
 #[test]
-fn a_store_without_an_archive_can_still_read_the_default_one_of_an_earlier_run() {
+fn a_store_that_starts_to_prune_keeps_reading_its_default_archive() {
     let mut fixture = create_fixture(HEIGHT, None);
     drop(archive_history(&fixture, HEIGHT));
-    fixture.options.archive = None;
-    let (store, _) = fixture.open_store().unwrap();
-    let open_archive =
-        || store.create_reader().open_unused_archive(fixture.path(), fixture.genesis.compute_network_id());
-    let (reader, heights) = open_archive().unwrap().unwrap();
-    assert_eq!(heights.get(&1), Some(&(1..HEIGHT + 1)));
-    let (executed, _) = allow_archive_reads(|| reader.read_executed_block(1)).unwrap().into_option().unwrap();
-    assert_eq!(&executed, fixture.get_block(1));
+    (fixture.options.archive, fixture.options.retained_heights) = (None, Some(1));
+    let (mut store, _) = fixture.open_store().unwrap();
+    assert_complete(&fixture, &store.create_reader(), HEIGHT);
+    finalize_heights(&fixture, &mut store, HEIGHT + 1..=HEIGHT + 20);
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() > HEIGHT + 1);
+    let reader = store.create_reader();
+    assert_eq!((reader.list_held_ranges()[0].clone(), reader.take_missing_heights()), (1..=HEIGHT, None));
+    drop(store);
     fs::remove_dir_all(get_archive_path(&fixture)).unwrap();
-    assert!(open_archive().unwrap().is_none());
+    assert_eq!(fixture.open_store().unwrap().0.create_reader().read_header(1).unwrap(), Lookup::NotHeld);
+}
+
+#[test]
+fn a_new_disk_adopts_the_packs_below_blocks_that_no_source_has() {
+    let old_fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&old_fixture, 60));
+    let mut fixture = create_fixture(HEIGHT, None);
+    configure_archive(&mut fixture, |options| {
+        options.location = BucketLocation::Directory(get_archive_path(&old_fixture))
+    });
+    let mut store = open_joiner(&fixture, 90);
+    prune_until(&mut store, |reader| reader.list_held_ranges()[0] == (1..=60));
+    allow_archive_reads(|| (1..=60).for_each(|height| fixture.assert_indexed(&store.create_reader(), height)));
 }
 
 #[test]

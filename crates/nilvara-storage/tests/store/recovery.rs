@@ -380,3 +380,15 @@ fn after_the_loss_of_key_state_only_a_log_that_was_the_latest_gives_the_retireme
         }
     }
 }
+
+#[test]
+fn a_damaged_format_file_is_written_again() {
+    let fixture = Fixture::new(3, 1, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=3).unwrap();
+    let path = fixture.path().join("format");
+    let expected = fs::read(&path).unwrap();
+    for content in [&[0; 18][..], &[0xff; 18], &[]] {
+        fs::write(&path, content).unwrap();
+        assert_eq!((fixture.open_store().unwrap().1.stored_height, fs::read(&path).unwrap()), (3, expected.clone()));
+    }
+}
