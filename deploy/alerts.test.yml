@@ -13,6 +13,8 @@ tests:
       - {series: 'nilvara_largest_key_weight_ratio', values: 0.26x10 0.31x20}
       - {series: 'nilvara_key_duplicated', values: 0x10 1x20}
       - {series: 'nilvara_signing', values: 1x10 0x20}
+      - {series: 'nilvara_final_height', values: 0+100x31}
+      - {series: 'nilvara_payment_index_height', values: 0+100x10 1000x20}
       - {series: 'nilvara_peers', values: 2x10 1x20}
       # Busy senders are refused from 0.5 on, and with a nearly empty mempool if blocks, the CPU or the link are full.
       - {series: 'nilvara_mempool_usage_ratio', values: 0.3x10 0.5x20}
@@ -47,6 +49,7 @@ tests:
           - {labels: '{alertname="NilvaraNotSigning"}', value: 1}
           - {labels: '{alertname="NilvaraSlowBlocks"}', value: 1}
           - {labels: '{alertname="NilvaraFewPeers"}', value: 1}
+          - {labels: '{alertname="NilvaraPaymentIndexBehind"}', value: 1}
           - {labels: '{alertname="NilvaraMempoolNearlyFull"}', value: 2}
           - {labels: '{alertname="NilvaraLowDiskSpace"}', value: 1}
           - {labels: '{alertname="NilvaraDiskFilling"}', value: 1}

@@ -66,6 +66,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Busy clients get HTTP 429, or are about to"}
+      - alert: NilvaraPaymentIndexBehind
+        expr: nilvara_final_height - nilvara_payment_index_height > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The payment index is behind, so look-ups answer unknown and clients cannot pay"}
       - alert: NilvaraArchiveFailing
         expr: nilvara_archive_failing == 1
         for: 15m

@@ -71,6 +71,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [An independent check of payment ids](payment-check.md)
 - [Payment ids in the ledger](payment-ids.md)
 - [The payment index](payment-index.md)
+- [Repairing the payment index without deleting it](index-repair.md)
 - [The Python SDK's payment engine](python-payment-engine.md)
 - [A pure Python SDK](python-sdk.md)
 - [Receipts and offers](receipts-and-offers.md)
