@@ -77,8 +77,9 @@ def test_node_that_prunes_for_space_restarts_after_a_full_disk(tmp_path: Path) -
     with ExitStack() as stack:
         mount_file_system(stack, "tmpfs", "size=64m", tmp_path / "data")
         url = found_network(tmp_path)
-        with (tmp_path / "node.toml").open("a") as file:
-            file.write("storage.min_free_bytes = 8_000_000")
+        # Only a write fails, so the node must mine blocks.
+        config = (tmp_path / "node.toml").read_text().replace("hash_rate = 1000", "hash_rate = 524288")
+        (tmp_path / "node.toml").write_text(config + "storage.min_free_bytes = 8_000_000")
         process = start_process(stack, [BINARY, "node", "--config", str(tmp_path / "node.toml")])
         wait_until(lambda: fetch_signing(url))
         with (tmp_path / "data/filler").open("wb", buffering=0) as file:
