@@ -11,8 +11,9 @@ import pytest
 from devnet import wait_until
 from generate_vectors import KEY
 from nilvara import Client, Genesis, RequestError, UnresolvedError, Wallet
-from nilvara._batch import HOLD_TAG, compute_content_hash, encode_instruction
+from nilvara._batch import HOLD_TAG, Payment, compute_content_hash, encode_instruction
 from nilvara._http import NETWORK_ID_HEADER
+from nilvara._long_lived import check_open_payment
 from servers import Request, run_server
 from test_payment_rules import OTHER_ID, TRANSFER, ScriptedNode
 
@@ -113,3 +114,12 @@ def test_deadline_counts_from_the_time_of_the_node_if_the_local_clock_is_ahead(n
     node.head |= {"ledger_time_ms": ledger_time_ms, "age_seconds": 2.0}
     Wallet(Client(node.url, node.genesis), KEY).create_hold(TRANSFER, 600, idempotency_key="a")
     assert 600_000 < node.batches[0].payments[0].deadline_ms - ledger_time_ms < 660_000
+
+
+def test_offer_is_not_refused_for_an_outdated_hold(nodes: list[ScriptedNode]) -> None:
+    node, wallet = nodes[0], Wallet(Client(nodes[0].url, nodes[0].genesis), KEY)
+    node.head["withheld_reason"] = "insufficient_signers"
+    with pytest.raises(RequestError, match="may lack a later outcome"):
+        check_open_payment(
+            wallet._pool, KEY.account_key, Payment(bytes(16), None, TRANSFER.to_operation(node.genesis)), None
+        )

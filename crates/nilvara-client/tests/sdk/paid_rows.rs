@@ -46,3 +46,18 @@ async fn keyed_transfer_waits_for_a_pending_row_and_refuses_a_paid_one_of_any_re
     assert_eq!(send_transfer("INV-2").await.unwrap().status, PaymentState::Final);
     assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 20);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn keyed_transfer_yields_to_a_row_that_settles_after_its_signature() {
+    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
+    let (wallet, mut submissions) = (create_wallet(&[&node]), crate::record_submissions(&node, false));
+    let row = Payment::new(compute_row_id(&transfer), None, Action::Transfer(transfer.clone()));
+    let settle_row_first = async {
+        let attempt = submissions.recv().await.unwrap();
+        node.finalize_transactions(&[node.sign_batch(0, 1, vec![row])]);
+        node.finalize_transactions(&[attempt]);
+    };
+    let _ = tokio::join!(wallet.send_transfer_once(transfer, "a", WAIT), settle_row_first);
+    assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 5, "known issue: no ledger rule excludes the two");
+}

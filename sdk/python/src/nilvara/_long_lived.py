@@ -16,7 +16,7 @@ from ._batch import (
     get_not_before_ms,
 )
 from ._encoding import Reader
-from ._freshness import LedgerHead
+from ._freshness import LedgerHead, confirm_answer
 from ._nodes import NodePool
 from ._payment_call import Attempt, PaymentCall, ResolutionCall
 from ._payment_engine import PaymentEngine, PaymentRun, look_up_payments
@@ -37,13 +37,22 @@ def check_open_payment(
     pool: NodePool, sender: bytes, payment: Payment, from_height: int | None, min_height: int = 0
 ) -> LedgerHead:
     """Returns a final block of at least `min_height` at which `payment` is neither settled nor cancelled."""
-    head, [status] = look_up_payments(pool, format_address(sender), [payment.id], from_height, min_height)
+
+    def is_blocked(status: PaymentStatus) -> bool:
+        return status.is_queued and (payment.action, status.action) != (CANCEL, "queued_transfer")
+
+    def read_status() -> tuple[LedgerHead, tuple[LedgerHead, PaymentStatus]]:
+        head, [status] = look_up_payments(pool, format_address(sender), [payment.id], from_height, min_height)
+        return head, (head, status)
+
+    # Only the refusal needs a current answer.
+    head, status = confirm_answer(pool, read_status, lambda answer: not is_blocked(answer[1]))
     if status.is_final:
         is_same_payment = payment.action == CANCEL or status.content_hash == compute_content_hash(payment.action)
         raise AlreadyPaidError(status) if is_same_payment else PaymentConflictError(status)
     if status.is_permanent and payment.action != CANCEL:
         raise RejectedError(status)
-    if status.is_queued and (payment.action, status.action) != (CANCEL, "queued_transfer"):
+    if is_blocked(status):
         raise InvalidInputError(f"nothing was signed, because payment {status.payment_id} is queued")
     return head
 
