@@ -7,8 +7,7 @@ use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use nilvara_api::{Account, NodeStatus, PaymentState, Reason};
 use nilvara_client::{
-    AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, RequestError, WaitOptions,
-    Wallet, add_duration,
+    AccountKey, Client, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, WaitOptions, Wallet, add_duration,
 };
 use nilvara_spreadsheet::is_formatted_letter_amount;
 use nilvara_types::{Payment, PublicKey, Transaction};
@@ -35,6 +34,8 @@ pub struct RunOptions {
     pub allows_repeated_references: bool,
     /// Looks up the references at once, so a transfer that has not reached the nodes yet can pay a row too.
     pub skips_propagation: bool,
+    /// Waits for a new final block before it calls a row unpaid, as a dry run must. A run that sends the row does not report that.
+    pub reports_unpaid_rows: bool,
     /// Pays the rows that an earlier release may have cancelled. A cancelled id is never paid.
     pub ignores_cancellations: bool,
     /// Queues the rows with a future value date, which then wait this long for funds. Without it, they refuse the file.
@@ -55,7 +56,7 @@ pub enum Payer {
 }
 
 impl Payer {
-    pub fn get_address(&self) -> Result<PublicKey> {
+    fn get_address(&self) -> Result<PublicKey> {
         Ok(match self {
             Self::Key(key) => key.address(),
             Self::Account(address) => *address,
@@ -238,19 +239,20 @@ impl PaymentRun {
             let queued_count = self.file.count_rows(RowStatus::Queued);
             let ends_expired_rows = self.find_cancelling_key().is_some();
             let open_rows = self.file.look_up_ids(&self.client, &sender, &self.options, ends_expired_rows).await?;
-            if !is_confirmed && self.file.count_rows(RowStatus::Queued) > queued_count {
-                // A later block may have ended these instructions. The next look-up skips the nodes below the confirmed height.
-                self.client.confirm_answer(|| self.client.get_account(&sender)).await?;
+            let can_be_outdated = self.file.count_rows(RowStatus::Queued) > queued_count
+                || (self.options.reports_unpaid_rows && self.file.count_rows(RowStatus::Unpaid) > 0);
+            if can_be_outdated && (!is_confirmed || open_rows.get_withheld_reason().is_some()) {
                 for index in self.file.list_indexes(RowStatus::Queued) {
                     self.file.rows[index].result = RowResult::default();
                 }
-                is_confirmed = true;
+                // The next look-up skips the nodes below the confirmed height.
+                match self.client.confirm_answer(|| self.client.get_account(&sender)).await {
+                    Ok(_) if !is_confirmed => is_confirmed = true,
+                    Ok(_) => self.wait_for_next_poll("finality is withheld".into()).await?,
+                    Err(error) if error.is_retryable() => self.wait_for_next_poll(error.to_string()).await?,
+                    Err(error) => bail!(error),
+                }
                 continue;
-            }
-            if let Some(reason) =
-                open_rows.get_withheld_reason().filter(|_| self.file.count_rows(RowStatus::Queued) > queued_count)
-            {
-                bail!(RequestError::WithheldFinality(reason));
             }
             if let Some(row_number) = open_rows.voided_row_number {
                 let cause =

@@ -358,3 +358,18 @@ async fn ascii_copy_of_a_pending_row_is_refused() {
     submit_transactions(&node, &transactions).await;
     assert_refused(prepare_run(&node, "@,USD,1,???? 7,b\n").await, "may have lost non-ASCII");
 }
+
+#[tokio::test]
+async fn dry_run_waits_for_a_new_block_only_if_a_row_is_unpaid() {
+    let (node, options) = (start_node(), RunOptions { reports_unpaid_rows: true, ..create_options() });
+    pay_rows(&node, &format_rows(0..1)).await;
+    let (nodes, rows) = ([&node], format_rows(0..2));
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    assert!(prepare_run_with(&nodes, &format_rows(0..1), options).await.is_ok());
+    let mut preparation = std::pin::pin!(prepare_run_with(&nodes, &rows, options));
+    for _ in 0..2 {
+        assert!(tokio::time::timeout(Duration::from_millis(500), &mut preparation).await.is_err());
+        node.update_consensus(|status| status.withheld_reason = None);
+    }
+    assert_eq!(node.finalize_until(preparation).await.unwrap().file().count_rows(RowStatus::Unpaid), 1);
+}

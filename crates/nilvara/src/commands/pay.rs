@@ -158,14 +158,10 @@ async fn pay_file(mut arguments: Arguments) -> Result<()> {
         from_height: arguments.from_height,
         allows_repeated_references: arguments.allow_repeated_references,
         skips_propagation: arguments.dry_run || arguments.ignore_other_transfers,
+        reports_unpaid_rows: arguments.dry_run,
         ignores_cancellations: arguments.ignore_cancellations,
         queue_duration: arguments.schedule,
     };
-    if arguments.dry_run {
-        // Its look-ups then skip the nodes that are behind or cut off.
-        let sender = payer.get_address()?;
-        client.confirm_answer(|| client.get_account(&sender)).await.context("nothing was sent")?;
-    }
     let mut run = (PaymentRun::prepare(client.clone(), payer, file, options).await.context("nothing was sent"))
         .map_err(|error| if error.is::<UncertainRows>() { UnresolvedOutcome(error).into() } else { error })?;
     let report_progress = |outcome_count| progress_bar.set_position(outcome_count as u64);
