@@ -55,6 +55,9 @@ pub async fn prepare_return(
     reason: &ReturnReason,
 ) -> Result<Payment> {
     let list = client.look_up_payments(sender, &[payment_id], None).await.context("cannot look up the payment")?;
+    if let Some(reason) = list.withheld_reason.filter(|_| list.results[0].status != PaymentState::Final) {
+        bail!(RequestError::WithheldFinality(reason));
+    }
     let (status, id) = (&list.results[0], compute_return_id(sender, payment_id));
     let earlier_return =
         find_transfer(client, recipient, id, sender).await.context("cannot look up earlier returns")?;

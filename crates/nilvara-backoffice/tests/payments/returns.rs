@@ -142,3 +142,11 @@ async fn statement_with_a_return_whose_original_is_not_stored_is_not_closed() {
         assert_eq!(list_cells(statement, &["kind"]), [if is_closed { "return_incoming" } else { "incoming" }]);
     }
 }
+
+#[tokio::test]
+async fn node_that_withholds_finality_does_not_deny_a_payment() {
+    let node = start_node();
+    node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::InsufficientSigners));
+    let error = prepare_payment(&node, 1, PaymentId([1; 16]), "AC04").await.unwrap_err();
+    assert!(error.is::<nilvara_client::RequestError>(), "{error:#}");
+}
