@@ -19,6 +19,7 @@ None of the other options was built.
 1. A client reads the open instruction, checks its currency, and signs exactly that height. The ledger then applies the decision to that instruction or to none.
 2. A decision that this call has signed, and that is `final`, is a success.
 3. Any other result counts only if the id has named no later instruction. The index has every outcome of an id, so the look-up adds `reuse_height`. An id with one outcome costs no further read.
+   If the node cannot tell, because its index has a gap or it is of `1e56fed8`, the result is unknown.
 4. A trade's result belongs to the offer whose transaction is the look-up's `queuing_id`.
 
 An id whose hold has expired may be queued again by an honest sender, and still settles at most once. So that is no reuse.

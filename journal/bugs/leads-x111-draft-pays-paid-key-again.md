@@ -6,6 +6,6 @@
 
 **Cause.** Only the draft of a payment file was checked before the signature. Python skipped the check for offers and acceptances.
 
-**Fix.** Both check every draft with a payment id, except a cancellation, unless the signer opts out. Cost: an offline signer must pass `--offline` or `is_offline`.
+**Fix.** Both check every draft with a payment id, unless the signer opts out. Cost: an offline signer must pass `--offline` or `is_offline`.
 
 **Test.** `sign_refuses_a_draft_with_a_paid_id`.

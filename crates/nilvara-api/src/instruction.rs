@@ -7,6 +7,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{ActionKind, Freshness, PaymentState, Reason, TransferView, leg::create_instruction_legs};
 
+/// The last second of the year 9999. Any account can sign a later time, which other programs could not decode.
+pub const MAX_TIME_MS: u64 = 253_402_300_799_000;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct InstructionView {
     /// Names it in a settlement set. Null in the event that queues it.
@@ -23,6 +26,7 @@ pub struct InstructionView {
     pub status: PaymentState,
     /// Set if `status` is `rejected` or `expired`.
     pub reason: Option<Reason>,
+    /// Like `deadline_ms`, at most the end of the year 9999, which stands for any later time.
     pub not_before_ms: u64,
     pub deadline_ms: u64,
     /// What it requests, the sender's leg first. These have not moved funds.
@@ -50,8 +54,8 @@ impl InstructionView {
             action: instruction.into(),
             status: PaymentState::Queued,
             reason: None,
-            not_before_ms: instruction.not_before_ms,
-            deadline_ms,
+            not_before_ms: instruction.not_before_ms.min(MAX_TIME_MS),
+            deadline_ms: deadline_ms.min(MAX_TIME_MS),
             legs: legs.map(|leg| leg.to_view(genesis)).collect::<Option<_>>()?,
             void_requested_by: None,
         })

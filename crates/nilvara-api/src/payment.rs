@@ -106,6 +106,9 @@ pub struct PaymentStatus {
     /// height at which a block has queued, rejected or directly settled it. The status says nothing about that later use.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reuse_height: Option<u64>,
+    /// Present for the cancellation of an id whose previous outcome is `rejected` or `expired`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows_rejection: bool,
     /// Present for a settlement or a cancellation if the node's index has every later block, so that an absent `reuse_height`
     /// shows that the id is unique.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -159,6 +162,15 @@ pub struct PaymentQuery {
     pub from_height: Option<u64>,
 }
 
+/// Which long-lived batches with one id, such as offers, a later block can still contain.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct IdRetention {
+    /// One with a lower checked height never takes effect, unless the status shows that it has.
+    pub min_checked_height: u64,
+    /// The end of the id's retention record. Without one, a batch lasts for 256 heights after its checked height.
+    pub expiry_ms: Option<u64>,
+}
+
 #[serde_with::serde_as]
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PaymentList {
@@ -175,6 +187,9 @@ pub struct PaymentList {
     pub age_seconds: Option<f64>,
     /// Null while finality advances. Otherwise other nodes may have later outcomes.
     pub withheld_reason: Option<Reason>,
+    /// Present in the answer for one id in the path.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention: Option<IdRetention>,
     /// One result per id, in the order of the request.
     pub results: Vec<PaymentStatus>,
 }

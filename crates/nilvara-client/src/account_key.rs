@@ -1,7 +1,12 @@
 //! A key that signs for an account, in this process's memory or in an external device.
 
 use std::{
-    sync::{Arc, mpsc},
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
@@ -17,6 +22,8 @@ use crate::Error;
 
 /// Limits the wait for an external signer's thread when its last key is dropped.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Limits the threads that replace blocked ones, because a blocked thread cannot be ended.
+const MAX_REPLACEMENT_COUNT: usize = 16;
 
 /// A device or service that holds an Ed25519 key. Its methods run on a dedicated thread, and may block.
 pub trait ExternalSigner {
@@ -24,6 +31,11 @@ pub trait ExternalSigner {
 
     /// Returns the pure Ed25519 signature of the 32 bytes of `message`.
     fn sign_message(&mut self, message: &Hash) -> Result<Signature, SignerError>;
+
+    /// With a factory, a signer whose call times out is replaced. Otherwise later calls wait for it.
+    fn create_factory(&self) -> Option<SignerFactory> {
+        None
+    }
 }
 
 /// No valid signature was produced, so the call has sent nothing that needs it.
@@ -55,20 +67,58 @@ enum Backend {
 
 type Request = (Hash, oneshot::Sender<Result<Signature, SignerError>>);
 
-#[derive(Debug)]
+/// Creates a signer for the same key, which shares nothing on which a blocked one can wait.
+pub type SignerFactory = Arc<dyn Fn() -> Box<dyn ExternalSigner> + Send + Sync>;
+
 struct SignerThread {
     /// `None` only during the drop.
-    requests: Option<mpsc::Sender<Request>>,
-    /// Yields the result of opening the signer, and disconnects once the thread has dropped it.
-    lifecycle: Mutex<mpsc::Receiver<Result<PublicKey, SignerError>>>,
+    requests: Mutex<Option<Arc<mpsc::Sender<Request>>>>,
+    /// Disconnects once every thread has dropped its signer.
+    exits: Mutex<mpsc::Receiver<()>>,
+    /// With a sender of `exits`. Each replacement thread holds a clone.
+    factory: Option<Arc<(SignerFactory, mpsc::Sender<()>)>>,
+    has_failed: AtomicBool,
     timeout: Duration,
 }
 
+impl SignerThread {
+    /// Sends later requests to a new thread, unless another caller has already replaced the one behind `blocked`.
+    fn replace_thread(&self, blocked: &Arc<mpsc::Sender<Request>>) {
+        let mut requests = self.requests.lock();
+        let factory = self.factory.as_ref().filter(|factory| Arc::strong_count(factory) <= MAX_REPLACEMENT_COUNT);
+        if let Some(factory) = factory.cloned()
+            && requests.as_ref().is_some_and(|current| Arc::ptr_eq(current, blocked))
+        {
+            let (sender, receiver) = mpsc::channel();
+            if spawn_signer_thread(move || serve_requests(&mut *factory.0(), &receiver)).is_ok() {
+                *requests = Some(sender.into());
+            }
+        }
+    }
+}
+
+fn spawn_signer_thread(run: impl FnOnce() + Send + 'static) -> Result<(), SignerError> {
+    let result = thread::Builder::new().name("external-signer".into()).spawn(run);
+    result.map(drop).map_err(|error| SignerError::Failed(format!("cannot start the signer's thread: {error}")))
+}
+
+fn serve_requests(signer: &mut dyn ExternalSigner, requests: &mpsc::Receiver<Request>) {
+    for (message, response) in requests.iter().filter(|(_, response)| !response.is_closed()) {
+        let _ = response.send(signer.sign_message(&message));
+    }
+}
+
+impl fmt::Debug for SignerThread {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("SignerThread").field("timeout", &self.timeout).finish_non_exhaustive()
+    }
+}
+
 impl Drop for SignerThread {
-    /// A native library can crash if its exit handlers run while the thread still closes the signer.
+    /// A native library can crash if its exit handlers run while a thread still closes its signer.
     fn drop(&mut self) {
-        self.requests = None;
-        let _ = self.lifecycle.get_mut().recv_timeout(CLOSE_TIMEOUT);
+        (*self.requests.get_mut(), self.factory) = (None, None);
+        let _ = self.exits.get_mut().recv_timeout(CLOSE_TIMEOUT);
     }
 }
 
@@ -96,22 +146,24 @@ impl AccountKey {
         open_signer: impl FnOnce() -> Result<S, SignerError> + Send + 'static,
         timeout: Duration,
     ) -> Result<Self, SignerError> {
-        let ((request_sender, requests), (lifecycle_sender, lifecycle)) = (mpsc::channel::<Request>(), mpsc::channel());
-        let serve_requests = move || {
+        let ((request_sender, requests), (result_sender, results)) = (mpsc::channel::<Request>(), mpsc::channel());
+        let (exit_sender, exits) = mpsc::channel();
+        spawn_signer_thread(move || {
             let signer = open_signer();
-            let _ = lifecycle_sender.send(signer.as_ref().map(S::public_key).map_err(Clone::clone));
-            let Ok(mut signer) = signer else { return };
-            for (message, response) in requests.iter().filter(|(_, response)| !response.is_closed()) {
-                let _ = response.send(signer.sign_message(&message));
+            let describe_signer = |signer: &S| {
+                (signer.public_key(), signer.create_factory().map(|factory| Arc::new((factory, exit_sender.clone()))))
+            };
+            let _ = result_sender.send(signer.as_ref().map(describe_signer).map_err(Clone::clone));
+            if let Ok(mut signer) = signer {
+                serve_requests(&mut signer, &requests);
             }
-        };
-        let spawn_result = thread::Builder::new().name("external-signer".into()).spawn(serve_requests);
-        spawn_result.map_err(|error| SignerError::Failed(format!("cannot start the signer's thread: {error}")))?;
-        let public_key = lifecycle.recv_timeout(timeout).map_err(|error| match error {
+        })?;
+        let (public_key, factory) = results.recv_timeout(timeout).map_err(|error| match error {
             mpsc::RecvTimeoutError::Timeout => SignerError::Timeout(timeout),
             mpsc::RecvTimeoutError::Disconnected => SignerError::Panicked,
         })??;
-        let thread = SignerThread { requests: Some(request_sender), lifecycle: lifecycle.into(), timeout };
+        let requests = Some(request_sender.into()).into();
+        let thread = SignerThread { requests, exits: exits.into(), factory, has_failed: false.into(), timeout };
         Ok(Self { address: public_key, public_key, backend: Backend::External(thread.into()) })
     }
 
@@ -137,13 +189,27 @@ impl AccountKey {
             Backend::External(thread) => thread,
         };
         let (response_sender, response) = oneshot::channel();
+        let requests = thread.requests.lock().clone().expect("the key is not dropped");
         // If the thread has ended, the request is dropped, which `response` reports.
-        let _ = thread.requests.as_ref().map(|requests| requests.send((message, response_sender)).is_ok());
-        let response = tokio::time::timeout(thread.timeout, response).await;
-        let signature =
-            response.map_err(|_| SignerError::Timeout(thread.timeout))?.map_err(|_| SignerError::Panicked)??;
-        let is_valid = SignatureClaim { key, message, signature }.is_valid();
-        if is_valid { Ok(Approval { key, signature }) } else { Err(SignerError::InvalidSignature(key)) }
+        let _ = requests.send((message, response_sender));
+        let result = match tokio::time::timeout(thread.timeout, response).await {
+            Ok(Ok(Ok(signature))) if (SignatureClaim { key, message, signature }).is_valid() => {
+                Ok(Approval { key, signature })
+            }
+            Ok(Ok(result)) => result.and(Err(SignerError::InvalidSignature(key))),
+            Ok(Err(_)) => Err(SignerError::Panicked),
+            Err(_) => {
+                thread.replace_thread(&requests);
+                Err(SignerError::Timeout(thread.timeout))
+            }
+        };
+        thread.has_failed.store(result.is_err(), Ordering::Relaxed);
+        result
+    }
+
+    /// Returns whether the last signature of an external signer has failed or timed out.
+    pub fn has_failed(&self) -> bool {
+        matches!(&self.backend, Backend::External(thread) if thread.has_failed.load(Ordering::Relaxed))
     }
 
     /// Makes this key the only signer of `signed` in `role`.

@@ -101,7 +101,25 @@ impl Client {
         if status.reuse_height.max(queued_height) >= Some(height) {
             return Err(DecisionError::ReusedId(decision.payment_id).into());
         }
+        Ok(Self::check_reuse_known(&status)?)
+    }
+
+    /// Fails if `status` is permanent, and its node cannot tell whether the id has named a later instruction.
+    fn check_reuse_known(status: &PaymentStatus) -> Result<(), RequestError> {
+        if matches!(status.status, PaymentState::Final | PaymentState::Cancelled) && !status.is_reuse_checked {
+            return Err(RequestError::UncheckedReuse(status.payment_id));
+        }
         Ok(())
+    }
+
+    /// Returns the state of the instruction after a void that became final at `height`. That is only a consent for a trade, which
+    /// stays `queued` until the other party consents too, and can be `final`.
+    pub async fn get_voided_state(&self, decision: &Decision, height: u64) -> Result<PaymentState, RequestError> {
+        let status = self.clone().with_from_height(height).look_up_target(decision, height).await?;
+        // The result of an earlier instruction with the id says nothing. Only a trade can outlast a void.
+        let is_earlier =
+            status.position.is_some_and(|position| position.height < height) && status.reuse_height.is_some();
+        Ok(if is_earlier || status.action != Some(ActionKind::Trade) { PaymentState::Cancelled } else { status.status })
     }
 
     /// Returns the status of the instruction's id at the nodes' highest final height, which is at least `min_height`.
@@ -154,6 +172,7 @@ impl Wallet {
             });
             if let Some(leg) = same_leg {
                 check_asset(client.genesis(), &leg.asset, &asset)?;
+                Client::check_reuse_known(&status)?;
                 return Ok(if is_final { outcome } else { PaymentOutcome::new(status, *id, true) });
             }
         }
@@ -201,6 +220,9 @@ impl Wallet {
                 && target.instruction.is_some_and(|instruction| instruction.action != ActionKind::Trade);
             let outcome = PaymentOutcome { payment_id: Some(payment_id), status: PaymentState::Cancelled, ..outcome };
             return if is_void { Ok(outcome) } else { Err(DecisionError::ReusedId(payment_id).into()) };
+        }
+        if status.position.is_some_and(|position| position.height <= target.checked_height) {
+            Client::check_reuse_known(&status)?;
         }
         let is_open = status.status == PaymentState::Queued;
         match status.position.and(status.transaction_id) {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use nilvara_api::{Account, Encoded, Leg, list_legs};
 use nilvara_types::{
-    Action, Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES,
-    Role, SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
+    Amount, ApprovalList, Approvals, Batch, Genesis, Hash, Operation, POLICY_LANE, PublicKey, RETIRED_LANES, Role,
+    SecretKey, SignedBatch, SigningPolicy, Transaction, TransactionBody, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,8 @@ pub enum DraftError {
     Edited(&'static str),
     #[error("the draft's signing policy is not the account's current one; prepare a new draft")]
     OutdatedPolicy,
+    #[error("the policy change lacks the deadline and the checked height of block version 5; prepare a new draft")]
+    OutdatedFormat,
     #[error("an earlier release has prepared this offer; prepare it again")]
     PlainOffer,
     #[error("the retention of the id has failed: {0}; repeat the command")]
@@ -127,9 +129,10 @@ impl Draft {
         }
     }
 
-    /// Returns whether a signer needs [`Client::check_draft`], because the draft's author could otherwise make an id pay twice.
+    /// Returns whether a signer needs [`Client::check_draft`], because the draft's author could otherwise make an id pay twice, or
+    /// cancel a paid one.
     pub fn needs_check(&self) -> bool {
-        matches!(&self.body, DraftBody::Batch(Encoded(batch)) if batch.payments.iter().any(|payment| payment.action != Action::Cancel))
+        matches!(self.body, DraftBody::Batch(_))
     }
 
     /// Checks the draft and its signatures so far, and returns the keys that have signed.
@@ -280,6 +283,14 @@ impl Client {
                         || body.find_policy_height() > Some(account.height)) =>
             {
                 Err(DraftError::Edited("its sequence number or checked height is ahead of the node's").into())
+            }
+            // Without a checked height, it could follow a change in a batch.
+            DraftBody::Plain(Encoded(body))
+                if matches!(body.operations[0], Operation::SetPolicy(_))
+                    && body.find_policy_height().is_none()
+                    && self.get_height_rate().await?.tip_time_ms.is_some() =>
+            {
+                Err(DraftError::OutdatedFormat.into())
             }
             DraftBody::Plain(_) => Ok(()),
         }

@@ -136,6 +136,10 @@ pub enum RequestError {
     /// A client returns the reason `history_unavailable` only if each of its nodes has given it.
     #[error("{url} cannot tell whether the payment was made ({reason}); {}", advise_on_index(*.reason))]
     IncompleteIndex { url: String, reason: Reason },
+    #[error(
+        "the node cannot tell whether id {0} has named a later instruction; use a current release with the later blocks"
+    )]
+    UncheckedReuse(PaymentId),
     #[error("the final height of {url} is below {height}")]
     Behind { url: String, height: u64 },
     #[error("from_height is {from_height}, but the final height of {url} is {final_height}; retry later")]
@@ -157,6 +161,7 @@ impl RequestError {
             | Self::TlsSetup(_)
             | Self::WrongNetwork { .. }
             | Self::HttpStatus { .. }
+            | Self::UncheckedReuse(_)
             | Self::FutureFromHeight { .. } => false,
             Self::Transport { .. }
             | Self::ProxyBusy { .. }

@@ -243,6 +243,7 @@ impl Wallet {
         let duration_seconds = validity.as_millis().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
         let retention = Retention { account: batch.0.sender, id: batch.0.payments[0].id, duration_seconds };
         let payment = Payment::new(PaymentId(rand::random()), None, Action::Retain(retention));
+        payment.action.check_format()?;
         let from_height = Some(self.client.get_next_height(&self.address()).await?);
         let outcome = self.send_payment(payment, PaymentOptions { from_height, ..options.into() }).await;
         let cause = match outcome {

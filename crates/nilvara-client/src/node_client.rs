@@ -290,6 +290,19 @@ impl NodeClient {
         self.fetch_answer(self.build_get(&format!("accounts/{address}/history")).query(&query)).await
     }
 
+    /// Like [`Self::look_up_payments`] for one id, but the answer has its `retention`.
+    pub async fn get_payment(
+        &self,
+        sender: &PublicKey,
+        id: &nilvara_types::PaymentId,
+        from_height: u64,
+    ) -> Result<PaymentList> {
+        let request = self.build_get(&format!("accounts/{sender}/payments/{id}?from_height={from_height}"));
+        self.check_subject(self.fetch_answer(request).await?, |list: &PaymentList| {
+            list.results.iter().map(|status| &status.payment_id).eq([id])
+        })
+    }
+
     pub async fn get_instructions(
         &self,
         address: &PublicKey,

@@ -44,8 +44,10 @@ impl PlainOffer {
         check_network(self.network_id, genesis)?;
         let exchange = Exchange { terms: self.build_terms(genesis)?, maker_signature: self.maker_signature.0 };
         let claims = exchange.list_maker_claims(&self.network_id, &self.to_approvals().maker);
-        // A lower lane would compete with the taker's own transactions, and no release signs one.
-        if !claims.iter().all(SignatureClaim::is_valid) || self.taker_lane < FIRST_DRAFT_LANE {
+        // Any other lane would compete with the taker's own transactions, and no release signs one.
+        if !claims.iter().all(SignatureClaim::is_valid)
+            || !(FIRST_DRAFT_LANE..nilvara_types::POLICY_LANE).contains(&self.taker_lane)
+        {
             return Err(OfferError::InvalidSignature.into());
         }
         let body = TransactionBody {

@@ -71,6 +71,11 @@ impl Wallet {
         &self.signer.key
     }
 
+    /// Yields the account's key, and then any fee payer's.
+    pub fn list_keys(&self) -> impl Iterator<Item = &AccountKey> {
+        std::iter::once(&self.signer.key).chain(&self.signer.fee_payer_key)
+    }
+
     pub fn address(&self) -> PublicKey {
         self.signer.key.address()
     }

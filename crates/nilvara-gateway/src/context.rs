@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use nilvara_api::{PaymentList, PaymentState};
-use nilvara_client::{Client, RequestError, Wallet};
-use nilvara_types::PaymentId;
+use nilvara_client::{AccountKey, Client, RequestError, Wallet};
+use nilvara_types::{Hash, PaymentId};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
@@ -90,10 +90,15 @@ impl Context {
     }
 
     /// Returns the statuses of `ids` at `min_height` or later, or their earlier settlements and cancellations.
-    pub async fn look_up_payments(&self, ids: &[PaymentId], min_height: u64) -> Result<PaymentList> {
+    pub async fn look_up_payments(
+        &self,
+        ids: &[PaymentId],
+        from_height: Option<u64>,
+        min_height: u64,
+    ) -> Result<PaymentList> {
         self.query_nodes(async {
             loop {
-                let list = self.client().look_up_payments(&self.wallet.address(), ids, None).await?;
+                let list = self.client().look_up_payments(&self.wallet.address(), ids, from_height).await?;
                 if list.checked_height >= min_height
                     || list
                         .results
@@ -106,6 +111,22 @@ impl Context {
             }
         })
         .await
+    }
+
+    /// Returns whether the last signature of a key has failed. Until one succeeds, no payment can be made.
+    pub fn has_failed_key(&self) -> bool {
+        self.wallet.list_keys().any(AccountKey::has_failed)
+    }
+
+    /// Retries a key that has failed, because a load balancer sends no request to a gateway that is not ready.
+    pub async fn monitor_keys(self: Arc<Self>) {
+        loop {
+            for key in self.wallet.list_keys().filter(|key| key.has_failed()) {
+                // No known input has this hash, so the signature authorizes nothing.
+                let _ = key.create_approval(Hash::ZERO).await;
+            }
+            sleep(MONITOR_INTERVAL).await;
+        }
     }
 
     /// Also moves the client away from a silent node, before a payment has to wait for it.

@@ -1,8 +1,8 @@
 //! The events of one account. They depend only on the final history, so every gateway derives the same ones.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
-use nilvara_api::{ActionKind, Event, InstructionView, PaymentState, Reason, TransferKind, TransferView};
+use nilvara_api::{Event, InstructionView, PaymentState, Reason, TransferKind, TransferView};
 use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -65,19 +65,21 @@ pub struct AccountEvent {
 pub async fn list_account_events(context: &Context, transactions: &[Event]) -> Result<Vec<AccountEvent>> {
     let (genesis, account) = (context.client().genesis(), &context.wallet.address());
     let mut events = Vec::from_iter(transactions.iter().flat_map(|event| convert_transaction(genesis, account, event)));
-    // A queued transfer that a Cancel has ended is `cancelled` again in its resolution, possibly blocks later. Only the first
-    // cancellation of an id is an event, and the look-up names that.
-    let resolutions = transactions.iter().filter(|event| event.is_resolution && event.sender == *account);
-    let cancellations = (resolutions.flat_map(|event| &event.payments))
-        .filter(|payment| (payment.action, payment.status) == (ActionKind::QueuedTransfer, PaymentState::Cancelled));
-    let ids = Vec::from_iter(cancellations.map(|payment| payment.payment_id));
-    let Some(last) = transactions.last().filter(|_| !ids.is_empty()) else { return Ok(events) };
-    let results = context.look_up_payments(&ids, last.position.height).await?.results;
-    let first_ids: HashMap<_, _> =
-        results.iter().map(|result| (Some(result.payment_id), result.transaction_id)).collect();
+    // A key ends unpaid once. A cancellation can follow its rejection or its settlement, and a queued transfer that a Cancel
+    // has ended is `cancelled` again in its resolution. So a cancellation is an event only if the look-up names it.
+    let is_cancellation =
+        |event: &AccountEvent| (event.event_type, event.status) == (EventType::Outgoing, Status::Cancelled);
+    let ids = Vec::from_iter(events.iter().filter(|event| is_cancellation(event)).filter_map(|event| event.payment_id));
+    let Some((first, last)) = transactions.first().zip(transactions.last()).filter(|_| !ids.is_empty()) else {
+        return Ok(events);
+    };
+    let results = context.look_up_payments(&ids, Some(first.position.height), last.position.height).await?.results;
+    let first_cancellations: HashSet<_> = (results.iter())
+        .filter(|result| result.status == PaymentState::Cancelled && !result.follows_rejection)
+        .map(|result| (Some(result.payment_id), result.transaction_id))
+        .collect();
     events.retain(|event| {
-        (event.event_type, event.status) != (EventType::Outgoing, Status::Cancelled)
-            || first_ids.get(&event.payment_id).is_none_or(|id| *id == Some(event.transaction_id))
+        !is_cancellation(event) || first_cancellations.contains(&(event.payment_id, Some(event.transaction_id)))
     });
     Ok(events)
 }

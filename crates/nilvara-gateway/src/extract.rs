@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    body::{HttpBody, to_bytes},
+    body::HttpBody,
     extract::{FromRequest, FromRequestParts, Request},
     http::{header::AUTHORIZATION, request::Parts},
 };
+use futures::TryStreamExt;
 use nilvara_api::MAX_WAIT;
 use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use tokio::time::timeout;
@@ -89,19 +90,26 @@ impl<T: DeserializeOwned> FromRequest<Arc<Context>> for JsonBody<T> {
 
     async fn from_request(request: Request, context: &Arc<Context>) -> Result<Self> {
         let body = request.into_body();
-        let length = body.size_hint().upper().map_or(MAX_BODY_BYTES, |length| length as usize);
-        if length > MAX_BODY_BYTES {
-            let message = format!("the request body has {length} bytes, expected at most {MAX_BODY_BYTES}");
-            return Err(ErrorCode::RequestTooLarge.with_message(message));
-        }
-        let _permit = context.body_bytes.acquire_permit(length)?;
-        let Ok(result) = timeout(BODY_TIMEOUT, to_bytes(body, length)).await else {
+        check_body_length(body.size_hint().lower() as usize)?;
+        let create_error =
+            |cause: &dyn std::fmt::Display| create_malformed_error(format!("invalid JSON body: {cause}"));
+        let read_body = async {
+            // A body of unknown length takes its permits as it arrives.
+            let mut permit = context.body_bytes.acquire_permit(body.size_hint().lower() as usize)?;
+            let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::with_capacity(permit.num_permits()));
+            while let Some(chunk) = chunks.try_next().await.map_err(|error| create_error(&error))? {
+                let length = bytes.len() + chunk.len();
+                check_body_length(length)?;
+                permit.merge(context.body_bytes.acquire_permit(length.saturating_sub(permit.num_permits()))?);
+                bytes.extend_from_slice(&chunk);
+            }
+            Result::Ok((bytes, permit))
+        };
+        let Ok(result) = timeout(BODY_TIMEOUT, read_body).await else {
             let message = format!("the request body did not arrive within {BODY_TIMEOUT:?}");
             return Err(ErrorCode::RequestTimeout.with_message(message));
         };
-        let create_error =
-            |cause: &dyn std::fmt::Display| create_malformed_error(format!("invalid JSON body: {cause}"));
-        let bytes = result.map_err(|error| create_error(&error))?;
+        let (bytes, _permit) = result?;
         // Tracking the path of each field costs time, so only a failed request does it.
         serde_json::from_slice(&bytes).map(Self).map_err(|error| {
             match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(&bytes)) {
@@ -110,6 +118,14 @@ impl<T: DeserializeOwned> FromRequest<Arc<Context>> for JsonBody<T> {
             }
         })
     }
+}
+
+fn check_body_length(length: usize) -> Result<()> {
+    if length > MAX_BODY_BYTES {
+        let message = format!("the request body has {length} bytes or more, expected at most {MAX_BODY_BYTES}");
+        return Err(ErrorCode::RequestTooLarge.with_message(message));
+    }
+    Ok(())
 }
 
 pub fn deserialize_duration<'de, D: Deserializer<'de>>(

@@ -46,6 +46,7 @@ impl Gateway {
     /// Serves until `shutdown` completes. Waiting requests then get their current status.
     pub async fn run(self, shutdown: impl Future<Output = ()>) {
         let mut tasks = JoinSet::from_iter([self.context.clone().monitor_nodes()]);
+        tasks.spawn(self.context.clone().monitor_keys());
         if let Some(sender) = self.webhook_sender {
             tasks.spawn(sender.run());
         }

@@ -110,7 +110,7 @@ struct TestBackend {
     is_congested: Mutex<bool>,
     is_history_unconfirmed: Mutex<bool>,
     backfill_state: Mutex<BackfillState>,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 pub struct TestNode {
@@ -209,7 +209,7 @@ impl TestNode {
             is_congested: Mutex::default(),
             is_history_unconfirmed: Mutex::default(),
             backfill_state: Mutex::new(BackfillState::Complete),
-            _directory: directory,
+            directory,
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -239,6 +239,10 @@ impl TestNode {
 
     pub fn store(&self) -> &StoreReader {
         &self.backend.store
+    }
+
+    pub fn directory(&self) -> &std::path::Path {
+        self.backend.directory.path()
     }
 
     pub fn ledger(&self) -> &LedgerReader {

@@ -43,6 +43,8 @@ pub struct OutcomeEntry {
     pub queuing_id: Option<TransactionId>,
     /// For a settlement or a cancellation, the last later height at which a block has queued, rejected or directly settled the id.
     pub reuse_height: Option<u64>,
+    /// For a cancellation, whether the id's previous outcome is a rejection.
+    pub follows_rejection: bool,
 }
 
 /// An immutable state of the index, as it concerns one account.
@@ -88,7 +90,15 @@ impl AccountView {
     /// The reader sees nothing above `last_height`. Without a `store`, it fails for a transaction that the index has not copied.
     pub fn create_reader<'a>(&'a self, store: Option<&'a StoreReader>, last_height: u64) -> AccountReader<'a> {
         let (account_hash, records) = (self.hasher.hash_account(&self.account), LruCache::new(CACHED_RECORD_COUNT));
-        AccountReader { view: self, store, account_hash, last_height, records, summaries: HashMap::default() }
+        AccountReader {
+            view: self,
+            store,
+            account_hash,
+            last_height,
+            first_readable_height: 0,
+            records,
+            summaries: HashMap::default(),
+        }
     }
 
     /// Returns the value of the entry with `key`.
@@ -118,6 +128,8 @@ pub struct AccountReader<'a> {
     store: Option<&'a StoreReader>,
     account_hash: AccountHash,
     last_height: u64,
+    /// The blocks below this height count as missing, so that no read waits for them.
+    pub first_readable_height: u64,
     /// `None` for a transaction of another account with the same hash.
     records: LruCache<Location, Option<Rc<Record>>>,
     summaries: HashMap<u64, Option<BlockSummary>>,
@@ -163,7 +175,8 @@ impl AccountReader<'_> {
         let record = match borsh::from_slice(value).map_err(|_| create_error())? {
             StoredRecord::BatchPointer | StoredRecord::PlainPointer(_) => {
                 let Location { height, transaction_index: index } = location;
-                let lookup = self.store.map(|store| store.read_transactions(height, index..index + 1)).transpose()?;
+                let store = self.store.filter(|_| height >= self.first_readable_height);
+                let lookup = store.map(|store| store.read_transactions(height, index..index + 1)).transpose()?;
                 let mut found =
                     lookup.and_then(|lookup| lookup.into_option()).ok_or(IndexError::MissingBlock(height))?;
                 found.pop().map(|(transaction, rejections)| Record { location, transaction, rejections })
@@ -221,6 +234,10 @@ impl AccountReader<'_> {
                 let queuing = self.find_entry(earlier_keys, read_outcome)?;
                 entry.queuing_id =
                     queuing.filter(|found| found.outcome == Outcome::Queued).map(|found| found.transaction_id);
+            } else if entry.action == ActionKind::Cancel && entry.outcome == Outcome::Cancelled {
+                // An unreadable earlier block must not hide the cancellation.
+                let previous = self.find_entry(earlier_keys, read_outcome).ok().flatten();
+                entry.follows_rejection = previous.is_some_and(|found| found.outcome != Outcome::Queued);
             }
             let later_keys = other_keys.iter().rev().take_while(|key| key.location() > entry.location);
             let reuse = self.find_entry(later_keys, read_outcome)?;
@@ -338,5 +355,6 @@ fn create_outcome(record: &Record, payment_index: u8, outcome: Outcome, action: 
         },
         queuing_id: None,
         reuse_height: None,
+        follows_rejection: false,
     }
 }

@@ -92,6 +92,19 @@ impl LedgerReader {
         })
     }
 
+    /// Returns the final height, the lowest checked height with which a long-lived batch with `id` can take effect in a later
+    /// block, and the expiry of the id's retention record.
+    pub fn get_id_retention(&self, sender: &PublicKey, id: &PaymentId) -> (u64, u64, Option<u64>) {
+        self.read_final(|tables| {
+            let record =
+                crate::retention::find_retention(tables, &(*sender, *id), |time_ms| time_ms < tables.final_time_ms);
+            let window_start = (tables.final_height + 1).saturating_sub(nilvara_types::PAYMENT_WINDOW_HEIGHTS);
+            let min_checked_height =
+                record.map_or(window_start, |record| record.min_checked_height.max(record.last_outcome_height));
+            (tables.final_height, min_checked_height, record.map(|record| record.expiry_ms))
+        })
+    }
+
     /// See [`InstructionReader::is_instruction_voided`].
     pub fn is_instruction_voided(&self, sender: &PublicKey, id: &PaymentId) -> Option<bool> {
         self.read_final(|tables| tables.is_instruction_voided(sender, id))

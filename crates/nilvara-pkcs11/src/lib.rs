@@ -1,5 +1,6 @@
 //! Signs with an Ed25519 key in a PKCS#11 token, which an RFC 7512 URI selects.
 
+mod module;
 mod token;
 mod uri;
 

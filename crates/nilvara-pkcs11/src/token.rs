@@ -1,54 +1,49 @@
 //! The session with a token: its login, its key, and its recovery after a failure.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
     env,
     fs::File,
     io::{self, Read},
     os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    path::Path,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cryptoki::{
-    context::{CInitializeArgs, CInitializeFlags, Pkcs11},
+    context::Pkcs11,
     error::{Error, RvError},
     mechanism::{
         Mechanism,
         eddsa::{EddsaParams, EddsaSignatureScheme},
     },
     object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle},
-    session::{Session, UserType},
-    slot::TokenInfo,
+    session::UserType,
+    slot::{Slot, TokenInfo},
     types::AuthPin,
 };
-use nilvara_client::{ExternalSigner, SignerError};
+use nilvara_client::{ExternalSigner, SignerError, SignerFactory};
 use nilvara_types::{Hash, PublicKey, Signature, SignatureClaim};
 
-use crate::KeyUri;
+use crate::{
+    KeyUri,
+    module::{Module, TokenSession, describe_error},
+};
 
 const PIN_VARIABLE: &str = "NILVARA_PKCS11_PIN";
 const MAX_PIN_FILE_BYTES: u64 = 4_096;
 
-enum Pin {
-    /// Neither a file nor the environment has one.
-    Absent,
-    Present(AuthPin),
-    /// The token has rejected it, so this process never logs in again.
-    Rejected,
-}
-
-struct TokenSession {
-    handle: Session,
-    /// Keeps the module from being initialized again. Dropped after `handle`.
-    _module: Arc<Pkcs11>,
+struct Pin {
+    /// `None` if neither a file nor the environment has one.
+    value: Option<AuthPin>,
+    /// Set once the token has rejected it, so that this process never logs in again.
+    rejection: OnceLock<()>,
 }
 
 pub struct TokenSigner {
     /// Has the serial number of the first token, so that no other one receives the PIN.
     uri: KeyUri,
-    pin: Pin,
+    pin: Arc<Pin>,
     public_key: PublicKey,
     /// With the private key's handle. `None` after a failure.
     session: Option<(TokenSession, ObjectHandle)>,
@@ -57,8 +52,13 @@ pub struct TokenSigner {
 impl TokenSigner {
     pub fn open(uri: KeyUri) -> Result<Self, SignerError> {
         let open_signer = || {
-            let mut signer = Self { pin: read_pin(&uri)?, uri, public_key: PublicKey::default(), session: None };
-            let (session, private_key) = signer.open_key_session()?;
+            let mut signer = Self {
+                pin: Pin { value: read_pin(&uri)?, rejection: OnceLock::new() }.into(),
+                uri,
+                public_key: PublicKey::default(),
+                session: None,
+            };
+            let (session, private_key) = signer.open_key_session(false)?;
             signer.public_key = find_public_key(&session, &signer.uri)?;
             // No known input has this hash, so the signature authorizes nothing.
             let message = Hash([0; 32]);
@@ -70,12 +70,12 @@ impl TokenSigner {
         open_signer().map_err(convert_failure)
     }
 
-    fn open_key_session(&mut self) -> Result<(TokenSession, ObjectHandle)> {
+    fn open_key_session(&mut self, has_failed: bool) -> Result<(TokenSession, ObjectHandle)> {
         ensure!(
-            !matches!(self.pin, Pin::Rejected),
+            self.pin.rejection.get().is_none(),
             "the token has rejected the PIN, which is not tried again; correct it and restart this process"
         );
-        let (session, token) = open_session(&self.uri)?;
+        let (session, token) = open_session(&self.uri, has_failed)?;
         self.uri.serial = Some(token.serial_number().into());
         if token.login_required() {
             self.log_in(&session, &token)?;
@@ -92,16 +92,16 @@ impl TokenSigner {
             "one more wrong PIN would lock token {:?}, so none was tried; log in once with the vendor's tool",
             token.label()
         );
-        let pin = if let Pin::Present(pin) = &self.pin { Some(pin) } else { None };
+        let pin = self.pin.value.as_ref();
         ensure!(
             pin.is_some() || token.protected_authentication_path(),
             "token {:?} needs a PIN; add pin-source=file:PATH to the URI, or set {PIN_VARIABLE}",
             token.label()
         );
-        match session.handle.login(UserType::User, pin) {
+        match session.call(|handle| handle.login(UserType::User, pin)) {
             Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
             Err(Error::Pkcs11(code @ (RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange), _)) => {
-                self.pin = Pin::Rejected;
+                self.pin.rejection.get_or_init(|| ());
                 bail!("token {:?} has rejected the PIN ({code:?}); further wrong PINs can lock it", token.label())
             }
             Err(error) => Err(describe_error(error)),
@@ -121,30 +121,36 @@ impl ExternalSigner for TokenSigner {
         {
             return Ok(signature);
         }
-        self.session = None;
-        let new_session = self.open_key_session().context("the session is lost").map_err(convert_failure)?;
+        // If another key has initialized the module again, doing so once more would end that key's new session.
+        let has_failed = self.session.take().is_none_or(|(session, _)| session.is_current());
+        let new_session = self.open_key_session(has_failed).context("the session is lost").map_err(convert_failure)?;
         let (session, private_key) = self.session.insert(new_session);
         sign_in_session(session, *private_key, message).map_err(convert_failure)
+    }
+
+    fn create_factory(&self) -> Option<SignerFactory> {
+        let (uri, pin, public_key) = (self.uri.clone(), self.pin.clone(), self.public_key);
+        Some(Arc::new(move || Box::new(Self { uri: uri.clone(), pin: pin.clone(), public_key, session: None })))
     }
 }
 
 /// Does not log in.
 pub fn read_public_key(uri: &KeyUri) -> Result<PublicKey> {
-    find_public_key(&open_session(uri)?.0, uri)
+    find_public_key(&open_session(uri, false)?.0, uri)
 }
 
 /// Errors omit the file's path, which could be a misplaced PIN.
-fn read_pin(uri: &KeyUri) -> Result<Pin> {
+fn read_pin(uri: &KeyUri) -> Result<Option<AuthPin>> {
     let text = match &uri.pin_file {
         Some(path) => read_pin_file(path).context("cannot read the file in pin-source")?,
         None => match env::var_os(PIN_VARIABLE) {
             Some(value) => value.into_string().map_err(|_| anyhow!("{PIN_VARIABLE} is not UTF-8"))?,
-            None => return Ok(Pin::Absent),
+            None => return Ok(None),
         },
     };
     let pin = text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
     ensure!(!pin.is_empty() && !pin.contains('\n'), "the PIN is empty or has several lines, so it was not tried");
-    Ok(Pin::Present(pin.into()))
+    Ok(Some(pin.into()))
 }
 
 fn read_pin_file(path: &Path) -> Result<String> {
@@ -156,30 +162,18 @@ fn read_pin_file(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-/// A module stays loaded until the process ends. If this crate has initialized it and no session uses it, it is initialized
-/// again, because some modules find a reconnected token only then.
-fn load_module(path: &Path) -> Result<Arc<Pkcs11>> {
-    /// Each module, and whether this crate has initialized it.
-    static MODULES: Mutex<BTreeMap<PathBuf, (Arc<Pkcs11>, bool)>> = Mutex::new(BTreeMap::new());
-    let describe_failure = || format!("cannot load module {}", path.display());
-    let mut modules = MODULES.lock().unwrap_or_else(PoisonError::into_inner);
-    let (module, is_owned) = match modules.entry(path.canonicalize().with_context(describe_failure)?) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => entry.insert((Pkcs11::new(path).with_context(describe_failure)?.into(), false)),
-    };
-    if Arc::strong_count(module) == 1 && std::mem::take(is_owned) {
-        let _ = Pkcs11::clone(module).finalize();
+/// Some modules find a reconnected token only after `C_Finalize` and `C_Initialize`, so a failure is followed by those.
+fn open_session(uri: &KeyUri, has_failed: bool) -> Result<(TokenSession, TokenInfo)> {
+    let module = Module::load(&uri.module_path)?;
+    let open_session = || module.open_session(|context| select_token(context, uri));
+    if !has_failed && let Ok(opened) = open_session() {
+        return Ok(opened);
     }
-    match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-        Ok(()) => *is_owned = true,
-        Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-        Err(error) => return Err(describe_error(error).context(describe_failure())),
-    }
-    Ok(module.clone())
+    module.reinitialize()?;
+    open_session()
 }
 
-fn open_session(uri: &KeyUri) -> Result<(TokenSession, TokenInfo)> {
-    let module = load_module(&uri.module_path)?;
+fn select_token(module: &Pkcs11, uri: &KeyUri) -> Result<(Slot, TokenInfo)> {
     let is_selected = |token: &TokenInfo| {
         let fields = [
             (&uri.token_label, token.label()),
@@ -195,10 +189,7 @@ fn open_session(uri: &KeyUri) -> Result<(TokenSession, TokenInfo)> {
     // An unreadable token in another slot must not hide the selected one.
     let tokens = slots.filter_map(|slot| Some((slot, module.get_token_info(slot).ok().filter(is_selected)?)));
     match <[_; 1]>::try_from(Vec::from_iter(tokens)) {
-        Ok([(slot, token)]) => {
-            let handle = module.open_ro_session(slot).map_err(describe_error)?;
-            Ok((TokenSession { handle, _module: module }, token))
-        }
+        Ok([selected]) => Ok(selected),
         Err(tokens) if tokens.is_empty() => bail!("no token matches the URI; check that it is connected"),
         Err(tokens) => bail!("{} tokens match the URI, expected 1; add token= or serial=", tokens.len()),
     }
@@ -209,7 +200,7 @@ fn find_key(session: &TokenSession, uri: &KeyUri, class: ObjectClass) -> Result<
     template.extend(uri.object_label.clone().map(Attribute::Label));
     template.extend(uri.object_id.clone().map(Attribute::Id));
     let kind = if class == ObjectClass::PRIVATE_KEY { "private" } else { "public" };
-    match session.handle.find_objects(&template).map_err(describe_error)?[..] {
+    match session.call(|handle| handle.find_objects(&template)).map_err(describe_error)?[..] {
         [handle] => Ok(handle),
         ref handles => bail!("{} Ed25519 {kind} keys match the URI, expected 1; check object= and id=", handles.len()),
     }
@@ -217,7 +208,8 @@ fn find_key(session: &TokenSession, uri: &KeyUri, class: ObjectClass) -> Result<
 
 fn find_public_key(session: &TokenSession, uri: &KeyUri) -> Result<PublicKey> {
     let handle = find_key(session, uri, ObjectClass::PUBLIC_KEY)?;
-    match &session.handle.get_attributes(handle, &[AttributeType::EcPoint]).map_err(describe_error)?[..] {
+    match &session.call(|session| session.get_attributes(handle, &[AttributeType::EcPoint])).map_err(describe_error)?[..]
+    {
         [Attribute::EcPoint(point)] => decode_point(point),
         _ => bail!("the public key has no CKA_EC_POINT"),
     }
@@ -234,16 +226,8 @@ fn decode_point(point: &[u8]) -> Result<PublicKey> {
 
 fn sign_in_session(session: &TokenSession, private_key: ObjectHandle, message: &Hash) -> Result<Signature> {
     let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-    let bytes = session.handle.sign(&mechanism, private_key, &message.0).map_err(describe_error)?;
+    let bytes = session.call(|handle| handle.sign(&mechanism, private_key, &message.0)).map_err(describe_error)?;
     bytes[..].try_into().map(Signature).map_err(|_| anyhow!("the signature has {} bytes, expected 64", bytes.len()))
-}
-
-/// The library's own messages are whole paragraphs of the specification.
-fn describe_error(error: Error) -> anyhow::Error {
-    match error {
-        Error::Pkcs11(code, function) => anyhow!("C_{function:?} has returned {code:?}"),
-        error => error.into(),
-    }
 }
 
 fn convert_failure(error: anyhow::Error) -> SignerError {

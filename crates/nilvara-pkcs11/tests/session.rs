@@ -88,3 +88,17 @@ async fn rejected_pin_is_never_tried_again() {
     change_pin("another-pin", PIN);
     assert_failure(&key, "not tried again").await;
 }
+
+#[tokio::test]
+#[ignore = "needs softhsm2 and openssl"]
+async fn returned_token_signs_although_another_key_of_its_module_is_idle() {
+    let Some(key) = open_key_in_child_process() else { return };
+    let idle_key = open_key_in_child_process().unwrap();
+    fs::rename("tokens", "removed").unwrap();
+    fs::create_dir("tokens").unwrap();
+    assert_failure(&key, "the session is lost").await;
+    fs::rename("removed", "tokens").unwrap();
+    for key in [&key, &idle_key, &key] {
+        assert_signature(key).await;
+    }
+}

@@ -111,7 +111,7 @@ impl Description<'_> {
             Action::Decide(decision) => {
                 let target = format!("instruction {} of {}", decision.payment_id, decision.sender);
                 self.fields.push(match decision.posted_amount {
-                    0 => ("Voids", target),
+                    0 => ("Voids", format!("{target}; a trade also needs the other party's consent")),
                     amount => ("Posts", format!("{amount} minor units of {target}")),
                 });
                 self.result["decision"] = json!({

@@ -149,7 +149,12 @@ def test_drafts_with_one_key_settle_once_and_each_signer_checks_that(devnet: Dev
     assert [account.submit_draft(draft).id for draft in signed_drafts] == [first.id] * 2
     with pytest.raises(AlreadyPaidError):
         second.add_signature(key, client)
-    assert account.submit_draft(account.prepare_payment_cancellation("2").add_signature(key)).status == "cancelled"
+    cancellation = account.prepare_payment_cancellation("2")
+    with pytest.raises(AlreadyPaidError):
+        Draft.from_json(cancellation.to_json().replace(cancellation.payment_id, first.payment_id)).add_signature(
+            key, client
+        )
+    assert account.submit_draft(cancellation.add_signature(key, client)).status == "cancelled"
     with pytest.raises(RejectedError, match="cancelled"):
         account.prepare_transfers([transfer], idempotency_key="2")
     assert client.get_balances(transfer.recipient)["USD"] == 1

@@ -6,12 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from devnet import Devnet, create_funded_keys, run_command, wait_for_all_nodes, wait_until
 from nilvara import (
     Account,
+    Client,
     Decision,
     Draft,
     InvalidInputError,
@@ -26,6 +28,7 @@ from nilvara import (
 )
 from nilvara._batch import HOLD_TAG, Payment, derive_payment_id, encode_instruction
 from nilvara._payment_call import LedgerHead
+from servers import create_refusal, run_proxy
 
 DURATION = 3600
 FUTURE_TIME = datetime(2200, 1, 1, tzinfo=UTC)
@@ -34,7 +37,8 @@ FUTURE_TIME = datetime(2200, 1, 1, tzinfo=UTC)
 def test_instructions_on_a_devnet(devnet: Devnet, tmp_path: Path) -> None:
     """The checks run concurrently. Each has two accounts of its own, with 100 USD each."""
     checks = [check_offset_and_receipt, check_cancellation_and_expiry, check_trade, check_hold]
-    checks += [check_reused_hold_id, check_second_trade_offer, check_command_line_drafts]
+    checks += [check_reused_hold_id, check_second_trade_offer, check_command_line_drafts, check_failure_after_void]
+    checks += [check_node_that_cannot_tell_reuse]
     wallets = [Wallet(devnet.client, key) for key in create_funded_keys(devnet, 2 * len(checks))]
     with ThreadPoolExecutor(len(checks)) as executor:
         for future in [executor.submit(check, devnet, tmp_path, wallets.pop(), wallets.pop()) for check in checks]:
@@ -105,6 +109,11 @@ def check_trade(devnet: Devnet, tmp_path: Path, maker: Wallet, taker: Wallet) ->
     terms = {"pay": ("USD", 1), "receive": ("EUR", 1), "is_binding": True, "not_before": FUTURE_TIME}
     offer = maker.sign_offer(taker.address, **terms, idempotency_key="forward")
     wait_for_all_nodes(devnet, taker.accept_offer(offer, is_binding=True))
+    path = tmp_path / "consent.json"
+    target = ["--sender", maker.address, "--payment-id", offer.payment_id, "--posted-minor-units", "0"]
+    run_command("draft", "decide", *target, "--account", taker.address, "--output", path, "--devnet", devnet.directory)
+    with pytest.raises(UnresolvedError, match="the other party"):
+        Account(client, taker.address).submit_draft(Draft.from_json(path.read_text()).add_signature(taker._key, client))
     statuses = [wallet.void_instruction(maker.address, "forward").status for wallet in (taker, maker)]
     assert (statuses[0], client.wait_for_offer(offer).status) == ("queued", "cancelled")
 
@@ -190,3 +199,28 @@ def check_command_line_drafts(devnet: Devnet, tmp_path: Path, sender: Wallet, re
     queued.sender_approvals.clear()
     with pytest.raises(VerificationError, match="does not match the body"):
         Draft.from_json(queued.to_json())
+
+
+def check_failure_after_void(devnet: Devnet, _: Path, sender: Wallet, recipient: Wallet) -> None:
+    sender.create_hold(Transfer(recipient.address, "USD", 1), DURATION, idempotency_key="1")
+
+    def refuse_sender(path: str, document: object) -> object:
+        return create_refusal("malformed_request") if f"accounts/{sender.address}/payments" in path else document
+
+    with run_proxy(devnet.urls[0], refuse_sender) as url, pytest.raises(UnresolvedError, match="cannot look"):
+        Wallet(Client(url), recipient._key).void_instruction(sender.address, "1")
+
+
+def check_node_that_cannot_tell_reuse(devnet: Devnet, _: Path, sender: Wallet, recipient: Wallet) -> None:
+    sender.create_hold(Transfer(recipient.address, "USD", 1), DURATION, idempotency_key="1")
+
+    def remove_field(_: str, document: Any) -> Any:
+        for status in document.get("results", []):
+            status.pop("is_reuse_checked", None)
+        return document
+
+    with run_proxy(devnet.urls[0], remove_field) as url:
+        wallet = Wallet(Client(url), recipient._key)
+        assert wallet.post_hold(sender.address, "1", funds=("USD", 1)).is_final
+        with pytest.raises(UnresolvedError, match="cannot tell"):
+            wallet.post_hold(sender.address, "1", funds=("USD", 1))

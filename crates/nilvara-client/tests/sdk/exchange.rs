@@ -215,3 +215,32 @@ async fn an_offer_below_the_fee_in_force_is_unresolved_and_settles_once_the_fee_
     node.change_operation_fee(offer.fee);
     assert_eq!(accept_offer(&node, &offer).await, "final");
 }
+
+#[tokio::test]
+async fn a_plain_offer_cannot_name_the_takers_policy_lane() {
+    use nilvara_client::{PlainOffer, VersionedFile, api::Encoded, types::*};
+    let (genesis, maker, taker) = (TestNode::start().genesis().clone(), derive_address(0), derive_address(1));
+    for (taker_lane, is_valid) in [(POLICY_LANE - 1, true), (POLICY_LANE, false)] {
+        let (maker_asset, taker_asset, reference) = (USD.into(), EUR.into(), String::new());
+        let terms = ExchangeTerms {
+            maker,
+            maker_asset,
+            maker_amount: 1,
+            taker,
+            taker_asset,
+            taker_amount: 1,
+            taker_lane,
+            taker_sequence: 0,
+            expiry_height: 9,
+            reference,
+        };
+        let network_id = genesis.compute_network_id();
+        let signature = derive_account_key(0).sign(&Hash::compute(Domain::ExchangeAuthorization, &(network_id, terms)));
+        let offer = serde_json::json!({
+            "version": 1, "network_id": network_id, "reference": "", "expiry_height": "9", "taker_lane": taker_lane,
+            "maker": {"address": maker, "pays_asset": "USD", "pays_amount": "1"}, "taker_sequence": 0,
+            "taker": {"address": taker, "pays_asset": "EUR", "pays_amount": "1"}, "maker_signature": Encoded(signature),
+        });
+        assert_eq!(PlainOffer::from_json(offer.to_string().as_bytes()).unwrap().verify(&genesis).is_ok(), is_valid);
+    }
+}

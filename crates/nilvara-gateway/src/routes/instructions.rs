@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{Json, extract::State};
-use nilvara_api::{InstructionPage, InstructionQuery};
+use nilvara_api::{InstructionPage, InstructionQuery, PaymentState};
 use nilvara_client::{DecisionError, DecisionTarget, Error};
 use nilvara_types::{Action, Amount, Asset, Decision, Payment, PaymentId, PublicKey};
 use serde::Deserialize;
@@ -63,8 +63,8 @@ pub struct DecisionRequest {
     asset: Option<String>,
 }
 
-/// Posts or voids an instruction. A decision is a payment with a key of its own, and is `final` if it took effect. Scope:
-/// `decide`.
+/// Posts or voids an instruction. A decision is a payment with a key of its own, and is `final` if it took effect. The
+/// consent to voiding a trade is `queued` while that can still settle. Scope: `decide`.
 #[utoipa::path(
     post,
     path = "/v1/decisions",
@@ -101,7 +101,19 @@ pub async fn create_decision(
             return convert_decision_error(id, error);
         }
     }
-    Ok(view)
+    let Some(position) = view.position.filter(|_| view.status == Status::Final && posted_amount == 0) else {
+        return Ok(view);
+    };
+    match context.query_nodes(context.client().get_voided_state(&decision, position.height)).await? {
+        PaymentState::Queued => {
+            let detail = Some("the consent is final, but a trade also needs the other party's".into());
+            Ok(PaymentView { status: Status::Queued, detail, ..view })
+        }
+        PaymentState::Final => {
+            Err(ErrorCode::NotCancellable.with_message("the trade has settled without the other party's consent"))
+        }
+        _ => Ok(view),
+    }
 }
 
 /// A decision whose `id` has an outcome is not signed again, so it needs neither the wait nor the check.

@@ -9,7 +9,7 @@ use crate::{
     tokens::Scope,
 };
 
-/// Whether the gateway reaches a node whose finality advances. Needs no token.
+/// Whether the gateway reaches a node whose finality advances, and its keys can sign. Needs no token.
 #[utoipa::path(
     get,
     path = "/ready",
@@ -19,6 +19,9 @@ use crate::{
 pub async fn check_readiness(State(context): SharedContext) -> Result<()> {
     if context.metrics.ready_nodes.get() == 0 {
         return Err(ErrorCode::Unavailable.with_message("the gateway reaches no node whose finality advances"));
+    }
+    if context.has_failed_key() {
+        return Err(ErrorCode::Unavailable.with_message("the gateway's key or fee payer cannot sign"));
     }
     Ok(())
 }

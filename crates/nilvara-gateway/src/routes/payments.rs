@@ -226,7 +226,7 @@ pub async fn get_payment(
     let (id, _permit) = (token.derive_payment_id(&key)?, context.reads.acquire_permit(1)?);
     let had_job = context.jobs.has_job(&id);
     let create_unknown = |detail| Ok(PaymentView::without_outcome(id, Status::Unknown, Some(detail)));
-    let look_up = || context.look_up_payments(std::slice::from_ref(&id), 0);
+    let look_up = || context.look_up_payments(std::slice::from_ref(&id), None, 0);
     let result = match look_up().await {
         // A running job can pay at any time, so no block confirms that the key has no payment.
         Ok(list) if had_job && list.results[0].status == PaymentState::NotFound => {

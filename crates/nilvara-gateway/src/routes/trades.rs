@@ -98,7 +98,7 @@ pub async fn create_offer(
     let options = WaitOptions { timeout: OFFER_TIMEOUT, max_risk: None };
     let offer = context.wallet.sign_terms(Some(id), request, schedule, options).await.map_err(convert_error)?;
     // The SDK also signs after a rejection, which would give the key a second outcome.
-    match context.look_up_payments(&[id], offer.checked_height).await?.results[0].status {
+    match context.look_up_payments(&[id], None, offer.checked_height).await?.results[0].status {
         PaymentState::NotFound => Ok(Json(offer)),
         PaymentState::Pending => {
             Err(ErrorCode::KeyInUse.with_message("an attempt with this idempotency key is pending"))

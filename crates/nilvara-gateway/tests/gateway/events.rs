@@ -79,3 +79,16 @@ async fn missing_history_is_an_error_and_never_a_gap() {
     assert_eq!(describe_response(gateway.get_json("/v1/events").await), "410 history_unavailable");
     assert_eq!(describe_response(gateway.get_json("/v1/events?cursor=2-0-00000000").await), "400 invalid_cursor");
 }
+
+#[tokio::test]
+async fn the_cancellation_of_a_rejected_or_paid_key_is_no_event() {
+    let node = start_node();
+    let gateway = TestGateway::start(&node).await;
+    gateway.settle_payment(&node, "rejected", &create_body(OPENING_BALANCE + 1)).await;
+    assert_eq!(describe_response(gateway.cancel_payment(&node, "rejected").await), "200 cancelled");
+    gateway.settle_payment(&node, "paid", &create_body(1)).await;
+    let cancellation = Payment::new(PaymentId::from_idempotency_key("paid").unwrap(), None, Action::Cancel);
+    node.finalize_transactions(&[node.sign_batch(0, node.finalize_mempool().block.height(), vec![cancellation])]);
+    let events = list_events(&gateway, &json!("1-0"), "&type=outgoing").await;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event["status"])), ["rejected", "final"]);
+}

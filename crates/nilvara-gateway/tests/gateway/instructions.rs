@@ -149,3 +149,12 @@ async fn repetitions_of_a_pending_instruction_share_one_job() {
         assert_eq!(gateway.post_payment("first", &body, "10ms").await.0, 202);
     }
 }
+
+#[tokio::test]
+async fn the_times_of_a_strangers_instruction_fit_the_schema() {
+    let node = start_node();
+    let payment = create_instruction(HOLD_ID, Terms::Transfer(create_transfer(0, 1)), u64::MAX, Duration::ZERO);
+    node.finalize_transactions(&[node.sign_batch(1, 1, vec![payment])]);
+    let events = list_events(&TestGateway::start(&node).await, &json!("1-0"), "").await;
+    assert!(["not_before_ms", "deadline_ms"].iter().all(|name| events[0]["instruction"][name].is_i64()), "{events:?}");
+}

@@ -4,6 +4,7 @@ mod events;
 mod instructions;
 mod listener;
 mod payments;
+mod signer;
 mod tokens;
 mod trades;
 mod webhooks;

@@ -189,3 +189,23 @@ async fn a_quoted_idempotency_key_is_refused() {
     let response = gateway.settle_payment(&node, "\"order-7\"", &create_body(5)).await;
     assert_eq!((describe_response(response).as_str(), gateway.get_usd_change().await), ("400 malformed_request", 0));
 }
+
+#[tokio::test]
+async fn small_chunked_bodies_take_little_of_the_body_budget() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let node = start_node();
+    let (gateway, mut streams) = (TestGateway::start(&node).await, Vec::new());
+    let head = format!(
+        "POST /v1/payment-lists HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {TOKEN}\r\ntransfer-encoding: chunked\r\n\
+         expect: 100-continue\r\n\r\n"
+    );
+    for _ in 0..100 {
+        let mut stream = tokio::net::TcpStream::connect(gateway.url.trim_start_matches("http://")).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        // The server sends this once the handler waits for the body.
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(str::from_utf8(&status_line), Ok("HTTP/1.1 100"));
+        streams.push(stream);
+    }
+}

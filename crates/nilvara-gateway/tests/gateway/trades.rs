@@ -69,10 +69,19 @@ async fn a_trade_binds_until_both_parties_void_it() {
     let (_, page) = taker.get_json("/v1/instructions").await;
     assert_eq!((&page["positions"][0]["asset"], &page["positions"][0]["pay_in"]), (&json!("EUR"), &json!("7")));
     let consent = json!({"sender": derive_address(0), "payment_id": offer["payment_id"], "posted_amount": "0"});
-    assert_eq!(instructions::post_decision(&node, &taker, "void", consent.clone()).await, "200 final");
+    assert_eq!(instructions::post_decision(&node, &taker, "void", consent.clone()).await, "202 queued");
     assert_eq!(describe_response(node.finalize_until(maker.get_json("/v1/payments/deal")).await), "202 queued");
-    assert_eq!(instructions::post_decision(&node, &maker, "void", consent).await, "200 final");
+    assert_eq!(instructions::post_decision(&node, &maker, "void", consent.clone()).await, "200 final");
+    assert_eq!(instructions::post_decision(&node, &taker, "void", consent).await, "200 final");
     assert_eq!(describe_response(maker.get_json("/v1/payments/deal").await), "200 cancelled");
     let events = list_events(&taker, &json!("1-0"), "&type=instruction").await;
     assert_eq!(Vec::from_iter(events.iter().map(|event| &event["status"])), ["queued", "cancelled"]);
+}
+
+#[tokio::test]
+async fn an_excessive_validity_is_not_retryable() {
+    let node = start_node();
+    let ((maker, _), mut terms) = (start_gateways(&node).await, create_terms(7));
+    terms["validity"] = "400d".into();
+    assert_eq!(describe_response(post_json(&node, &maker, "/v1/offers", &terms).await), "400 malformed_request");
 }

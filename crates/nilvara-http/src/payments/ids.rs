@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use nilvara_api::{PaymentList, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, WaitQuery};
-use nilvara_index::{OutcomeEntry, select_retired_lane};
+use nilvara_index::{IndexError, OutcomeEntry, select_retired_lane};
 use nilvara_ledger::PendingTransaction;
 use nilvara_storage::BlockSummary;
 use nilvara_types::{Action, BlockRisk, Outcome, Payment, PaymentId, PublicKey};
@@ -131,8 +131,20 @@ async fn read_answer(
             for (ids, attempts) in
                 ids[first_index..].chunks(IDS_PER_READ).zip(attempts[first_index..].chunks(IDS_PER_READ))
             {
-                let found = read_records(context, index, ids, attempts.to_vec(), after_height);
-                records.extend(found.map_err(|error| convert_index_error(context, account, error))?);
+                records.extend(match read_records(context, index, ids, attempts.to_vec(), after_height, 0) {
+                    Ok(found) => found,
+                    Err(error) => {
+                        let is_block_error = matches!(error, IndexError::MissingBlock(_) | IndexError::Store(_));
+                        let error = convert_index_error(context, account, error);
+                        let has_answer = |found: &Vec<Record>| {
+                            ids.len() < inputs.1.len()
+                                || found.iter().any(|record| !matches!(record, Record::Unknown(_)))
+                        };
+                        let found =
+                            is_block_error.then(|| read_local_records(context, index, ids, attempts, after_height));
+                        found.filter(has_answer).ok_or(error)?
+                    }
+                });
                 if start_time.elapsed() >= STEP_DURATION {
                     break;
                 }
@@ -151,6 +163,23 @@ async fn read_answer(
     Ok(Answer { records, checked_height, ledger_time_ms, outcome_count })
 }
 
+/// Like [`read_records`] after it has failed on a block. An id that needs the archive or such a block is `unknown`, so that it
+/// does not keep the others from being paid.
+fn read_local_records(
+    context: &Context,
+    index: &AccountIndex,
+    ids: &[PaymentId],
+    attempts: &[Vec<PendingTransaction>],
+    after_height: Option<u64>,
+) -> Vec<Record> {
+    let first_height = context.backend.store().get_first_local_height();
+    let read_record = |(id, attempts): (&PaymentId, &Vec<_>)| {
+        let found = read_records(context, index, &[*id], vec![attempts.clone()], after_height, first_height);
+        found.map_or(Record::Unknown(Reason::Syncing), |mut records| records.remove(0))
+    };
+    ids.iter().zip(attempts).map(read_record).collect()
+}
+
 /// `attempts` has the pending attempts of each of `ids`.
 fn read_records(
     context: &Context,
@@ -158,11 +187,13 @@ fn read_records(
     ids: &[PaymentId],
     attempts: Vec<Vec<PendingTransaction>>,
     after_height: Option<u64>,
+    first_readable_height: u64,
 ) -> nilvara_index::Result<Vec<Record>> {
     let Some(view) = &index.view else {
         return Ok(vec![Record::Unknown(index.unknown_reason.unwrap_or(Reason::Syncing)); ids.len()]);
     };
     let mut reader = view.create_reader(Some(context.backend.store()), index.checked_height);
+    reader.first_readable_height = first_readable_height;
     let mut entries = reader.find_outcomes(ids)?;
     if index.ledger.last_legacy_height != Some(0) {
         entries = reader
@@ -249,6 +280,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
             posted_amount: None,
             queuing_id: None,
             reuse_height: None,
+            follows_rejection: false,
             is_reuse_checked: false,
             risk: None,
             meets_max_risk: max_risk.map(|_| false),
@@ -286,6 +318,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     posted_amount: entry.posted_amount,
                     queuing_id: entry.queuing_id,
                     reuse_height: entry.reuse_height,
+                    follows_rejection: entry.follows_rejection,
                     is_reuse_checked,
                     meets_max_risk: max_risk.map(|max_risk| risk.is_within(max_risk)),
                     risk: Some(risk.clone()),
@@ -299,6 +332,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
         operation_fee: context.backend.ledger().get_fee_schedule().get_fee(answer.checked_height + 1),
         age_seconds: Some(crate::visibility::compute_age_seconds(answer.ledger_time_ms)),
         withheld_reason: context.get_answer_reason(answer.checked_height),
+        retention: None,
         results: answer.records.into_iter().zip(ids).map(build_status).collect(),
     }
 }

@@ -65,6 +65,7 @@ pub async fn get_instructions(
 fn convert_totals(genesis: &Genesis, asset: &Asset, totals: &InstructionTotals) -> NetPosition {
     let InstructionTotals { held, available, outgoing, incoming, pay_in, deadline_ms } = *totals;
     let asset = genesis.get_currency(asset).into_owned().code;
+    let deadline_ms = deadline_ms.map(|time_ms| time_ms.min(nilvara_api::MAX_TIME_MS));
     NetPosition { asset, held, available, outgoing, incoming, pay_in, deadline_ms }
 }
 

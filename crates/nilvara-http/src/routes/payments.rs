@@ -2,13 +2,14 @@
 
 use axum::{Json, extract::State};
 use nilvara_api::{
-    ErrorResponse, IdempotencyKeyQuery, PaymentList, PaymentLookupRequest, PaymentQuery, ReferenceList,
+    ErrorResponse, IdRetention, IdempotencyKeyQuery, PaymentList, PaymentLookupRequest, PaymentQuery, ReferenceList,
     ReferenceLookupRequest, WaitQuery,
 };
 use nilvara_types::{PaymentId, PublicKey};
 
 use super::SharedContext;
 use crate::{
+    context::{Context, Pool},
     error::{HttpError, Result},
     extract::{Path, Query, RequestBody, check_batch_length},
     payments::{find_references, wait_for_payments},
@@ -50,7 +51,12 @@ pub async fn get_payment(
     Query(PaymentQuery { wait, max_risk, after_height, from_height }): Query<PaymentQuery>,
 ) -> Result<Json<PaymentList>> {
     let request = PaymentLookupRequest { ids: vec![id], after_height, from_height };
-    Ok(Json(wait_for_payments(&context, address, request, WaitQuery { wait, max_risk }).await?))
+    let read_retention = move |context: &Context| Ok(context.backend.ledger().get_id_retention(&address, &id));
+    let (height, min_checked_height, expiry_ms) = context.run_blocking(Pool::PointReads, read_retention).await?;
+    let list = wait_for_payments(&context, address, request, WaitQuery { wait, max_risk }).await?;
+    // An older status could lack the batch's own outcome.
+    let retention = (list.checked_height >= height).then_some(IdRetention { min_checked_height, expiry_ms });
+    Ok(Json(PaymentList { retention, ..list }))
 }
 
 /// The status of the payment id that an idempotency key derives, as a list with one result.

@@ -449,3 +449,18 @@ async fn invalid_look_ups_are_refused() {
         assert_error(send_request(request.json(&body)).await, expected_status, expected_text);
     }
 }
+
+#[tokio::test]
+async fn an_unreadable_block_leaves_only_its_own_ids_unknown() {
+    let (node, client) = start_node();
+    node.finalize_mempool();
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![pay(0, 5)])]);
+    assert_eq!(read_states(&client, 0, &[0, 1]).await, ["final", "not_found"]);
+    for entry in std::fs::read_dir(node.directory().join("log")).unwrap() {
+        std::fs::File::create(entry.unwrap().path()).unwrap();
+    }
+    let look_up =
+        async |indexes| client.look_up_payments(&derive_address(0), &build_lookup(indexes), WaitQuery::default()).await;
+    assert_eq!(describe_states(&look_up(&[0, 1]).await.unwrap()), ["unknown syncing", "not_found"]);
+    assert!(look_up(&[0]).await.is_err());
+}

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use nilvara_api::PaymentState;
 use nilvara_backoffice::{FileDraft, RunOptions};
 use nilvara_client::{Cancellation, CancellationError, Client, Draft, DraftError, VersionedFile, WaitOptions, Wallet};
@@ -24,7 +24,7 @@ use crate::{
     file_draft_output::{is_file_draft, print_file_draft},
     files::{create_versioned_file, read_versioned_file, replace_file},
     key_source::KeySource,
-    outcome::{mark_unresolved, report_outcome},
+    outcome::{UnresolvedOutcome, mark_unresolved, report_outcome},
     output::Output,
 };
 
@@ -60,7 +60,7 @@ enum Command {
         #[command(flatten)]
         nodes: NodeArguments,
     },
-    /// Adds a signature to a draft file. A draft with payment ids, other than a cancellation, first gets `draft check`.
+    /// Adds a signature to a draft file. A draft with payment ids first gets `draft check`.
     Sign {
         /// The draft file.
         file: PathBuf,
@@ -81,7 +81,7 @@ enum Command {
     /// Sends a signed draft, and waits for its outcome. Repeating the command never settles it twice.
     #[command(
         after_help = "Exit codes: 0 final, 1 rejected or an invalid file, 3 outcome unknown (repeat the command). \
-                      For the cancellation of a payment id, as for `cancel`."
+                      For a void, and the cancellation of a payment id, as for `cancel`."
     )]
     Submit {
         /// The draft file, or copies of it with different signatures.
@@ -452,7 +452,19 @@ async fn submit_draft(output: Output, draft: &Draft, wait: &WaitArguments, nodes
     let client = connect_to_network(draft, nodes).await.map_err(mark_unresolved)?;
     eprintln!("Sending transaction {}", transaction.id());
     let result = client.settle_transaction(&transaction, wait.to_options()).await;
-    if transaction.as_batch().is_none_or(|batch| batch.payments[0].action != Action::Cancel) {
+    let action = transaction.as_batch().map(|batch| &batch.payments[0].action);
+    if let (Some(Action::Decide(decision @ Decision { posted_amount: 0, .. })), Ok(outcome)) = (action, &result)
+        && let Some(position) = outcome.position.filter(|_| outcome.status == PaymentState::Final)
+    {
+        match client.get_voided_state(decision, position.height).await.map_err(|error| mark_unresolved(error.into()))? {
+            PaymentState::Final => bail!("the consent is final, but the trade has settled without the other party's"),
+            PaymentState::Queued => {
+                bail!(UnresolvedOutcome(anyhow!("the consent is final, but a trade also needs the other party's")))
+            }
+            _ => {}
+        }
+    }
+    if action != Some(&Action::Cancel) {
         return report_outcome(output, result);
     }
     // Any other state is that of the cancellation itself, although it has its target's id.

@@ -245,12 +245,19 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     let batch = offer.verify(client.genesis())?;
     let (id, content_hash) = (batch.compute_id(), batch.payments[0].action.compute_content_hash());
     let from_height = offer.checked_height.saturating_add(1);
-    let mut list = client.look_up_payments(&offer.maker.address, &[offer.payment_id], Some(from_height)).await?;
+    let (maker, payment_id) = (&offer.maker.address, &offer.payment_id);
+    // The status is read afterwards, so it shows any outcome before the retention's height.
+    let earlier =
+        client.call_any_node(|node| async move { node.get_payment(maker, payment_id, from_height).await }).await?;
+    let mut list = client.look_up_payments(maker, &[*payment_id], Some(from_height)).await?;
+    let retention = earlier.retention.filter(|_| list.checked_height >= earlier.checked_height);
     let expiry_ms = offer.acceptance_deadline_ms.unwrap_or(offer.deadline_ms);
+    let has_left_window = retention.is_some_and(|retention| offer.checked_height < retention.min_checked_height);
     let mut status = list.results.remove(0);
-    let is_expired = expiry_ms < list.ledger_time_ms && status.status != PaymentState::Queued;
     let is_decided = status.status == PaymentState::Final
         || status.position.is_some_and(|position| position.height > offer.checked_height);
+    let is_expired =
+        (expiry_ms < list.ledger_time_ms || (has_left_window && !is_decided)) && status.status != PaymentState::Queued;
     // The resolution of a trade is another transaction, which its receipt needs.
     let is_same_trade = offer.not_before_ms.is_some()
         && is_decided
@@ -269,7 +276,17 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     let has_outdated_fee = offer.fee < list.operation_fee;
     let mut transaction = json!(status);
     transaction["id"] = json!(id);
-    let expiry = format!("{}{}", format_time(expiry_ms), if is_expired { " (expired)" } else { "" });
+    // Without a retention record until its deadline, an offer ends with the later of that record and the ledger's window.
+    let last_height = batch.get_last_window_height();
+    let limit = match retention.map(|retention| retention.expiry_ms) {
+        _ if is_expired => " (expired)".into(),
+        Some(None) if !is_decided => format!(", but no later than height {last_height}"),
+        Some(Some(time_ms)) if time_ms < expiry_ms && !is_decided => {
+            format!(", but no later than {} or height {last_height}, whichever is last", format_time(time_ms))
+        }
+        _ => String::new(),
+    };
+    let expiry = format!("{}{limit}", format_time(expiry_ms));
     let mut fields =
         [vec![("Reference", format!("{:?}", offer.reference)), ("Expiry", expiry)], list_payment_fields(&status)]
             .concat();

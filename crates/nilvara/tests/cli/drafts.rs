@@ -58,6 +58,8 @@ async fn sign_refuses_a_draft_with_a_paid_id() {
     let paid_id = PaymentId::from_idempotency_key("paid").unwrap();
     fixture.edit_field("body", |batch: &mut Encoded<Batch>| batch.0.payments[0].id = paid_id);
     fixture.sign_draft().await.assert_failure("is final");
+    fixture.edit_field("body", |batch: &mut Encoded<Batch>| batch.0.payments[0].action = nilvara_types::Action::Cancel);
+    fixture.sign_draft().await.assert_failure("is final");
 }
 
 #[tokio::test]
@@ -135,5 +137,55 @@ async fn of_a_keyed_and_a_plain_policy_change_only_the_first_settles() {
             fixture.run_command(&format!("draft submit {}", files[1])).await.parse_json(1)["reason"],
             "keys_changed"
         );
+    }
+}
+
+#[tokio::test]
+async fn check_refuses_a_policy_change_that_could_follow_another() {
+    let edits: [fn(&mut TransactionBody); 3] =
+        [|body| body.sequence += 1, |body| body.nonce = Some(1 << 40), |body| body.expiry_height = 1 << 40];
+    for edit_body in edits {
+        let fixture = Fixture::create();
+        fixture.prepare_draft(&format!("set-policy --threshold 1 --signer {}", derive_address(5))).await.parse_json(0);
+        fixture.run_command("draft check draft.json").await.parse_json(0);
+        fixture.edit_field("body", |body: &mut Encoded<TransactionBody>| edit_body(&mut body.0));
+        assert_eq!(fixture.run_command("draft check draft.json").await.exit_code, 1);
+    }
+}
+
+#[tokio::test]
+async fn one_consent_to_voiding_a_trade_is_no_success() {
+    let fixture = Fixture::create();
+    let terms = format!(
+        "--taker {} --pay 1 USD --receive 1 EUR --queue 1h --not-before 2200-01-01T00:00:00Z",
+        derive_address(0)
+    );
+    let offer =
+        fixture.run_command(&format!("exchange offer --key 1.key {terms} --output offer.json")).await.parse_json(0);
+    fixture.run_command("exchange accept offer.json --key 0.key --binding --no-wait").await.parse_json(0);
+    let target =
+        format!("--sender {} --payment-id {}", derive_address(1), offer["offer"]["payment_id"].as_str().unwrap());
+    fixture.prepare_draft(&format!("decide {target} --posted-minor-units 0")).await.parse_json(0);
+    fixture.sign_draft().await.parse_json(0);
+    assert_eq!(fixture.run_command("draft submit draft.json").await.exit_code, 3);
+    fixture.run_command(&format!("instruction void --key 1.key {target}")).await.parse_json(0);
+    fixture.run_command("draft submit draft.json").await.parse_json(0);
+}
+
+#[tokio::test]
+async fn an_offer_without_a_retention_shows_its_last_height_and_then_its_expiry() {
+    for (options, is_retained) in [("", false), (" --retention-payer 1.key", true)] {
+        let fixture = Fixture::create();
+        let terms = format!("--taker {} --pay 1 USD --receive 1 EUR --expires-in 8h", derive_address(1));
+        fixture.prepare_draft(&format!("offer {terms}{options}")).await.parse_json(0);
+        fixture.sign_draft().await.parse_json(0);
+        crate::run_command(fixture.0.path(), "draft export-offer draft.json --output offer.json --json")
+            .await
+            .parse_json(0);
+        let command = format!("exchange show offer.json --node {}", fixture.1.url());
+        let shown = fixture.1.finalize_until(crate::run_command(fixture.0.path(), &command)).await.stdout;
+        assert_eq!(shown.contains("no later than"), !is_retained, "{shown}");
+        (0..=PAYMENT_WINDOW_HEIGHTS).for_each(|_| drop(fixture.1.finalize_mempool()));
+        assert_eq!(fixture.run_command("exchange show offer.json").await.parse_json(0)["is_expired"], !is_retained);
     }
 }

@@ -3,7 +3,7 @@
 import re
 import secrets
 from collections.abc import Sequence
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import NamedTuple, Self
 
 from ._address import format_address
@@ -24,6 +24,7 @@ DEADLINE_FLAG, SECONDARY_ID_FLAG, ACCEPTANCE_FLAG = 1, 2, 4
 # A batch that is not long-lived is valid for this many heights after its `checked_height`.
 WINDOW_HEIGHTS = 256
 SECONDS_PER_DAY = 86_400
+MAX_TIME_MS = 253_402_300_799_000
 MAX_RETENTION_SECONDS = 366 * SECONDS_PER_DAY
 RETENTION_FEE_UNITS_PER_DAY = 100
 # The signed maximum, and the ceiling of the base fee, in operation fees.
@@ -84,6 +85,11 @@ def convert_time(name: str, time: datetime) -> int:
     if not isinstance(time, datetime) or time.utcoffset() is None:
         raise InvalidInputError(f"{name} is {time!r}, expected a datetime with a time zone")
     return max(0, int(time.timestamp() * 1000))
+
+
+def convert_to_datetime(time_ms: int) -> datetime:
+    """Another account can sign any 64-bit time, so one after the year 9999 becomes the end of that year."""
+    return datetime.fromtimestamp(min(time_ms, MAX_TIME_MS) / 1000, UTC)
 
 
 def _read_instruction_legs(reader: Reader, genesis: Genesis, sender: str, index: int) -> list[Json]:

@@ -4,6 +4,8 @@ So it is signed at the height at which its instruction was read, and the ledger 
 """
 
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from ._address import parse_address
@@ -14,7 +16,14 @@ from ._lanes import fetch_account
 from ._long_lived import settle_long_lived_batch
 from ._nodes import SYNC_POLL_INTERVAL, NodePool
 from ._payment_engine import PaymentEngine, look_up_payments
-from .errors import InvalidInputError, PaymentConflictError, RejectedError, RequestError, UnresolvedError
+from .errors import (
+    AlreadyPaidError,
+    InvalidInputError,
+    PaymentConflictError,
+    RejectedError,
+    RequestError,
+    UnresolvedError,
+)
 from .status import PaymentStatus
 
 
@@ -49,7 +58,9 @@ class Decider(NamedTuple):
                 return decision
         # Another call may have posted the same funds. Only the settled leg shows the currency.
         if hold.is_final and hold.action == "hold" and not hold.reuse_height:
-            for leg in self.pool.fetch_with_retries(f"transactions/{hold.id}/content", {})["transfers"]:
+            with _report_unresolved(decision):
+                legs = self.pool.fetch_with_retries(f"transactions/{hold.id}/content", {})["transfers"]
+            for leg in legs:
                 is_party = self.party in (leg["sender"], leg["recipient"])
                 if is_party and (leg["payment_id"], leg["amount"]) == (hold.payment_id, str(amount)):
                     _check_currency(leg, code)
@@ -108,12 +119,33 @@ class Decider(NamedTuple):
 
     def _look_up_target(self, decision: PaymentStatus, min_height: int) -> PaymentStatus:
         height = max(min_height, decision.position.height if decision.position else 0)
-        try:
-            return look_up_payments(self.pool, self.sender, [self.payment_id], self.from_height, height)[1][0]
-        except RequestError as error:
-            raise UnresolvedError(
-                f"cannot look the instruction up: {error}. Repeat the call", [decision], []
-            ) from error
+        with _report_unresolved(decision):
+            _, [status] = look_up_payments(self.pool, self.sender, [self.payment_id], self.from_height, height)
+            is_earlier = status.is_permanent and status.position and status.position.height <= min_height
+            if is_earlier and not (status.is_reuse_checked or status.reuse_height):
+                raise RequestError("the node cannot tell whether the id has named a later instruction")
+        return status
+
+
+def check_void(pool: NodePool, sender: str, payment_id: bytes, decision: PaymentStatus) -> None:
+    """Raises if the final `decision` was only the consent to voiding a trade, which has settled or still can."""
+    height = decision.position.height if decision.position else 0
+    with _report_unresolved(decision):
+        _, [status] = look_up_payments(pool, sender, [payment_id], height, height)
+    is_earlier = status.reuse_height and status.position and status.position.height < height
+    if status.action == "trade" and status.is_final and not is_earlier:
+        raise AlreadyPaidError(status)
+    if status.action == "trade" and status.is_queued:
+        raise UnresolvedError("the consent is final, but a trade also needs the other party's", [status], [])
+
+
+@contextmanager
+def _report_unresolved(decision: PaymentStatus) -> Iterator[None]:
+    """A `RequestError` would mean that the call has sent nothing."""
+    try:
+        yield
+    except RequestError as error:
+        raise UnresolvedError(f"cannot look the instruction up: {error}. Repeat the call", [decision], []) from error
 
 
 def _check_currency(leg: Json, code: str) -> None:

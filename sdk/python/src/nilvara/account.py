@@ -19,6 +19,7 @@ from ._batch import (
     is_batch_id,
     select_payment_id,
 )
+from ._decisions import check_void
 from ._encoding import MAX_U64, Json, Reader
 from ._freshness import check_withheld_reason
 from ._http import limit_call
@@ -177,6 +178,7 @@ class Account:
         """Returns once `draft` has taken effect, or raises `RejectedError` or `UnresolvedError`. It is safe to repeat.
 
         The cancellation of a payment that has settled raises `AlreadyPaidError`. A trade can return `queued`.
+        The consent to voiding a trade raises `UnresolvedError` until the other party consents too.
         """
         self._genesis.verify_network_id(draft.genesis.network_id.hex())
         transaction = draft.to_transaction()
@@ -185,6 +187,8 @@ class Account:
             outcome = settle_long_lived_batch(self._pool, draft.body, transaction, self._from_height, timeout, max_risk)
             if draft.is_cancellation and outcome.is_final:
                 raise AlreadyPaidError(outcome)
+            if draft.decision and not draft.decision.posted_amount and outcome.is_final:
+                check_void(self._pool, draft.decision.sender, bytes.fromhex(draft.decision.payment_id), outcome)
         else:
             [outcome] = self._settle_transactions([transaction], timeout, max_risk)
         if outcome.status not in (["cancelled"] if draft.is_cancellation else ["final", "queued"]):

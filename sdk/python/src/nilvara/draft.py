@@ -1,7 +1,7 @@
 """Transactions and offers that collect their signatures on other machines."""
 
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
+from datetime import datetime
 from decimal import Decimal
 from typing import Literal, NamedTuple, Self
 
@@ -15,6 +15,7 @@ from ._batch import (
     SET_POLICY_TAG,
     TERMS_OFFSET,
     Batch,
+    convert_to_datetime,
     get_not_before_ms,
 )
 from ._encoding import (
@@ -27,7 +28,7 @@ from ._encoding import (
     is_same_json,
     parse_versioned_json,
 )
-from ._lanes import EXPIRY_TIME_FLAG, POLICY_LANE, fetch_account, select_policy_slot
+from ._lanes import EXPIRY_TIME_FLAG, POLICY_LANE, compute_expiry_height, fetch_account, select_policy_slot
 from ._long_lived import check_open_payment
 from ._operations import TRANSFER_TAG
 from .client import Client
@@ -171,7 +172,7 @@ class Draft:
         else:
             has_deadline = EXPIRY_TIME_FLAG <= self.body.expiry_height < MAX_U64
             deadline_ms = self.body.expiry_height - EXPIRY_TIME_FLAG if has_deadline else None
-        return None if deadline_ms is None else datetime.fromtimestamp(deadline_ms / 1000, UTC)
+        return None if deadline_ms is None else convert_to_datetime(deadline_ms)
 
     @property
     def signers(self) -> list[str]:
@@ -182,12 +183,12 @@ class Draft:
     ) -> Self:
         """Signing again has no effect. `client` confirms `policy`, and that `payment_id` is still open.
 
-        A draft with a `payment_id`, other than a cancellation, needs that, because whoever prepared it could otherwise
-        make a key pay twice. Pass `is_offline` only for an `id` that has passed the check on another machine.
+        A draft with a `payment_id` needs that, because whoever prepared it could otherwise make a key pay twice, or
+        cancel a paid one. Pass `is_offline` only for an `id` that has passed the check on another machine.
         """
         if key.signer not in self.policy.keys:
             raise InvalidInputError(f"key {key.signer} is not in the signing policy of account {self.account}")
-        batch = self.body if isinstance(self.body, Batch) and not self.is_cancellation else None
+        batch = self.body if isinstance(self.body, Batch) else None
         if client:
             client.genesis.verify_network_id(self.genesis.network_id.hex())
             if batch:
@@ -200,6 +201,10 @@ class Draft:
                 height = int.from_bytes(self.body.encoding[-8:], "little") if self.new_policy and self.deadline else 0
                 is_known = self.body.sequence <= select_policy_slot(account)[1] and height <= account["height"]
                 verify_condition(is_known, "the draft's sequence number or checked height is ahead of the node's")
+                is_outdated = (
+                    self.new_policy and not self.deadline and compute_expiry_height(client.pool, 1) >= EXPIRY_TIME_FLAG
+                )
+                verify_condition(not is_outdated, "the policy change lacks a deadline; prepare a new draft")
         elif batch and not is_offline:
             raise InvalidInputError("client is None, but each signer of a keyed draft must look its payment id up")
         self._get_signatures()[key.public_key] = key.sign_message(self._compute_signing_hash())

@@ -1,12 +1,12 @@
 """Offers of an atomic exchange. `Wallet.sign_offer` creates one, and `Wallet.accept_offer` settles it."""
 
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
+from datetime import datetime
 from decimal import Decimal
 from typing import NamedTuple, Self
 
 from ._address import format_address, parse_address, parse_recipient
-from ._batch import EXCHANGE_TAG, Batch, Payment, encode_instruction, select_payment_id
+from ._batch import EXCHANGE_TAG, Batch, Payment, convert_to_datetime, encode_instruction, select_payment_id
 from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
 from ._operations import EXCHANGE_SLOT_LAYOUT, Exchange, encode_funds, encode_reference
 from .errors import InvalidInputError, UnresolvedError, VerificationError, verify_condition
@@ -96,7 +96,7 @@ class Offer:
 
     @property
     def deadline(self) -> datetime:
-        return datetime.fromtimestamp(self.deadline_ms / 1000, UTC)
+        return convert_to_datetime(self.deadline_ms)
 
     @property
     def is_binding(self) -> bool:

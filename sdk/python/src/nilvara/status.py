@@ -124,16 +124,31 @@ class PaymentStatus(NamedTuple):
     queuing_id: str | None = None
     # The last height at which the sender has signed the id again after this settlement or cancellation.
     reuse_height: int | None = None
+    # Whether the node has every later block, so that no `reuse_height` shows that there is none.
+    is_reuse_checked: bool = False
 
     @classmethod
     def from_json(cls, view: Json) -> Self:
-        fields = (view["payment_id"], view["status"], view["reason"], view["transaction_id"])
         if view["position"] is None:
+            fields = (view["payment_id"], view["status"], view["reason"], view["transaction_id"])
             return cls(*fields, content_hash=view["content_hash"])
         position, risk = Position.from_json(view["position"]), Risk.from_json(view)
         amount = int(view["posted_amount"]) if "posted_amount" in view else None
-        details = (view.get("action"), amount, view.get("queuing_id"), view.get("reuse_height"))
-        return cls(*fields, position, risk, view["payment_index"], view["content_hash"], *details)
+        return cls(
+            view["payment_id"],
+            view["status"],
+            view["reason"],
+            view["transaction_id"],
+            position,
+            risk,
+            view["payment_index"],
+            view["content_hash"],
+            view.get("action"),
+            amount,
+            view.get("queuing_id"),
+            view.get("reuse_height"),
+            "is_reuse_checked" in view,
+        )
 
     @property
     def id(self) -> str:

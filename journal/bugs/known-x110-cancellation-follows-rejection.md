@@ -1,0 +1,11 @@
+# A cancellation after a rejection was a second unpaid event
+
+**Found by** an independent, model-run test of the gateway.
+
+**Symptom.** A consumer of the gateway that refunds per event refunded twice. This was a recorded known issue.
+
+**Cause.** A key that is rejected can still be cancelled, and each outcome was an event.
+
+**Fix.** The look-up marks such a cancellation with `follows_rejection`, and the gateway omits its event. A node's own events list transactions, and so still have both, as well as the Cancel and the resolution of a queued transfer.
+
+**Test.** `the_cancellation_of_a_rejected_or_paid_key_is_no_event`.
