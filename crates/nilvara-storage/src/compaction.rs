@@ -99,11 +99,18 @@ impl KeptRecord {
     }
 }
 
-/// The records of a compacted segment, in their original order.
+/// The records of a compacted segment, with the blocks before their finalizations.
 struct CompactionPlan {
     records: Vec<KeptRecord>,
     estimated_length: u64,
     payload_length: u64,
+}
+
+impl CompactionPlan {
+    fn keep_finalization(&mut self, unproven_blocks: &mut Vec<(Hash, BlockRisk)>, extent: Extent) {
+        self.records.push(KeptRecord::Finalization { blocks: std::mem::take(unproven_blocks), extent });
+        self.estimated_length += extent.length;
+    }
 }
 
 /// Returns the records of a sealed segment, all of which are committed.
@@ -194,22 +201,31 @@ impl SegmentRewriter {
         let records = list_records(file)?;
         let last_finalization_index = records.iter().rposition(|(kind, _)| *kind == RecordKind::Finalization);
         let mut plan = CompactionPlan { records: Vec::new(), estimated_length: FIRST_RECORD_OFFSET, payload_length: 0 };
-        let mut unproven_blocks = Vec::new();
+        let (mut unproven_blocks, mut threshold) = (Vec::new(), self.reader.read_commit_threshold(0)?);
+        // Of the previous finalization, if that has enough weight for a receipt.
+        let mut sufficient_extent = None;
         for (index, (kind, extent)) in records.into_iter().enumerate() {
             self.wait_while_open(Duration::ZERO)?;
             if kind == RecordKind::Block {
                 self.plan_block(&mut plan, file, StoredBlock::read_layout(file, Location { segment, extent })?)?;
             } else if kind == RecordKind::Finalization {
                 let FinalizationRecord { blocks, proof } = file.decode_extent(extent)?;
+                let height = proof.headers[0].height;
+                if height.saturating_sub(1) / self.reader.epoch_length != threshold.epoch {
+                    threshold = self.reader.read_commit_threshold(height)?;
+                }
+                let is_sufficient = threshold.is_met_by(&proof);
+                if let Some(extent) = sufficient_extent.filter(|_| !is_sufficient && !unproven_blocks.is_empty()) {
+                    plan.keep_finalization(&mut unproven_blocks, extent);
+                }
+                sufficient_extent = is_sufficient.then_some(extent);
                 unproven_blocks.extend(blocks);
                 // A certificate proves only heights of its own epoch.
-                if proof.headers[0].height.is_multiple_of(self.reader.epoch_length)
+                if height.is_multiple_of(self.reader.epoch_length)
                     || Some(index) == last_finalization_index
                     || unproven_blocks.len() as u64 * FINALIZATION_BYTES_PER_HEIGHT >= extent.length
                 {
-                    plan.records
-                        .push(KeptRecord::Finalization { blocks: std::mem::take(&mut unproven_blocks), extent });
-                    plan.estimated_length += extent.length;
+                    plan.keep_finalization(&mut unproven_blocks, extent);
                 }
             }
         }

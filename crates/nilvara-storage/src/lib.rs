@@ -36,6 +36,7 @@
 
 mod archive;
 mod block_record;
+mod commit_threshold;
 mod compaction;
 mod directory;
 mod error;

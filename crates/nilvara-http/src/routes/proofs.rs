@@ -38,7 +38,7 @@ pub async fn get_transaction_proof(
             transaction_index: index,
             merkle_path: merkle::build_path(digest.leaves.iter().copied(), index as usize),
             rejections: Encoded(digest.rejections.clone()),
-            finality: Encoded(context.read_final(height, StoreReader::read_finality_proof)?),
+            finality: Encoded(context.read_final(height, StoreReader::read_sufficient_proof)?),
         }))
     };
     context.run_blocking(Pool::Scans, build_proof).await

@@ -123,6 +123,10 @@ impl<'a> PackWriter<'a> {
         self.summaries.push((summary, block.header().clone()));
     }
 
+    pub fn is_group_empty(&self) -> bool {
+        self.group_block_count == 0
+    }
+
     pub fn is_group_full(&self) -> bool {
         self.group_block_count == GROUP_HEIGHT_COUNT || self.groups.get_frame_length() >= GROUP_BYTES
     }

@@ -68,6 +68,13 @@ impl BlockSource for StoreReader {
     }
 }
 
+/// Returns the proof of the header at `height` in `proof`.
+fn remove_lower_headers(proof: &FinalityProof, height: u64) -> FinalityProof {
+    let mut proof = proof.clone();
+    proof.headers.retain(|header| header.height >= height);
+    proof
+}
+
 pub struct BuiltPack {
     pub entry: PackEntry,
     contents: [Vec<u8>; 2],
@@ -146,6 +153,7 @@ impl Archiver {
         let (mut writers, mut hashes) = (None, (Hash::ZERO, Hash::ZERO));
         let (mut has_plain_transactions, mut has_late_batches) = (false, false);
         let served_accounts = self.reader.get_served_accounts();
+        let (threshold, mut proof) = (self.reader.read_commit_threshold(heights.start)?, None::<FinalityProof>);
         for height in heights.clone() {
             self.require_open()?;
             let (executed, risk) = source.read_block(height)?;
@@ -172,12 +180,23 @@ impl Archiver {
                 has_plain_transactions |= !id.is_batch();
                 has_late_batches |= id.is_batch() && height > id.sequence.saturating_add(MAX_HINTED_HEIGHTS);
             }
+            if proof.as_ref().is_none_or(|proof| proof.certificate.statement.height < height) {
+                let next_proof = source.read_proof(height)?;
+                if let Some(proof) = &proof
+                    && !pack.is_group_empty()
+                    && threshold.is_met_by(proof)
+                    && !threshold.is_met_by(&next_proof)
+                {
+                    pack.end_group(&remove_lower_headers(proof, height - 1));
+                }
+                proof = Some(next_proof);
+            }
             pack.add_block(&executed, risk);
             if !served_accounts.is_empty() {
                 extract.add_block(&executed, risk);
             }
             if pack.is_group_full() || height + 1 == heights.end {
-                pack.end_group(&source.read_proof(height)?);
+                pack.end_group(&remove_lower_headers(proof.as_ref().expect("each height has a proof"), height));
             }
         }
         let (pack, extract) = writers.expect("a pack has a block");

@@ -111,6 +111,10 @@ pub struct Fixture {
     pub directory: TempDir,
     pub genesis: Genesis,
     pub options: StoreOptions,
+    /// Of the tables that the boundaries are stored with.
+    pub bounds: Option<TableBounds>,
+    /// Only three quarters of the signers have committed these.
+    pub partly_signed_heights: Vec<u64>,
     chain: Vec<ExecutedBlock>,
     /// By signer index.
     signer_keys: Vec<SecretKey>,
@@ -122,7 +126,15 @@ impl Fixture {
         let first = create_block(&genesis.build_block(), transaction_count);
         let chain = std::iter::successors(Some(first), |parent| Some(create_block(&parent.block, transaction_count)));
         let (chain, signer_keys) = (chain.take(block_count).collect(), vec![create_key()]);
-        Self { directory: TempDir::new().unwrap(), chain, genesis, options, signer_keys }
+        Self {
+            directory: TempDir::new().unwrap(),
+            chain,
+            genesis,
+            options,
+            signer_keys,
+            bounds: None,
+            partly_signed_heights: Vec::new(),
+        }
     }
 
     /// Returns a chain of 24 signers, whose blocks have compressible votes and a certificate.
@@ -212,7 +224,11 @@ impl Fixture {
         let (block, epoch) = (&self.get_block(height).block, (height - 1) / EPOCH_LENGTH);
         let boundary = self.get_block(epoch * EPOCH_LENGTH + 1).block.parent();
         let statement = Statement { epoch, boundary, height, block: block.hash(), phase: Phase::Commit };
-        FinalityProof::new(vec![block.header().clone()], self.sign_statement(statement))
+        let mut certificate = self.sign_statement(statement);
+        if self.partly_signed_heights.contains(&height) {
+            Arc::make_mut(&mut certificate.signatures).truncate(self.signer_keys.len() * 3 / 4);
+        }
+        FinalityProof::new(vec![block.header().clone()], certificate)
     }
 
     pub fn create_metadata(&self, height: u64) -> SnapshotMetadata {
@@ -220,7 +236,10 @@ impl Fixture {
     }
 
     pub fn append_finalization(&self, store: &mut Store, heights: RangeInclusive<u64>) -> Result<()> {
-        let next_table = heights.end().is_multiple_of(EPOCH_LENGTH).then(|| self.genesis.build_signer_table());
+        let next_table = heights
+            .end()
+            .is_multiple_of(EPOCH_LENGTH)
+            .then(|| SignerTable { bounds: self.bounds, ..self.genesis.build_signer_table() });
         let proof = self.create_proof(*heights.end());
         let blocks: Vec<_> = heights.map(|height| (self.get_block(height).clone(), create_risk(height))).collect();
         store.append_finalization(&blocks, &proof, next_table.as_ref())

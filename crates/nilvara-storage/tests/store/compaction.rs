@@ -19,13 +19,13 @@ const CERTIFICATE_HEIGHTS: u64 = 4;
 /// The distance from the stored height at which a segment is due.
 const COMPACTION_LAG: u64 = CERTIFICATE_HEIGHTS + 16;
 /// About 14 heights per segment.
-const UNCOMPACTED: StoreOptions = StoreOptions { segment_bytes: 80 << 10, ..SMALL_FILES };
-const COMPACTED: StoreOptions = StoreOptions { certificate_heights: CERTIFICATE_HEIGHTS, ..UNCOMPACTED };
+pub const UNCOMPACTED: StoreOptions = StoreOptions { segment_bytes: 80 << 10, ..SMALL_FILES };
+pub const COMPACTED: StoreOptions = StoreOptions { certificate_heights: CERTIFICATE_HEIGHTS, ..UNCOMPACTED };
 
 type Images = BTreeMap<PathBuf, Vec<u8>>;
 
 /// Writes like a signer: each block and a rival are stored two heights before their finalization.
-fn commit_signed_heights(fixture: &Fixture, store: &mut Store, heights: RangeInclusive<u64>) {
+pub fn commit_signed_heights(fixture: &Fixture, store: &mut Store, heights: RangeInclusive<u64>) {
     for height in heights {
         store.append_block(&create_block(&fixture.get_block(height + 1).block, 0)).unwrap();
         store.append_block(fixture.get_block(height + 2)).unwrap();
@@ -54,7 +54,7 @@ fn read_progress(fixture: &Fixture) -> usize {
 }
 
 /// Commits, and waits until every old segment has been examined. Returns the first height above them.
-fn wait_for_compaction(fixture: &Fixture, store: &mut Store) -> u64 {
+pub fn wait_for_compaction(fixture: &Fixture, store: &mut Store) -> u64 {
     let stored_height = store.create_reader().get_stored_height();
     store.append_signing_state(&stored_height.to_le_bytes()).and_then(|()| store.commit()).unwrap();
     let first_recent_height = stored_height + 1 - COMPACTION_LAG;

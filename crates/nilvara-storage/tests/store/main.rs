@@ -1,6 +1,7 @@
 //! The store, on real files.
 
 mod archive;
+mod commit_threshold;
 #[path = "../common/mod.rs"]
 mod common;
 mod compaction;
