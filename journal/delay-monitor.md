@@ -143,13 +143,14 @@ Half of each round trip counted as the delay, and the rest of the heartbeat's ag
 
 Within one run of a signer, the offset is at most the age of its fastest heartbeat, and at least an answer's age less its round trip. That needs no new message. The estimate stays within those limits, and only a round trip within `2Δ` can raise it above the lower one.
 
-| Rejected, on paper | Reason |
+| Rejected, on paper unless it says otherwise | Reason |
 |---|---|
 | Keeping the offset of the fastest round trip, as NTP does | A node has measured none to a signer that started after it. With an assumed offset of 0, a clock that is 1 s off then suspends honest links of 1.8 s |
 | A round trip of at most `Δ` for each late heartbeat | It suspends those links too |
 | An upper limit that always grows by the drift allowance | A delay of 3 s passes for drift after 2.8 hours. The limit therefore grows only while heartbeats are within `Δ` of it |
 | An upper limit that nothing resets | A time daemon can slew both of a node's clocks by seconds, which the node cannot see. A round trip whose lower limit exceeds the upper one by `Δ/8` resets it |
-| A new random instance at each clock step | Peers would lose the limit, count a restart, and suspend a needed signer until a round trip. The instance is incremented instead, and peers assume that the delay has not changed. Nodes of `1e56fed8` see a restart |
+| A new random instance at each clock step | Peers would lose the limit, count a restart, and suspend a needed signer until a round trip. The instance carries the sum of the steps instead, so peers know each step exactly. Nodes of `1e56fed8` see a restart |
+| Incrementing the instance, while peers assume that the delay has not changed | Built, and [broken on real nodes](bugs/clocks-small-step-hides-excess-delay.md) by a step of 0.1 s during a change of the delay |
 
 What remains cannot be detected: if the round trip is within `2Δ`, and no heartbeat has been `Δ` faster, some constant offset makes both directions timely, and that network yields the same messages.
-The price is its mirror image: on links near the bound, a clock that is slewed by more than their slack looks like a one-way delay, until a faster round trip or a restart.
+The price is its mirror image: on links of 0.9 s or more (computed), a clock that is slewed by about a second can look like a one-way delay, until a faster round trip or a restart.

@@ -17,9 +17,9 @@ const MAX_LATE_COUNT: u8 = 2;
 /// Delays of up to `Δ` can bunch this many heartbeats of an honest signer.
 const HEARTBEAT_BURST: u32 = 3;
 
-/// A run of a signer starts with a random `instance`, and increments it at each step of its clock. Two instances within this
-/// distance belong to one run.
-const MAX_INSTANCE_DISTANCE: u32 = 255;
+/// Two heartbeats belong to one run if their steady clocks agree with their arrivals within this time. The random instances
+/// of two runs do so once in 7,000 restarts, which can hide the new run until the old one is absent.
+const MAX_RUN_DEVIATION_MS: u128 = 300_000;
 
 /// A signer's latest heartbeat.
 #[derive(Clone, Copy, Default)]
@@ -51,14 +51,19 @@ struct Sample {
 }
 
 impl Sample {
-    fn is_same_run(&self, heartbeat: &Heartbeat) -> bool {
-        let step_count = heartbeat.instance.wrapping_sub(self.instance);
-        step_count == 0 || (step_count <= MAX_INSTANCE_DISTANCE && heartbeat.sequence > self.sequence)
+    /// Returns the time that the signer's steady clock shows between this sample and `heartbeat`, modulo 2^32 ms. That clock is
+    /// `timestamp_ms` less `instance`, to which a signer adds each step of its wall clock.
+    fn measure_interval_ms(&self, heartbeat: &Heartbeat) -> i128 {
+        let read_steady_clock = |timestamp_ms: u64, instance| (timestamp_ms as u32).wrapping_sub(instance);
+        let start_ms = read_steady_clock(self.timestamp_ms, self.instance);
+        read_steady_clock(heartbeat.timestamp_ms, heartbeat.instance).wrapping_sub(start_ms).cast_signed().into()
     }
 
-    /// Returns whether the signer has sent `heartbeat` in the same run, and before a step of its clock.
-    fn is_after_step(&self, heartbeat: &Heartbeat) -> bool {
-        self.instance.wrapping_sub(heartbeat.instance) <= MAX_INSTANCE_DISTANCE && heartbeat.sequence < self.sequence
+    fn is_same_run(&self, now: Now, heartbeat: &Heartbeat) -> bool {
+        let interval_ms = self.measure_interval_ms(heartbeat);
+        let deviation_ms = interval_ms.abs_diff((now.monotonic - self.arrival_time).as_millis() as i128);
+        heartbeat.instance == self.instance
+            || (deviation_ms <= MAX_RUN_DEVIATION_MS && (interval_ms > 0) == (heartbeat.sequence > self.sequence))
     }
 }
 
@@ -113,12 +118,12 @@ impl DelayMonitor {
     pub fn is_useful(&self, now: Now, heartbeat: &Heartbeat) -> bool {
         let Some(sample) = self.samples.get(&heartbeat.key) else { return true };
         // An older timestamp that is closer to the local clock comes from a corrected clock.
-        let is_newer = if sample.is_same_run(heartbeat) {
-            heartbeat.sequence > sample.sequence
-        } else if self.find_present_sample(now.monotonic, &heartbeat.key).is_none() {
+        let is_newer = if heartbeat.instance != sample.instance
+            && self.find_present_sample(now.monotonic, &heartbeat.key).is_none()
+        {
             true
-        } else if sample.is_after_step(heartbeat) {
-            false
+        } else if sample.is_same_run(now, heartbeat) {
+            heartbeat.sequence > sample.sequence
         } else {
             heartbeat.timestamp_ms > sample.timestamp_ms
                 || heartbeat.timestamp_ms.abs_diff(now.wall_ms) < sample.timestamp_ms.abs_diff(now.wall_ms)
@@ -132,16 +137,18 @@ impl DelayMonitor {
 
     fn create_sample(&self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) -> Sample {
         let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, is_lagging, .. } = *heartbeat;
-        let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.is_same_run(heartbeat));
+        let previous = self.samples.get(&heartbeat.key).filter(|sample| {
+            sample.instance == instance || (sequence > sample.sequence && sample.is_same_run(now, heartbeat))
+        });
         let age_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
         let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
         let bound_ms = self.timing.delay_bound.as_millis() as i128;
         let mut clock_offset = previous.map_or(ClockOffset::new(age_ms), |sample| sample.clock_offset);
         if let Some(sample) = previous {
-            // The signer's clock has stepped, which changes no delay.
             if sample.instance != instance {
-                clock_offset.add_step(age_ms - clock_offset.estimate_ms - sample.delay.as_millis() as i128);
+                let wall_interval_ms = i128::from(timestamp_ms) - i128::from(sample.timestamp_ms);
+                clock_offset.add_step(sample.measure_interval_ms(heartbeat) - wall_interval_ms);
             }
             clock_offset.record_age(&self.timing, age_ms, now.monotonic - sample.arrival_time);
         }

@@ -19,6 +19,8 @@ pub(crate) const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
 /// The mean number of votes per second, of all miners, that earn their key a credit. Each answer enlarges all heartbeats.
 const CREDIT_RATE: f64 = 16.0;
 const MAX_CREDIT_COUNT: usize = 1_024;
+/// A node takes its own heartbeats from before this many clock steps for those of another process.
+const MAX_STEP_COUNT: usize = 1 << 16;
 
 /// Returns the work of a vote that earns a credit.
 pub(crate) fn compute_credit_work(parameters: &Parameters, vote_work: u64) -> u64 {
@@ -67,6 +69,8 @@ pub(crate) struct Reporter {
     /// Each key's latest request. Heartbeats repeat an answer for `Δ`, because a later one can overtake it.
     open_requests: BTreeMap<PublicKey, OpenRequest>,
     sequence: u32,
+    /// The sum of the wall clock's steps modulo 2^32 ms, at the start and after each recent step.
+    step_sums_ms: VecDeque<u32>,
     last_time: Option<Duration>,
     /// `is_signing` and `is_lagging` of the last heartbeat.
     last_flags: [bool; 2],
@@ -84,6 +88,7 @@ impl Reporter {
             credited_keys: VecDeque::new(),
             open_requests: BTreeMap::new(),
             sequence: 0,
+            step_sums_ms: VecDeque::from([0]),
             last_time: None,
             last_flags: [false; 2],
             has_news: false,
@@ -204,6 +209,19 @@ impl Reporter {
         }
         self.has_news = true;
         true
+    }
+
+    pub fn record_clock_step(&mut self, step_ms: i128) {
+        self.step_sums_ms.push_front(self.get_step_sum_ms().wrapping_add(step_ms as u32));
+        self.step_sums_ms.truncate(MAX_STEP_COUNT);
+    }
+
+    pub fn get_step_sum_ms(&self) -> u32 {
+        self.step_sums_ms[0]
+    }
+
+    pub fn has_had_step_sum(&self, sum_ms: u32) -> bool {
+        self.step_sums_ms.contains(&sum_ms)
     }
 
     pub fn record_new_peer(&mut self) {

@@ -44,7 +44,7 @@ pub struct EchoedNonce {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
     pub key: PublicKey,
-    /// Random for each start of the signer, and incremented at each step of its clock.
+    /// Random for each start of the signer, plus the sum of the steps of its wall clock since then, in milliseconds.
     pub instance: u32,
     /// Counts the heartbeats since that start.
     pub sequence: u32,

@@ -77,7 +77,6 @@ pub struct Consensus {
     now: Now,
     /// [`Now::get_origin_ms`] after the latest step of the wall clock.
     clock_origin_ms: i128,
-    clock_step_count: u32,
     /// The time of the next poll, and of the next run of the periodic tasks.
     deadline: Duration,
     next_tick_time: Duration,
@@ -178,7 +177,6 @@ impl Consensus {
             start: now,
             now,
             clock_origin_ms: now.get_origin_ms(),
-            clock_step_count: 0,
             deadline: time,
             next_tick_time: time,
             effects: Vec::new(),
@@ -280,13 +278,14 @@ impl Consensus {
 
     /// Takes the driver's clocks. The delay monitors, here and at the peers, must learn of a step of the wall clock.
     fn set_time(&mut self, now: Now) {
-        self.now = now;
         let step_ms = now.get_origin_ms() - self.clock_origin_ms;
         if step_ms.unsigned_abs() > self.timing.min_clock_step.as_millis() {
             self.clock_origin_ms += step_ms;
-            self.clock_step_count = self.clock_step_count.wrapping_add(1);
+            self.signer.reporter.record_clock_step(step_ms);
             self.monitor.record_own_clock_step(step_ms);
         }
+        // A smaller difference would reach the peers as a change of the delay.
+        self.now = Now { wall_ms: (self.clock_origin_ms + now.monotonic.as_millis() as i128).max(0) as u64, ..now };
     }
 
     fn draw_entropy(&mut self) -> Hash {

@@ -39,7 +39,7 @@ impl Consensus {
         let (has_waiver, (Term(epoch), height)) = (needs_waiver && self.signer.rules.try_waive(position), position);
         let mut heartbeat = Heartbeat {
             key: self.key,
-            instance: self.get_first_instance().wrapping_add(self.clock_step_count),
+            instance: self.get_first_instance().wrapping_add(self.signer.reporter.get_step_sum_ms()),
             sequence,
             timestamp_ms: self.now.wall_ms,
             epoch,
@@ -79,7 +79,7 @@ impl Consensus {
             && self.table().find_index(&heartbeat.key).is_some()
             && self.monitor.is_useful(self.now, heartbeat)
             && (heartbeat.key != self.key
-                || heartbeat.instance.wrapping_sub(self.get_first_instance()) > self.clock_step_count);
+                || !self.signer.reporter.has_had_step_sum(heartbeat.instance.wrapping_sub(self.get_first_instance())));
         is_useful.then(|| SignatureClaim {
             key: heartbeat.key,
             message: heartbeat.compute_signing_hash(&self.chain.pool.checkpoint().network_id),

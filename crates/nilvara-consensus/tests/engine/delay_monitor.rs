@@ -118,3 +118,27 @@ fn a_clock_step_does_not_end_a_suspension() {
         assert_suspended(&mut cluster, 3, 40);
     }
 }
+
+#[test]
+fn a_clock_step_is_not_confused_with_a_simultaneous_change_of_the_delay() {
+    let set_delays = |cluster: &mut Cluster, delay_ms, step_ms| {
+        let node = &mut cluster.nodes[3];
+        [node.send_delay, node.receive_delay] = [Duration::from_millis(delay_ms); 2];
+        cluster.nodes[..3].iter_mut().for_each(|node| node.clock_offset_ms += step_ms);
+        cluster.run_seconds(20.0);
+    };
+    for step_ms in [100, -100, 365 * 86_400_000] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        set_delays(&mut cluster, 3_000, step_ms);
+        assert_suspended(&mut cluster, 3, 40);
+
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        for (delay_ms, step_ms) in [(1_500, 0), (500, step_ms), (1_500, 0)] {
+            set_delays(&mut cluster, delay_ms, step_ms);
+        }
+        let signing = cluster.get_status(3).signing;
+        assert!(signing.is_signing && signing.late_weight_share == 0.0, "step_ms {step_ms}: {signing:?}");
+    }
+}
