@@ -91,7 +91,8 @@ export function listOutcomeFields({ position, conflicting_id, risk, vote_risk, s
 function listContentFields(genesis, content) {
   const { sender, fee_payer, lane, sequence, fee, expiry_height, payments } = content;
   const [senderName, payerName] = hasExchange(content) ? ["Maker", "Taker, pays fee"] : ["Sender", "Fee payer"];
-  const openExpiry = payments ? `at ${formatTime(Math.max(...payments.map((payment) => payment.acceptance_deadline_ms ?? payment.deadline_ms)))}` : "never";
+  const plainExpiry = content.deadline_ms ? `at ${formatTime(content.deadline_ms)}` : "never";
+  const openExpiry = payments ? `at ${formatTime(Math.max(...payments.map((payment) => payment.acceptance_deadline_ms ?? payment.deadline_ms)))}` : plainExpiry;
   return [
     [senderName, createQueryLink(sender)],
     ...(fee_payer ? [[payerName, createQueryLink(fee_payer)]] : []),

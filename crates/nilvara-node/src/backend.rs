@@ -22,6 +22,7 @@ use crate::{
     dropped_id_file::DroppedIdFile,
     metrics::encode_metrics,
     run_token::RunToken,
+    tentative_changes::TentativeChanges,
     verifier::{Submission, Submitter},
 };
 
@@ -33,6 +34,7 @@ pub struct NodeBackend {
     pub network: Network,
     pub payment_index: Arc<PaymentIndex>,
     pub dropped_id_file: DroppedIdFile,
+    pub tentative_changes: TentativeChanges,
     /// Whether the key has retired, and this data directory reports every block that its node has reported final.
     pub is_retired: bool,
 }
@@ -75,6 +77,31 @@ impl NodeBackend {
             && self.context.status_age.read().has_commit_gap(now, Duration::from_millis(parameters.delay_bound_ms))
     }
 
+    /// Replaces each refusal that a tentative block may end by `Syncing`.
+    fn precheck_transactions(
+        &self,
+        transactions: &[Transaction],
+        max_bytes: [usize; 2],
+    ) -> Vec<Result<Admission, SubmitError>> {
+        let (mut prechecks, mut changes) = (self.ledger().precheck_with_limits(transactions, max_bytes), Vec::new());
+        if prechecks.iter().any(|precheck| precheck.as_ref().is_err_and(AdmissionError::depends_on_state)) {
+            let blocks = Vec::from_iter(self.context.tentative_blocks.read().values().cloned());
+            changes = self.tentative_changes.list_changes(&blocks);
+            // A block may have left the tentative ones since the first check.
+            prechecks = self.ledger().precheck_with_limits(transactions, max_bytes);
+        }
+        let convert_error =
+            |transaction, error| match changes.iter().any(|block| block.may_end_refusal(transaction, &error)) {
+                true => SubmitError::Syncing,
+                false => SubmitError::Admission(error),
+            };
+        prechecks
+            .into_iter()
+            .zip(transactions)
+            .map(|(precheck, transaction)| precheck.map_err(|error| convert_error(transaction, error)))
+            .collect()
+    }
+
     async fn precheck_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
         // In this state the API refuses account queries, so a client could not see an accepted transaction and
         // would sign its sequence number again.
@@ -83,14 +110,14 @@ impl NodeBackend {
         }
         let max_bytes = [Priority::Normal, Priority::Excess]
             .map(|priority| self.network.get_admission_limit(priority).unwrap_or(usize::MAX));
-        let prechecks = self.ledger().precheck_with_limits(&transactions, max_bytes);
+        let prechecks = self.precheck_transactions(&transactions, max_bytes);
         let new_transactions =
-            transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
+            transactions.into_iter().zip(&prechecks).filter(|entry| matches!(entry.1, Ok(Admission::Admitted)));
         let mut results = self.verify_and_admit(new_transactions.map(|entry| entry.0).collect()).await.into_iter();
         let get_result = |precheck| match precheck {
             Ok(Admission::Admitted) => results.next().unwrap_or(Err(SubmitError::Overloaded)),
             Ok(Admission::Duplicate) => Ok(()),
-            Err(error) => Err(SubmitError::Admission(error)),
+            Err(error) => Err(error),
         };
         prechecks.into_iter().map(get_result).collect()
     }

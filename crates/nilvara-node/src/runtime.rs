@@ -364,6 +364,7 @@ fn open_and_run_node(
         network: network.clone(),
         payment_index,
         dropped_id_file,
+        tentative_changes: Default::default(),
         is_retired: has_retired_log,
     };
     let backend = Arc::new(backend);

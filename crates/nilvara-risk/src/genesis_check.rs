@@ -8,6 +8,8 @@ use crate::{MAX_WAITING_SHARE, MIN_VOTE_RISK, NetworkConditions, SignerSample, V
 
 /// One proposal changes `k` and the vote rate by at most this factor, which rule C6 follows within a few heights.
 const MAX_CHANGE_FACTOR: u32 = 4;
+/// A block becomes final only within 128 heights of the committed one, and must first reach the age of a delay bound.
+const MAX_DELAY_HEIGHTS: u64 = 96;
 const MAX_DURATION_MS: u64 = 3_600_000;
 const MAX_CURRENCY_CODE_BYTES: usize = 12;
 const MAX_NAME_BYTES: usize = 128;
@@ -160,6 +162,10 @@ fn check_founders(founders: &[Signer]) -> Result<(), GenesisError> {
 /// attacker. Existing networks may fail this, and must still start.
 pub fn check_new_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
     check_genesis(genesis)?;
+    let Parameters { block_interval_ms, delay_bound_ms, .. } = genesis.parameters;
+    let max_delay_ms = MAX_DELAY_HEIGHTS * block_interval_ms;
+    let expected = format!("at most {MAX_DELAY_HEIGHTS} times block_interval_ms, which is {max_delay_ms}");
+    check_field(delay_bound_ms <= max_delay_ms, "delay_bound_ms", delay_bound_ms, &expected)?;
     let Parameters { attacker_share, vote_theta: theta, .. } = genesis.parameters;
     if VoteBound::new(&genesis.parameters).get_min_rate_share() >= 1.0 - attacker_share - MAX_WAITING_SHARE {
         return Err(GenesisError::VoteTheta { theta, attacker_share });

@@ -171,6 +171,10 @@ fn a_bad_genesis_is_refused_with_its_cause() {
     let slow = Genesis { parameters: Parameters { vote_theta: 1.15, ..valid.parameters.clone() }, ..valid.clone() };
     assert!(check_genesis(&slow).is_ok() && nilvara_risk::check_new_genesis(&slow).is_err());
     assert_eq!(nilvara_risk::check_new_genesis(&valid), Ok(()));
+    let parameters =
+        Parameters { delay_bound_ms: 160 * valid.parameters.block_interval_ms, ..valid.parameters.clone() };
+    let error = nilvara_risk::check_new_genesis(&Genesis { parameters, ..valid.clone() }).unwrap_err();
+    assert!(error.to_string().contains("delay_bound_ms"), "{error}");
     assert_refused("length of name", |genesis| genesis.name.clear());
     assert_refused("control characters", |genesis| genesis.name.push('\n'));
     assert_refused("votes_per_block is 0", |genesis| genesis.parameters.votes_per_block = 0);

@@ -175,9 +175,7 @@ impl Consensus {
 
     /// Rules R2 and R3, with this node's tip as `H`.
     pub(super) fn try_resume(&mut self) {
-        // The first block cannot have an earlier ledger time than the genesis (rule T4).
-        let is_before_genesis = self.chain.tree.tip().height() == 0 && self.now.wall_ms < self.genesis.timestamp_ms;
-        if !self.is_syncing && !is_before_genesis && self.signer.can_resume(&self.build_report_context()) {
+        if !self.is_syncing && !self.is_before_genesis() && self.signer.can_resume(&self.build_report_context()) {
             self.resume_signing();
         }
         if self.signer.can_remove_lock(&self.build_report_context()) {

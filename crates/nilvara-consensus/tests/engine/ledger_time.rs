@@ -72,7 +72,13 @@ fn the_first_block_waits_for_the_timestamp_of_the_genesis() {
     let start_ms = Cluster::new(1).read_clocks(0).wall_ms;
     let mut cluster = Cluster::with_genesis_time(&[1; 4], parameters, start_ms + 60_000);
     set_clock_offsets(&mut cluster, 0..1, YEAR_MS);
-    cluster.run_seconds(59.0);
+    for index in 1..4 {
+        for offset_ms in [YEAR_MS, 0] {
+            cluster.nodes[index].clock_offset_ms = offset_ms;
+            cluster.run_seconds(2.0);
+        }
+    }
+    cluster.run_seconds(47.0);
     assert_eq!(cluster.get_status(3).tip_height, 0);
     cluster.run_seconds(10.0);
     assert!((-2_000..=0).contains(&measure_lead_ms(&cluster)), "{}", measure_lead_ms(&cluster));
