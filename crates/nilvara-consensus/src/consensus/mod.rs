@@ -258,15 +258,9 @@ impl Consensus {
     fn is_active(&self) -> bool {
         self.signer.rules.is_resumed()
             && !self.is_cut_off()
-            && !self.is_before_genesis()
             && !self.lacks_block_version()
             && self.finality.conflict.is_none()
             && !self.recovery.is_blocked()
-    }
-
-    /// The first block cannot have an earlier ledger time than the genesis (rule T4).
-    fn is_before_genesis(&self) -> bool {
-        self.chain.tree.tip().height() == 0 && self.now.wall_ms < self.genesis.timestamp_ms
     }
 
     fn can_sign(&self) -> bool {

@@ -73,6 +73,19 @@ impl Consensus {
         self.mark_stale_blocks(heartbeat.timestamp_ms);
     }
 
+    /// Returns whether the first block, which has at least the genesis's timestamp, would be early (rule T4). One clock must
+    /// not decide that, since the signatures of clocks that are wrong at different times would add up.
+    pub(super) fn is_before_genesis(&self) -> bool {
+        let has_reached = |key: &PublicKey| {
+            self.operation_pool
+                .readings
+                .get(key)
+                .is_some_and(|reading| reading.timestamp_ms >= self.genesis.timestamp_ms)
+        };
+        self.chain.tree.tip().height() == 0
+            && 2 * self.table().sum_weight(has_reached) <= self.table().compute_total_weight()
+    }
+
     /// Returns the clock proof for a child of `parent`, if one is due and the latest readings suffice.
     pub(super) fn build_clock_proof(&self, parent: &ChainState) -> Option<ClockProof> {
         parent.build_clock_proof(&self.genesis, |key| self.operation_pool.readings.get(key).copied())

@@ -73,14 +73,14 @@ fn the_first_block_waits_for_the_timestamp_of_the_genesis() {
     let mut cluster = Cluster::with_genesis_time(&[1; 4], parameters, start_ms + 60_000);
     set_clock_offsets(&mut cluster, 0..1, YEAR_MS);
     for index in 1..4 {
-        for offset_ms in [YEAR_MS, 0] {
+        for (offset_ms, seconds) in [(YEAR_MS, 4.0), (0, 6.0)] {
             cluster.nodes[index].clock_offset_ms = offset_ms;
-            cluster.run_seconds(2.0);
+            cluster.run_seconds(seconds);
         }
     }
-    cluster.run_seconds(47.0);
+    cluster.run_seconds(29.0);
     assert_eq!(cluster.get_status(3).tip_height, 0);
-    cluster.run_seconds(10.0);
+    cluster.run_seconds(14.0);
     assert!((-2_000..=0).contains(&measure_lead_ms(&cluster)), "{}", measure_lead_ms(&cluster));
     // Once the chain has blocks, a clock before the genesis stops nothing.
     set_clock_offsets(&mut cluster, 0..4, -YEAR_MS);
