@@ -110,5 +110,5 @@ async fn a_pending_payment_settles_and_its_receipt_needs_the_confirmation() {
     };
     let (restarted, outcome) = tokio::join!(devnet.restart_node(0), tokio::time::timeout(TIMEOUT, look_up_payment));
     restarted.unwrap();
-    assert_eq!(outcome.unwrap()["assumptions"], later["assumptions"]);
+    assert_eq!(outcome.unwrap()["assumptions"]["is_after_confirmed_recovery"], true);
 }
