@@ -4,4 +4,4 @@
 - **Cause.** The storage thread started before the index set its limit, and any error of the index lifted it.
 - **Fix.** The limit is set when the store opens, and only a repeated failure lifts it.
 - **Cost.** None.
-- **Test.** None that forces the race. The script that found it passes.
+- **Test.** `test_node_that_starts_to_prune_first_copies_the_payments_into_its_index`.

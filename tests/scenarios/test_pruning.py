@@ -44,6 +44,21 @@ def test_node_without_a_snapshot_keeps_its_log_while_no_peer_answers(
         assert fetch_json(node.url, f"blocks/{height}")["height"] == height
 
 
+def test_node_that_starts_to_prune_first_copies_the_payments_into_its_index(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        [node], recipient = found_network(stack, tmp_path, [1], *OPTIONS), create_address()
+        node.settings["storage.segment_bytes"] = 32_768
+        start_and_wait(node)
+        outcome = send_payment(node, recipient)
+        wait_until(lambda: fetch_json(node.url, "status")["final_height"] > outcome.position.height + 64)
+        node.stop()
+        # With this setting the node also prunes before it starts any thread.
+        node.settings |= PRUNING | {"storage.min_free_bytes": 1}
+        start_and_wait(node)
+        wait_until(lambda: find_first_logged_height(node) > outcome.position.height)
+        assert send_payment(node, recipient).transaction_id == outcome.transaction_id
+
+
 @pytest.mark.xfail(strict=True, raises=KeyError, reason="only an archive keeps the history of served accounts")
 def test_history_of_a_served_account_outlives_pruning(tmp_path: Path) -> None:
     with ExitStack() as stack:

@@ -105,6 +105,12 @@ impl HistoryView {
         candidates.rev().map(|(_, segment)| *segment).filter(move |segment| height <= segment.number)
     }
 
+    /// Returns whether the fetched tier, or a pack that is not known to be damaged, has the block at `height`.
+    pub fn has_unlogged_copy(&self, height: u64) -> bool {
+        self.find_fetched_segment(height).is_some()
+            || self.packed_heights.contains(&height) && !self.damaged_pack_heights.contains(&height)
+    }
+
     pub fn find_fetched_segment(&self, height: u64) -> Option<SegmentId> {
         self.list_fetched_segments(height).next()
     }

@@ -89,6 +89,19 @@ impl StoreReader {
         })?
     }
 
+    /// Like [`Self::get_first_contiguous_height`], and above the blocks that are known to be lost. Reads no file.
+    pub fn get_first_intact_height(&self) -> u64 {
+        let get_last_height = |request: &RepairRequest| match request {
+            RepairRequest::Lost { heights, .. } => Some(*heights.end()),
+            RepairRequest::Gap => None,
+        };
+        let lost_heights = Vec::from_iter(self.repair_queue.lock().iter().filter_map(get_last_height));
+        let archive_end = if self.is_archive_missing() { self.get_first_local_height() } else { 0 };
+        let view = self.history.view.read();
+        let lost_height = lost_heights.into_iter().filter(|height| !view.has_unlogged_copy(*height)).max();
+        view.first_contiguous_height.max(archive_end).max(lost_height.map_or(0, |height| height + 1))
+    }
+
     pub(crate) fn is_repair_queued(&self, height: u64) -> bool {
         let has_height =
             |request: &_| matches!(request, RepairRequest::Lost { heights, .. } if heights.contains(&height));
@@ -101,8 +114,7 @@ impl StoreReader {
         let history = &self.history;
         let view = history.view.read();
         let is_pack_damaged = view.damaged_pack_heights.contains(&height);
-        let has_copy =
-            view.find_fetched_segment(height).is_some() || view.packed_heights.contains(&height) && !is_pack_damaged;
+        let has_copy = view.has_unlogged_copy(height);
         drop(view);
         let open_segments = || {
             let mut locations = history

@@ -135,7 +135,7 @@ pub async fn get_metrics(State(context): SharedContext) -> impl IntoResponse {
 }
 
 fn build_status(context: &Context, consensus: &ConsensusStatus) -> NodeStatus {
-    let first_stored_height = context.backend.store().get_first_contiguous_height();
+    let first_stored_height = context.backend.store().get_first_intact_height();
     let (withheld_reason, conflict_height) = (context.get_withheld_reason(), context.get_halt_height());
     let finality = context.finality.borrow();
     NodeStatus {

@@ -4,7 +4,7 @@
 //! the archive has the marker that preceded its first pack.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -26,6 +26,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 pub struct InspectionState {
     scrub_height: u64,
     scrub_time: Option<Instant>,
+    /// The first pass has no pauses, because a restore or a move may have omitted packs.
+    has_scrubbed_all: bool,
     repair_height: u64,
     repair_time: Option<Instant>,
     /// The log's first height when the span cache was last cleaned.
@@ -44,6 +46,10 @@ fn check_objects(bucket: &Bucket, entry: &PackEntry, objects: &PackObjects, read
 }
 
 impl StoreReader {
+    pub(crate) fn is_archive_missing(&self) -> bool {
+        self.archive.as_ref().is_some_and(|archive| archive.is_missing.load(Ordering::SeqCst))
+    }
+
     /// Returns whether the archive answers, and has lost the pack of `height`. Waits for the archive.
     pub fn is_pack_damaged(&self, height: u64) -> bool {
         self.archive.as_deref().is_some_and(|Archive { bucket, catalog, .. }| {
@@ -63,6 +69,7 @@ impl Archiver {
                 self.bucket.write_object(MARKER_NAME, MARKER_CONTENT.into())
             }
             Err(BucketError::Missing) => {
+                self.archive.is_missing.store(true, Ordering::SeqCst);
                 return Err(StorageError::Archive(format!(
                     "the archive {:?} is missing, so the node deletes no further block; mount or restore it, or stop the node \
                      and delete {} to fetch the history again",
@@ -72,6 +79,7 @@ impl Archiver {
             }
             result => result.map(drop),
         };
+        self.archive.is_missing.fetch_and(result.is_err(), Ordering::SeqCst);
         result.map_err(|error| create_bucket_error(&self.bucket, MARKER_NAME, error))
     }
 
@@ -118,7 +126,11 @@ impl Archiver {
         if self.inspection.scrub_time.is_some_and(|time| now < time) {
             return Ok(false);
         }
+        if self.reader.is_archive_missing() {
+            self.check_identity()?;
+        }
         let find_next = |height| catalog.list_packs(height..u64::MAX).next();
+        self.inspection.has_scrubbed_all |= find_next(self.inspection.scrub_height).is_none();
         let Some(entry) = find_next(self.inspection.scrub_height).or_else(|| find_next(0)) else { return Ok(false) };
         let was_intact = !self.reader.history.view.read().damaged_pack_heights.contains(&entry.first_height);
         // An object that always fails must not stop the scrub.
@@ -126,8 +138,9 @@ impl Archiver {
         self.inspect_extract(&entry);
         // Damage is rarely alone, so the next pack follows at once.
         let has_new_damage = !self.inspect_pack(&entry, false)? && was_intact;
-        self.inspection.scrub_time = (!has_new_damage).then_some(now + SCRUB_INTERVAL);
-        Ok(has_new_damage)
+        let continues = has_new_damage || !self.inspection.has_scrubbed_all;
+        self.inspection.scrub_time = (!continues).then_some(now + SCRUB_INTERVAL);
+        Ok(continues)
     }
 
     /// Tries the damaged packs in turn. Meanwhile sync fetches their blocks from peers.

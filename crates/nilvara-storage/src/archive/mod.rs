@@ -87,6 +87,8 @@ pub struct Archive {
     pub released_height: AtomicU64,
     is_importing: AtomicBool,
     is_failing: AtomicBool,
+    /// Whether the last check has found no marker.
+    is_missing: AtomicBool,
 }
 
 fn read_frame(bucket: &Bucket, name: &str, frame: &FrameReference) -> BucketResult<Vec<u8>> {
@@ -151,6 +153,7 @@ impl Archive {
             released_height: AtomicU64::default(),
             is_importing: AtomicBool::default(),
             is_failing: AtomicBool::default(),
+            is_missing: AtomicBool::default(),
         })
     }
 

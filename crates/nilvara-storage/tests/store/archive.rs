@@ -538,4 +538,29 @@ fn a_damaged_block_below_an_installed_snapshot_is_read_from_its_pack_and_keeps_i
     assert_eq!(fetch_missing_range(&fixture, &reader), Some(1..=20));
     prune_for_a_second(&mut store);
     fixture.assert_indexed(&reader, 1);
+    assert_eq!(reader.take_missing_heights(), None);
+}
+
+#[test]
+fn the_first_intact_height_is_above_lost_packs_and_a_missing_archive() {
+    let fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&fixture, HEIGHT));
+    let (path, moved_path) = (get_archive_path(&fixture), fixture.path().join("moved"));
+    let paths = list_objects(&path, "blocks");
+    fs::remove_dir_all(
+        paths.iter().find_map(|path| path.parent().filter(|path| path.ends_with("0000000001"))).unwrap(),
+    )
+    .unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    wait_until(|| reader.get_first_intact_height() == 41);
+    while reader.get_first_intact_height() > 1 {
+        fetch_missing_range(&fixture, &reader);
+    }
+    drop(store);
+    fs::rename(&path, &moved_path).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    wait_until(|| store.create_reader().get_first_intact_height() > HEIGHT - 8);
+    fs::rename(&moved_path, &path).unwrap();
+    wait_until(|| store.create_reader().get_first_intact_height() == 1);
 }
