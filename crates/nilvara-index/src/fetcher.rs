@@ -43,6 +43,9 @@ const MAX_FAILURE_COUNT: usize = 4_096;
 const MIN_PEER_TIME: Duration = Duration::from_secs(3);
 const MIN_TIME_PER_PAYMENT: Duration = Duration::from_micros(64);
 const MAX_TIME_PER_PAYMENT: Duration = Duration::from_micros(2_048);
+/// For all last turns of an attempt, so that a slow lie does not keep the account from a source that returns. It doubles after
+/// each attempt that exceeds it.
+const MIN_SLOW_TURN_TIME: Duration = Duration::from_secs(60);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HEIGHTS_PER_SEARCH: usize = 1_024;
 const TARGET_SEARCH_TIME: Duration = Duration::from_secs(1);
@@ -81,11 +84,17 @@ pub(crate) struct Failure {
     retry_time: Instant,
     /// The peers that were asked. `None` unless every source has answered.
     answered_peers: Option<Vec<PeerId>>,
+    /// Of the next attempt.
+    slow_turn_time: Duration,
 }
 
 impl Failure {
     fn new(work_duration: Duration, answered_peers: Option<Vec<PeerId>>) -> Self {
-        Self { retry_time: Instant::now() + MIN_RETRY_INTERVAL + work_duration * RETRY_FACTOR, answered_peers }
+        Self {
+            retry_time: Instant::now() + MIN_RETRY_INTERVAL + work_duration * RETRY_FACTOR,
+            answered_peers,
+            slow_turn_time: MIN_SLOW_TURN_TIME,
+        }
     }
 }
 
@@ -248,13 +257,19 @@ impl Fetch<'_> {
         let peer_sources = peers.iter().map(|peer| Source::Peer(*peer, None));
         let mut sources = VecDeque::from_iter([Source::Index].into_iter().chain(peer_sources).chain([Source::Store]));
         let (mut time_per_payment, mut slow_peers) = (MIN_TIME_PER_PAYMENT, Vec::new());
+        let read_time = |failure: &Failure| failure.slow_turn_time;
+        let slow_turn_time = self.shared.fetch_queue.lock().failures.get(&(self.view.account, scope)).map(read_time);
+        let (slow_turn_time, mut slow_deadline) = (slow_turn_time.unwrap_or(MIN_SLOW_TURN_TIME), None);
         let (mut work_duration, mut have_all_answered) = (Duration::ZERO, !self.may_recover);
         while let Some(source) = sources.pop_front().or_else(|| slow_peers.pop().map(|(_, source)| source)) {
             let is_peer = matches!(source, Source::Peer(..));
             let Some(last_height) = batch_gap.max(plain_gap.filter(|_| !is_peer)) else { continue };
             let start_time = Instant::now();
-            let result = self.try_source(source, last_height, time_per_payment);
-            if !matches!(result, Ok(SourceResult::NoAnswer) | Err(IndexError::Store(_))) {
+            if let Source::Peer(_, Some(_)) = source {
+                slow_deadline.get_or_insert(start_time + slow_turn_time);
+            }
+            let result = self.try_source(source, last_height, time_per_payment, slow_deadline);
+            if slow_deadline.is_none() && !matches!(result, Ok(SourceResult::NoAnswer) | Err(IndexError::Store(_))) {
                 work_duration += start_time.elapsed();
             }
             let mark = match (result, source) {
@@ -291,11 +306,20 @@ impl Fetch<'_> {
         let is_complete = batch_gap.or(plain_gap).is_none();
         // A read that still lacks its block needs a plain transaction, which no peer supplies.
         let answered_peers = (is_complete || have_all_answered).then_some(peers);
-        Ok((!is_complete || scope == FetchScope::Bodies).then(|| Failure::new(work_duration, answered_peers)))
+        let slow_turn_time =
+            slow_turn_time * if slow_deadline.is_some_and(|time| Instant::now() >= time) { 2 } else { 1 };
+        let failure = Failure { slow_turn_time, ..Failure::new(work_duration, answered_peers) };
+        Ok((!is_complete || scope == FetchScope::Bodies).then_some(failure))
     }
 
     /// Verifies the transactions of `source` up to `last_height`, and adds them to the index.
-    fn try_source(&self, source: Source, last_height: u64, time_per_payment: Duration) -> Result<SourceResult> {
+    fn try_source(
+        &self,
+        source: Source,
+        last_height: u64,
+        time_per_payment: Duration,
+        deadline: Option<Instant>,
+    ) -> Result<SourceResult> {
         let Self { shared, view, counts, .. } = self;
         let mut copy = AccountCopy::new(self.database, counts.outcomes.last_legacy_height);
         let expected_chain = counts.outcomes.chain;
@@ -309,7 +333,9 @@ impl Fetch<'_> {
                 .scan_batches(Location::default(), |record| copy.add_record(&record).map(|()| true))?,
             Source::Peer(peer, own_time) => {
                 let time_per_payment = own_time.map_or(time_per_payment, |time| 2 * time);
-                if let Some(result) = self.copy_peer_batches(peer, last_height, time_per_payment, &mut copy)? {
+                if let Some(result) =
+                    self.copy_peer_batches(peer, last_height, time_per_payment, deadline, &mut copy)?
+                {
                     return Ok(result);
                 }
             }
@@ -343,6 +369,7 @@ impl Fetch<'_> {
         peer: PeerId,
         last_height: u64,
         time_per_payment: Duration,
+        deadline: Option<Instant>,
         copy: &mut AccountCopy,
     ) -> Result<Option<SourceResult>> {
         let Self { shared, view, counts, .. } = self;
@@ -367,7 +394,9 @@ impl Fetch<'_> {
             copy.add_record(&record)?;
             receive_time = Instant::now();
             let payment_count = (copy.chain.count - first_count) as f64;
-            if peer_time >= MIN_PEER_TIME + time_per_payment.mul_f64(payment_count) {
+            if peer_time >= MIN_PEER_TIME + time_per_payment.mul_f64(payment_count)
+                || deadline.is_some_and(|time| receive_time >= time)
+            {
                 late_result = Some(SourceResult::Late(peer_time.div_f64(payment_count.max(1.0))));
             }
             Ok(copy.chain.count <= counts.outcomes.chain.count && late_result.is_none())
