@@ -11,10 +11,10 @@ use nilvara_types::{
 use tokio::time::Instant;
 
 use crate::{
-    Client, DecisionError, DecisionTarget, Draft, DraftBody, DraftError, DraftKind, Error, NodeClient, PaymentError,
-    PaymentFailure, PaymentOptions, PaymentOutcome, PaymentResult, PaymentStream, RequestError, SettlementFailure,
-    WaitOptions, Wallet, add_duration, get_clock_ms, lookup::check_completeness, payment_group::Group,
-    payment_queue::create_entries, signer::create_batch,
+    Client, DecisionError, DecisionTarget, Draft, DraftBody, DraftError, DraftKind, Error, HeightAnswer, NodeClient,
+    PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, PaymentResult, PaymentStream, RequestError,
+    SettlementFailure, WaitOptions, Wallet, add_duration, get_clock_ms, lookup::check_completeness,
+    payment_group::Group, payment_queue::create_entries, signer::create_batch,
 };
 
 /// Each has one connection.
@@ -73,7 +73,11 @@ impl Client {
         action.check_format()?;
         let from_height = if id.is_some() { None } else { Some(self.get_next_height(&sender).await?) };
         let id = id.unwrap_or_else(|| PaymentId(rand::random()));
-        let list = self.look_up_payments(&sender, &[id], from_height).await?;
+        let mut list = self.look_up_payments(&sender, &[id], from_height).await?;
+        // Only the refusal needs a current answer.
+        if list.can_be_outdated() && check_open(&list.results[0], &action).is_err() {
+            list = self.look_up_current_payments(&sender, &[id], from_height).await?;
+        }
         // The node of `list` may lag behind the one that has shown a decision's instruction.
         let checked_height = decision_height.unwrap_or(list.checked_height);
         if checked_height > list.checked_height {

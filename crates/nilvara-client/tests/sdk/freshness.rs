@@ -45,6 +45,9 @@ async fn outdated_hold_is_not_reported_whether_or_not_its_node_withholds_finalit
     let (client, ids) = (create_client(&[&cut_off]), [create_hold().id]);
     let error = client.look_up_current_payments(&derive_address(0), &ids, None).await.unwrap_err();
     assert!(matches!(error, RequestError::WithheldFinality(_)), "{error}");
+    let action = create_payment("a", 5).action;
+    let error = client.prepare_payment(derive_address(0), Some(ids[0]), action, None).await.unwrap_err();
+    assert!(matches!(error, Error::Request(RequestError::WithheldFinality(_))), "{error}");
 }
 
 #[tokio::test]

@@ -98,7 +98,12 @@ pub async fn create_offer(
     let options = WaitOptions { timeout: OFFER_TIMEOUT, max_risk: None };
     let offer = context.wallet.sign_terms(Some(id), request, schedule, options).await.map_err(convert_error)?;
     // The SDK also signs after a rejection, which would give the key a second outcome.
-    match context.look_up_payments(&[id], None, offer.checked_height).await?.results[0].status {
+    let look_up = || context.look_up_payments(std::slice::from_ref(&id), None, offer.checked_height);
+    let mut list = look_up().await?;
+    if list.results[0].position.is_some() {
+        list = context.client().confirm_answer(look_up).await?;
+    }
+    match list.results[0].status {
         PaymentState::NotFound => Ok(Json(offer)),
         PaymentState::Pending => {
             Err(ErrorCode::KeyInUse.with_message("an attempt with this idempotency key is pending"))
