@@ -352,6 +352,11 @@ impl ChainState {
         self.weights.get_next_key(key)
     }
 
+    /// Returns whether `key` is in the table, or may enter the next one.
+    pub fn has_weight_or_new_work(&self, key: &PublicKey) -> bool {
+        self.table.find_index(key).is_some() || self.weights.has_current_work(key)
+    }
+
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].
     pub(super) fn apply_body(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
         let count = body.list_upgrade_histories().count();

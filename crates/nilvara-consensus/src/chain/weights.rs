@@ -136,6 +136,10 @@ impl WeightWindow {
         previous.unwrap_or(&mut self.current).add_votes(group, earns_weight);
     }
 
+    pub fn has_current_work(&self, key: &PublicKey) -> bool {
+        self.current.work_by_miner.binary_search_by(|entry| entry.0.cmp(key)).is_ok()
+    }
+
     pub fn get_previous_epoch_work(&self) -> u128 {
         self.previous.as_ref().map_or(0, |epoch| epoch.total_work)
     }

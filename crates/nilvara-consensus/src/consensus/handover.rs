@@ -4,7 +4,7 @@
 use nilvara_types::{KeyHandover, Signature, SignedHandover};
 
 use super::Consensus;
-use crate::chain::ChainState;
+use crate::{Keyring, chain::ChainState};
 
 impl Consensus {
     /// Selects the key that signs in the current epoch.
@@ -25,21 +25,32 @@ impl Consensus {
         self.key != self.miner || state.get_next_key(self.key) != self.miner
     }
 
+    /// Returns the configured key that neither signs nor mines. It has weight if the operator has gone back from it.
+    fn find_unused_keyring(&self) -> Option<&dyn Keyring> {
+        self.other_keyring.as_deref().filter(|keyring| keyring.public_key() != self.miner)
+    }
+
     /// A block that revokes a handover counts only once it is stored, because another may replace it until then.
     pub(super) fn is_handover_pending(&self) -> bool {
         let ancestors = self.chain.tree.list_ancestors(self.chain.tree.tip().hash());
         let blocks = ancestors.take_while(|block| block.height() > self.chain.tree.stored().height());
-        blocks.chain([self.chain.tree.stored()]).any(|block| self.needs_handover(&block.state))
+        let unused_key = self.find_unused_keyring().map(Keyring::public_key);
+        blocks.chain([self.chain.tree.stored()]).any(|block| {
+            self.needs_handover(&block.state) || unused_key.is_some_and(|key| block.state.has_weight_or_new_work(&key))
+        })
     }
 
     /// Returns the handover for this node's heartbeat. A small signer would wait many epochs for a block of its own.
     pub(super) fn sign_handover(&self) -> Option<SignedHandover> {
         let tip = self.chain.tree.tip();
-        let handover = self.find_handover(&tip.state).filter(|_| self.can_sign())?;
+        let unused =
+            self.find_unused_keyring().filter(|keyring| self.table().find_index(&keyring.public_key()).is_some());
+        let mut keyrings = [&*self.keyring].into_iter().chain(unused).filter(|_| self.can_sign());
+        let keyring = keyrings.find(|keyring| tip.state.get_next_key(keyring.public_key()) != self.miner)?;
+        let handover = KeyHandover { previous_key: keyring.public_key(), next_key: self.miner };
         let unsigned = SignedHandover { handover, height: tip.height(), signature: Signature::ZERO };
         let message = unsigned.to_signature_claim(&self.chain.pool.checkpoint().network_id).message;
-        (tip.state.get_next_key(self.key) != self.miner)
-            .then(|| SignedHandover { signature: self.keyring.sign(&message), ..unsigned })
+        Some(SignedHandover { signature: keyring.sign(&message), ..unsigned })
     }
 
     /// Returns the handover that a child of `parent` needs. One from the key to itself revokes an earlier one.

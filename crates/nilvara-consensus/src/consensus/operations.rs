@@ -2,9 +2,9 @@
 
 use foldhash::HashMap;
 use nilvara_types::{
-    BLOCK_VERSION, Block, ChainOperation, ClockProof, ClockReading, Domain, Hash, Heartbeat, MAX_CHAIN_OPERATION_COUNT,
-    OperationParts, ParameterApproval, ParameterCertificate, ParameterChange, ParameterProposal, PublicKey,
-    SignatureClaim, SignedHandover, SignerTable,
+    BLOCK_VERSION, Block, ChainOperation, ClockProof, ClockReading, Domain, Hash, Heartbeat, KeyHandover,
+    MAX_CHAIN_OPERATION_COUNT, OperationParts, ParameterApproval, ParameterCertificate, ParameterChange,
+    ParameterProposal, PublicKey, SignatureClaim, SignedHandover, SignerTable,
 };
 
 use super::Consensus;
@@ -66,7 +66,8 @@ impl Consensus {
         let OperationParts { approval, handover } = heartbeat.operation_parts.unwrap_or_default();
         pool.approvals.extend(approval.filter(is_valid).map(|entry| (key, entry)));
         let is_valid = |signed: &SignedHandover| {
-            signed.handover.previous_key == key && self.keyring.verify_claims(&[signed.to_signature_claim(&network_id)])
+            [signed.handover.previous_key, signed.handover.next_key].contains(&key)
+                && self.keyring.verify_claims(&[signed.to_signature_claim(&network_id)])
         };
         pool.handovers.remove(&key);
         pool.handovers.extend(handover.filter(is_valid).map(|signed| (key, signed)));
@@ -111,10 +112,17 @@ impl Consensus {
             parent.get_next_key(signed.handover.previous_key) != signed.handover.next_key
                 && parent.check_handover(&self.genesis, signed).is_ok()
         };
-        let mut handovers = Vec::from_iter(self.operation_pool.handovers.values().copied().filter(is_due));
-        handovers.sort_by_cached_key(|signed| {
-            Hash::compute(Domain::LeaderDraw, &(parent.block_hash(), signed.handover.previous_key))
+        // The recipient of a handover cannot overrule a key that sends its own heartbeats.
+        let pool = &self.operation_pool.handovers;
+        let entries = pool.iter().filter(|(key, SignedHandover { handover, .. })| {
+            **key == handover.previous_key || !pool.contains_key(&handover.previous_key)
         });
+        let mut handovers = Vec::from_iter(entries.map(|(_, signed)| *signed).filter(is_due));
+        handovers.sort_by_cached_key(|signed| {
+            let KeyHandover { previous_key, next_key } = signed.handover;
+            (Hash::compute(Domain::LeaderDraw, &(parent.block_hash(), previous_key)), next_key)
+        });
+        handovers.dedup_by_key(|signed| signed.handover.previous_key);
         handovers
     }
 

@@ -46,3 +46,23 @@ fn a_signer_that_never_leads_hands_its_weight_over_within_seconds() {
     assert!(cluster.get_status(0).signing.own_weight_share > 0.001);
     cluster.assert_progress();
 }
+
+#[test]
+fn going_back_returns_the_weight_that_the_abandoned_key_has_mined() {
+    let mut cluster = Cluster::with_epoch_length(4, 64);
+    let (old_key, new_key) = (cluster.nodes[0].key.clone(), SecretKey::derive_insecure("handover", 0));
+    for (key, previous_key) in [(&new_key, &old_key), (&old_key, &new_key)] {
+        cluster.run_seconds(8.0);
+        assert_eq!(cluster.get_status(1).signing.epoch, 0);
+        (cluster.nodes[0].key, cluster.nodes[0].disk.previous_key) = (key.clone(), Some(previous_key.clone()));
+        cluster.restart_node(0, None);
+    }
+    cluster.wait_until(120, |cluster| {
+        let signing = cluster.get_status(0).signing;
+        signing.is_signing && !signing.is_handover_pending
+    });
+    cluster.nodes[0].disk.previous_key = None;
+    cluster.restart_node(0, None);
+    cluster.wait_until(120, |cluster| cluster.get_status(1).signing.epoch >= 2);
+    assert_eq!(cluster.get_status(1).signing.signer_count, 4);
+}
