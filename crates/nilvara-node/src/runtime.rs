@@ -193,6 +193,7 @@ fn open_and_run_node(
     let sync_setup = SyncSetup {
         required_boundary: config.consensus.checkpoint,
         replays_history: config.storage.replay_history,
+        certificate_heights: store_options.certificate_heights,
         is_halted: recovered.conflict.is_some(),
         recovery_trust: recovery_options.build_recovery_trust(),
         seed: rand::random(),

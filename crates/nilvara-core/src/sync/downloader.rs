@@ -48,6 +48,8 @@ pub struct Source {
     pub is_ahead: bool,
     /// Whether the peer has sent invalid data, or the proof of a refused history, since the node's height last rose.
     pub is_refuted: bool,
+    /// Whether its last block lacked signatures that this node keeps.
+    omits_signatures: bool,
     min_duration: Duration,
     /// Of the last response of any kind.
     last_duration: Option<Duration>,
@@ -145,6 +147,7 @@ impl Downloader {
             status: PeerStatus::default(),
             is_ahead: false,
             is_refuted: false,
+            omits_signatures: false,
             min_duration: REQUEST_TIMEOUT,
             last_duration: None,
             expected_duration: REQUEST_TIMEOUT,
@@ -235,7 +238,23 @@ impl Downloader {
         get_priority: impl Fn(&Source) -> Option<Priority>,
         verify_item: impl FnMut(&[u8], &PeerStatus) -> Result<Value>,
     ) -> Poll<Option<Value>> {
-        self.poll_fetch((item, None), get_priority, verify_item)
+        self.poll_fetch((item, None), get_priority, verify_item, |_| None)
+    }
+
+    /// Like [`Self::poll_item`], for blocks. If `needs_signatures`, a value that `is_pruned` is accepted only once no other peer
+    /// is likely to have more. An honest peer may have pruned them, so that costs no penalty.
+    pub fn poll_blocks<Value>(
+        &mut self,
+        item: Item,
+        needs_signatures: bool,
+        is_holder: impl Fn(&Source) -> bool,
+        mut verify_item: impl FnMut(&[u8]) -> Result<Value>,
+        is_pruned: impl Fn(&Value) -> bool,
+    ) -> Poll<Option<Value>> {
+        let get_priority =
+            |source: &Source| is_holder(source).then_some(!(needs_signatures && source.omits_signatures));
+        let omits_signatures = |value: &Value| needs_signatures.then(|| is_pruned(value));
+        self.poll_fetch((item, None), get_priority, |bytes, _| verify_item(bytes), omits_signatures)
     }
 
     /// Like [`Self::poll_item`], from `peer` alone.
@@ -245,7 +264,12 @@ impl Downloader {
         item: Item,
         mut verify_item: impl FnMut(&[u8]) -> Result<Value>,
     ) -> Poll<Option<Value>> {
-        self.poll_fetch((item, Some(peer)), |source| (source.peer == peer).then_some(()), |bytes, _| verify_item(bytes))
+        self.poll_fetch(
+            (item, Some(peer)),
+            |source| (source.peer == peer).then_some(()),
+            |bytes, _| verify_item(bytes),
+            |_| None,
+        )
     }
 
     fn poll_fetch<Value, Priority: Ord>(
@@ -253,6 +277,7 @@ impl Downloader {
         key: FetchKey,
         get_priority: impl Fn(&Source) -> Option<Priority>,
         mut verify_item: impl FnMut(&[u8], &PeerStatus) -> Result<Value>,
+        omits_signatures: impl Fn(&Value) -> Option<bool>,
     ) -> Poll<Option<Value>> {
         let mut fetch = self.fetches.remove(&key).unwrap_or_default();
         let has_ended = |attempt: &mut Attempt| matches!(attempt.state, AttemptState::Complete | AttemptState::Failed);
@@ -260,6 +285,20 @@ impl Downloader {
             fetch.failed_peers.push(attempt.peer);
             match (attempt.state == AttemptState::Complete).then(|| verify_item(&attempt.bytes, &attempt.status)) {
                 Some(Ok(value)) => {
+                    if let Some(is_pruned) = omits_signatures(&value) {
+                        self.sources.entry(attempt.peer).and_modify(|source| source.omits_signatures = is_pruned);
+                        let is_better = |source: &Source| {
+                            !source.omits_signatures
+                                && source.demoted_until <= self.now
+                                && get_priority(source).is_some()
+                                && self.is_untried(&fetch, source)
+                        };
+                        if is_pruned && self.sources.values().any(is_better) {
+                            // This peer is asked again if the others fail.
+                            fetch.failed_peers.pop();
+                            continue;
+                        }
+                    }
                     self.max_verified_bytes = self.max_verified_bytes.max(attempt.bytes.len());
                     for slower in fetch.attempts.iter().filter(|other| other.start_time < attempt.start_time) {
                         self.demote_source(slower.peer);
@@ -307,6 +346,12 @@ impl Downloader {
         attempt.wait_start_time.unwrap_or(self.now) >= attempt.start_time + allowance
     }
 
+    fn is_untried(&self, fetch: &Fetch, source: &Source) -> bool {
+        source.excluded_until <= self.now
+            && !fetch.failed_peers.contains(&source.peer)
+            && fetch.attempts.iter().all(|attempt| attempt.peer != source.peer)
+    }
+
     /// Starts an attempt if the limits allow it. Returns whether any untried peer is eligible.
     fn start_attempt<Priority: Ord>(
         &self,
@@ -314,12 +359,7 @@ impl Downloader {
         key: FetchKey,
         get_priority: impl Fn(&Source) -> Option<Priority>,
     ) -> bool {
-        let is_eligible = |source: &&Source| {
-            get_priority(source).is_some()
-                && source.excluded_until <= self.now
-                && !fetch.failed_peers.contains(&source.peer)
-                && fetch.attempts.iter().all(|attempt| attempt.peer != source.peer)
-        };
+        let is_eligible = |source: &&Source| get_priority(source).is_some() && self.is_untried(fetch, source);
         let get_rank = |source: &&Source| {
             (
                 source.demoted_until > self.now,
@@ -395,6 +435,27 @@ impl Attempt {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pruned_block_is_accepted_only_if_no_peer_has_its_signatures() {
+        // Each peer serves a pruned block, a full one or none.
+        for (answers, expected) in [([Some(true), None, Some(false)], false), ([Some(true), None, Some(true)], true)] {
+            let mut downloader = Downloader::new(0);
+            (0..3).for_each(|index| downloader.add_source(PeerId(index)));
+            let result = (0..10).find_map(|_| {
+                let decode_item = |bytes: &[u8]| Ok(borsh::from_slice::<bool>(bytes)?);
+                let polled =
+                    downloader.poll_blocks(Item::Block { height: 1 }, true, |_| true, decode_item, |flag| *flag);
+                for effect in std::mem::take(&mut downloader.effects) {
+                    let SyncEffect::Request { id, peer, .. } = effect else { panic!("a peer was penalized") };
+                    let piece = answers[peer.0 as usize].map(|flag| Piece::from_item(&encode(&flag), 0..1));
+                    downloader.handle_response(id, Some(encode(&piece)));
+                }
+                polled.is_ready().then_some(polled)
+            });
+            assert_eq!(result, Some(Poll::Ready(Some(expected))));
+        }
+    }
 
     #[test]
     #[should_panic(expected = "known issue")]

@@ -51,6 +51,8 @@ pub struct SyncSetup {
     pub required_boundary: Option<Hash>,
     /// Whether an empty node replays every block instead of starting at a snapshot.
     pub replays_history: bool,
+    /// The recent heights whose signatures the node keeps.
+    pub certificate_heights: u64,
     /// Whether the node has started with the evidence of a conflict.
     pub is_halted: bool,
     /// [`Synchronizer::set_recovery_trust`] replaces it.
@@ -68,6 +70,7 @@ impl SyncSetup {
             keyring,
             required_boundary: None,
             replays_history: false,
+            certificate_heights: 0,
             is_halted: false,
             recovery_trust: RecoveryTrust::default(),
             seed: [0; 32],

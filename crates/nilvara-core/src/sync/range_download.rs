@@ -172,10 +172,13 @@ impl RangeDownload {
                 Item::Blocks { first_height, last_height, prunes_signatures: self.is_old },
                 get_headers(first_height, last_height),
             );
-            let get_priority = |Source { status, .. }: &Source| {
-                (status.holds_block(first_height) && status.holds_block(last_height)).then_some(())
-            };
-            match downloader.poll_item(item, get_priority, |frame, _| verify_run(setup, item, headers, frame)) {
+            match downloader.poll_blocks(
+                item,
+                !self.is_old,
+                |Source { status, .. }| status.holds_block(first_height) && status.holds_block(last_height),
+                |frame| verify_run(setup, item, headers, frame),
+                |(blocks, _)| blocks.iter().any(|executed| executed.block.has_pruned_signatures()),
+            ) {
                 Poll::Pending => {}
                 Poll::Ready(None) => return false,
                 Poll::Ready(Some((blocks, actual_bytes))) => {

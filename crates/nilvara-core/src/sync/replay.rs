@@ -213,6 +213,7 @@ impl Replay {
     fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
         let (mut pending_count, mut byte_count) = (0, 0);
         let mut held_bytes: usize = self.blocks.values().map(|(_, byte_count)| byte_count).sum();
+        let last_old_height = downloader.compute_network_height().saturating_sub(setup.certificate_heights);
         let fetch_count = if self.probed_peer.is_some() { 1 } else { MAX_CONCURRENT_FETCHES };
         let headers = self.ranges.iter().flat_map(|range| {
             range.proof.headers.iter().filter(|header| (self.next_height..=range.last_height).contains(&header.height))
@@ -230,9 +231,13 @@ impl Replay {
             if held_bytes >= MAX_PREFETCHED_BYTES && height > self.next_height {
                 break;
             }
-            let get_priority = |source: &Source| self.has_block(source, height).then_some(());
-            let item = Item::Block { height };
-            match downloader.poll_item(item, get_priority, |bytes, _| verify_block(&*setup.keyring, header, bytes)) {
+            match downloader.poll_blocks(
+                Item::Block { height },
+                height > last_old_height,
+                |source| self.has_block(source, height),
+                |bytes| verify_block(&*setup.keyring, header, bytes),
+                |executed| executed.block.has_pruned_signatures(),
+            ) {
                 Poll::Ready(Some(block)) => {
                     let block_bytes = block.payload.iter().map(Transaction::estimate_memory_bytes).sum();
                     if let Some(mean_bytes) = usize::checked_div(block_bytes, block.payload.len()) {
