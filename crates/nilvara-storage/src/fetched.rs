@@ -115,7 +115,7 @@ impl StoreReader {
         let _guard = self.fetched_index.coverage_lock.lock();
         history.view.write().unindexed_segment = Some(segment);
         history.view.write().fetched_segments.insert(first_height, segment);
-        let result = self.fetched_index.add_heights(history, first_height..=segment.number, &self.options);
+        let result = self.fetched_index.add_heights(self, first_height..=segment.number, &self.options);
         let mut view = history.view.write();
         view.unindexed_segment = None;
         if result.is_err() {

@@ -28,7 +28,7 @@ impl StoreReader {
             Some(gaps) => &logged_heights & &gaps.iter().cloned().collect(),
             None => self.probe_segments()?,
         };
-        self.index.rebuild_runs(&self.history, &restored_heights, &self.options)?;
+        self.index.rebuild_runs(self, &restored_heights, &self.options)?;
         let first_height = self.history.view.read().get_first_height();
         let gaps = Vec::from_iter(logged_heights.gaps(&(first_height..u64::MAX)));
         if previous_gaps.as_ref() == Some(&gaps) { Ok(()) } else { write_value_file(&path, &gaps) }

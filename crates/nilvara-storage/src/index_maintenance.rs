@@ -12,7 +12,7 @@ use nilvara_types::Payload;
 use rangemap::RangeSet;
 
 use crate::{
-    Lookup, Result, StoreOptions, StoreReader,
+    Lookup, Result, StoreOptions, StoreReader, allow_archive_reads,
     directory::{read_available_bytes, require_available_bytes},
     error::PathContext,
     history::History,
@@ -89,7 +89,7 @@ impl Index {
     /// that is not held, so that it is indexed once it is fetched.
     fn build_runs(
         &self,
-        history: &History,
+        reader: &StoreReader,
         range: RangeInclusive<u64>,
         heights: impl Iterator<Item = u64>,
         options: &StoreOptions,
@@ -102,7 +102,12 @@ impl Index {
                 runs.push(self.write_run(first_height..=height - 1, &std::mem::take(&mut blocks))?);
                 (first_height, entry_count) = (height, 0);
             }
-            if let Lookup::Found((executed, _)) = history.read_executed_block(height)? {
+            let lookup = reader.history.read_executed_block(height).or_else(|error| match error.is_damage() {
+                // Its pack may be intact.
+                true => allow_archive_reads(|| reader.read_executed_block(height)).map_err(|_| error),
+                false => Err(error),
+            });
+            if let Lookup::Found((executed, _)) = lookup? {
                 let entries = self.build_entries(height, &executed.payload);
                 entry_count += entries.len();
                 blocks.push(entries);
@@ -120,7 +125,12 @@ impl Index {
     }
 
     /// Indexes the part of the fetched tier's `heights` that no run covers.
-    pub fn add_heights(&self, history: &History, heights: RangeInclusive<u64>, options: &StoreOptions) -> Result<()> {
+    pub fn add_heights(
+        &self,
+        reader: &StoreReader,
+        heights: RangeInclusive<u64>,
+        options: &StoreOptions,
+    ) -> Result<()> {
         let first_height = self.get_view().runs.iter().fold(*heights.start(), |height, run| {
             if run.header.get_heights().contains(&height) { run.header.last_height + 1 } else { height }
         });
@@ -130,12 +140,12 @@ impl Index {
         if range.is_empty() {
             return Ok(());
         }
-        self.replace_runs(&[], self.build_runs(history, range.clone(), range.clone(), options)?)?;
-        self.add_heights(history, range.end() + 1..=*heights.end(), options)
+        self.replace_runs(&[], self.build_runs(reader, range.clone(), range.clone(), options)?)?;
+        self.add_heights(reader, range.end() + 1..=*heights.end(), options)
     }
 
     /// Rebuilds the log's runs that overlap `heights`. Look-ups fail in those that cannot be rebuilt yet.
-    pub fn rebuild_runs(&self, history: &History, heights: &RangeSet<u64>, options: &StoreOptions) -> Result<()> {
+    pub fn rebuild_runs(&self, reader: &StoreReader, heights: &RangeSet<u64>, options: &StoreOptions) -> Result<()> {
         let mut runs = self.get_view().runs.clone();
         runs.retain(|run| heights.overlaps(&(run.header.first_height..run.header.last_height + 1)));
         if runs.is_empty() {
@@ -146,20 +156,20 @@ impl Index {
             let placeholder = Run::create_placeholder(&self.directory, self.get_key(), run.header.get_heights())?;
             self.replace_runs(&[run], vec![placeholder.into()])?;
         }
-        postpone_failure(self.repair_runs(history, |height| history.list_log_heights(height), options))
+        postpone_failure(self.repair_runs(reader, |height| reader.history.list_log_heights(height), options))
     }
 
     /// Replaces the damaged runs. `list_heights` gives the held heights of this index from its argument on.
     fn repair_runs<Heights: Iterator<Item = u64>>(
         &self,
-        history: &History,
+        reader: &StoreReader,
         list_heights: impl Fn(u64) -> Heights,
         options: &StoreOptions,
     ) -> Result<()> {
         for run in self.get_view().runs.iter().filter(|run| run.is_damaged.load(Ordering::Relaxed)) {
             let heights = run.header.get_heights();
             tracing::warn!(?heights, "rebuilding a damaged index run from the stored blocks");
-            let runs = self.build_runs(history, heights, list_heights(run.header.first_height), options)?;
+            let runs = self.build_runs(reader, heights, list_heights(run.header.first_height), options)?;
             self.replace_runs(std::slice::from_ref(run), runs)?;
         }
         Ok(())
@@ -238,12 +248,13 @@ fn postpone_failure(result: Result<()>) -> Result<()> {
     }
 }
 
-fn maintain_indexes(StoreReader { history, index, fetched_index, options, .. }: &StoreReader) -> Result<()> {
+fn maintain_indexes(reader: &StoreReader) -> Result<()> {
+    let StoreReader { history, index, fetched_index, options, .. } = reader;
     let first_height = history.view.read().get_first_height();
-    postpone_failure(index.repair_runs(history, |height| history.list_log_heights(height), options))?;
+    postpone_failure(index.repair_runs(reader, |height| history.list_log_heights(height), options))?;
     if fetched_index.get_view().runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) {
         let _guard = fetched_index.coverage_lock.lock();
-        postpone_failure(fetched_index.repair_runs(history, |height| height.., options))?;
+        postpone_failure(fetched_index.repair_runs(reader, |height| height.., options))?;
     }
     postpone_failure(index.compact_runs(|run| run.last_height < first_height, options))?;
     let is_unused = |run: &RunHeader| {

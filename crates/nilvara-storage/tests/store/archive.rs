@@ -564,3 +564,18 @@ fn the_first_intact_height_is_above_lost_packs_and_a_missing_archive() {
     fs::rename(&moved_path, &path).unwrap();
     wait_until(|| store.create_reader().get_first_intact_height() == 1);
 }
+
+#[test]
+fn the_index_of_a_damaged_segment_is_rebuilt_from_its_pack() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    configure_archive(&mut fixture, |options| options.recent_bytes = u64::MAX);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=40);
+    prune_until(&mut store, |reader| reader.get_archived_height() == 40);
+    drop(store);
+    fs::write(&fixture.list_files("log", "log")[0], "").unwrap();
+    fs::remove_dir_all(fixture.path().join("index")).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    wait_until(|| list_heights(&store.create_reader(), RECIPIENT).is_ok());
+    allow_archive_reads(|| (1..=40).for_each(|height| fixture.assert_indexed(&store.create_reader(), height)));
+}
