@@ -19,13 +19,13 @@ def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None
         wait_for_hash_rate(nodes, hash_rate)
         parameters = fetch_json(nodes[0].url, "network")["parameters"]
         assert parameters["reference_hash_rate"] == 4 * hash_rate
-        assert [parameters[name] for name in ("operation_fee", "vote_reward", "block_version")] == [10, 1_000, 4]
+        assert [parameters[name] for name in ("operation_fee", "vote_reward", "block_version")] == [10, 1_000, 5]
         for change, cause in [
             (f"reference_hash_rate={hash_rate / 10}", "too low"),
             (f"reference_hash_rate={hash_rate * 10}", "too high"),
             ("reference_hash_rate=nan", "invalid hash rate"),
-            ("block_version=5", "upgrade it first"),
-            ("block_version=3", "is in force"),
+            ("block_version=6", "upgrade it first"),
+            ("block_version=4", "is in force"),
             ("attacker_share=0.1", "cannot be changed"),
             ("vote_reward=1", "cannot be changed"),
             ("votes_per_block=31", "expected 32 to 512"),

@@ -25,7 +25,7 @@ def test_payments_continue_and_an_open_offer_settles(tmp_path: Path) -> None:
 
         offer, initial_balance = sign_offer(), client.get_balances(recipient)["USD"]
         for node in devnet.nodes:
-            run_command("parameters", "approve", "--config", node["config_file"], "operation_fee=30", "block_version=4")
+            run_command("parameters", "approve", "--config", node["config_file"], "operation_fee=30", "block_version=5")
         # The last payments cross the boundary.
         payment_count = 0
         while client.get_prices().operation_fee != Decimal("0.00003"):

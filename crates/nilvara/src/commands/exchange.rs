@@ -21,7 +21,7 @@ use crate::{
     draft_output::describe_trade,
     files::{create_versioned_file, read_versioned_file},
     key_source::KeySource,
-    outcome::{AmbiguousPayment, classify_repetition_error, report_outcome},
+    outcome::{AmbiguousPayment, classify_repetition_error, mark_request_failure, report_outcome},
     output::{
         Fields, Output, format_amount, format_fields, format_time, list_freshness_fields, list_payment_fields,
         list_status_fields,
@@ -161,7 +161,9 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
         Command::Show { file, nodes } => {
             let (offer, client) = (OfferFile::read(&file)?, nodes.connect_client().await?);
             match offer {
-                OfferFile::Batch(offer) => print_offer(output, &client, &offer).await,
+                OfferFile::Batch(offer) => {
+                    print_offer(output, &client, &offer, false).await.map_err(mark_request_failure)
+                }
                 OfferFile::Plain(offer) => print_plain_offer(output, &client, &offer).await,
             }
         }
@@ -229,7 +231,9 @@ async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
                 .verify(client.genesis())
                 .is_ok_and(|batch| batch.sender == key.address() && batch.payments[0].action == action)
     };
-    let offer = match read_versioned_file(&output_file).ok().filter(is_repeated) {
+    let earlier_offer = read_versioned_file(&output_file).ok().filter(is_repeated);
+    let is_new = earlier_offer.is_none();
+    let offer = match earlier_offer {
         Some(offer) => offer,
         None => {
             Wallet::new(client.clone(), key)
@@ -238,10 +242,11 @@ async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
         }
     };
     create_versioned_file(&output_file, &offer)?;
-    print_offer(output, &client, &offer).await
+    print_offer(output, &client, &offer, is_new).await
 }
 
-async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<()> {
+/// `is_new` tells that this run has signed the offer, so that nobody can have accepted it.
+async fn print_offer(output: Output, client: &Client, offer: &Offer, is_new: bool) -> Result<()> {
     let batch = offer.verify(client.genesis())?;
     let (id, content_hash) = (batch.compute_id(), batch.payments[0].action.compute_content_hash());
     let from_height = offer.checked_height.saturating_add(1);
@@ -249,7 +254,12 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     // The status is read afterwards, so it shows any outcome before the retention's height.
     let earlier =
         client.call_any_node(|node| async move { node.get_payment(maker, payment_id, from_height).await }).await?;
-    let mut list = client.look_up_payments(maker, &[*payment_id], Some(from_height)).await?;
+    let look_up = || client.look_up_payments(maker, std::slice::from_ref(payment_id), Some(from_height));
+    let mut list = look_up().await?;
+    // The output names a reason for which the node withholds finality.
+    if !is_new && list.withheld_reason.is_none() {
+        list = client.confirm_answer(look_up).await?;
+    }
     let retention = earlier.retention.filter(|_| list.checked_height >= earlier.checked_height);
     let expiry_ms = offer.acceptance_deadline_ms.unwrap_or(offer.deadline_ms);
     let has_left_window = retention.is_some_and(|retention| offer.checked_height < retention.min_checked_height);

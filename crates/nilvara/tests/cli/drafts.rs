@@ -189,3 +189,11 @@ async fn an_offer_without_a_retention_shows_its_last_height_and_then_its_expiry(
         assert_eq!(fixture.run_command("exchange show offer.json").await.parse_json(0)["is_expired"], !is_retained);
     }
 }
+
+#[tokio::test]
+async fn an_offer_has_no_status_while_its_node_finalizes_no_new_block() {
+    let fixture = Fixture::create();
+    let terms = format!("--taker {} --pay 1 USD --receive 1 EUR", derive_address(1));
+    fixture.run_command(&format!("exchange offer --key 0.key {terms} --output offer.json")).await.parse_json(0);
+    assert_eq!(crate::retries::run_on_node(&fixture.0, &fixture.1, "exchange show offer.json").await.exit_code, 3);
+}
