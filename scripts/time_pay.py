@@ -96,7 +96,7 @@ def main() -> None:
             policy_file = directory / "policy.json"
             policy = ["--account", senders["draft"], "--threshold", 2, "--signer", ",".join(recipients[:3])]
             run_command(binary, "draft", "set-policy", *policy, "--output", policy_file, *nodes)
-            run_command(binary, "draft", "sign", policy_file, "--key", sender_files["draft"])
+            run_command(binary, "draft", "sign", policy_file, "--key", sender_files["draft"], "--offline")
             run_command(binary, "draft", "submit", policy_file, *nodes)
         for run_index, mode in enumerate(modes * arguments.runs):
             rows_file = directory / f"run{run_index}.{'xml' if mode == 'pain001' else 'csv'}"

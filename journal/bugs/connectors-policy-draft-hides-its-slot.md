@@ -6,6 +6,6 @@
 
 **Cause.** No command printed the slot, and `draft check` ignored plain drafts.
 
-**Fix.** `show` prints the slot and the checked height. `check`, and Python's `add_signature` with a client, refuse a later slot or height, and from block version 5 a change without that height. `sign` does not run the check for a plain draft, which stays signable offline.
+**Fix.** `show` prints the slot and the checked height. `check`, and Python's `add_signature` with a client, refuse a later slot or height, and from block version 5 a change without that height.
 
-**Test.** `check_refuses_a_policy_change_that_could_follow_another`.
+**Test.** `sign_refuses_a_policy_change_that_could_follow_another`.

@@ -83,7 +83,7 @@ class Service:
             f"draft set-policy --account {self._broker} --threshold 1 --signer {signers} --output policy.json",
         ):
             self._run_command(f"{arguments} --devnet devnet")
-        self._run_command("draft sign policy.json --key broker.key")
+        self._run_command("draft sign policy.json --key broker.key --offline")
         self._run_command("draft submit policy.json --devnet devnet")
         self._network.wait_for_new_final_block()
 

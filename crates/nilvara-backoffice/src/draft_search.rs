@@ -9,6 +9,10 @@ use crate::{
     find_draft_transfer,
 };
 
+/// A run sends such a row only after the other has settled. A draft cannot wait, so no secondary id would protect the row.
+pub(crate) const DEFERRAL_CAUSE: &str = "an earlier unpaid row has its recipient, asset and reference, so a draft cannot keep \
+    another run from paying it too; move it to a later draft, or pass --allow-repeated-references";
+
 impl FileDraft {
     /// Fails if another payment may pay a row, or if a row lacks the secondary id that would exclude a later one. Uses
     /// `from_height` and `allows_repeated_references` of `options`.
@@ -25,6 +29,7 @@ impl FileDraft {
                     "it lacks the secondary id that keeps another run from paying it too; prepare a new draft, or pass \
                      --allow-repeated-references if this one was prepared with that"
                 }
+                RowStatus::Unpaid if row.is_deferred => DEFERRAL_CAUSE,
                 _ => continue,
             };
             errors.0.entry(row.number).or_insert(cause.into());

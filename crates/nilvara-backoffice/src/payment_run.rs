@@ -14,8 +14,8 @@ use nilvara_types::{Payment, PublicKey, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    FileDraft, PaymentFile, PaymentRow, RowResult, RowStatus, funds_check::check_funds, reconciliation::Reconciliation,
-    row_identity::list_retired_lanes,
+    FileDraft, PaymentFile, PaymentRow, RowErrors, RowResult, RowStatus, draft_search::DEFERRAL_CAUSE,
+    funds_check::check_funds, reconciliation::Reconciliation, row_identity::list_retired_lanes,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -130,6 +130,9 @@ impl PaymentRun {
         validity: Duration,
         report_progress: impl FnMut(usize),
     ) -> Result<FileDraft> {
+        let deferred_rows = self.file.list_rows(RowStatus::Unpaid).filter(|row| row.is_deferred);
+        let errors = RowErrors(deferred_rows.map(|row| (row.number, DEFERRAL_CAUSE.into())).collect());
+        ensure!(errors.0.is_empty(), self.file.label_errors(errors));
         // The retentions start later, so they outlast the deadline.
         let (deadline_ms, is_long_lived) = (add_duration(self.ledger_time_ms, validity), retention_payer.is_some());
         if let Some(payer) = retention_payer.filter(|_| self.file.count_rows(RowStatus::Unpaid) > 0) {

@@ -94,6 +94,8 @@ pub enum DraftError {
     OutdatedPolicy,
     #[error("the policy change lacks the deadline and the checked height of block version 5; prepare a new draft")]
     OutdatedFormat,
+    #[error("the draft has a deadline, which the ledger ignores before block version 5; prepare a new draft")]
+    UnenforcedDeadline,
     #[error("an earlier release has prepared this offer; prepare it again")]
     PlainOffer,
     #[error("the retention of the id has failed: {0}; repeat the command")]
@@ -129,10 +131,13 @@ impl Draft {
         }
     }
 
-    /// Returns whether a signer needs [`Client::check_draft`], because the draft's author could otherwise make an id pay twice, or
-    /// cancel a paid one.
+    /// Returns whether a signer needs [`Client::check_draft`], because the draft's author could otherwise make an id pay twice,
+    /// cancel a paid one, or make a policy change follow a later one.
     pub fn needs_check(&self) -> bool {
-        matches!(self.body, DraftBody::Batch(_))
+        match &self.body {
+            DraftBody::Batch(_) => true,
+            DraftBody::Plain(Encoded(body)) => matches!(body.operations[..], [Operation::SetPolicy(_)]),
+        }
     }
 
     /// Checks the draft and its signatures so far, and returns the keys that have signed.
@@ -284,15 +289,14 @@ impl Client {
             {
                 Err(DraftError::Edited("its sequence number or checked height is ahead of the node's").into())
             }
-            // Without a checked height, it could follow a change in a batch.
-            DraftBody::Plain(Encoded(body))
-                if matches!(body.operations[0], Operation::SetPolicy(_))
-                    && body.find_policy_height().is_none()
-                    && self.get_height_rate().await?.tip_time_ms.is_some() =>
-            {
-                Err(DraftError::OutdatedFormat.into())
+            DraftBody::Plain(Encoded(body)) => {
+                match (body.find_deadline_ms().is_some(), self.get_height_rate().await?.tip_time_ms.is_some()) {
+                    (true, false) => Err(DraftError::UnenforcedDeadline.into()),
+                    // Without a checked height, a policy change could follow one in a batch.
+                    (false, true) if draft.needs_check() => Err(DraftError::OutdatedFormat.into()),
+                    _ => Ok(()),
+                }
             }
-            DraftBody::Plain(_) => Ok(()),
         }
     }
 

@@ -129,7 +129,7 @@ pub enum AdmissionError {
     TooManyAttempts(PaymentId),
     #[error("guards and the lanes from 31744 to 32767 are retired; upgrade the client, or sign in another lane")]
     RetiredFormat,
-    #[error("the acceptance deadline of a queued transfer needs block version 5, which this node has not reached")]
+    #[error("this kind of deadline needs block version 5, which this node has not reached")]
     InactiveFormat,
     #[error("only a block's leader creates resolutions; offer a set at /v1/settlement-sets")]
     Resolution,
@@ -339,6 +339,13 @@ pub fn check_includable(
     }
     // A peer of an earlier release would take it for a malformed message.
     if tables.final_version < DEADLINE_BLOCK_VERSION && needs_deadline_version(transaction) {
+        return Err(AdmissionError::InactiveFormat);
+    }
+    // A block of this version would settle it, although its signer expects that it has expired.
+    let deadline_ms = transaction.as_plain().and_then(|plain| plain.body.find_deadline_ms());
+    if tables.final_version < DEADLINE_BLOCK_VERSION
+        && deadline_ms.is_some_and(|time_ms| time_ms < tables.final_time_ms)
+    {
         return Err(AdmissionError::InactiveFormat);
     }
     check_signer_order(transaction)?;

@@ -78,7 +78,10 @@ impl Description<'_> {
         (self.result["lane"], self.result["sequence"]) = (json!(body.lane), json!(body.sequence));
         self.fields.extend(body.find_policy_height().map(|height| ("Checked height", height.to_string())));
         self.fields.push(match body.find_deadline_ms() {
-            Some(time_ms) => ("Deadline", format_time(time_ms)),
+            Some(time_ms) => (
+                "Deadline",
+                format!("{}, if the network has block version 5, which `draft check` confirms", format_time(time_ms)),
+            ),
             None => ("Expiry height", body.expiry_height.to_string()),
         });
         self.result["deadline_ms"] = json!(body.find_deadline_ms());

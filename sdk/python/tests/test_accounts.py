@@ -92,7 +92,9 @@ def test_two_of_three_keys_sign_drafts_together_with_the_cli(devnet: Devnet, tmp
         assert (shown["id"], shown["account"]) == (draft.id, account.address)
         return draft.add_signature(keys[0], client).merge_signatures(Draft.from_json(draft_file.read_text()))
 
-    account.submit_draft(account.prepare_policy(SigningPolicy(2, [key.signer for key in keys])).add_signature(old_key))
+    account.submit_draft(
+        account.prepare_policy(SigningPolicy(2, [key.signer for key in keys])).add_signature(old_key, client)
+    )
     wait_until(lambda: all(Account(Client(url), account.address).get_policy().threshold == 2 for url in devnet.urls))
     transfer = Transfer(taker.address, "USD", 7)
     with pytest.raises(UnresolvedError, match="signing policy"):
@@ -164,7 +166,7 @@ def test_one_of_two_policy_changes_from_one_state_settles(devnet: Devnet) -> Non
     [key] = create_funded_keys(devnet, 1)
     account = Account(devnet.client, key.address)
     policies = [SigningPolicy(1, [key.address, create_address()]) for _ in range(2)]
-    drafts = [account.prepare_policy(policy).add_signature(key) for policy in policies]
+    drafts = [account.prepare_policy(policy).add_signature(key, devnet.client) for policy in policies]
     account.submit_draft(drafts[0])
     with pytest.raises(RejectedError, match="conflict"):
         account.submit_draft(drafts[1])
@@ -184,7 +186,10 @@ def test_mistyped_id_cancels_no_other_transaction(devnet: Devnet) -> None:
 def test_a_plain_policy_change_has_a_deadline_and_fails_after_a_keyed_one(devnet: Devnet) -> None:
     [key] = create_funded_keys(devnet, 1)
     account, policy = Account(devnet.client, key.address), SigningPolicy(1, [key.address, create_address()])
-    draft = account.prepare_policy(policy, validity=3600).add_signature(key, devnet.client)
+    draft = account.prepare_policy(policy, validity=3600)
+    with pytest.raises(InvalidInputError, match="client is None"):
+        draft.add_signature(key)
+    draft.add_signature(key, devnet.client)
     assert draft.deadline and abs(draft.deadline.timestamp() - time.time() - 3600) < 600
     Wallet(devnet.client, key).set_policy(SigningPolicy(1, [key.address]), idempotency_key="1")
     with pytest.raises(RejectedError, match="keys_changed"):

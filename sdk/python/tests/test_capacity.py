@@ -20,7 +20,9 @@ def test_state_grows_beyond_the_capacity_of_the_genesis_at_its_base_price(tmp_pa
         wallet, account = Wallet(client, key), Account(client, key.address)
 
         def prepare_change(index: int) -> Draft:
-            return account.prepare_policy(SigningPolicy(1, [key.address, others[index].address])).add_signature(key)
+            return account.prepare_policy(SigningPolicy(1, [key.address, others[index].address])).add_signature(
+                key, is_offline=True
+            )
 
         early_change = prepare_change(0)
         # Four accounts and the miner exist. These payments leave the sender three prepaid cells.

@@ -93,7 +93,7 @@ async fn drafts_of_one_file_outlive_the_window_and_pay_each_row_once() {
 #[tokio::test]
 async fn signer_repeats_the_search_by_reference() {
     let node = start_node_with_policy().await;
-    let rows = "@,USD,1.00,INV-1,order-1\n@,USD,2.00,INV-1,order-2\n@,USD,1.00,INV-2,,2100-01-09\n";
+    let rows = "@,USD,1.00,INV-1,order-1\n@,USD,2.00,INV-3,order-2\n@,USD,1.00,INV-2,,2100-01-09\n";
     let (draft, client) = (create_signed_draft(&node, rows, false).await, create_client(&[&node]));
     let find_error = async |draft: &FileDraft, allows_repeated_references| {
         let options = RunOptions { allows_repeated_references, ..create_options() };
@@ -212,4 +212,26 @@ async fn expired_draft_does_not_queue_a_scheduled_row() {
     let mut run = prepare_submission(&node, rows, &draft).await.unwrap();
     assert_eq!(settle_run(&node, &mut run).await, [0, 0, 1]);
     assert!(prepare_submission(&node, rows, &draft).await.unwrap().check_expiry().is_err());
+}
+
+#[tokio::test]
+async fn draft_cannot_have_a_row_that_waits_for_another_with_its_reference() {
+    let (node, rows) = (start_node_with_policy().await, "@,USD,0.50,INV-1,order-1\n@,USD,9.00,INV-1,order-2\n");
+    let mut run = prepare_with_payer(&node, rows, Payer::Account(derive_address(0))).await.unwrap();
+    let error = run.create_draft(None, DAY, |_| {}).await.unwrap_err();
+    assert!(error.to_string().contains("row 3: an earlier unpaid row"), "{error}");
+
+    // The author of a draft can use a release without that refusal.
+    let draft = edit_first_batch(&create_draft(&node, "@,USD,0.50,INV-1,order-1\n", false).await, |batch| {
+        let mut payment = Payment { id: PaymentId([1; 16]), ..batch.payments[0].clone() };
+        let Action::Transfer(transfer) = &mut payment.action else { panic!("the row is a transfer") };
+        transfer.amount = 900;
+        let content = (nilvara_backoffice::compute_row_id(transfer), transfer.amount, 0_u32);
+        payment.secondary_id =
+            Some(nilvara_types::Hash::compute(nilvara_types::Domain::SecondaryRowId, &content).into());
+        batch.payments.push(payment);
+    });
+    let error =
+        node.finalize_until(draft.check_references(&create_client(&[&node]), &create_options())).await.unwrap_err();
+    assert!(error.to_string().contains("an earlier unpaid row"), "{error}");
 }

@@ -95,3 +95,11 @@ fn a_plain_transaction_expires_at_its_deadline_from_version_5_on() {
         );
     }
 }
+
+#[test]
+fn a_node_at_version_4_refuses_a_plain_transaction_after_its_deadline() {
+    let mut chain = Chain { version: 4, ..Setup::with_two_accounts().create_chain() };
+    chain.advance_to(1);
+    let transaction = edit_transaction(create_noop(0, 0), |body| body.expiry_height = EXPIRY_TIME_FLAG);
+    assert_eq!(chain.admit_one(&transaction), Err(nilvara_ledger::AdmissionError::InactiveFormat));
+}

@@ -60,7 +60,7 @@ enum Command {
         #[command(flatten)]
         nodes: NodeArguments,
     },
-    /// Adds a signature to a draft file. A draft with payment ids first gets `draft check`.
+    /// Adds a signature to a draft file. A policy change or a draft with payment ids first gets `draft check`.
     Sign {
         /// The draft file.
         file: PathBuf,

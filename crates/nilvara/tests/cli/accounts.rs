@@ -159,7 +159,7 @@ async fn check_two_of_three(fixture: &Fixture<'_>) {
     let policy = format!("--account {account} --threshold 2 --signer {account},{second},{third}");
     fixture.run_online(&format!("draft set-policy {policy} --output policy.json")).await.parse_json(0);
     assert_eq!(
-        fixture.run_offline("draft sign policy.json --key 6.key").await.parse_json(0)["new_policy"]["threshold"],
+        fixture.run_online("draft sign policy.json --key 6.key").await.parse_json(0)["new_policy"]["threshold"],
         2
     );
     fixture.run_online("draft submit policy.json").await.parse_json(0);

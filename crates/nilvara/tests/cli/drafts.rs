@@ -141,7 +141,7 @@ async fn of_a_keyed_and_a_plain_policy_change_only_the_first_settles() {
 }
 
 #[tokio::test]
-async fn check_refuses_a_policy_change_that_could_follow_another() {
+async fn sign_refuses_a_policy_change_that_could_follow_another() {
     let edits: [fn(&mut TransactionBody); 3] =
         [|body| body.sequence += 1, |body| body.nonce = Some(1 << 40), |body| body.expiry_height = 1 << 40];
     for edit_body in edits {
@@ -149,7 +149,7 @@ async fn check_refuses_a_policy_change_that_could_follow_another() {
         fixture.prepare_draft(&format!("set-policy --threshold 1 --signer {}", derive_address(5))).await.parse_json(0);
         fixture.run_command("draft check draft.json").await.parse_json(0);
         fixture.edit_field("body", |body: &mut Encoded<TransactionBody>| edit_body(&mut body.0));
-        assert_eq!(fixture.run_command("draft check draft.json").await.exit_code, 1);
+        assert_eq!(fixture.sign_draft().await.exit_code, 1);
     }
 }
 
@@ -196,4 +196,17 @@ async fn an_offer_has_no_status_while_its_node_finalizes_no_new_block() {
     let terms = format!("--taker {} --pay 1 USD --receive 1 EUR", derive_address(1));
     fixture.run_command(&format!("exchange offer --key 0.key {terms} --output offer.json")).await.parse_json(0);
     assert_eq!(crate::retries::run_on_node(&fixture.0, &fixture.1, "exchange show offer.json").await.exit_code, 3);
+}
+
+#[tokio::test]
+async fn check_refuses_a_deadline_that_the_block_version_ignores() {
+    let fixture = Fixture(create_key_directory(), TestNode::start());
+    fixture.1.set_block_version(4);
+    fixture.1.finalize_mempool();
+    fixture.prepare_transfer("").await;
+    fixture.run_command("draft check draft.json").await.parse_json(0);
+    fixture.edit_field("body", |body: &mut Encoded<TransactionBody>| {
+        body.0.expiry_height |= nilvara_types::EXPIRY_TIME_FLAG
+    });
+    fixture.run_command("draft check draft.json").await.assert_failure("the ledger ignores");
 }

@@ -184,7 +184,8 @@ class Draft:
         """Signing again has no effect. `client` confirms `policy`, and that `payment_id` is still open.
 
         A draft with a `payment_id` needs that, because whoever prepared it could otherwise make a key pay twice, or
-        cancel a paid one. Pass `is_offline` only for an `id` that has passed the check on another machine.
+        cancel a paid one. So does a policy change, which could otherwise follow a later one. Pass `is_offline` only for
+        an `id` that has passed the check on another machine.
         """
         if key.signer not in self.policy.keys:
             raise InvalidInputError(f"key {key.signer} is not in the signing policy of account {self.account}")
@@ -201,10 +202,14 @@ class Draft:
                 height = int.from_bytes(self.body.encoding[-8:], "little") if self.new_policy and self.deadline else 0
                 is_known = self.body.sequence <= select_policy_slot(account)[1] and height <= account["height"]
                 verify_condition(is_known, "the draft's sequence number or checked height is ahead of the node's")
-                is_outdated = (
-                    self.new_policy and not self.deadline and compute_expiry_height(client.pool, 1) >= EXPIRY_TIME_FLAG
-                )
-                verify_condition(not is_outdated, "the policy change lacks a deadline; prepare a new draft")
+            if isinstance(self.body, Body):
+                has_deadlines = compute_expiry_height(client.pool, 1) >= EXPIRY_TIME_FLAG
+                is_enforced = has_deadlines if self.deadline else not (has_deadlines and self.new_policy)
+                verify_condition(is_enforced, "the draft's expiry is for another block version; prepare a new draft")
+        elif self.new_policy and not is_offline:
+            raise InvalidInputError(
+                "client is None, but each signer of a policy change must compare it with the ledger"
+            )
         elif batch and not is_offline:
             raise InvalidInputError("client is None, but each signer of a keyed draft must look its payment id up")
         self._get_signatures()[key.public_key] = key.sign_message(self._compute_signing_hash())
