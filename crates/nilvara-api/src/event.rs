@@ -150,7 +150,7 @@ pub struct RecentEventsQuery {
     /// Also lists the `instructions` and `rejected_transfers` with `reference`, so an event may have moved no funds.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsettled: bool,
-    /// Lists only the cancellations that the account has signed. They have no reference, so this excludes `reference`.
+    /// Lists only the account's cancellations. Most have no reference, so this excludes `reference`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancellations: bool,
     /// The largest number of events to return. Default 1000, at most 4096.

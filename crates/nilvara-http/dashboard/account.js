@@ -166,7 +166,10 @@ async function fetchCancellations(address, filter, page) {
   if (!filter.reference || page.events.some(hasMatch)) return null;
   const { reference, ...position } = filter;
   const cancellations = await fetchRecentPage(address, { ...position, cancellations: true });
-  return cancellations.events.length > 0 ? cancellations : null;
+  // A resolution states its reference, so the search has already covered it.
+  const events = cancellations.events.filter((event) => !event.is_resolution);
+  const isIncomplete = cancellations.has_more && cancellations.events.length > 0;
+  return events.length > 0 || isIncomplete ? { ...cancellations, events } : null;
 }
 
 function describeOpenInstructions(genesis, address, { instructions, instruction_count }) {

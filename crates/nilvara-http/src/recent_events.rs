@@ -67,11 +67,10 @@ impl EventFilter {
                 // A plain cancellation is a no-op with the nonce 0. A resolution has that nonce too.
                 let is_plain_cancellation =
                     event.checked_height.is_none() && event.transfers.is_empty() && event.nonce == Some(0);
-                (event.transfers, event.rejected_transfers, event.instructions, event.decisions) = Default::default();
+                (event.transfers, event.rejected_transfers, event.decisions) = Default::default();
                 event.payments.retain(|payment| payment.status == PaymentState::Cancelled);
-                event.sender == *account
-                    && !event.is_resolution
-                    && (is_plain_cancellation || !event.payments.is_empty())
+                event.instructions.retain(|instruction| instruction.status == PaymentState::Cancelled);
+                event.sender == *account && (is_plain_cancellation || !event.payments.is_empty())
             }
         }
     }

@@ -72,8 +72,12 @@ async fn reference_look_ups_hold_only_their_pending_matches_and_count_by_them() 
     let run_requests = async {
         let _request = ActivityGuard::begin_request();
         assert_eq!(look_up("rent").await.unwrap().results[0].len(), BATCH_COUNT as usize * MAX_OPERATIONS);
-        // The client's jobs run in order, so every request has read the mempool before the first one ends.
-        let (result, ..) = select_all((0..400).map(|_| look_up("rent"))).await;
+        // No search can start meanwhile, so each request holds its matches.
+        let search_permits = CONNECTION.get().client.search_permits.clone();
+        let permit_count = search_permits.forget_permits(usize::MAX);
+        let requests = select_all((0..400).map(|_| look_up("rent")));
+        let (result, ..) = timeout(Duration::from_secs(120), requests).await.expect("no request is refused");
+        search_permits.add_permits(permit_count);
         assert_eq!(result.err().map(|error| error.0.code), Some(ErrorCode::Overloaded));
         for result in futures::future::join_all((0..400).map(|_| look_up("wages"))).await {
             assert_eq!(result.unwrap().results, [[]]);
