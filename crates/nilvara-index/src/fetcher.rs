@@ -323,7 +323,9 @@ impl Fetch<'_> {
         let Self { shared, view, counts, .. } = self;
         let mut copy = AccountCopy::new(self.database, counts.outcomes.last_legacy_height);
         let expected_chain = counts.outcomes.chain;
-        let reader = view.create_reader(Some(&shared.store), counts.outcomes.final_height);
+        // A pointer proves nothing for long if the store prunes, so another source must then supply its batch.
+        let follows_pointers = source != Source::Index || !shared.options.stores_bodies;
+        let reader = view.create_reader(follows_pointers.then_some(&shared.store), counts.outcomes.final_height);
         let mut first_indexed_height = last_height + 1;
         match source {
             Source::Index if view.is_retained => first_indexed_height = 0,

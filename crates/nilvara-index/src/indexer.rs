@@ -4,7 +4,7 @@ use std::{
     fs, io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread::{self, Thread},
     time::{Duration, Instant},
@@ -59,8 +59,10 @@ impl SharedState {
             discard_files(&self.options.directory, self.options.has_bodies()?)?;
         }
         let database = Arc::new(IndexDatabase::open(self.options.clone())?);
-        let indexer =
-            Indexer { shared: self, database: &database, is_flush_failing: false.into(), gaps: Mutex::default() };
+        let awaits_accounts = self.options.stores_bodies && !self.options.served_accounts.is_empty();
+        let min_stored_height = if awaits_accounts { u64::MAX } else { 0 }.into();
+        let (is_flush_failing, gaps) = Default::default();
+        let indexer = Indexer { shared: self, database: &database, is_flush_failing, min_stored_height, gaps };
         thread::scope(|scope| {
             let create_builder = |name: &str| thread::Builder::new().name(name.into());
             let mut threads = Vec::new();
@@ -73,7 +75,7 @@ impl SharedState {
                 let recover_tables = || self.recover_tables(&database);
                 threads.push(create_builder("payment-repair").spawn_scoped(scope, recover_tables)?.thread().clone());
                 if !self.options.served_accounts.is_empty() {
-                    let complete_accounts = || self.complete_served_accounts(&database);
+                    let complete_accounts = || self.complete_served_accounts(&database, &indexer.min_stored_height);
                     threads
                         .push(create_builder("payment-fetch").spawn_scoped(scope, complete_accounts)?.thread().clone());
                 }
@@ -93,6 +95,8 @@ struct Indexer<'a> {
     shared: &'a SharedState,
     database: &'a Arc<IndexDatabase>,
     is_flush_failing: AtomicBool,
+    /// Pruning waits for a flush at this height, because the gaps omit the old blocks from which served accounts are copied.
+    min_stored_height: AtomicU64,
     /// The heights that the store holds, and that [`Self::fill_gaps`] has yet to read.
     gaps: Mutex<RangeSet<u64>>,
 }
@@ -184,6 +188,9 @@ impl Indexer<'_> {
 
     /// Returns the first height that the index would have to read after a crash.
     fn find_first_needed_height(&self, first_gap_height: Option<u64>) -> u64 {
+        if self.database.read_stored_coverage(|stored| stored.height) < self.min_stored_height.load(Ordering::SeqCst) {
+            return 0;
+        }
         let covered_heights = self.database.read_coverage(|coverage| coverage.list_indexed_heights());
         self.database.read_stored_coverage(|stored| {
             let stored_heights = stored.list_indexed_heights();

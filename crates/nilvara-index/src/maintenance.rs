@@ -2,7 +2,7 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
     thread::{self, ScopedJoinHandle},
     time::{Duration, Instant},
 };
@@ -70,10 +70,15 @@ impl SharedState {
     }
 
     /// Fetches the served accounts before their first look-up, while peers still have them. Runs until `database` is closed.
-    pub fn complete_served_accounts(&self, database: &IndexDatabase) {
+    /// Lowers `min_stored_height` to the next height once it has tried each.
+    pub fn complete_served_accounts(&self, database: &IndexDatabase, min_stored_height: &AtomicU64) {
         (self.options.initialize_thread)();
         let (mut last_gap, mut accounts, mut retry_interval) = (None, Vec::new(), RETRY_INTERVAL);
         while database.check_open().is_ok() {
+            if self.state.borrow().database.is_none() {
+                thread::park_timeout(POLL_INTERVAL);
+                continue;
+            }
             let find_last_gap =
                 |coverage: &Coverage| coverage.list_indexed_heights().gaps(&(1..coverage.height + 1)).last();
             let gap = database.read_coverage(find_last_gap).map(|gap| gap.end);
@@ -83,6 +88,7 @@ impl SharedState {
             let is_complete =
                 |account| allow_archive_reads(|| self.complete_account(account, FetchScope::Batches).is_none());
             accounts.retain(|&account| database.check_open().is_ok() && !is_complete(account));
+            min_stored_height.fetch_min(database.read_coverage(|coverage| coverage.height + 1), Ordering::SeqCst);
             thread::park_timeout(if accounts.is_empty() { POLL_INTERVAL } else { retry_interval });
             retry_interval = (2 * retry_interval).min(10 * MERGE_RETRY_INTERVAL);
         }

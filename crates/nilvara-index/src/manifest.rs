@@ -17,7 +17,7 @@ use crate::{
 const FILE_NAME: &str = "manifest-2";
 /// Exists once the tables may have the only copy of a transaction, because they are unreadable without the manifest's hasher.
 const COPY_NAME: &str = "manifest-2-copy";
-/// Of release 1e56fed8.
+/// Of release 1e56fed8, which deletes all tables without it. So it is written with the copy, for a node that is rolled back.
 const VERSION_1_NAME: &str = "manifest-1";
 const DISCARDED_DIRECTORY: &str = "discarded";
 
@@ -174,6 +174,14 @@ impl From<Version1Manifest> for Manifest {
     }
 }
 
+impl From<Manifest> for Version1Manifest {
+    fn from(Manifest { hasher, served_hash, coverage, tables }: Manifest) -> Self {
+        let Coverage { height, hash, ranges, dropped_heights, marks, pointer_ranges, .. } = coverage;
+        let stores_bodies = pointer_ranges.is_empty();
+        Self { hasher, stores_bodies, served_hash, last_block: (height, hash), ranges, dropped_heights, marks, tables }
+    }
+}
+
 fn remove_optional_file(path: &Path) -> io::Result<()> {
     fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
@@ -211,7 +219,12 @@ impl Manifest {
             write_value_file(&directory.join(COPY_NAME), self)?;
         }
         write_value_file(&directory.join(FILE_NAME), self)?;
-        Ok(remove_optional_file(&directory.join(VERSION_1_NAME))?)
+        let path = directory.join(VERSION_1_NAME);
+        if keeps_copy {
+            Ok(write_value_file(&path, &Version1Manifest::from(self.clone()))?)
+        } else {
+            Ok(remove_optional_file(&path)?)
+        }
     }
 
     /// Removes what an interrupted flush, merge or fetch has left in `directory`.

@@ -11,7 +11,7 @@ use crate::{
     AccountView, IndexDatabase, IndexOptions, Location, TableBuilder,
     database::Merge,
     keys::{Item, KeyHasher},
-    manifest::{AccountMark, Manifest, Version1Manifest},
+    manifest::{AccountMark, Version1Manifest},
     record::{Record, StoredRecord},
     table::{TableWriter, get_table_path},
 };
@@ -232,20 +232,10 @@ fn an_index_of_release_1e56fed8_keeps_its_entries_but_claims_no_fetched_batch() 
     assert_eq!(compare_claims(&database, 0), [(true, true), (true, false), (true, true)]);
     let path = database.options.directory.clone();
     drop(database);
-    let Manifest { hasher, served_hash, coverage, tables } = Manifest::read(&path, true).unwrap().unwrap();
+    // That release deletes these files, and needs a manifest that has this flag.
     ["manifest-2", "manifest-2-copy"].iter().for_each(|name| fs::remove_file(path.join(name)).unwrap());
-    let (last_block, ranges, marks) = ((coverage.height, coverage.hash), coverage.ranges, coverage.marks);
-    let old = Version1Manifest {
-        hasher,
-        stores_bodies: true,
-        served_hash,
-        last_block,
-        ranges,
-        dropped_heights: 0..0,
-        marks,
-        tables,
-    };
-    nilvara_storage::write_value_file(&path.join("manifest-1"), &old).unwrap();
+    let old: Option<Version1Manifest> = nilvara_storage::read_optional_value_file(&path.join("manifest-1")).unwrap();
+    assert!(old.unwrap().stores_bodies);
 
     let database = open_database(&directory, 0);
     assert_eq!(compare_claims(&database, 0), [(false, true), (false, false), (true, true)]);

@@ -109,7 +109,8 @@ async fn a_damaged_deleted_or_foreign_index_is_rebuilt() {
 
     let index = start_index(&node, create_options(&directory));
     wait_for_view(&node, &index).await;
-    fs::remove_dir_all(directory.path().join("payment-index")).unwrap();
+    // Unlike a recursive deletion, a rename cannot race with a write of the index.
+    fs::rename(directory.path().join("payment-index"), directory.path().join("removed")).unwrap();
     while !directory.path().join("payment-index").exists() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
@@ -245,4 +246,15 @@ async fn a_peer_supplies_the_batches_whose_blocks_the_store_has_lost() {
     };
     tokio::time::timeout(Duration::from_secs(100), fetch_bodies).await.unwrap();
     check_outcomes(&node, &wait_for_view(&node, &index).await, false);
+}
+
+#[tokio::test]
+async fn a_node_that_starts_to_prune_and_to_serve_an_account_copies_its_old_batches() {
+    let (source, node, directory) = (TestNode::start(), TestNode::start(), TempDir::new().unwrap());
+    finalize_outcomes(&source, 3 * EPOCH_LENGTH);
+    node.install_snapshot(&source);
+    node.backfill_history(&source);
+    check_index(&node, create_options(&directory)).await;
+    let served_accounts = Arc::new([derive_address(0)].into_iter().collect());
+    check_index(&node, IndexOptions { stores_bodies: true, served_accounts, ..create_options(&directory) }).await;
 }
