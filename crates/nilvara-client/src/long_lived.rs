@@ -85,6 +85,9 @@ impl Client {
             check_open(&client.look_up_at_height(&sender, &[id], checked_height).await?[0], &action)?;
         }
         check_open(&list.results[0], &action)?;
+        if from_height.is_none() {
+            self.check_unpaid_row(&sender, id, &action).await?;
+        }
         let (taker, start_ms) = (action.find_trade().map(|trade| trade.taker), get_not_before_ms(&action));
         let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms.max(start_ms), validity));
         let acceptance_deadline_ms =
@@ -111,7 +114,13 @@ impl Client {
         let is_checked =
             |status: &PaymentStatus| status.position.is_some_and(|position| position.height <= batch.checked_height);
         let mut entries = statuses.iter().zip(&batch.payments).filter(|(status, _)| is_checked(status));
-        entries.try_for_each(|(status, payment)| check_open(status, &payment.action))
+        entries.try_for_each(|(status, payment)| check_open(status, &payment.action))?;
+        match (batch.payments.as_slice(), statuses.as_slice()) {
+            ([payment], [status]) if payment.secondary_id.is_none() && status.status != PaymentState::Final => {
+                self.check_unpaid_row(&batch.sender, payment.id, &payment.action).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the status of each of `ids` from a node whose final height is at least `height`.

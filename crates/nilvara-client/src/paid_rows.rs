@@ -9,9 +9,14 @@ use nilvara_api::{
 use nilvara_types::{
     Action, Domain, Hash, LaneKey, PaymentId, PublicKey, RETIRED_LANES, Terms, TransactionId, Transfer,
 };
-use tokio::sync::OnceCell;
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep},
+};
 
-use crate::{Client, NodeClient, RequestError};
+use crate::{
+    Client, Error, NodeClient, PaymentError, PaymentFailure, RequestError, freshness::CONFIRMATION_POLL_INTERVAL,
+};
 
 /// Earlier releases replaced the later digits of a number with zeros before they selected its lane.
 const LANE_DIGIT_COUNT: usize = 15;
@@ -125,5 +130,36 @@ impl LegacyRows {
             }
         }
         Ok(rows)
+    }
+}
+
+impl Client {
+    /// Fails with [`PaymentFailure::PaidRow`] if a row has paid the invoice of the draft's payment `id`. Waits for a pending row.
+    pub(crate) async fn check_unpaid_row(
+        &self,
+        sender: &PublicKey,
+        id: PaymentId,
+        action: &Action,
+    ) -> Result<(), Error> {
+        let Some(transfer) = find_invoice_transfer(action).filter(|transfer| compute_row_id(transfer) != id) else {
+            return Ok(());
+        };
+        let deadline = Instant::now() + self.get_confirmation_timeout();
+        let paying_id = loop {
+            let list = self.look_up_payments(sender, &[compute_row_id(transfer)], None).await?;
+            let find_legacy_row = async |node: NodeClient| {
+                let (rows, height) = (LegacyRows::default(), list.checked_height);
+                rows.find_rows((self, &node), sender, &[transfer], height, self.from_height).await
+            };
+            match (RowState::from(&list.results[0]), list.withheld_reason) {
+                (RowState::Paid(id), _) => break Some(id),
+                (_, Some(reason)) => return Err(RequestError::WithheldFinality(reason).into()),
+                (RowState::Unpaid, None) => break self.call_with_retries(find_legacy_row).await?[0],
+                (RowState::Undecided, None) if Instant::now() >= deadline => return Err(Error::Timeout),
+                (RowState::Undecided, None) => sleep(CONFIRMATION_POLL_INTERVAL).await,
+            }
+        };
+        let Some(cause) = paying_id.map(PaymentFailure::PaidRow) else { return Ok(()) };
+        Err(PaymentError { payment_id: id, cause, last_status: None }.into())
     }
 }

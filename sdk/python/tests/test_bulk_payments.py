@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from devnet import Devnet, create_address, run_command, start_command, wait_until
-from nilvara import PaidRowError, Transfer, Wallet
+from nilvara import Account, PaidRowError, Transfer, Wallet
 
 
 def test_killed_and_concurrent_runs_pay_each_row_once(devnet: Devnet, tmp_path: Path) -> None:
@@ -63,6 +63,10 @@ def test_keyed_transfer_refuses_an_invoice_that_a_keyless_row_has_paid(devnet: D
     for reference in ("INV-1", " inv\u20131", '="017"'):
         with pytest.raises(PaidRowError):
             wallet.send_transfer(Transfer(recipient, "USD", 5, reference), idempotency_key=recipient)
+    account = Account(devnet.client, wallet.address, retention_key=devnet.keys[2])
+    with pytest.raises(PaidRowError):
+        account.prepare_transfers([Transfer(recipient, "USD", 5, "INV-1")], idempotency_key=recipient)
+    assert account.prepare_transfers([Transfer(recipient, "USD", 5, "INV-3")], idempotency_key=f"{recipient}-draft")
     terms = ["--to", recipient, "--asset", "USD", "--amount", "5", "--reference", "INV-1", "--node", devnet.urls[0]]
     run_command("transfer", "--key", devnet.key_files[2], *terms, "--idempotency-key", recipient, expected_exit_code=1)
     wallet.send_transfer(Transfer(recipient, "USD", 5, "INV-2"), idempotency_key=recipient)

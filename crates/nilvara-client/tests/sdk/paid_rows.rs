@@ -42,6 +42,12 @@ async fn keyed_transfer_waits_for_a_pending_row_and_refuses_a_paid_one_of_any_re
         let result = send_transfer(reference).await;
         let expected = PaymentFailure::PaidRow(*row.id());
         assert!(matches!(&result, Err(Error::Payment(error)) if error.cause == expected), "{result:?}");
+        let (id, action) = (crate::create_payment("a", 5).id, Action::Transfer(create_invoice_transfer(reference)));
+        let batch = node.build_batch(0, 2, vec![Payment::new(id, None, action.clone())]);
+        let preparation = wallet.client().prepare_payment(derive_address(0), Some(id), action, None).await;
+        for result in [preparation.map(drop), wallet.client().check_batch(&batch).await] {
+            assert!(matches!(&result, Err(Error::Payment(error)) if error.cause == expected), "{result:?}");
+        }
     }
     assert_eq!(send_transfer("INV-2").await.unwrap().status, PaymentState::Final);
     assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 20);
@@ -60,4 +66,18 @@ async fn keyed_transfer_yields_to_a_row_that_settles_after_its_signature() {
     };
     let _ = tokio::join!(wallet.send_transfer_once(transfer, "a", WAIT), settle_row_first);
     assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 5, "known issue: no ledger rule excludes the two");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn keyed_transfer_refuses_a_row_that_only_its_second_node_has() {
+    let ([cut_off, healthy], transfer) = ([(); 2].map(|()| crate::start_node()), create_invoice_transfer("INV-1"));
+    let row = Payment::new(compute_row_id(&transfer), None, Action::Transfer(transfer.clone()));
+    healthy.finalize_transactions(&[healthy.sign_batch(0, 1, vec![row])]);
+    let client = crate::create_client(&[&cut_off, &healthy])
+        .with_extra_hedge_delay(WAIT.timeout)
+        .with_failover_timeout(SHORT_WAIT.timeout);
+    let wallet = nilvara_client::Wallet::new(client, derive_account_key(0));
+    let result = healthy.finalize_until(wallet.send_transfer_once(transfer, "a", WAIT)).await;
+    assert!(result.is_err(), "known issue: a node that was just cut off hides the row");
 }

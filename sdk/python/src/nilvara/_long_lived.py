@@ -16,21 +16,23 @@ from ._batch import (
     get_not_before_ms,
 )
 from ._encoding import Reader
-from ._freshness import LedgerHead, confirm_answer
+from ._freshness import LedgerHead, check_withheld_reason, confirm_answer
 from ._nodes import NodePool
+from ._paid_rows import LegacyRows, Row
 from ._payment_call import Attempt, PaymentCall, ResolutionCall
 from ._payment_engine import PaymentEngine, PaymentRun, look_up_payments
 from ._settlement import DEFAULT_TIMEOUT
 from .errors import (
     AlreadyPaidError,
     InvalidInputError,
+    PaidRowError,
     PaymentConflictError,
     RejectedError,
     RequestError,
     UnresolvedError,
 )
 from .status import PaymentStatus, PaymentStatusCallback
-from .transaction import Transaction
+from .transaction import Transaction, Transfer
 
 
 def check_open_payment(
@@ -55,6 +57,23 @@ def check_open_payment(
     if is_blocked(status):
         raise InvalidInputError(f"nothing was signed, because payment {status.payment_id} is queued")
     return head
+
+
+def check_unpaid_row(pool: NodePool, address: str, transfer: Transfer, from_height: int | None) -> None:
+    """Raises `PaidRowError` if a row of `nilvara pay` has paid the invoice of `transfer`."""
+    if not (row := Row.from_transfer(transfer, pool.genesis)):
+        return
+    head, [status] = look_up_payments(pool, address, [bytes.fromhex(row.payment_id)], from_height)
+    if status.is_final or status.is_queued:
+        raise PaidRowError(status.id)
+    check_withheld_reason(head.withheld_reason)
+    if status.status == "pending":
+        raise RequestError(f"a row of `nilvara pay` with this reference is pending in {status.id}; retry later")
+    rows, height = LegacyRows(pool.genesis, address), head.checked_height
+    # The list keeps an empty result from counting as no answer.
+    for [ids] in pool.call_all_nodes(lambda node, timeout: [rows.find_rows(node, [row], height, from_height, timeout)]):
+        if ids:
+            raise PaidRowError(ids[row.payment_id])
 
 
 def retain_payment(

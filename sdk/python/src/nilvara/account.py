@@ -31,7 +31,13 @@ from ._lanes import (
     select_draft_lane,
     select_policy_slot,
 )
-from ._long_lived import check_open_payment, create_long_lived_batch, retain_payment, settle_long_lived_batch
+from ._long_lived import (
+    check_open_payment,
+    check_unpaid_row,
+    create_long_lived_batch,
+    retain_payment,
+    settle_long_lived_batch,
+)
 from ._operations import NOOP_TAG, SET_POLICY_TAG
 from ._payment_call import PaymentCall
 from ._payment_engine import PaymentEngine
@@ -103,10 +109,12 @@ class Account:
         self, transfers: Iterable[Transfer], *, validity: float = DEFAULT_VALIDITY, idempotency_key: str | None = None
     ) -> Draft:
         """The 1 to 256 `transfers` settle together or not at all. An `idempotency_key` names exactly one."""
+        transfers = list(transfers)
         operations = [transfer.to_operation(self._genesis) for transfer in transfers]
         if idempotency_key is not None:
             if len(operations) != 1:
                 raise InvalidInputError(f"transfers has {len(operations)} entries, expected 1 with an idempotency_key")
+            check_unpaid_row(self._pool, self.address, transfers[0], self._from_height)
             return self._prepare_payment(derive_payment_id(idempotency_key), operations[0], validity)
         lane = select_draft_lane()
         expiry_height = compute_expiry_height(self._pool, validity)
