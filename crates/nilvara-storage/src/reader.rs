@@ -67,7 +67,7 @@ impl StoreReader {
         self.options.served_accounts.as_deref().unwrap_or(&NO_ACCOUNTS)
     }
 
-    /// Keeps the blocks from `height` on beyond `retained_heights`. A lack of free space still prunes them.
+    /// Keeps the blocks from `height` on beyond `retained_heights`. Below half of `min_free_bytes`, they are still pruned.
     pub fn set_pruning_limit(&self, height: Option<u64>) {
         *self.history.pruning_limit.write() = height;
     }

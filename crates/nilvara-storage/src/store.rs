@@ -584,7 +584,10 @@ impl Store {
             options.min_free_bytes.saturating_add(*self.log.history.state_working_bytes.read())
         };
         if available_bytes.saturating_add(merging_bytes) < target_bytes {
-            height = height.max(fetched_end.into_iter().chain(logged_end).min().unwrap_or(0));
+            // The payment index may use half of `min_free_bytes` to copy the blocks that it still needs.
+            let can_wait = available_bytes >= target_bytes - options.min_free_bytes / 2;
+            let oldest_end = fetched_end.into_iter().chain(logged_end).min();
+            height = height.max(oldest_end.filter(|end| !can_wait || *end <= pruning_limit).unwrap_or(0));
             let mut view = self.log.history.view.write();
             view.min_fetched_height = view.min_fetched_height.max(height);
             drop(view);

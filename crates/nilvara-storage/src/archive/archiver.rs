@@ -35,8 +35,11 @@ impl ArchiverThread {
                 genesis: genesis.clone(),
                 bucket: add_signal(&archive.bucket),
                 import_buckets: [&archive.bucket].into_iter().chain(&archive.sources).map(add_signal).collect(),
-                relocation: (archive.earlier_bucket.as_ref())
-                    .map(|bucket| Relocation { earlier_bucket: add_signal(bucket), next_height: 0 }),
+                relocation: (archive.earlier_bucket.as_ref()).map(|bucket| Relocation {
+                    earlier_bucket: add_signal(bucket),
+                    next_height: 0,
+                    skipped_height: None,
+                }),
                 archive,
                 close_signal,
                 packing: PackingState::default(),

@@ -466,6 +466,17 @@ fn a_path_with_a_link_and_two_dots_names_what_the_kernel_opens_and_gets_the_pack
     drop(archive_history(&fixture, HEIGHT));
     let location = BucketLocation::Directory(link.join("../archive/packs"));
     configure_archive(&mut fixture, |options| options.location = location);
+    // The inspection can replace a pack from its `.blocks` object, so that is the unreadable one.
+    let unreadable_path = &list_objects(&earlier_path, "blocks")[1];
+    fs::rename(unreadable_path, other_directory.path().join("moved")).unwrap();
+    let (mut store, _) = fixture.open_store().unwrap();
+    let last_path = list_objects(&earlier_path, "index").pop().unwrap();
+    wait_until(|| get_archive_path(&fixture).join(last_path.strip_prefix(&earlier_path).unwrap()).exists());
+    prune_for_a_second(&mut store);
+    drop(store);
+    let is_copied = get_archive_path(&fixture).join(unreadable_path.strip_prefix(&earlier_path).unwrap()).exists();
+    assert_eq!((is_copied, fixture.path().join("catalog/relocated-1").exists()), (false, false));
+    fs::rename(other_directory.path().join("moved"), unreadable_path).unwrap();
     let (store, _) = fixture.open_store().unwrap();
     assert_complete(&fixture, &store.create_reader(), HEIGHT);
     wait_until(|| fixture.path().join("catalog/relocated-1").exists());

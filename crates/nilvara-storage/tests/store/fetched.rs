@@ -578,3 +578,19 @@ fn a_restored_segment_is_indexed_although_runs_were_written_without_it() {
         assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 60);
     }
 }
+
+#[test]
+fn pruning_for_space_waits_for_the_pruning_limit_while_half_of_the_space_is_free() {
+    let mut fixture = Fixture::new(40, 6, SMALL_FILES);
+    fixture.options.min_free_bytes = nilvara_storage::read_available_bytes(fixture.path()).unwrap() / 10 * 14;
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=40).unwrap();
+    store.write_snapshot(fixture.create_metadata(40), create_chunks(40).into_iter()).unwrap();
+    let reader = store.create_reader();
+    wait_until(|| reader.get_snapshot(40).is_some());
+    for (limit, is_pruned) in [(Some(1), false), (None, true)] {
+        reader.set_pruning_limit(limit);
+        store.prune_history().unwrap();
+        assert_eq!(reader.get_first_contiguous_height() > 1, is_pruned);
+    }
+}
