@@ -66,8 +66,8 @@ pub(crate) fn read_rows(path: &Path, options: &FileOptions, genesis: &Genesis) -
     let mut parser = RowParser { genesis, options, file, reference_indexes, date_columns, ignored_columns, recipients };
     let add_row = |row: &TableRow| if parser.file.rows.len() == MAX_ROW_COUNT { Ok(()) } else { parser.add_row(row) };
     let (result, path) = (format.read_file(path, add_row), path.display());
-    let IgnoredColumns { error, date_column, .. } = parser.ignored_columns.unwrap_or_default();
-    if let Some(cause) = error {
+    let ignored_columns = parser.ignored_columns.unwrap_or_default();
+    if let Some(cause) = ignored_columns.find_error() {
         bail!("{path}: {cause}");
     }
     let row_count = result?.len();
@@ -76,7 +76,7 @@ pub(crate) fn read_rows(path: &Path, options: &FileOptions, genesis: &Genesis) -
         "{path}: the file has {row_count} payments, expected 1 to {MAX_ROW_COUNT}"
     );
     let has_date_column = parser.date_columns.is_some_and(|columns| !columns.is_empty());
-    Ok(PaymentFile { ignored_date_column: date_column.filter(|_| !has_date_column), ..parser.file })
+    Ok(PaymentFile { ignored_date_column: ignored_columns.date_column.filter(|_| !has_date_column), ..parser.file })
 }
 
 impl RowParser<'_> {

@@ -63,6 +63,18 @@ pub fn is_formatted_letter_amount(cell: &str) -> bool {
         && matches!(&list_words(cell)[..], [word] if is_symbol(word))
 }
 
+/// Returns whether `cell` may be a date with the name of its month or its weekday, such as `15-Feb-27` or `Mon 15.02.2027`.
+pub fn is_named_date(cell: &str) -> bool {
+    let numbers = list_numbers(cell);
+    // `Feb 2027` names no day.
+    if numbers.len() < 2 && !numbers.first().is_some_and(|day| cell.starts_with(day) && day.len() <= 2) {
+        return false;
+    }
+    let words = list_words(cell);
+    words.iter().any(|word| is_month_name(word) || (numbers.len() >= 3 && is_weekday_name(word)))
+        && may_be_date(cell, &words, &numbers)
+}
+
 /// Returns the cause for which a spreadsheet may save `cell` differently.
 pub fn check_stability(cell: &str) -> Result<(), &'static str> {
     if !cell.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
@@ -96,8 +108,7 @@ fn check_text(text: &str) -> Result<(), &'static str> {
 /// Describes the value as which a spreadsheet of some locale may read `text`, which starts with a letter or a digit.
 fn find_value_kind(text: &str) -> Option<&'static str> {
     let words = list_words(text);
-    let numbers =
-        Vec::from_iter(text.split(|character: char| !character.is_ascii_digit()).filter(|run| !run.is_empty()));
+    let numbers = list_numbers(text);
     if numbers.is_empty() {
         let is_boolean = BOOLEANS.split(' ').any(|literal| literal.eq_ignore_ascii_case(text));
         return is_boolean.then_some("may be read as a boolean by a spreadsheet");
@@ -140,6 +151,10 @@ fn may_be_date(text: &str, words: &[String], numbers: &[&str]) -> bool {
     // A weekday precedes a whole date.
     let has_date_part = words.iter().any(is_month) || (!starts_with_number && numbers.len() == 3);
     has_only_date_words && (has_time || (has_date_numbers && has_date_part))
+}
+
+fn list_numbers(text: &str) -> Vec<&str> {
+    text.split(|character: char| !character.is_ascii_digit()).filter(|run| !run.is_empty()).collect()
 }
 
 fn is_digits(text: &str) -> bool {

@@ -19,6 +19,11 @@ async fn column_that_may_be_a_value_date_or_a_key_is_refused() {
         ),
         ("Pay on|Not before|Valuta (ISO)|Scheduled for", "2100-01-02|2.1.00|20990102", "may be the value_date"),
         (
+            "Pay on|Execution",
+            "15-Feb-99|15 Feb 2099|\"Feb 15, 2099\"|15. 2. 2099|Mon 16.02.2099",
+            "may be the value_date",
+        ),
+        (
             "Idempotency key (optional)|IdempotencyId|Key|Key [unique]|EndToEndId",
             "order-1",
             "may be the idempotency_key",
@@ -38,6 +43,15 @@ async fn column_that_may_be_a_value_date_or_a_key_is_refused() {
         ("Value", "12.50"),
         ("Bank key", "10020030"),
         ("status,payment_id", "pending,17"),
+        ("Holiday pay", "1.50"),
+        ("Pay period", "Jan 2027"),
+        ("Payment terms", "2/10 net 30"),
+        ("Overtime pay", "46000"),
+        ("Payment terms (days)", "30"),
+        ("Payment mandate", "M-4711"),
+        ("Anzahl Tage", "12"),
+        ("Percentage of payment", "12.5"),
+        ("status,reason", "pending,damaged goods"),
     ] {
         assert!(prepare_file(&node, &format_file(column, cell), &options).await.is_ok(), "{column}");
     }
@@ -51,6 +65,9 @@ async fn scheduling_refuses_dates_in_an_unknown_column() {
         PaymentRun::prepare(create_client(&[&node]), derive_account_key(0), file, options).await
     };
     assert_refused(prepare_schedule("振込日", "2100/1/2").await, "no column value_date, but dates in");
+    for cell in ["15-Feb-99", "73052"] {
+        assert_refused(prepare_schedule("Due date", cell).await, "no column value_date, but dates in");
+    }
     assert!(prepare_schedule("note", "none").await.is_ok());
     assert!(prepare_schedule("Invoice date,value_date", "2100-01-02").await.is_ok());
 }
