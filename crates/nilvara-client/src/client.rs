@@ -195,7 +195,7 @@ impl Client {
     /// Returns the answer of each reachable node, and at least one.
     pub async fn list_account_views(&self, address: &PublicKey) -> Result<Vec<Account>> {
         let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
-        self.check_known_halts(u64::MAX)?;
+        self.check_halts(u64::MAX).await?;
         self.record_plain_fee(
             accounts.iter().max_by_key(|account| account.height).and_then(|account| account.plain_fee),
         );

@@ -205,7 +205,7 @@ impl Client {
     }
 
     /// Like [`Self::check_halts`], without waiting.
-    pub(crate) fn check_known_halts(&self, height: u64) -> Result<(), RequestError> {
+    pub fn check_known_halts(&self, height: u64) -> Result<(), RequestError> {
         let is_affected = |node: &&NodeClient| node.observations.get_conflict_height().is_some_and(|low| low <= height);
         let Some(node) = self.list_nodes().find(is_affected) else { return Ok(()) };
         node.start_probe();

@@ -101,7 +101,9 @@ impl Client {
             }
         };
         let page = self.call_with_retries(read_page).await?;
-        page.events.last().map_or(Ok(()), |event| self.check_known_halts(event.position.height))?;
+        if let Some(event) = page.events.last() {
+            self.check_halts(event.position.height).await?;
+        }
         Ok(page)
     }
 

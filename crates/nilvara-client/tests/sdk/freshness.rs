@@ -119,6 +119,9 @@ async fn halt_of_a_slow_node_withholds_outcomes_until_that_node_has_recovered() 
     halted.halt_finality(1);
     let proxy = Proxy::start(&halted).await;
     let urls = [proxy.url.clone(), node.url()];
+    proxy.set_mode(ProxyMode::ForwardLate(halted.url(), Duration::from_millis(1_100)));
+    let account = Client::connect(&urls).await.unwrap().get_account(&derive_address(0)).await;
+    assert_eq!(account.unwrap_err().get_code(), Some(ErrorCode::Halted));
     proxy.set_mode(ProxyMode::ForwardLate(halted.url(), Duration::from_millis(700)));
     for client in [Client::connect(&urls).await, Client::new(&urls, node.genesis().clone())].map(Result::unwrap) {
         proxy.set_mode(ProxyMode::ForwardLate(halted.url(), Duration::from_millis(700)));

@@ -9,7 +9,7 @@ use crate::{
     tokens::Scope,
 };
 
-/// Whether the gateway reaches a node whose finality advances, and its keys can sign. Needs no token.
+/// Whether the gateway reaches a node whose finality advances, none has halted, and its keys can sign. Needs no token.
 #[utoipa::path(
     get,
     path = "/ready",
@@ -20,6 +20,7 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<()> {
     if context.metrics.ready_nodes.get() == 0 {
         return Err(ErrorCode::Unavailable.with_message("the gateway reaches no node whose finality advances"));
     }
+    context.client().check_known_halts(u64::MAX)?;
     if context.has_failed_key() {
         return Err(ErrorCode::Unavailable.with_message("the gateway's key or fee payer cannot sign"));
     }

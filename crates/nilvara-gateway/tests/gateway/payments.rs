@@ -209,3 +209,19 @@ async fn small_chunked_bodies_take_little_of_the_body_budget() {
         streams.push(stream);
     }
 }
+
+#[tokio::test]
+async fn a_gateway_that_knows_a_halt_is_not_ready() {
+    let [node, halted] = [(); 2].map(|()| start_node());
+    halted.halt_finality(1);
+    let client = nilvara_client::Client::new([node.url(), halted.url()], node.genesis().clone()).unwrap();
+    let wallet = nilvara_client::Wallet::new(client, nilvara_http::test_node::derive_account_key(0));
+    let gateway = TestGateway::from_gateway(crate::bind_gateway(wallet, TOKEN, &[]).await.unwrap());
+    let mut answer = (0, serde_json::Value::Null);
+    wait_until(async || {
+        answer = gateway.get_json("/ready").await;
+        answer.1.to_string().contains(&halted.url())
+    })
+    .await;
+    assert_eq!(answer.0, 503);
+}

@@ -21,7 +21,7 @@ def fetch_account(pool: NodePool, address: str) -> Json:
     """Returns the answer with the highest final height."""
     parse_address(address)
     views = pool.fetch_from_all(f"accounts/{address}")
-    pool.check_halts(awaits_probes=False)
+    pool.check_halts()
     return pool.record_fees(max(views, key=lambda view: (view["height"], not view.get("withheld_reason"))))
 
 
