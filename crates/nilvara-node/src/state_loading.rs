@@ -138,7 +138,10 @@ fn prefetch_payload(reader: &LedgerReader, transactions: &[Transaction]) {
     let mut parts = transactions.chunks(transactions.len().div_ceil(PREFETCH_THREAD_COUNT).max(MIN_PREFETCH_LENGTH));
     let own_part = parts.next().unwrap_or_default();
     std::thread::scope(|scope| {
-        parts.for_each(|part| drop(scope.spawn(move || reader.prefetch_records(part))));
+        // Execution reads the accounts of a part whose thread cannot start.
+        parts.for_each(|part| {
+            drop(std::thread::Builder::new().spawn_scoped(scope, move || reader.prefetch_records(part)))
+        });
         reader.prefetch_records(own_part);
     });
 }

@@ -7,6 +7,7 @@ use std::{sync::Arc, thread};
 
 use crate::{
     Change, ChangeList, MAX_CHUNK_BYTES, Manifest, Node, Position, Record,
+    concurrency::start_task,
     manifest::ChunkSummary,
     multiset_hash::{Digest, MultisetHash, SUM_BYTES},
     record::{PREFETCH_COUNT, PositionedRecord},
@@ -124,10 +125,11 @@ impl Commitment {
         let part_length = self.0.len().div_ceil(thread_count);
         let (own_leaves, other_leaves) = self.0.split_at_mut(part_length);
         thread::scope(|scope| {
-            for leaves in other_leaves.chunks_mut(part_length) {
-                scope.spawn(|| update_leaves(leaves, list, direction));
-            }
+            let start_part =
+                |leaves| start_task(scope, thread::Builder::new(), || update_leaves(leaves, list, direction));
+            let tasks = Vec::from_iter(other_leaves.chunks_mut(part_length).map(start_part));
             update_leaves(own_leaves, list, direction);
+            tasks.into_iter().for_each(|finish_task| finish_task());
         });
     }
 

@@ -53,10 +53,16 @@ impl Archive {
             return entries.iter().map(|entry| self.probe_pack(entry, key, scope)).collect();
         }
         check_archive_access()?;
+        let probe_entry = |entry| allow_archive_reads(|| self.probe_pack(entry, key, scope));
         thread::scope(|threads| {
-            let start_probe = |entry| threads.spawn(move || allow_archive_reads(|| self.probe_pack(entry, key, scope)));
+            let start_probe = |entry| (entry, thread::Builder::new().spawn_scoped(threads, move || probe_entry(entry)));
             let probes = Vec::from_iter(entries.iter().map(Arc::as_ref).map(start_probe));
-            probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")).collect()
+            let results = probes.into_iter().map(|(entry, spawned)| match spawned {
+                Ok(probe) => probe.join().expect("a probe does not panic"),
+                // The process has reached its thread limit.
+                Err(_) => probe_entry(entry),
+            });
+            results.collect()
         })
     }
 

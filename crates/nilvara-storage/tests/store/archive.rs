@@ -1,16 +1,22 @@
 //! Old blocks in an archive: their reads, the deletion of local copies, imports, and an archive that fails.
 
 use std::{
-    fs,
+    env, fs,
     net::TcpListener,
     ops::RangeInclusive,
     path::{Path, PathBuf},
+    process::Command,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use nilvara_storage::*;
 use nilvara_types::{Domain, Hash, PublicKey};
+use rustix::{
+    process::{Resource, Rlimit, Uid, geteuid, getrlimit, setrlimit},
+    thread::set_thread_uid,
+};
 
 use crate::{common::*, fetched::fetch_missing_range};
 
@@ -141,6 +147,32 @@ fn a_batch_is_found_far_above_its_checked_height() {
         let found = allow_archive_reads(|| store.create_reader().find_transaction_in_slot(id)).unwrap();
         assert_eq!(found.map(|found| found.block.height), Some(height));
     }
+}
+
+#[test]
+fn a_search_succeeds_at_the_thread_limit() {
+    const CHILD_VARIABLE: &str = "NILVARA_TEST_THREAD_LIMIT";
+    // The limit applies to the whole process, so the test runs alone in a child.
+    if env::var_os(CHILD_VARIABLE).is_none() {
+        let mut child = Command::new(env::current_exe().unwrap());
+        let output = child.arg("a_search_succeeds_at_the_thread_limit").env(CHILD_VARIABLE, "1").output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() && report.contains("1 passed"), "{report}");
+        return;
+    }
+    let fixture = create_fixture(HEIGHT, None);
+    let reader = archive_history(&fixture, HEIGHT).create_reader();
+    assert_complete(&fixture, &reader, HEIGHT);
+    let search_packs = || {
+        // `RLIMIT_NPROC` does not apply to root.
+        if geteuid().is_root() {
+            set_thread_uid(Uid::from_raw(65_534)).unwrap();
+        }
+        setrlimit(Resource::Nproc, Rlimit { current: Some(0), ..getrlimit(Resource::Nproc) }).unwrap();
+        assert!(thread::Builder::new().spawn(|| ()).is_err());
+        allow_archive_reads(|| list_heights(&reader, 999))
+    };
+    assert!(thread::scope(|scope| scope.spawn(search_packs).join()).unwrap().unwrap().is_empty());
 }
 
 #[test]
