@@ -28,6 +28,26 @@ fn restored_disks_never_resume_by_timeout() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_signer_resumes_as_quickly_after_many_restarts_as_after_the_first() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    let measure_restart_seconds = |_| {
+        let final_height = cluster.get_status(0).final_height;
+        cluster.restart_node(3, None);
+        let has_resumed = |_: &u32| {
+            cluster.run_seconds(1.0);
+            let status = cluster.get_status(3);
+            status.final_height > final_height && status.withheld_reason.is_none()
+        };
+        (1..120).find(has_resumed).expect("the node resumes within 120 s")
+    };
+    let seconds = Vec::from_iter((0..22).map(measure_restart_seconds));
+    assert!(seconds[..10].iter().all(|seconds| *seconds <= 6), "{seconds:?}");
+    assert!(seconds.iter().all(|seconds| *seconds <= 12), "known issue: the restarts have taken {seconds:?} s");
+}
+
+#[test]
 fn two_nodes_that_reach_only_each_other_stay_syncing() {
     let mut cluster = Cluster::new(7);
     cluster.run_seconds(8.0);

@@ -575,6 +575,104 @@ fn a_set_has_a_limit_on_its_payers_and_the_next_set_has_the_rest() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn the_limit_on_payers_leaves_a_set_that_fills_a_block() {
+    const PAYER_COUNT: u32 = 33_000;
+    let mut network = Network::new(PAYER_COUNT, &Vec::from_iter((0..PAYER_COUNT).map(|account| (account, USD, 3))));
+    let payments = [1, 2].map(|id| set_times(queue_transfer(id, PAYER_COUNT, id.into()), 10_000, FAR_DEADLINE_MS));
+    let batches = Vec::from_iter((0..PAYER_COUNT).map(|sender| create_batch(sender, 0, &payments)));
+    batches.chunks(5_000).for_each(|batches| assert_eq!(network.append_block(batches), Results::default()));
+    network.advance_to_height(10);
+    let SearchReport { candidate_count, set_length } = network.finder.update_proposal().unwrap();
+    assert!(candidate_count == 2 * PAYER_COUNT as usize && set_length > 0);
+    assert!(set_length >= 32_768, "known issue: the search has kept {set_length} of {candidate_count} instructions");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_ring_above_the_limit_on_payers_does_not_split_the_set_of_others() {
+    // Each trade has two paying positions.
+    const RING_LENGTH: u32 = 16_385;
+    let create_trade = |id: u32| {
+        let [maker_asset, taker_asset] = [id, id + 1].map(|index| create_currency(100 + index % RING_LENGTH).into());
+        let (taker, reference) = (derive_key(1), String::new());
+        let trade = Trade { maker_asset, maker_amount: 1, taker, taker_asset, taker_amount: 1, reference };
+        queue_terms(id, Terms::Trade(trade))
+    };
+    let [beside_open_ring, beside_closed_ring] = [RING_LENGTH - 1, RING_LENGTH].map(|trade_count| {
+        let mut network = Network::new(4, &[]);
+        let batches = Vec::from_iter((0..trade_count).map(|id| network.create_batch(0, create_trade(id))));
+        batches.chunks(5_000).for_each(|batches| assert_eq!(network.append_block(batches), Results::default()));
+        // A leader offsets the instructions that one block queues without the solver's set.
+        network.queue_payments(2, [queue_transfer(0, 3, 10_000)].into_iter());
+        network.queue_payments(3, [queue_transfer(1, 2, 6_000), queue_transfer(2, 2, 4_000)].into_iter());
+        Vec::from_iter((0..3).flat_map(|_| network.append_block(&[]).resolved))
+    });
+    let expected = [0, 1, 2].map(|id| (id, Settled));
+    assert_eq!(beside_open_ring, expected);
+    assert_eq!(beside_closed_ring, expected, "known issue: the transfers that offset exactly have not settled");
+}
+
+/// Returns a network in which account 0 has `hold_count` holds that expire at 5,000 ms.
+fn create_network_with_holds(hold_count: u32) -> Network {
+    let mut network = Network::new(3, &[(0, USD, hold_count.into())]);
+    network.queue_payments(0, (0..hold_count).map(|id| set_times(queue_hold(id, 1, 1), 0, 5_000)));
+    network
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_expired_holds_of_one_sender_do_not_delay_the_expiry_of_another() {
+    let [behind_few_holds, behind_many_holds] = [100, 10_000].map(|hold_count| {
+        let mut network = create_network_with_holds(hold_count);
+        network.send_payments([(1, set_times(queue_trade(hold_count, 2, 100, 90), 0, 5_000))]);
+        network.advance_to_height(6);
+        let resolved = network.append_block(&[]).resolved;
+        assert!(resolved.contains(&(0, Expired)));
+        resolved.contains(&(hold_count, Expired))
+    });
+    assert!(behind_few_holds);
+    assert!(behind_many_holds, "known issue: the block has ended only holds");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_block_ends_expired_instructions_before_its_parent_is_final() {
+    let mut network = create_network_with_holds(10_000);
+    network.advance_to_height(6);
+    network.finder.update_proposal();
+    let (parent, parent_payload) = network.leader.propose_block(WHOLE_MEMPOOL);
+    assert_eq!(list_resolutions(&parent_payload).count(), 8_192);
+    network.finder.update_proposal();
+    let (_, payload) = network.leader.propose_on(&parent, &[], WHOLE_MEMPOOL);
+    assert_eq!(list_resolutions(&payload).count(), 10_000 - 8_192, "known issue: the proposal lists only the parent's");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_funded_transfer_settles_in_a_window_that_is_shorter_than_the_finality_latency() {
+    const TENTATIVE_BLOCK_COUNT: usize = 2;
+    let [in_long_window, in_short_window] = [20_000, 11_000].map(|deadline_ms| {
+        let mut network = Network::new(2, &[(0, USD, 1)]);
+        network.send_payments([(0, set_times(queue_transfer(1, 1, 1), 10_000, deadline_ms))]);
+        let (mut blocks, mut results) = (vec![network.leader.final_block.clone()], Vec::new());
+        for index in 1..30_usize {
+            network.finder.update_proposal();
+            let (block, payload) = network.leader.propose_on(&blocks[index - 1], &[], WHOLE_MEMPOOL);
+            results.extend(list_resolutions(&payload).map(|(_, _, resolution)| resolution.result));
+            blocks.push(block);
+            if index > TENTATIVE_BLOCK_COUNT {
+                network.leader.finalize_block(&blocks[index - TENTATIVE_BLOCK_COUNT]);
+            }
+        }
+        assert_eq!(results.len(), 1);
+        results[0]
+    });
+    assert_eq!(in_long_window, Settled);
+    assert_eq!(in_short_window, Settled, "known issue: the solver finds it due only at the final time");
+}
+
+#[test]
 fn a_page_without_totals_has_the_same_instructions() {
     let mut network = Network::new(1, &[]);
     network.queue_payments(0, (0..10).map(|id| queue_transfer(id, 1, 60)));

@@ -195,3 +195,42 @@ fn a_block_omits_only_the_old_transactions_that_a_leader_would_select() {
     chain.finalize_block(&block);
     assert_eq!(*chain.append_block(2_000, u64::MAX).transactions, [omitted]);
 }
+
+/// Returns whether the next block contains the transfer of account 1 to `recipient`. It arrives after `backlog`, which the equally
+/// rich account 0 sends in batches of `batch_length`.
+fn is_selected_behind_backlog(backlog: &[Payment], batch_length: usize, recipient: u32) -> bool {
+    let mut chain = Setup::new(&[0, 1].map(|account| (account, NATIVE_ASSET, 1 << 50))).create_chain();
+    let batches = Vec::from_iter(backlog.chunks(batch_length).map(|payments| create_batch(0, 0, payments)));
+    let transfer = create_batch(1, 0, &[create_transfer_payment(0, recipient, NATIVE_ASSET, 1_000)]);
+    chain.admit_at(0, &batches);
+    chain.admit_at(1, std::slice::from_ref(&transfer));
+    let executed = chain.append_block(2, u64::MAX);
+    assert!((2..batches.len()).contains(&executed.transactions.len()), "the backlog must exceed one block");
+    assert_eq!(executed.rejections.0, []);
+    executed.transactions.contains(&transfer)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_busy_sender_leaves_others_a_share_of_the_limit_on_new_state() {
+    let backlog = Vec::from_iter((0..4_096).map(|id| create_transfer_payment(id, 100 + id, NATIVE_ASSET, 1_000)));
+    let [to_existing_account, to_new_account] =
+        [0, 2].map(|recipient| is_selected_behind_backlog(&backlog, MAX_OPERATIONS, recipient));
+    assert!(to_existing_account);
+    assert!(to_new_account, "known issue: the backlog has used the whole limit on new state");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn full_batches_leave_others_a_share_of_the_limit_on_payment_ids() {
+    let create_row = |id| Payment {
+        secondary_id: Some(create_payment(1_000_000 + id, Action::Cancel).id),
+        ..create_transfer_payment(id, 1, NATIVE_ASSET, 1)
+    };
+    let backlog = Vec::from_iter((0..110_000).map(create_row));
+    // Batches of 250 cannot fill a block exactly.
+    let [behind_partial_batches, behind_full_batches] =
+        [250, MAX_OPERATIONS].map(|batch_length| is_selected_behind_backlog(&backlog, batch_length, 0));
+    assert!(behind_partial_batches);
+    assert!(behind_full_batches, "known issue: the backlog has used the whole limit on payment ids");
+}

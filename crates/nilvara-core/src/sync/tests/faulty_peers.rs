@@ -152,3 +152,45 @@ fn each_faulty_peer_delays_an_empty_node_by_seconds_if_no_snapshot_exists() {
     let empty = TestHistory::new(2_000, 2_000, 1);
     check_delays(&empty, &empty.clone().with_blocks(100, None));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_slow_proof_of_pruned_heights_does_not_prevent_a_later_replay() {
+    let [start, own, mut later] =
+        [10, 100, 200].map(|height| TestHistory::new(1_000, 1_000, 1).with_blocks(height, None));
+    later.prune_below(50);
+    let [with_refusal, with_slow_proof] = [DataFault::Deny, DataFault::Trickle(8_000)].map(|data_fault| {
+        let source = Cell::new(&start);
+        let create_peer = |_| -> Peer { Box::new(|request| (ROUND_TRIP, read_response(source.get(), request))) };
+        let faulty_peer = create_faulty_peer(&later, data_fault, StatusFault::MaxHeight);
+        let peers = [faulty_peer].into_iter().chain((0..3).map(create_peer)).collect();
+        let mut driver = Driver::new(start.clone(), peers, |_| ());
+        driver.run_for(Duration::from_secs(5));
+        // The engine follows the chain beyond the heights that the honest peers prune, and then falls behind.
+        (driver.history, driver.committed_height) = (own.clone(), 100);
+        source.set(&later);
+        driver.run_until(120, |driver| driver.history.get_stored_height() == 200);
+        driver.history.get_stored_height()
+    });
+    assert_eq!(with_refusal, 200);
+    assert_eq!(with_slow_proof, 200, "known issue: the replay still waits for the proof of height 11");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_slow_proof_of_falsely_claimed_heights_does_not_stop_the_backfill() {
+    let mut source = TestHistory::new(1_000, 16, 1).with_blocks(80, None);
+    source.prune_below(40);
+    let mut own = TestHistory { fetches_old_blocks: true, ..source.clone() };
+    own.prune_below(75);
+    own.pruned_headers.clear();
+    let [with_refusal, with_slow_proof] = [DataFault::Deny, DataFault::Trickle(8_000)].map(|data_fault| {
+        let faulty_peer = create_faulty_peer(&source, data_fault, StatusFault::None);
+        let peers = [faulty_peer].into_iter().chain((0..3).map(|_| create_honest_peer(&source))).collect();
+        let mut driver = Driver::new(own.clone(), peers, |_| ());
+        driver.run_until(120, |driver| driver.history.get_first_height() == 40);
+        driver.history.get_first_height()
+    });
+    assert_eq!(with_refusal, 40);
+    assert_eq!(with_slow_proof, 40, "known issue: the backfill still waits for the proof of height 1");
+}

@@ -2,6 +2,7 @@
 
 mod driver;
 mod faulty_peers;
+mod link_use;
 mod rivals;
 mod state_fetch;
 

@@ -1,0 +1,84 @@
+//! The bytes, round trips and queueing delay that a replay from honest peers costs.
+
+use std::{cell::RefCell, time::Duration};
+
+use nilvara_types::encode;
+
+use super::driver::*;
+use crate::sync::{test_history::TestHistory, *};
+
+/// Returns a history without blocks, which reaches neither a snapshot nor an epoch boundary in these tests.
+fn create_empty_history(transactions_per_block: u64) -> TestHistory {
+    TestHistory { block_shape: (transactions_per_block, 1), ..TestHistory::new(3_000, 3_000, 1) }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_large_block_is_downloaded_once() {
+    let measure_download_ratio = |block_count| {
+        let empty = create_empty_history(24_000 / block_count);
+        let source = empty.clone().with_blocks(block_count, None);
+        let mut driver = Driver::new(empty, (0..7).map(|_| create_honest_peer(&source)).collect(), |_| ());
+        driver.bytes_per_second = 1e5;
+        driver.reach_height(block_count, 600);
+        driver.received_bytes as f64 / source.blocks.values().map(|block| encode(block).len()).sum::<usize>() as f64
+    };
+    let [small_ratio, large_ratio] = [100, 1].map(measure_download_ratio);
+    assert!(small_ratio < 1.2, "the node has received {small_ratio} times the bytes of the small blocks");
+    assert!(large_ratio < 1.2, "known issue: the node has received {large_ratio} times the bytes of the large block");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_replay_skips_the_blocks_that_the_engine_has_committed() {
+    let (source, requested_heights) = (create_empty_history(1).with_blocks(80, None), RefCell::new(Vec::new()));
+    let peer: Peer = Box::new(|request| {
+        match request.item {
+            Item::Block { height } => requested_heights.borrow_mut().push(height),
+            Item::Blocks { first_height, last_height, .. } => {
+                requested_heights.borrow_mut().extend(first_height..=last_height)
+            }
+            _ => {}
+        }
+        (ROUND_TRIP, read_response(&source, request))
+    });
+    let mut driver = Driver::new(create_empty_history(1).with_blocks(10, None), vec![peer], |_| ());
+    driver.committed_height = 30;
+    assert!(driver.run_until(10, |_| requested_heights.borrow().contains(&31)));
+    let repeated_count = requested_heights.borrow().iter().filter(|height| **height <= 30).count();
+    assert_eq!(repeated_count, 0, "known issue: the replay has requested committed blocks");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_replay_is_twice_as_fast_as_the_chain_at_the_delay_bound() {
+    let source = create_empty_history(0).with_blocks(1_000, None);
+    let chain_duration = 1_000 * Duration::from_millis(source.genesis.parameters.block_interval_ms);
+    let measure_duration = |delay_ms: u64| {
+        let create_peer =
+            |_| -> Peer { Box::new(|request| (Duration::from_millis(2 * delay_ms), read_response(&source, request))) };
+        let mut driver = Driver::new(create_empty_history(0), (0..4).map(create_peer).collect(), |_| ());
+        driver.reach_height(1_000, 1_000);
+        driver.now
+    };
+    assert!(measure_duration(200) < chain_duration / 2);
+    let duration = measure_duration(source.genesis.parameters.delay_bound_ms - 100);
+    assert!(duration < chain_duration / 2, "known issue: the blocks of {chain_duration:?} have taken {duration:?}");
+}
+
+/// The payments on a link yield from a queueing delay of 100 ms.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_replay_fills_the_link_but_not_its_queue() {
+    let empty = create_empty_history(200);
+    let source = empty.clone().with_blocks(100, None);
+    let mut driver = Driver::new(empty, (0..3).map(|_| create_honest_peer(&source)).collect(), |_| ());
+    driver.bytes_per_second = 250e3;
+    assert!(driver.run_until(100, |driver| driver.history.get_stored_height() > 40));
+    driver.max_queueing_delay = Duration::ZERO;
+    driver.reach_height(100, 100);
+    let link_share = driver.received_bytes as f64 / driver.bytes_per_second / driver.now.as_secs_f64();
+    assert!(link_share > 0.7, "the replay has used {link_share} of the link");
+    let delay = driver.max_queueing_delay;
+    assert!(delay < Duration::from_millis(300), "known issue: the queueing delay has reached {delay:?}");
+}
