@@ -59,6 +59,8 @@ Each entry records a problem, the options with their figures, and the choice, as
 
 ## Payments and clients
 
+- [When a client may act on an answer](current-answers.md)
+- [Acting on another account's instruction](foreign-instructions.md)
 - [A gateway without state](gateway.md)
 - [Absent keys, repeated cancellations and the gateway's start](absent-keys.md)
 - [Cancellation](cancellation.md)
@@ -85,6 +87,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 
 ## Ledger and API
 
+- [Block version 5](block-version-5.md)
 - [Answers that a client cannot misread](api-answers.md)
 - [Limits per HTTP client](api-limits.md)
 - [Unpayable fees and mempool policy](fees-and-mempool.md)
