@@ -59,6 +59,27 @@ def test_node_that_starts_to_prune_first_copies_the_payments_into_its_index(tmp_
         assert send_payment(node, recipient).transaction_id == outcome.transaction_id
 
 
+def test_pruning_node_keeps_snapshots_that_one_start_cannot_read(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    with ExitStack() as stack:
+        [node] = found_network(stack, tmp_path, [1], *OPTIONS)
+        node.settings |= PRUNING
+        start_and_wait(node)
+        wait_until(lambda: fetch_json(node.url, "status")["first_stored_height"] > 1)
+        node.stop()
+        contents = {path: path.read_bytes() for path in node.directory.glob("data/snapshots/*.snapshot")}
+        for path in contents:
+            path.write_bytes(b"")
+        node.start()
+        wait_until(lambda: "requesting one from the peers" in "".join(capfd.readouterr()))
+        node.stop()
+        for path, content in contents.items():
+            assert path.exists()
+            path.write_bytes(content)
+        start_and_wait(node)
+
+
 @pytest.mark.xfail(strict=True, raises=KeyError, reason="only an archive keeps the history of served accounts")
 def test_history_of_a_served_account_outlives_pruning(tmp_path: Path) -> None:
     with ExitStack() as stack:

@@ -200,7 +200,7 @@ fn open_and_run_node(
         state_backend: Arc::new(state_store.backend.clone()),
         ..SyncSetup::new(genesis.clone(), Arc::new(key.clone()))
     };
-    let base_state = open_latest_snapshot(&store.create_reader(), &state_store)?;
+    let (base_state, stored_states) = open_latest_snapshot(&store.create_reader(), &state_store)?;
     // A rollback needs peers too, and would discard blocks that they may lack. A retired node follows no newer snapshot.
     let can_wait = base_state.is_none() && !recovered.is_retired;
     let lacks_blocks = store.create_reader().get_first_contiguous_height() > 1;
@@ -212,12 +212,13 @@ fn open_and_run_node(
             match fetch_state(&pinned_config, sync_setup.clone(), &store.create_reader(), &recovered)? {
                 None if must_fetch => tracing::warn!(
                     "no peer has delivered a snapshot, and the stored blocks cannot rebuild the state; connect a peer that has \
-                     one, or restore snapshots/ and state/"
+                     one, or restore snapshots/ and state/ and restart"
                 ),
                 snapshot => break snapshot,
             }
         };
         if let Some(mut snapshot) = snapshot {
+            stored_states.remove_damaged(&store.create_reader(), &state_store)?;
             state_store.store_snapshot(&mut store, &mut snapshot)?;
             let (height, byte_count) = (snapshot.metadata.block.height(), snapshot.importer.count_bytes());
             tracing::info!(height, byte_count, "fetched a snapshot");
@@ -226,6 +227,7 @@ fn open_and_run_node(
         }
         tracing::warn!("no peer has delivered a snapshot; rebuilding the state from the genesis");
     }
+    stored_states.remove_damaged(&store.create_reader(), &state_store)?;
     let state = match recover_state(&config, &genesis, &store.create_reader(), &state_store, &recovered, base_state) {
         Err(error) if let Some(&UnreadableBlock(height)) = error.downcast_ref() => {
             tracing::warn!("{error:#}");

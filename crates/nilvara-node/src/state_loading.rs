@@ -49,8 +49,24 @@ fn is_damage(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(StoreError::Damaged(_)))
 }
 
-/// Returns the newest intact snapshot, and deletes the damaged ones above it.
-pub fn open_latest_snapshot(store: &StoreReader, state_store: &StateStore) -> anyhow::Result<Option<BaseState>> {
+/// What start-up has found of the snapshots' states. Dropping it deletes nothing.
+pub struct StoredStates(Vec<(String, Arc<DiskCheckpoint>)>);
+
+impl StoredStates {
+    /// Deletes the damaged snapshots and their states. The node must have another source of the state.
+    pub fn remove_damaged(self, store: &StoreReader, state_store: &StateStore) -> anyhow::Result<()> {
+        store.remove_damaged_snapshots()?;
+        retain_checkpoints(store, &self.0, state_store);
+        state_store.backend.clear_damage();
+        Ok(())
+    }
+}
+
+/// Returns the newest intact snapshot.
+pub fn open_latest_snapshot(
+    store: &StoreReader,
+    state_store: &StateStore,
+) -> anyhow::Result<(Option<BaseState>, StoredStates)> {
     let mut checkpoints = state_store.backend.list_checkpoints()?;
     checkpoints.retain(|(label, checkpoint)| {
         !state_store.closing_states.insert_state(label, PastState::new(checkpoint.clone()))
@@ -61,15 +77,13 @@ pub fn open_latest_snapshot(store: &StoreReader, state_store: &StateStore) -> an
     {
         match import_snapshot(&snapshot, &checkpoints, state_store) {
             Err(error) if is_damage(&error) => {
-                tracing::warn!(%error, "deleting a damaged snapshot");
-                store.discard_latest_snapshot()?;
+                tracing::warn!(%error, "skipping a damaged snapshot");
+                store.discard_latest_snapshot();
             }
             result => base_state = Some(result?),
         }
     }
-    retain_checkpoints(store, &checkpoints, state_store);
-    state_store.backend.clear_damage();
-    Ok(base_state)
+    Ok((base_state, StoredStates(checkpoints)))
 }
 
 /// Starts from the genesis if `base_state` is `None`.

@@ -272,9 +272,14 @@ impl StoreReader {
         self.snapshot_set.snapshots.read().clone()
     }
 
-    /// Deletes the latest snapshot after a read has found it damaged, so that the previous one takes its role.
-    pub fn discard_latest_snapshot(&self) -> Result<()> {
+    /// Skips the latest snapshot after a read has found it damaged, so that the previous one takes its role.
+    pub fn discard_latest_snapshot(&self) {
         self.snapshot_set.discard_latest()
+    }
+
+    /// Deletes the snapshots that start-up has skipped. Must precede the write of a new one.
+    pub fn remove_damaged_snapshots(&self) -> Result<()> {
+        self.snapshot_set.remove_unreadable_files()
     }
 
     pub fn get_snapshot(&self, height: u64) -> Option<Arc<Snapshot>> {

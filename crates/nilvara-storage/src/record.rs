@@ -80,7 +80,7 @@ fn compute_checksum(offset: u64, page: &[u8]) -> [u8; CHECKSUM_BYTES] {
 }
 
 pub struct RecordFile {
-    path: PathBuf,
+    pub path: PathBuf,
     file: File,
 }
 

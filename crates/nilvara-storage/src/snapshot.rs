@@ -99,6 +99,8 @@ pub struct SnapshotSet {
     replaced_snapshots: Mutex<Vec<Arc<Snapshot>>>,
     /// The heights of replaced snapshots. An entry outlives its snapshot.
     download_periods: Mutex<Vec<(u64, DownloadPeriod)>>,
+    /// The files that start-up could not read. They may be the only copy of the state, and readable at the next start.
+    unreadable_paths: Mutex<Vec<PathBuf>>,
 }
 
 impl SnapshotSet {
@@ -108,12 +110,13 @@ impl SnapshotSet {
             snapshots: RwLock::default(),
             replaced_snapshots: Mutex::default(),
             download_periods: Mutex::default(),
+            unreadable_paths: Mutex::default(),
         };
         for path in list_files(&set.directory, SNAPSHOT_EXTENSION)? {
             let snapshot = match Snapshot::open(&path) {
                 Err(error) if error.is_damage() => {
-                    tracing::warn!(%error, "deleting a damaged snapshot");
-                    remove_file(&path)?;
+                    tracing::warn!(%error, "skipping a damaged snapshot");
+                    set.unreadable_paths.lock().push(path);
                     continue;
                 }
                 snapshot => snapshot?,
@@ -178,8 +181,16 @@ impl SnapshotSet {
         self.remove_oldest(KEPT_SNAPSHOT_COUNT)
     }
 
-    pub fn discard_latest(&self) -> Result<()> {
-        self.snapshots.write().pop().map_or(Ok(()), |snapshot| snapshot.file.remove_file())
+    pub fn discard_latest(&self) {
+        let snapshot = self.snapshots.write().pop();
+        self.unreadable_paths.lock().extend(snapshot.map(|snapshot| snapshot.file.path.clone()));
+    }
+
+    pub fn remove_unreadable_files(&self) -> Result<()> {
+        self.unreadable_paths.lock().drain(..).try_for_each(|path| {
+            tracing::warn!("deleting the damaged snapshot {}", path.display());
+            remove_file(&path)
+        })
     }
 
     pub fn find_snapshot(&self, height: u64) -> Option<Arc<Snapshot>> {
