@@ -2,12 +2,13 @@
 
 import subprocess
 import sys
+import threading
 from typing import Any
 
 import pytest
 
 from devnet import Devnet, create_address
-from nilvara import Client, RequestError
+from nilvara import Client, RequestError, Transfer, Wallet
 from nilvara._http import Node
 
 # Prints the local port of a request in the child, and then in the parent.
@@ -42,15 +43,22 @@ print(future.result().is_final)
 """
 # Interrupts one keyed payment at several stages, and then completes it.
 CTRL_C_SCRIPT = """
-import signal, sys, threading
+import signal, sys, time
 from nilvara import Client, SecretKey, Transfer, Wallet
 signal.signal(signal.SIGALRM, signal.default_int_handler)
+# Python discards an interrupt that arrives in a finalizer, and reports it to this hook.
+discarded_errors = []
+sys.unraisablehook = discarded_errors.append
 wallet, transfer = Wallet(Client(sys.argv[1]), SecretKey.from_file(sys.argv[2])), Transfer(sys.argv[3], "USD", 1)
 for exponent in range(14):
+    discarded_errors.clear()
     try:
         signal.setitimer(signal.ITIMER_REAL, 1e-5 * 2**exponent)
         wallet.send_transfer(transfer, idempotency_key=sys.argv[3])
-        threading.Event().wait(1)  # Python discards an interrupt that arrives in a finalizer.
+        for _ in range(100):
+            time.sleep(0.01)
+        is_discarded = any(error.exc_type is KeyboardInterrupt for error in discarded_errors)
+        assert is_discarded, f"the SDK has suppressed the KeyboardInterrupt at exponent {exponent}"
     except KeyboardInterrupt:
         pass
 print(wallet.send_transfer(transfer, idempotency_key=sys.argv[3]).is_final)
@@ -87,6 +95,20 @@ def test_fork_and_ctrl_c_repeat_no_payment(
     recipient = create_address()
     assert run_script(script, devnet.urls[0], str(devnet.key_files[1]), recipient) == expected_output
     assert devnet.client.get_balances(recipient)["USD"] == expected_balance
+
+
+def test_ctrl_c_during_the_start_of_a_thread_ends_the_call(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupt_start(thread: threading.Thread) -> None:
+        """Fails like the `Event.wait` in `Thread.start`, if the interrupt precedes the reacquisition of its lock."""
+        monkeypatch.undo()
+        with (lock := threading.Lock()):
+            lock.release()
+            raise KeyboardInterrupt
+
+    wallet = Wallet(Client(devnet.urls[0]), devnet.keys[1])
+    monkeypatch.setattr(threading.Thread, "start", interrupt_start)
+    with pytest.raises(KeyboardInterrupt):
+        wallet.send_transfer(Transfer(create_address(), "USD", 1), idempotency_key="interrupted start")
 
 
 def test_worker_thread_outlives_the_main_thread(devnet: Devnet) -> None:

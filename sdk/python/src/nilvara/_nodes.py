@@ -2,6 +2,7 @@
 
 import math
 import random
+import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -54,19 +55,24 @@ def _start_call(call: Callable[[], T]) -> Future[T]:
         except Exception as error:
             future.set_exception(error)
 
-    try:
-        threading.Thread(target=run_call).start()
-    except RuntimeError:
-        # Python 3.12 starts no thread during the interpreter's shutdown.
+    if not _try_start_thread(threading.Thread(target=run_call)):
         run_call()
     return future
 
 
 def try_start_daemon(target: Callable[[], None]) -> bool:
+    return _try_start_thread(threading.Thread(target=target, name="nilvara", daemon=True))
+
+
+def _try_start_thread(thread: threading.Thread) -> bool:
+    """Returns False during the interpreter's shutdown, when Python 3.12 starts no thread."""
+    outer_error = sys.exc_info()[1]
     try:
-        threading.Thread(target=target, name="nilvara", daemon=True).start()
-    except RuntimeError:
-        # Python 3.12 starts no thread during the interpreter's shutdown.
+        thread.start()
+    except RuntimeError as error:
+        # A signal handler's exception in the `Event.wait` of `start` can cause "release unlocked lock".
+        if error.__context__ is not None and error.__context__ is not outer_error:
+            raise error.__context__ from None
         return False
     return True
 
