@@ -5,6 +5,7 @@
 
 mod checks {
     pub mod answers;
+    pub mod catch_up;
     pub mod chain;
     pub mod halting;
     pub mod monotonicity;
@@ -38,7 +39,8 @@ pub struct CheckOptions {
     /// The nodes that restarted with an old or empty disk. With `None` these are unknown, so a node that restarts
     /// below its final height and reports `syncing` causes a warning instead of a violation.
     pub replaced_disks: Option<Vec<usize>>,
-    /// After a power loss a node withholds its outcomes while it reports `syncing`. Its final height must still not fall.
+    /// After a power loss a node withholds its outcomes while it reports `syncing`, for up to 60 s after it can
+    /// catch up. Its final height must still not fall.
     pub has_power_losses: bool,
 }
 

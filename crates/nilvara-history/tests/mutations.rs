@@ -282,6 +282,37 @@ fn power_loss_excuses_a_withheld_outcome_but_no_lost_block() {
 }
 
 #[test]
+fn power_loss_excuses_a_withheld_outcome_for_60_seconds_after_the_node_can_catch_up() {
+    const SECOND_US: u64 = 1_000_000;
+    let create_event = |kind, seconds, node, fields| create_record(kind, seconds * SECOND_US, node, fields);
+    let create_outage = |seconds, node| create_event("unreachable", seconds, node, json!({}));
+    let create_fault =
+        |seconds, sides| create_event("fault", seconds, 0, json!({"sides": sides, "one_way": false, "delay_ms": 0}));
+    let create_status =
+        |seconds, node| create_event("node_status", seconds, node, json!({"final_height": 3, "final_hash": "h3"}));
+    let new_block = merge_fields(create_block(100 * SECOND_US, 4, &[]), json!({"node": 2}));
+    for (events, start_seconds) in [
+        (vec![], 0),
+        (vec![create_outage(10, 1), create_status(100, 1)], 100),
+        (vec![create_outage(10, 0), create_status(100, 0)], 100),
+        (vec![create_outage(10, 0), new_block], 100),
+        (vec![create_fault(10, json!([[0], [1]])), create_fault(100, json!([]))], 100),
+    ] {
+        for (seconds, expected) in [(59, 0), (61, 1)] {
+            let answer = json!({"id": "payment", "status": "unknown", "reason": "syncing"});
+            let mut fixture = Fixture::new();
+            let records = events.iter().cloned().chain([create_event("status", start_seconds + seconds, 1, answer)]);
+            let end_index = fixture.0.len() - 1;
+            fixture.0.splice(end_index..end_index, records.map(|record| ("event", record)));
+            let options = CheckOptions { replaced_disks: Some(Vec::new()), has_power_losses: true };
+            let report = check_history(fixture.to_text().as_bytes(), &options).unwrap();
+            let check = report.checks.iter().find(|check| check.name == "survives_restart").unwrap();
+            assert_eq!(check.violation_count, expected, "{seconds} s after {events:?}");
+        }
+    }
+}
+
+#[test]
 fn finality_during_a_partition_or_an_excess_delay_fails() {
     let mutate_fault = |fields| mutate_record("heal", json!({"time_us": 300})).set_fields("partition", fields);
     mutate_fault(json!({})).assert_failures(&["finality_withheld"]);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use foldhash::{HashMap, HashSet};
 
 use crate::CheckOptions;
+use crate::checks::catch_up::{CATCH_UP_TIMEOUT, CatchUpTimeline};
 use crate::checks::chain::Chain;
 use crate::history::{Answer, HeightRead, History, State};
 use crate::report::Check;
@@ -52,6 +53,7 @@ pub fn check_monotonicity(history: &History, chain: &Chain, options: &CheckOptio
     let mut examined_outages = HashSet::default();
     let inferred_reads: Vec<_> =
         history.answers.iter().filter_map(|answer| infer_height_read(history, chain, answer)).collect();
+    let catch_up = options.has_power_losses.then(|| CatchUpTimeline::new(history, &inferred_reads));
     let stated_reads = history.height_reads.iter().map(|read| (read, false));
     for (read, is_withheld) in stated_reads.chain(inferred_reads.iter().map(|read| (read, read.may_be_syncing))) {
         let (line, node, height) = (read.line, read.request.node, read.max_final_height);
@@ -70,9 +72,13 @@ pub fn check_monotonicity(history: &History, chain: &Chain, options: &CheckOptio
         );
         match &options.replaced_disks {
             _ if last_outage.is_none() => reversal.add_violation(message),
-            _ if is_withheld && options.has_power_losses => restart.add_evidence("outcomes_withheld_after_outage", 1),
+            _ if is_withheld && catch_up.as_ref().is_some_and(|timeline| !timeline.is_overdue(read.request)) => {
+                restart.add_evidence("outcomes_withheld_after_outage", 1)
+            }
             _ if !read.may_be_syncing => restart.add_violation(format!("{message}, and does not report `syncing`")),
             Some(nodes) if nodes.contains(&node) => restart.add_evidence("reads_from_replaced_disks", 1),
+            Some(_) if is_withheld && catch_up.is_some() => restart
+                .add_violation(format!("{message}, and is `syncing` {CATCH_UP_TIMEOUT:?} after it could catch up")),
             Some(_) => restart.add_violation(format!("{message}, although its disk is intact")),
             None => restart.add_warning(format!("{message}; this is data loss unless its disk was replaced")),
         }
