@@ -1,12 +1,15 @@
 """A single founder on a container's layer, ramfs, a full disk and after a power loss, and a mounted output file."""
 
 import os
+import select
 import shutil
 import socket
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import pytest
 import urllib3
@@ -112,6 +115,47 @@ def test_node_restarts_after_a_full_disk_although_its_binary_was_deleted(tmp_pat
         (tmp_path / "data/filler").unlink()
         wait_until(lambda: process.poll() is not None or fetch_signing(url))
         assert process.poll() is None
+
+
+def free_space_during_shutdown(url: str, filler_file: Path) -> bool:
+    """Fills the disk until the node stops. Returns whether `filler_file` was deleted before the API had closed."""
+    api_address = urlsplit(url).netloc
+    with (
+        closing(HTTPConnection(api_address, timeout=60)) as blocking_connection,
+        closing(HTTPConnection(api_address, timeout=60)) as idle_connection,
+    ):
+        # A request without its body delays the shutdown by 2 s, whereas an idle connection closes at its start.
+        headers = {"Content-Type": "application/json", "Content-Length": "1"}
+        blocking_connection.request("POST", "/v1/transactions", headers=headers)
+        idle_connection.request("GET", "/v1/status")
+        idle_connection.getresponse().read()
+        with filler_file.open("wb", buffering=0) as file:
+
+            def is_stopping() -> bool:
+                with suppress(OSError):
+                    file.write(bytes(64 << 20))
+                return bool(select.select([idle_connection.sock], [], [], 0)[0])
+
+            wait_until(is_stopping)
+        filler_file.unlink()
+        is_blocked = not select.select([blocking_connection.sock], [], [], 0)[0]
+        select.select([blocking_connection.sock], [], [], 60)
+        return is_blocked
+
+
+def test_node_restarts_if_space_returns_during_its_shutdown(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        mount_file_system(stack, "tmpfs", "size=64m", tmp_path / "data")
+        url = found_network(tmp_path)
+        process = start_process(stack, [BINARY, "node", "--config", str(tmp_path / "node.toml")])
+        wait_until(lambda: fetch_signing(url))
+        for _ in range(5):
+            is_race_forced = free_space_during_shutdown(url, tmp_path / "data/filler")
+            wait_until(lambda: process.poll() is not None or fetch_signing(url))
+            assert process.poll() is None
+            if is_race_forced:
+                return
+        pytest.fail("the API closed before the deletion of the filler file in all 5 attempts")
 
 
 def test_start_makes_a_restored_directory_durable(tmp_path: Path) -> None:
