@@ -99,3 +99,46 @@ An independent, model-run check read every change that removed a line of a test,
 | The load's test of an unanswered request, and `check_instructions.py` | An unavailable node instead of a late one; a hold that has expired by the reported height is no success | Both are new since that commit, and follow the corrected rules |
 
 The other changes, up to `ef16e314`, follow renamed functions and new fields.
+
+## Changes before `1e56fed8` that nobody else had checked
+
+An independent, model-run check, on a shared machine with load averages of 55 to 236.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `every_attack_acts_…` | Runs to 200 s instead of 180 | As strict: the load, seed and limit are the same, and no transfer may stay pending |
+| `check_instructions.py` (c09d14da) | A rejected void counts as exit code 3 | Right: it says nothing about the instruction. Its outcome is still compared with the chain, and the call is repeated until its exit code is too |
+| The same | The funding is repeated for 240 s | Looser, because it repeated after every failure. Now only after exit code 3. The script was not run again |
+| `random-operations` (6c15ea60) | A slow link of 50 Mbit/s instead of 5, at 1,000 transfers/s | Looser. Restored. Seeds 0 and 1 pass on four nodes at that rate, and seed 0 draws the slow link twice. Eight nodes were not tried |
+| The test of Ctrl-C (dbbc2fc7) | Went on after a lost interrupt | Looser. It now excuses only one that Python reports as discarded, and [found a bug](bugs/python-thread-start-suppresses-ctrl-c.md) |
+| `the_history_of_served_accounts_…` (cf1879a1) | Waits for an extract of every pack | Stricter: it compares the ranges, and keeps its assertions |
+| `signing_records_have_one_encoding` (52750295) | Accepted NaN in the rates of format 6 | Looser without need, because the decoder refuses NaN. Restored, and passes 5 million mutations |
+| The ledger's model | No secondary ids in long-lived batches | Narrower. They have a workload of their own, with every assertion except that a cell was removed, which none of its first 60 seeds reaches |
+| `check_promises.py` | Pauses the attacker during one partition | Right: a node that gets certified blocks from the attacker is not cut off. The assertion is unchanged, and the old case follows under all other checks |
+| `check_operations.py` | Waits for the signers before it reads `is_disk_trusted` | As strict: it reads the engine's first value, and fails after a timeout |
+| A restored node after a departure | The rate is approved before the restore | Narrower. The old order is back as the expected failure `a_rate_that_is_approved_after_the_restore_lets_the_node_resume` |
+| Retired nodes | One test replaced four | The command that they tested is deleted. fdad6c21 has added the missing catch-up, as an expected failure |
+| The observer's reference rate | 520 s instead of 150 | Follows the new rule. At 150 s the observer still has 512 and the miners 478, which errs on the safe side. Not restored |
+| `test_sync_source_crash.py` | Skipped itself after three unsuitable setups | It now fails after six. The first setup sufficed in 8 of 8 runs, of which four shared two cores |
+| A restart after a full disk (1e56fed8) | Had no test | `test_node_restarts_if_space_returns_during_its_shutdown` delays the shutdown with an open request. It failed 3 of 3 runs without the fix, and passed 11 of 11 with it |
+| `check-history --power-losses` | Excused `syncing` for ever | The limit is 60 s, the fault suite's time for a recovery. It starts once the node is back, no network fault is active, and all nodes are back or a new height is final. `test_replay.py` passes |
+
+## Tests changed since `1e56fed8`
+
+The same check read every changed line of an existing test, fixture or checker. No test was deleted, and none became an expected failure.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_silent_node_gets_only_the_first_request…` | 2 to 4 connections instead of 2 | Looser: a second request could pass for the probe. Each client must now open exactly two, and later requests none |
+| `sequence_and_expiry_come_from_a_node_…` | Only block version 4 | Narrower than the product. It now runs both versions |
+| The ledger's model | Version 5 above height 20 | Narrower: version 4 no longer reached the end of a payment window. Both workloads run |
+| Clients' and the gateway's tests of `queued`, `rejected` and `expired`, and dry runs | Blocks become final during the call | The same assertions. Those answers now need a new final block |
+| `concurrent_calls_share_…`, `a_trade_binds_until_…`, the statement of a batch, `total_confirms_…`, `output_references_stay_text` | New expectations | Right: each old one was the fixed bug. Every old input remains |
+| `a_joined_node_answers_…` | No `timestamp_ms` without the block | As strict: the field is new |
+| Signing of drafts, in both SDKs, the command line and scripts | Needs a node or `--offline` | The same assertions. Plain transfers are still signed without either |
+| `a_change_of_keys_voids_…` | The second policy change is a plain transaction | As strict: version 5 rejects the old form, which has its own test |
+| `votes_with_false_timestamps_…` | Shifts the votes' clock directly | The same fault and limits |
+| Block versions in `ledger_time.rs`, `upgrade.rs`, `test_parameters.py` and `test_fee_change.py` | Name version 4, or rise by one | As strict. Engine tests now run version 5, and the simulator 4 |
+| `restored_nodes_recover_…_far_above_the_committed_block` | No longer an expected failure | Stricter |
+| `a_damaged_deleted_or_foreign_index_is_rebuilt`, and a trade without `--binding` | Renames the directory; exits with 4 | As strict |
+| The history checker, the model of recovery and the sync driver | New rules and effects | The earlier cases are unchanged |

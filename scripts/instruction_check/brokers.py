@@ -171,9 +171,15 @@ class Brokers(Caller):
     def _fund_account(self, account: Account, amount: int, asset: str) -> None:
         command = ["transfer", "--key", "devnet/account-keys/0.key", "--to", account.address, "--amount", amount]
         command += ["--asset", asset, "--idempotency-key", f"{account.key_file.stem}-{asset}"]
-        # The command exits with 3 at once while no node runs.
-        is_final = wait_until(lambda: self.network.run_command(*command, "--devnet", "devnet").returncode == 0, 240)
-        if not is_final:
+
+        def try_funding() -> bool:
+            result = self.network.run_command(*command, "--devnet", "devnet")
+            # The command exits with 3 at once while no node runs.
+            if result.returncode != 3:
+                result.check_returncode()
+            return result.returncode == 0
+
+        if not wait_until(try_funding, 240):
             raise TimeoutError(f"`{command}` has not succeeded within 240 s")
 
     def _record_intent(self, name: str, sender: Account, is_certain: bool) -> None:

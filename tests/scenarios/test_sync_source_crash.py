@@ -13,7 +13,7 @@ from devnet import BINARY, wait_until
 
 # A replay fetches the proofs of two ranges ahead of their blocks. A range ends after 128 heights, or with its epoch.
 EPOCH_LENGTH = 112
-MAX_SETUP_COUNT = 3
+MAX_SETUP_COUNT = 6
 
 
 def fetch_height(node: Node, field: str) -> int:
@@ -91,7 +91,7 @@ def test_finality_resumes_without_the_sync_source(tmp_path_factory: pytest.TempP
                 break
             stack.close()
         else:
-            pytest.skip(f"none of {MAX_SETUP_COUNT} setups interrupted a replay across the epoch boundary")
+            pytest.fail(f"none of {MAX_SETUP_COUNT} setups interrupted a replay across the epoch boundary")
         lagging, signers, proven_height = setup
         # Every quorum of these three includes `lagging`.
         quorum = [lagging, *signers[:2]]

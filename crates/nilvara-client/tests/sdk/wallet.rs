@@ -168,19 +168,24 @@ async fn stricter_risk_is_awaited_unless_it_is_unreachable() {
 
 #[tokio::test]
 async fn sequence_and_expiry_come_from_a_node_that_has_caught_up() {
-    let node = TestNode::start();
-    node.set_block_version(4);
-    node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::Syncing));
-    let client = nilvara_client::Client::new([node.url()], node.genesis().clone()).unwrap();
-    let finish_sync = async {
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
-        node.update_consensus(|status| status.withheld_reason = None);
-    };
-    let address = derive_address(0);
-    let (account, expiry_height, ()) =
-        tokio::join!(client.get_account(&address), client.compute_expiry_height(Duration::ZERO), finish_sync);
-    assert_eq!((account.unwrap().lanes.len(), expiry_height.unwrap()), (1, 1));
+    for version in [4, 5] {
+        let node = TestNode::start();
+        node.set_block_version(version);
+        node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::Syncing));
+        let client = nilvara_client::Client::new([node.url()], node.genesis().clone()).unwrap();
+        let finish_sync = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            node.advance_ledger_time(Duration::from_secs(3_600));
+            let executed = node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
+            node.update_consensus(|status| status.withheld_reason = None);
+            executed.block.header().timestamp_ms
+        };
+        let address = derive_address(0);
+        let (account, expiry_height, time_ms) =
+            tokio::join!(client.get_account(&address), client.compute_expiry_height(Duration::ZERO), finish_sync);
+        let expected = if version == 4 { 1 } else { time_ms + nilvara_types::EXPIRY_TIME_FLAG };
+        assert_eq!((account.unwrap().lanes.len(), expiry_height.unwrap()), (1, expected), "version {version}");
+    }
 }
 
 #[tokio::test]
@@ -201,16 +206,28 @@ async fn identical_payments_through_disconnected_nodes_never_share_an_outcome() 
 
 #[tokio::test]
 async fn a_silent_node_gets_only_the_first_request_and_a_probe() {
-    let (node, listener) = (TestNode::start(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let urls = [format!("http://{}", listener.local_addr().unwrap()), node.url()];
-    for client in [Client::connect(&urls).await, Client::new(&urls, node.genesis().clone())].map(Result::unwrap) {
+    let node = TestNode::start();
+    for has_genesis in [false, true] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = [format!("http://{}", listener.local_addr().unwrap()), node.url()];
+        let client =
+            if has_genesis { Client::new(&urls, node.genesis().clone()) } else { Client::connect(&urls).await }
+                .unwrap();
+        if has_genesis {
+            client.get_status().await.unwrap();
+        }
+        // The first request, and the probe for a halt.
+        let accept_connections = async { [listener.accept().await.unwrap(), listener.accept().await.unwrap()] };
+        let _connections = tokio::time::timeout(WAIT.timeout, accept_connections).await.unwrap();
         for _ in 0..2 {
             client.get_status().await.unwrap();
         }
+        assert_eq!(
+            listener.into_std().unwrap().incoming().map_while(Result::ok).count(),
+            0,
+            "has_genesis {has_genesis}"
+        );
     }
-    listener.set_nonblocking(true).unwrap();
-    // Each client also sends one probe for a halt, for which no request waits.
-    assert!(matches!(listener.incoming().map_while(Result::ok).count(), 2..=4));
 }
 
 #[tokio::test]

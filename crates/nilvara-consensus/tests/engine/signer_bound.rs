@@ -406,6 +406,18 @@ fn an_approved_rate_lets_a_restored_node_resume_after_a_departure() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_rate_that_is_approved_after_the_restore_lets_the_node_resume() {
+    let mut cluster = restore_node_after_departure([17, 16, 16], 0, false);
+    assert!(!cluster.get_status(0).signing.is_signing);
+    approve_rate(&mut cluster, 0..3, 8.0 * 49.0);
+    cluster.run_seconds(120.0);
+    let signing = cluster.get_status(0).signing;
+    assert!(signing.is_signing, "known issue: the change needs final blocks, which need the restored node");
+    assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
+}
+
+#[test]
 fn an_approved_rate_does_not_exempt_a_reporting_key_with_a_third() {
     let signing = restore_node_after_departure([17, 16, 16], 1, true).get_status(1).signing;
     assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");

@@ -154,13 +154,12 @@ fn signing_records_have_one_encoding() {
     let samples = [basis, current_basis, Vec::new()].map(|basis| [basis, sample.clone()].concat());
     fuzz_decoder("signing state", Format::Binary, &samples, |bytes| {
         let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
-        // Format 6 with its unused rates as integers, because they may be NaN.
         type Basis = (
             u8,
             [u64; 2],
-            ([u64; 2], Option<[u64; 2]>),
+            ([f64; 2], Option<[f64; 2]>),
             u8,
-            (Vec<[u32; 3]>, u64, Option<(u64, u128)>),
+            (Vec<[f32; 3]>, u64, Option<(u64, u128)>),
             Vec<(u64, f64)>,
             Option<u64>,
         );

@@ -24,8 +24,8 @@ const STEP_COUNT: usize = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A wrong checksum in the state ends the process, and the service manager starts it again.
 const MAX_START_COUNT: usize = 3;
-/// A slow link has this many kbit/s per transfer/s. The download of a short history then takes seconds.
-const SLOW_LINK_KILOBITS: f64 = 50.0;
+/// Makes the download of a short history take seconds.
+const SLOW_LINK_RATE: &str = "5Mbit";
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -75,7 +75,7 @@ impl Operator<'_> {
             match step {
                 Step::Faults => random::inject_overlapping_faults(self.harness, 4).await?,
                 Step::Outage => self.isolate_node(node, 60.0).await?,
-                Step::DiskReplacement => self.replace_disks(rate).await?,
+                Step::DiskReplacement => self.replace_disks().await?,
                 Step::Damage => self.restart_with_damage(node).await?,
                 Step::Deletion => {
                     self.harness.delete_derived_files(node);
@@ -156,7 +156,7 @@ impl Operator<'_> {
     }
 
     /// Erases or restores several disks in turn. Each node may sync over a slow link, and a fault may interrupt that.
-    async fn replace_disks(&mut self, transfer_rate: f64) -> Result<()> {
+    async fn replace_disks(&mut self) -> Result<()> {
         let count = self.harness.random.random_range(1..=3);
         let (nodes, _) = self.harness.split_nodes(count);
         self.harness.back_up_running_nodes(&nodes).await?;
@@ -171,8 +171,7 @@ impl Operator<'_> {
                 fs::remove_dir_all(self.harness.get_backup_directory(node))?;
             }
             if self.harness.has_proxy() && self.harness.random.random() {
-                let rate =
-                    format!("{}kbit", SLOW_LINK_KILOBITS * transfer_rate).parse().expect("the text is a bit rate");
+                let rate = SLOW_LINK_RATE.parse().expect("the text is a bit rate");
                 self.harness.apply_fault(Fault::Bandwidth { rate, nodes: vec![NodeSet(vec![node])] })?;
             }
             self.harness.restart_nodes(&[node], &[]).await?;

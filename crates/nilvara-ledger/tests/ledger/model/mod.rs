@@ -26,8 +26,16 @@ struct ModelBlock {
     state: ModelState,
 }
 
+#[derive(Clone, Copy)]
+struct Workload {
+    /// The block version above height 20.
+    last_version: u8,
+    has_long_lived_secondary_ids: bool,
+}
+
 struct Simulation {
     rng: ChaCha8Rng,
+    workload: Workload,
     /// Builds every block.
     leader: Chain,
     /// Checks every block.
@@ -48,7 +56,7 @@ fn generate_asset(rng: &mut ChaCha8Rng) -> Asset {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, workload: Workload) -> Self {
         let balances =
             (0..4).flat_map(|account| [(account, NATIVE_ASSET, 6_000), (account, USD, 1_000), (account, EUR, 1_000)]);
         let balances = balances.chain([(ISSUER, NATIVE_ASSET, 1_000_000)]);
@@ -59,6 +67,7 @@ impl Simulation {
         }
         Self {
             rng: ChaCha8Rng::seed_from_u64(seed),
+            workload,
             leader: setup.create_chain(),
             validator: setup.create_ledger().unwrap(),
             follower: setup.create_ledger().unwrap(),
@@ -136,7 +145,7 @@ impl Simulation {
             payment.deadline_ms = Some(1_000 * (height + rng.random_range(0..5) - 1));
         }
         // Secondary ids are also the ids of other batches.
-        if !batch.is_long_lived && rng.random_bool(0.3) {
+        if (!batch.is_long_lived || self.workload.has_long_lived_secondary_ids) && rng.random_bool(0.3) {
             batch.payments[0].secondary_id = Some(create_payment((first_id + 3) % PAYMENT_ID_COUNT, Action::Cancel).id);
         }
         let fee_payer_signers = Vec::from_iter(fee_payer.map(|account| state.find_signer_index(account)));
@@ -211,7 +220,8 @@ impl Simulation {
     fn add_block(&mut self, parent_index: usize, miners: &[PublicKey], selection: Selection) {
         let ModelBlock { block: parent, mut state, .. } = self.blocks[parent_index].clone();
         self.leader.version = match parent.header().version {
-            4.. => 4 + u8::from(parent.height() >= 20),
+            4.. if parent.height() >= 20 => self.workload.last_version,
+            4.. => 4,
             _ => 3 + u8::from(self.rng.random_bool(0.3)),
         };
         let (block, payload) = self.leader.propose_on(&parent, miners, selection);
@@ -338,10 +348,23 @@ impl Simulation {
 
 #[test]
 fn ledger_matches_the_model_on_random_block_trees() {
+    for last_version in [4, 5] {
+        let removal_count = compare_with_model(Workload { last_version, has_long_lived_secondary_ids: false });
+        assert!(removal_count > 0, "last_version {last_version}");
+    }
+}
+
+#[test]
+fn ledger_matches_the_model_with_secondary_ids_in_long_lived_batches() {
+    compare_with_model(Workload { last_version: 5, has_long_lived_secondary_ids: true });
+}
+
+/// Returns the number of removed balance cells.
+fn compare_with_model(workload: Workload) -> u64 {
     let (mut outcomes, mut payment_outcomes, mut issuing_seed_count) = (HashSet::new(), HashSet::new(), 0);
     let mut removal_count = 0;
     for seed in 0..30 {
-        let mut simulation = Simulation::new(seed);
+        let mut simulation = Simulation::new(seed, workload);
         for step in 1..500 {
             (0..4).for_each(|_| simulation.probe_batch());
             match simulation.rng.random_range(0..20) {
@@ -369,5 +392,6 @@ fn ledger_matches_the_model_on_random_block_trees() {
             "{outcome:?}"
         );
     }
-    assert!(issuing_seed_count >= 10 && removal_count > 0);
+    assert!(issuing_seed_count >= 10);
+    removal_count
 }
