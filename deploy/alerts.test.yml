@@ -62,3 +62,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, signer: nv1large}
             exp_annotations: {summary: "Signer nv1large has 25% of the weight and does not sign"}
+  # One node is in a crash loop, and another restarts twice.
+  - interval: 20s
+    input_series:
+      - {series: 'up{job="nilvara",instance="looping"}', values: 1 1 0 1 1 0 1 1 0 1 1 0 1}
+      - {series: 'nilvara_finality_withheld{instance="looping",reason="syncing"}', values: 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1}
+      - {series: 'up{job="nilvara",instance="healthy"}', values: 1 1 0 1 1 1 1 1 0 1 1 1 1}
+      - {series: 'nilvara_finality_withheld{instance="healthy",reason="syncing"}', values: 0 0 stale 1 0 0 0 0 stale 1 0 0 0}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="NilvaraNodeRestarting",instance="looping"}', value: 1}
+          - {labels: '{alertname="NilvaraFinalityWithheld",instance="looping"}', value: 1}

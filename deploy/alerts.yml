@@ -15,8 +15,13 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The node does not answer"}
+      - alert: NilvaraNodeRestarting
+        expr: changes(up{job="nilvara"}[5m]) > 5
+        labels: {severity: critical}
+        annotations: {summary: "The node stops answering again and again, as in a crash loop"}
       - alert: NilvaraFinalityWithheld
-        expr: max without (reason) (nilvara_finality_withheld) == 1
+        # A failed scrape marks the series stale, which would reset `for`.
+        expr: max without (reason) (last_over_time(nilvara_finality_withheld[2m])) == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Transfers stay pending; /v1/ready gives the reason"}
