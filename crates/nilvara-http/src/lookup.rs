@@ -27,6 +27,8 @@ const MAX_SEARCHED_UNKNOWN_COUNT: usize = 16;
 #[derive(Clone)]
 pub enum Record {
     Unknown(Reason),
+    /// An old block that the node may still fetch can contain the transaction.
+    AwaitingHistory,
     Mistyped {
         similar_id: Option<TransactionId>,
     },
@@ -58,6 +60,7 @@ impl Record {
     pub fn into_status(self, context: &Context, id: TransactionId) -> TransactionStatus {
         match self.hide_unreportable(context) {
             Self::Unknown(reason) => TransactionStatus::without_outcome(id, Status::Unknown, reason),
+            Self::AwaitingHistory => TransactionStatus::without_outcome(id, Status::Unknown, Reason::Syncing),
             Self::Mistyped { similar_id } => TransactionStatus {
                 error: Some(create_mistyped_error(&id, similar_id)),
                 ..TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen)
@@ -91,7 +94,7 @@ impl Record {
             {
                 context.create_unavailable_error()
             }
-            Self::Unknown(Reason::HistoryUnavailable) => {
+            Self::Unknown(Reason::HistoryUnavailable) | Self::AwaitingHistory => {
                 context.create_history_error("every block that may contain this transaction")
             }
             _ => {
@@ -261,6 +264,7 @@ fn read_outcome(context: &Context, id: &TransactionId, was_held: bool) -> Result
         let reason = match last_missing_height {
             height if context.is_withdrawn(height) => context.get_withdrawal_reason(),
             height if height > context.get_final_height() => Reason::Syncing,
+            _ if context.may_fetch_history() => return Ok(Some(Record::AwaitingHistory)),
             _ => return Ok(Some(Record::Unknown(Reason::HistoryUnavailable))),
         };
         return Ok(Some(if was_held {

@@ -25,6 +25,8 @@ pub type Skips = SmallVec<[bool; 16]>;
 /// What a block at `height` knows about payment ids.
 struct PaymentMemory<'a, R> {
     state: &'a R,
+    /// The state at `max_outcome_height`, unless it has no open instruction.
+    instruction_state: Option<&'a R>,
     window: &'a PaymentWindow,
     globals: &'a Globals,
     height: u64,
@@ -43,9 +45,9 @@ impl<R: StateReader> PaymentMemory<'_, R> {
             return Err(outdated);
         }
         // A batch with a later checked height may follow a resolution that this state lacks.
-        let may_be_open = self.globals.instructions.open_count > 0 && checked_height <= max_outcome_height;
+        let instruction_state = self.instruction_state.filter(|_| checked_height <= max_outcome_height);
         let is_open = |payment: &Payment| {
-            let open = self.state.find_instruction_by_id(&batch.sender, &payment.id);
+            let open = instruction_state.and_then(|state| state.find_instruction_by_id(&batch.sender, &payment.id));
             open.is_some_and(|open| open.height <= max_outcome_height && !open.is_cancelled_by(payment))
         };
         let mut find_record = |id: PaymentId| {
@@ -61,7 +63,7 @@ impl<R: StateReader> PaymentMemory<'_, R> {
                 last_height =
                     last_height.max(Some(record.last_outcome_height).filter(|&height| height <= max_outcome_height));
             }
-            Ok(last_height > Some(checked_height) || (may_be_open && is_open(payment)))
+            Ok(last_height > Some(checked_height) || is_open(payment))
         };
         let skips = batch.payments.iter().map(&mut is_skipped).collect::<Result<Skips, _>>()?;
         if !skips.contains(&false) || (batch.is_atomic && skips.contains(&true)) {
@@ -81,7 +83,13 @@ impl Tip {
         max_outcome_height: u64,
     ) -> Result<(), WindowError> {
         let (state, globals) = (&tables.view_state(Some(self)), &self.globals);
-        let memory = PaymentMemory { state, window: &self.window, globals, height, max_outcome_height };
+        // The tip lacks an instruction that a tentative block has resolved.
+        let tip = Some(self).filter(|_| max_outcome_height > tables.final_height);
+        let open_count = tip.map_or(&tables.globals, |_| globals).instructions.open_count;
+        let instruction_state = &tables.view_state(tip);
+        let instruction_state = (open_count > 0).then_some(instruction_state);
+        let memory =
+            PaymentMemory { state, instruction_state, window: &self.window, globals, height, max_outcome_height };
         memory.list_skips(batch, |expiry_ms| expiry_ms < tables.final_time_ms).map(drop)
     }
 }
@@ -106,7 +114,9 @@ impl DeltaWriter<'_> {
         is_past: impl FnMut(u64) -> bool,
     ) -> Result<Skips, WindowError> {
         let (window, globals) = (&self.tip.window, &self.globals);
-        PaymentMemory { state: self, window, globals, height, max_outcome_height: height }.list_skips(batch, is_past)
+        let instruction_state = (globals.instructions.open_count > 0).then_some(self);
+        PaymentMemory { state: self, instruction_state, window, globals, height, max_outcome_height: height }
+            .list_skips(batch, is_past)
     }
 
     /// Compares with the checked height of `batch`, which has passed [`Self::list_skips`]. An open instruction counts at any height.

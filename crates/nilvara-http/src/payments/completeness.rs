@@ -25,6 +25,8 @@ pub struct AccountIndex {
     pub checked_height: u64,
     /// Set if the absence of a settlement proves nothing, whatever the index holds.
     pub unknown_reason: Option<Reason>,
+    /// Whether `unknown_reason` only means that blocks above `checked_height` may exist.
+    pub is_only_behind: bool,
     /// The reason to report if the index lacks entries.
     pub incomplete_reason: Reason,
     pub ledger: OutcomeState,
@@ -49,17 +51,18 @@ impl AccountIndex {
         let is_behind = checked_height != ledger.final_height
             || ledger.last_legacy_height.is_none()
             || from_height.is_some_and(|height| height > checked_height + 1);
+        let lacks_predecessor = from_height.is_none() && context.backend.genesis().find_predecessor_hash().is_some();
         let unknown_reason = if is_behind || context.check_current().is_err() {
             Some(context.get_withdrawal_reason())
         } else {
-            let lacks_predecessor =
-                from_height.is_none() && context.backend.genesis().find_predecessor_hash().is_some();
             lacks_predecessor.then_some(Reason::HistoryUnavailable)
         };
+        let is_only_behind =
+            !lacks_predecessor && ledger.last_legacy_height.is_some() && context.get_conflict_height().is_none();
         let may_arrive = is_filling_gaps || context.may_fetch_history();
         let incomplete_reason = if may_arrive { Reason::Syncing } else { Reason::HistoryUnavailable };
         let first_height = from_height.unwrap_or(1).max(1);
-        Self { account, view, checked_height, unknown_reason, incomplete_reason, ledger, first_height }
+        Self { account, view, checked_height, unknown_reason, is_only_behind, incomplete_reason, ledger, first_height }
     }
 
     /// Fetches the account if the index lacks any of its batches, or if `lacks_plain` holds.

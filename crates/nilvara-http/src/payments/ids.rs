@@ -222,14 +222,23 @@ fn read_records(
             return read_outcome(OutcomeEntry { queuing_id, ..entry }, false);
         }
         let lacks_lane = || !index.has_retired_lane(context, select_retired_lane(id));
-        if let Some(reason) = unknown_reason.or_else(|| lacks_lane().then_some(index.incomplete_reason)) {
-            return Ok(Record::Unknown(reason));
-        }
+        let unknown_reason = unknown_reason.or_else(|| lacks_lane().then_some(index.incomplete_reason));
         let outcome_height = entry.map_or(0, |entry| entry.location.height);
         // No attempt can settle beside an open instruction.
         let is_awaited = after_height.is_some_and(|height| outcome_height > height)
             || entry.is_some_and(|entry| entry.outcome == Outcome::Queued);
-        match (select_attempt(id, attempts, outcome_height).filter(|_| !is_awaited), entry) {
+        let attempt = select_attempt(id, attempts, outcome_height).filter(|_| !is_awaited);
+        if let Some(reason) = unknown_reason {
+            // A node that is behind reports its attempt, if the index has all that the attempt's signer has checked.
+            let is_checked = |attempt: &PendingTransaction| {
+                attempt.transaction.as_batch().is_some_and(|batch| batch.checked_height <= index.checked_height)
+                    && index.is_only_behind
+                    && index.has_all_batches()
+                    && !lacks_lane()
+            };
+            return Ok(attempt.filter(is_checked).map_or(Record::Unknown(reason), Record::Pending));
+        }
+        match (attempt, entry) {
             (Some(attempt), _) => Ok(Record::Pending(attempt)),
             (None, Some(entry)) if entry.outcome == Outcome::Queued => {
                 // The index lacks the block that has just resolved it.

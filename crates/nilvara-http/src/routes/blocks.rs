@@ -110,7 +110,7 @@ fn find_block(context: &Context, height: u64) -> Result<(Arc<Block>, Option<Bloc
     }
     // The store also has the blocks that are not reported yet, and those that a halt has withdrawn.
     let lookup = context.backend.store().read_block(height)?;
-    let create_error = || HttpError::from_not_reached(format!("this node has no block at height {height} yet"));
+    let create_error = || context.create_not_final_error(format!("this node has no block at height {height} yet"));
     Ok((lookup.into_option().ok_or_else(create_error)?, None))
 }
 

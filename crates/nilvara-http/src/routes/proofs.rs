@@ -60,8 +60,12 @@ pub async fn get_epoch_proof(State(context): SharedContext, Path(epoch): Path<u6
     (status = "default", body = ErrorResponse),
 ))]
 pub async fn get_state_proof(State(context): SharedContext, Path(epoch): Path<u64>) -> Result<Json<StateProofView>> {
+    let has_ended = epoch < context.get_final_height() / context.backend.genesis().parameters.epoch_length;
     let proof = context.run_blocking(Pool::Scans, move |context| find_state_proof(context, epoch)).await?;
-    let create_error = || HttpError::new(ErrorCode::NotFound, format!("this node has no chain state of epoch {epoch}"));
+    let create_error = || match format!("this node has no chain state of epoch {epoch}") {
+        message if has_ended => HttpError::new(ErrorCode::NotFound, message),
+        message => context.create_not_final_error(message),
+    };
     Ok(Json(StateProofView { epoch, proof: Encoded(proof.ok_or_else(create_error)?) }))
 }
 

@@ -269,7 +269,7 @@ impl Submission {
         let is_unknown = match self.record {
             // The transaction may have settled in a missing block, so a refusal must not state that it is outdated. A plain one
             // has consumed its sequence number, whereas a batch may still be valid and meet another refusal.
-            Record::Unknown(Reason::HistoryUnavailable) => {
+            Record::Unknown(Reason::HistoryUnavailable) | Record::AwaitingHistory => {
                 use AdmissionError::{OutdatedBatch, OutdatedFee, PaymentsDecided};
                 let is_outdated = matches!(
                     self.error,

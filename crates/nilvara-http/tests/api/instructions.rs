@@ -207,3 +207,16 @@ async fn an_invalid_set_and_a_submitted_resolution_are_refused_with_their_cause(
     node.finalize_mempool();
     assert_eq!(read_states(&client, 0, &[0]).await, ["final"]);
 }
+
+#[tokio::test]
+async fn a_resent_batch_stays_final_while_a_tentative_block_resolves_the_hold_of_a_skipped_payment() {
+    let (node, client) = start_node();
+    queue_instructions(&node);
+    let batch = [node.sign_batch(0, 2, vec![pay(9, 1), create_payment(1, Action::Cancel)])];
+    node.finalize_transactions(&batch);
+    let decision = Decision { sender: derive_address(0), payment_id: derive_id(1), posted_amount: 30 };
+    let post = [node.sign_batch(1, 3, vec![create_payment(4, Action::Decide(decision))])];
+    assert_eq!(node.propose_block(nilvara_ledger::Selection::Given(&post)).payload.len(), 2);
+    assert_eq!(client.submit_transactions(&batch).await.unwrap()[0].status, Status::Final);
+    client.get_transaction_proof(batch[0].id()).await.unwrap();
+}

@@ -7,7 +7,7 @@ use nilvara_http::test_node::*;
 use nilvara_types::{BackfillState, PendingReason, TransactionBody};
 use reqwest::Method;
 
-use crate::{build_request, get_json, start_node};
+use crate::{build_request, get_json, payments::pay, start_node};
 
 #[tokio::test]
 async fn what_a_later_block_may_bring_is_a_retryable_error() {
@@ -20,6 +20,8 @@ async fn what_a_later_block_may_bring_is_a_retryable_error() {
         format!("transactions/{id}/content"),
         "blocks/2/transactions".into(),
         "blocks/2/raw".into(),
+        "blocks/2".into(),
+        "epochs/1/state".into(),
         "epochs/0/proof".into(),
         "checkpoint?epoch=1".into(),
     ];
@@ -32,7 +34,10 @@ async fn what_a_later_block_may_bring_is_a_retryable_error() {
             assert_eq!((http_status, body["error"]["retryable"].as_bool()), (expected_status, Some(true)), "{path}");
         }
         let response = build_request(&node, Method::GET, "/v1/blocks/2").send().await.unwrap();
-        assert_eq!((response.status().as_u16(), response.headers().contains_key("retry-after")), (404, true));
+        assert_eq!(
+            (response.status().as_u16(), response.headers().contains_key("retry-after")),
+            (expected_status, true)
+        );
     }
 }
 
@@ -95,6 +100,9 @@ async fn missing_history_is_retryable_while_the_node_may_fetch_it() {
         for path in ["events?cursor=1-0", "blocks/1", &format!("accounts/{}/history?to_height=2", derive_address(0))] {
             assert_eq!(get_json(&node, &format!("/v1/{path}")).await.0, expected_status, "{path}");
         }
+        let path = format!("/v1/transactions/{}", source.sign_batch(0, 0, vec![pay(0, 5)]).id());
+        let expected_reason = if expected_status == 503 { "syncing" } else { "history_unavailable" };
+        assert_eq!(get_json(&node, &path).await.1["reason"], expected_reason);
     }
 }
 

@@ -464,3 +464,19 @@ async fn an_unreadable_block_leaves_only_its_own_ids_unknown() {
     assert_eq!(describe_states(&look_up(&[0, 1]).await.unwrap()), ["unknown syncing", "not_found"]);
     assert!(look_up(&[0]).await.is_err());
 }
+
+#[tokio::test]
+async fn a_syncing_node_reports_an_attempt_that_it_holds_as_pending() {
+    let (node, client) = start_node();
+    node.finalize_mempool();
+    let attempts = [node.sign_batch(0, 1, vec![pay(0, 5)]), node.sign_batch(0, 2, vec![pay(1, 5)])];
+    client.submit_transactions(&attempts).await.unwrap();
+    assert_eq!(read_states(&client, 0, &[0, 1]).await, ["pending awaiting_block"; 2]);
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::Syncing));
+    let (address, request) = (derive_address(0), build_lookup(&[0, 1, 2]));
+    let get_states =
+        async || describe_states(&client.look_up_payments(&address, &request, WaitQuery::default()).await.unwrap());
+    assert_eq!(get_states().await, ["pending syncing", "unknown syncing", "unknown syncing"]);
+    node.halt_finality(1);
+    assert!(get_states().await.iter().all(|state| state.starts_with("unknown")));
+}
