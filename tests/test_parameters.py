@@ -56,3 +56,23 @@ def test_approved_reference_hash_rate_ends_low_hash_rate(tmp_path: Path) -> None
         assert (consensus["final_height"], consensus["awaited_vote_bound"]) == (0, "reduced")
         assert json.loads(approve_parameter(nodes[3], change).stdout)["is_recorded"]
         wait_until(lambda: is_ready(nodes[3].url))
+
+
+def test_approval_is_refused_without_a_quorum_and_not_repeated_once_recorded(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        nodes = found_network(stack, tmp_path, [1] * 4)
+        nodes[0].start()
+        wait_until(lambda: "final_height" in fetch_json(nodes[0].url, "status"))
+        result = approve_parameter(nodes[0], "operation_fee=20")
+        assert result.returncode != 0 and "may be behind" in result.stderr, result
+        for node in nodes[1:]:
+            node.start()
+        wait_until(lambda: all(is_ready(node.url) for node in nodes))
+        for node in nodes[:3]:
+            approve_parameter(node, "operation_fee=20").check_returncode()
+        wait_until(
+            lambda: all(fetch_json(node.url, "network")["parameters"].get("next_operation_fee") for node in nodes)
+        )
+        for node in nodes:
+            report = json.loads(approve_parameter(node, "operation_fee=20").stdout)
+            assert report == {"change": "operation_fee=20", "is_recorded": True}

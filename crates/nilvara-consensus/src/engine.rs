@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use nilvara_risk::get_table_hash_rate;
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, FinalityProof, Genesis, Hash, HashRate,
-    LEDGER_TIME_BLOCK_VERSION, ParameterChange, PayloadCommitment, PeerId, PublicKey, SecretKey, Signature,
+    LEDGER_TIME_BLOCK_VERSION, ParameterProposal, PayloadCommitment, PeerId, PublicKey, SecretKey, Signature,
     SignatureClaim, SignerTable, Vote, Work, verify_batch,
 };
 
@@ -260,8 +260,9 @@ pub enum Input {
     Lagging,
     /// Building, executing or applying blocks has just occupied the ledger for this long (rule L2).
     LedgerBusy(Duration),
-    /// The operator approves this change (rule P). It replaces an earlier approval.
-    ApproveParameterChange(ParameterChange),
+    /// The operator approves this proposal (rule P). It replaces an earlier approval. If its sequence number is used, the node
+    /// signs nothing, and only accepts the reference hash rate.
+    ApproveParameterChange(ParameterProposal),
     /// A verified conflict from the disk, from sync or from [`Effect::CheckOldCertificate`]. Causes [`Effect::Halt`].
     Conflict(Conflict),
     /// Replaces the previous value. An engine starts with the default.

@@ -19,6 +19,10 @@ pub struct ConsensusStatus {
     pub tip_hash: Hash,
     /// `None` while finality advances.
     pub withheld_reason: Option<PendingReason>,
+    /// While `withheld_reason` is `None`: the monotonic time at which it ends without a new final block, and the next reason.
+    pub next_withheld_reason: Option<(Duration, PendingReason)>,
+    /// For how long the node has been active, without certificates far above its tip or blocks from sync. `None` if it is not.
+    pub in_sync_duration: Option<Duration>,
     /// The lowest height that a known conflict may touch. `withheld_reason` is `syncing` until its evidence is durable.
     pub conflict_height: Option<u64>,
     pub vote_work: Work,
@@ -52,6 +56,8 @@ pub struct ConsensusStatus {
 #[derive(Clone, Copy, Debug)]
 pub struct ApprovalStatus {
     pub change: ParameterChange,
+    /// The approval counts while this equals `proposal_count`.
+    pub sequence: u64,
     pub last_epoch: u64,
     /// The share of the weight whose approvals this node holds. Signers stop sending them once a block has recorded them.
     pub approved_weight_share: f64,

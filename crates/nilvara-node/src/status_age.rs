@@ -55,6 +55,7 @@ impl StatusAge {
     }
 
     /// Returns `status`, or a copy that is `syncing` and not signing if the node is over `timeout` behind `now`.
+    /// Otherwise a copy has the `next_withheld_reason` that is due.
     pub fn apply_timeout(
         &self,
         status: Arc<ConsensusStatus>,
@@ -63,7 +64,12 @@ impl StatusAge {
     ) -> Arc<ConsensusStatus> {
         let time = self.unreported_heights.front().map_or(self.publication_time, |&(_, time)| time);
         if now.saturating_sub(time) <= timeout || status.conflict_height.is_some() {
-            return status;
+            return match status.next_withheld_reason {
+                Some((stall_time, reason)) if now >= stall_time && status.withheld_reason.is_none() => {
+                    Arc::new(ConsensusStatus { withheld_reason: Some(reason), ..Arc::unwrap_or_clone(status) })
+                }
+                _ => status,
+            };
         }
         let mut status = Arc::unwrap_or_clone(status);
         (status.withheld_reason, status.signing.is_signing) = (Some(PendingReason::Syncing), false);
@@ -117,6 +123,17 @@ mod tests {
         let mut age = StatusAge::default();
         age.record_status(Duration::from_secs(100), &ConsensusStatus::default(), 0);
         assert_eq!([100, 107, 108].map(|seconds| is_current(&age, seconds)), [true, true, false]);
+    }
+
+    #[test]
+    fn a_pause_does_not_postpone_the_withheld_reason() {
+        let (mut age, reason) = (StatusAge::default(), PendingReason::AwaitingCertificate);
+        let next_withheld_reason = Some((Duration::from_secs(103), reason));
+        let status = Arc::new(ConsensusStatus { next_withheld_reason, ..ConsensusStatus::default() });
+        age.record_status(Duration::from_secs(100), &status, 0);
+        let get_reason =
+            |seconds| age.apply_timeout(status.clone(), Duration::from_secs(seconds), TIMEOUT).withheld_reason;
+        assert_eq!([102, 103, 108].map(get_reason), [None, Some(reason), Some(PendingReason::Syncing)]);
     }
 
     #[test]

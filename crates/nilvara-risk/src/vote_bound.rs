@@ -100,20 +100,28 @@ pub enum ReferenceRateError {
     )]
     TooLow { measured_rate: f64, min_rate: f64 },
     #[error(
-        "reference_hash_rate is too high: this node measures {measured_rate:.0} attempts per second, which would not meet \
-         the vote bound; expected under {max_rate:.0}"
+        "reference_hash_rate is too high: this node measures {measured_rate:.0} attempts per second, at which some signers \
+         could miss the vote bound; expected under {max_rate:.0}"
     )]
     TooHigh { measured_rate: f64, max_rate: f64 },
 }
 
 /// Checks that all miners together meet the vote bound at the reference `rate`, and that the attacker's share of them does not.
+/// Above `current_rate`, each node that waits must also meet its bound without its own votes and beside a silent attacker.
 pub fn check_reference_hash_rate(
     parameters: &Parameters,
     rate: f64,
+    current_rate: f64,
     measured_rate: f64,
 ) -> Result<(), ReferenceRateError> {
     let max_rate = measured_rate / VoteBound::new(parameters).get_min_rate_share();
     let min_rate = parameters.attacker_share * max_rate;
+    let compute_limit = |bound: VoteBound, own_share: f64| {
+        measured_rate * (1.0 - parameters.attacker_share - own_share) / bound.get_min_rate_share()
+    };
+    let max_raised_rate = compute_limit(VoteBound::new(parameters), MAX_WAITING_SHARE)
+        .min(compute_limit(VoteBound::new_reduced(parameters), 1.0 / 3.0));
+    let max_rate = if rate > current_rate { max_raised_rate.max(current_rate).min(max_rate) } else { max_rate };
     if rate <= min_rate {
         Err(ReferenceRateError::TooLow { measured_rate, min_rate })
     } else if rate >= max_rate {

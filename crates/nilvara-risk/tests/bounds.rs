@@ -224,3 +224,15 @@ fn an_unsafe_vote_rate_is_refused_with_its_cause() {
         }
     }
 }
+
+#[test]
+fn a_raised_reference_hash_rate_leaves_every_waiting_node_enough_votes() {
+    let parameters = Profile::Fast.to_parameters();
+    let is_accepted = |rate, current_rate| check_reference_hash_rate(&parameters, rate, current_rate, 100.0).is_ok();
+    assert_eq!(
+        [60.0, 70.0, 130.0, 140.0, 230.0].map(|rate| is_accepted(rate, 100.0)),
+        [false, true, true, false, false]
+    );
+    // A decrease stops no node.
+    assert_eq!([100.0, 230.0, 250.0].map(|rate| is_accepted(rate, 400.0)), [true, true, false]);
+}

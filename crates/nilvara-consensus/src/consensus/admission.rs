@@ -154,6 +154,7 @@ impl Consensus {
             self.finality.catch_up_height = self.finality.catch_up_height.map(|height| height.max(stored.height()));
         }
         if stored.height() > committed_height {
+            self.out_of_sync_time = self.now.monotonic;
             self.start_hold();
             let children = self.chain.orphans.take_children(&stored);
             self.connect_blocks(children);

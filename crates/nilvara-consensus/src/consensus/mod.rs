@@ -95,6 +95,8 @@ pub struct Consensus {
     monitor: DelayMonitor,
     /// The tip's height when a third of the weight was last seen to restart (rule C5).
     restart_height: u64,
+    /// When the node was last behind or inactive, and so may have missed votes.
+    out_of_sync_time: Duration,
 
     boundary_log: BoundaryLog,
     finality: Finality,
@@ -188,6 +190,7 @@ impl Consensus {
             signer: LocalSigner::new(timing, signing, signing_evidence.clone(), is_key_in_use),
             monitor: DelayMonitor::new(timing, key),
             restart_height: 0,
+            out_of_sync_time: now.monotonic,
             repair: RepairSchedule::default(),
             recovery,
         };
@@ -332,6 +335,9 @@ impl Consensus {
         if was_paused || was_cut_off {
             self.start_hold();
         }
+        if was_paused || !self.is_in_sync() {
+            self.out_of_sync_time = now;
+        }
         self.finality.votes.update_hash_rate(now, self.timing.withheld_timeout, self.is_syncing, &self.parameters);
         self.update_vote_risks();
         self.prune_state();
@@ -371,7 +377,7 @@ impl Engine for Consensus {
             Input::LaterBlocks(blocks) => self.record_sync_state(self.recovery.is_driver_syncing, blocks),
             Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
             Input::LedgerBusy(duration) => self.pacemaker.record_ledger_time(&self.timing, duration),
-            Input::ApproveParameterChange(change) => self.approve_parameter_change(change),
+            Input::ApproveParameterChange(proposal) => self.approve_parameter_change(proposal),
             Input::Conflict(conflict) => self.halt_finality(conflict),
             Input::ConfirmRecovery(hash) => drop(self.options.confirmed_recoveries.insert(hash)),
             Input::RecoveryCommand { request_id, command } => self.execute_recovery_command(request_id, command),

@@ -3,8 +3,8 @@
 use foldhash::HashMap;
 use nilvara_types::{
     BLOCK_VERSION, Block, ChainOperation, ClockProof, ClockReading, Domain, Hash, Heartbeat, KeyHandover,
-    MAX_CHAIN_OPERATION_COUNT, OperationParts, ParameterApproval, ParameterCertificate, ParameterChange,
-    ParameterProposal, PublicKey, SignatureClaim, SignedHandover, SignerTable,
+    MAX_CHAIN_OPERATION_COUNT, OperationParts, ParameterApproval, ParameterCertificate, ParameterProposal, PublicKey,
+    SignatureClaim, SignedHandover, SignerTable,
 };
 
 use super::Consensus;
@@ -93,8 +93,7 @@ impl Consensus {
     }
 
     /// Replaces the operator's approval, which this node's heartbeats carry from now on.
-    pub(super) fn approve_parameter_change(&mut self, change: ParameterChange) {
-        let proposal = ParameterProposal { sequence: self.chain.tree.committed().state.get_proposal_count(), change };
+    pub(super) fn approve_parameter_change(&mut self, proposal: ParameterProposal) {
         self.finality.basis.approval = Some((proposal, self.epoch() + APPROVAL_EPOCH_COUNT));
         self.update_reference_rate();
         self.persist_evidence(None);
@@ -150,6 +149,7 @@ impl Consensus {
             approvers.filter(|signer| signer.key != self.key).map(|signer| signer.weight as f64).sum();
         Some(ApprovalStatus {
             change: proposal.change,
+            sequence: proposal.sequence,
             last_epoch,
             approved_weight_share: other_weight / total_weight + self.chain.get_weight_share(&self.key),
             required_weight_share: state.compute_required_approval_weight(&self.genesis) as f64 / total_weight,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nilvara_risk::VoteBound;
-use nilvara_types::{PendingReason, Signer, TableBounds, is_quorum};
+use nilvara_types::{PendingReason, PublicKey, Signer, TableBounds, is_quorum};
 
 use super::Consensus;
 use crate::{
@@ -30,6 +30,8 @@ impl Consensus {
             vote_count: block.votes().len(),
             vote_risk: block.bound.vote_risk,
         });
+        let withheld_reason = self.find_withheld_reason(now);
+        let stall_time = self.get_stall_time().filter(|_| withheld_reason.is_none());
         ConsensusStatus {
             final_level: self.finality.basis.final_level,
             final_height: self.finality.height,
@@ -37,7 +39,9 @@ impl Consensus {
             committed_height,
             tip_height: tip.height(),
             tip_hash: tip.hash(),
-            withheld_reason: self.find_withheld_reason(now),
+            withheld_reason,
+            next_withheld_reason: stall_time.map(|time| (time, self.find_stall_reason(now))),
+            in_sync_duration: self.is_in_sync().then(|| now.saturating_sub(self.out_of_sync_time)),
             conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
             vote_work,
             measured_vote_rate: self.finality.votes.hash_rate() / vote_work as f64,
@@ -49,7 +53,7 @@ impl Consensus {
             lacks_block_version: self.lacks_block_version(),
             approval: self.build_approval_status(),
             vote_requirement: self.get_vote_requirement(),
-            is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
+            is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(now),
             is_in_backoff: self.pacemaker.is_in_backoff(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),
@@ -59,14 +63,25 @@ impl Consensus {
 
     /// Blocks from before a stall can become final seconds into it, which helps no new transfer. So the tip must advance too,
     /// or the final block itself must be recent if the blocks above it lack commits.
-    fn is_advancing(&self, now: Duration) -> bool {
+    fn get_stall_time(&self) -> Option<Duration> {
         let final_block = self.chain.tree.find_block(&self.finality.hash).filter(|_| self.finality.lacks_commit_weight);
         let time = self.finality.last_time.min(final_block.unwrap_or(self.chain.tree.tip()).get_prepare_time());
-        time.is_some_and(|time| now < time + self.timing.withheld_timeout)
+        Some(time? + self.timing.withheld_timeout)
     }
 
-    /// Returns whether the vote bound or the signer bound is out of reach at the present hash rate.
-    fn is_hash_rate_low(&self) -> bool {
+    fn is_advancing(&self, now: Duration) -> bool {
+        self.get_stall_time().is_some_and(|time| now < time)
+    }
+
+    /// Returns whether the node is active, and its tip is within a delay bound of the highest certificate.
+    pub(super) fn is_in_sync(&self) -> bool {
+        let max_lag_heights = 1 + self.parameters().delay_bound_ms.div_ceil(self.parameters().block_interval_ms);
+        self.is_active() && self.chain.pool.highest_height() <= self.chain.tree.tip().height() + max_lag_heights
+    }
+
+    /// Returns whether the vote bound or the signer bound is out of reach at the present hash rate. A node that is behind
+    /// misses votes, so its measurement counts only after a whole window in sync.
+    fn is_hash_rate_low(&self, now: Duration) -> bool {
         let min_rate_share = match self.get_vote_requirement() {
             VoteRequirement::None => 0.0,
             VoteRequirement::IncludedAttacker => VoteBound::new_reduced(self.parameters()).get_min_rate_share(),
@@ -74,10 +89,15 @@ impl Consensus {
         };
         // The bound ignores this node's votes.
         let other_hash_rate = self.finality.votes.hash_rate() - self.finality.votes.own_hash_rate();
-        let is_commit_share_unattainable = self.finality.lacks_commit_weight
-            && self.finality.get_required_commit_share(self.epoch(), &[]) >= 1.0
+        let is_unattainable = |keys: &[PublicKey]| self.finality.get_required_commit_share(self.epoch(), keys) >= 1.0;
+        // A joiner stays behind while each boundary waits for commits that cannot exist.
+        let is_blocked_joiner = self.finality.height == 0
+            && is_unattainable(&Vec::from_iter(self.table().signers.iter().map(|signer| signer.key)));
+        let is_commit_share_unattainable = (is_blocked_joiner
+            || (self.finality.lacks_commit_weight && is_unattainable(&[])))
             && self.table().compute_largest_share() < 2.0 / 3.0;
-        other_hash_rate < min_rate_share * self.finality.basis.hash_rate.to_attempts_per_second()
+        let is_measured = now >= self.out_of_sync_time + self.timing.withheld_timeout;
+        (is_measured && other_hash_rate < min_rate_share * self.finality.basis.hash_rate.to_attempts_per_second())
             || is_commit_share_unattainable
     }
 
@@ -99,13 +119,14 @@ impl Consensus {
         if obstacle == Some(PendingReason::RivalVotes) {
             return obstacle;
         }
-        if self.is_advancing(now) {
-            return None;
-        }
+        (!self.is_advancing(now)).then(|| self.find_stall_reason(now))
+    }
+
+    fn find_stall_reason(&self, now: Duration) -> PendingReason {
         let weights = self.monitor.weights();
-        Some(if !is_quorum(weights.signing, weights.total) {
+        if !is_quorum(weights.signing, weights.total) {
             PendingReason::InsufficientSigners
-        } else if self.is_hash_rate_low() {
+        } else if self.is_hash_rate_low(now) {
             PendingReason::LowHashRate
         } else if self.finality.lacks_commit_weight {
             PendingReason::InsufficientSigners
@@ -115,7 +136,7 @@ impl Consensus {
             PendingReason::AwaitingBlock
         } else {
             PendingReason::AwaitingCertificate
-        })
+        }
     }
 
     /// Returns the share that rule F1 requires of `signers`, if finality has stalled and their `signing_share` is too low.

@@ -1,6 +1,6 @@
 //! Sections F and V.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use nilvara_consensus::{Engine, Input, Now, PayloadVerdict};
 use nilvara_types::{ConsensusMessage, FinalityLevel, Hash, Parameters, PeerId, PendingReason, Phase, Profile};
@@ -165,6 +165,39 @@ fn a_long_sync_does_not_lower_the_measured_hash_rate() {
         assert!(!status.is_hash_rate_low && rate_share > 0.5, "rate_share is {rate_share} at step {step}: {status:?}");
     }
     cluster.assert_progress();
+}
+
+#[test]
+fn a_node_that_catches_up_after_a_partition_reports_no_low_hash_rate() {
+    let mut cluster = start_cluster(16);
+    cluster.nodes[0].side = 1;
+    cluster.run_seconds(20.0);
+    cluster.nodes[0].side = 0;
+    cluster.nodes[0].inputs.push(Input::Syncing(true));
+    cluster.run_seconds(5.0);
+    let Disk { stored_blocks, certificate, .. } = cluster.nodes[1].disk.clone();
+    let missing_blocks = &stored_blocks[cluster.nodes[0].disk.stored_blocks.len()..];
+    let blocks = missing_blocks.iter().map(|(block, _)| block.clone()).collect();
+    cluster.nodes[0].disk.stored_blocks.extend_from_slice(missing_blocks);
+    cluster.nodes[0].inputs.extend([Input::CommittedBlocks { blocks, certificate }, Input::Syncing(false)]);
+    for step in 0..96 {
+        cluster.run_steps(1);
+        let status = cluster.get_status(0);
+        let has_reason = status.withheld_reason == Some(PendingReason::LowHashRate);
+        assert!(!status.is_hash_rate_low && !has_reason, "step {step}: {status:?}");
+    }
+    cluster.assert_progress();
+}
+
+#[test]
+fn a_status_without_a_reason_states_when_it_gets_one() {
+    let mut cluster = start_cluster(4);
+    cluster.nodes[0].side = 1;
+    cluster.run_seconds(3.0);
+    let (status, now) = (cluster.get_status(0), cluster.read_clocks(0));
+    let (stall_time, reason) = status.next_withheld_reason.unwrap();
+    let get_reason = |monotonic| cluster.nodes[0].engine.get_status(Now { monotonic, ..now }).withheld_reason;
+    assert_eq!([stall_time - Duration::from_millis(1), stall_time].map(get_reason), [None, Some(reason)]);
 }
 
 #[test]
@@ -703,4 +736,18 @@ fn a_returning_node_lowers_a_recent_peak_rate_only_by_the_epochs_since_that_peak
     let [online, returned] = [0, 4].map(|index| cluster.get_status(index));
     assert!(returned.final_height > peak_height, "{returned:?}");
     assert!(returned.reference_vote_rate > 0.95 * online.reference_vote_rate, "{returned:?} {online:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_that_neither_signs_nor_mines_keeps_bounding_the_vote_risk() {
+    let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_weights(&[0, 1, 1, 1, 1], parameters);
+    cluster.nodes[0].votes_per_step = 0;
+    cluster.run_seconds(60.0);
+    let height = cluster.get_status(0).final_height;
+    cluster.run_seconds(30.0);
+    let has_bound = |index: usize| cluster.nodes[index].lowered_risks.iter().any(|entry| entry.0 >= height);
+    assert!(height > 100 && has_bound(1), "{:?}", cluster.get_status(0));
+    assert!(has_bound(0), "known issue: the block at height {height} has no vote_risk after 30 s");
 }

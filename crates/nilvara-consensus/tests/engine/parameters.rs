@@ -1,7 +1,7 @@
 //! Rule P, and the reference hash rate that a node accepts.
 
 use nilvara_consensus::{Input, Variant, VoteRequirement};
-use nilvara_types::{BLOCK_VERSION, HashRate, ParameterChange, Parameters, PendingReason};
+use nilvara_types::{BLOCK_VERSION, HashRate, ParameterChange, ParameterProposal, Parameters, PendingReason};
 
 use crate::{
     cluster::Cluster,
@@ -10,10 +10,17 @@ use crate::{
     },
 };
 
+fn approve_change(cluster: &mut Cluster, indexes: impl IntoIterator<Item = usize>, change: ParameterChange) {
+    for index in indexes {
+        let proposal = ParameterProposal { sequence: cluster.get_status(index).proposal_count, change };
+        cluster.nodes[index].inputs.push(Input::ApproveParameterChange(proposal));
+    }
+}
+
 pub fn approve_rate(cluster: &mut Cluster, indexes: impl IntoIterator<Item = usize>, rate: f64) {
     let change =
         ParameterChange { reference_hash_rate: Some(HashRate::from_attempts_per_second(rate)), ..Default::default() };
-    indexes.into_iter().for_each(|index| cluster.nodes[index].inputs.push(Input::ApproveParameterChange(change)));
+    approve_change(cluster, indexes, change);
 }
 
 fn get_accepted_rate(cluster: &Cluster, index: usize) -> f64 {
@@ -179,11 +186,12 @@ fn a_later_block_version_activates_without_a_pause_and_stops_a_node_that_lacks_i
     cluster.options.variant = Some(Variant::NextBlockVersion);
     for index in 0..3 {
         restart_from_disk(&mut cluster, index);
-        cluster.nodes[index].inputs.push(Input::ApproveParameterChange(ParameterChange {
-            block_version: Some(BLOCK_VERSION + 1),
-            ..Default::default()
-        }));
     }
+    approve_change(
+        &mut cluster,
+        0..3,
+        ParameterChange { block_version: Some(BLOCK_VERSION + 1), ..Default::default() },
+    );
     cluster.run_seconds(8.0);
     let status = cluster.get_status(3);
     assert_eq!((status.schedules.version.latest, status.schedules.version.first_epoch), (BLOCK_VERSION + 1, 2));
@@ -217,7 +225,7 @@ fn votes_per_block_and_block_interval_change_without_a_pause_or_lost_work() {
             block_interval_ms: Some(block_interval_ms),
             ..Default::default()
         };
-        (0..3).for_each(|index| cluster.nodes[index].inputs.push(Input::ApproveParameterChange(change)));
+        approve_change(&mut cluster, 0..3, change);
         cluster.run_seconds(8.0);
         let first_height = 40 * cluster.get_status(3).schedules.vote_rate.first_epoch + 1;
         while cluster.get_status(3).final_height < first_height + 40 {
@@ -250,7 +258,7 @@ fn a_stall_at_the_start_of_a_larger_quorum_ends() {
         let mut cluster = Cluster::with_parameters(4, create_parameters());
         let change =
             ParameterChange { votes_per_block: Some(512), block_interval_ms: Some(1_000), ..Default::default() };
-        cluster.nodes.iter_mut().for_each(|node| node.inputs.push(Input::ApproveParameterChange(change)));
+        approve_change(&mut cluster, 0..4, change);
         while cluster.get_status(0).tip_height < stall_height {
             cluster.run_steps(1);
         }

@@ -558,3 +558,17 @@ fn the_report_of_a_key_that_has_left_the_table_is_dropped() {
     cluster.lose_nodes([2, 3]);
     assert_eq!(cluster.begin_recovery(&[0, 1]).reporters.len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_recovery_after_lost_work_requires_an_attainable_share_of_the_commits() {
+    let parameters = Parameters { window_epochs: 2, epoch_length: 80, ..crate::signer_bound::create_parameters() };
+    let mut cluster = Cluster::with_weights(&[1, 1, 1, 1, 0, 0], parameters);
+    cluster.nodes.iter_mut().zip([5, 4, 4, 5, 4, 4]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+    cluster.wait_until(240, |cluster| cluster.get_status(0).final_height > 245);
+    cluster.lose_nodes([3]);
+    cluster.run_seconds(8.0);
+    let proposal = cluster.begin_recovery(&[0, 1, 2, 4, 5]);
+    let required_share = proposal.bounds.get_intersection_share();
+    assert!(required_share < 1.0, "known issue: a commit after the recovery needs a share of {required_share}");
+}

@@ -40,15 +40,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let change: ParameterChange = assignments.join(" ").parse()?;
     let request = ControlRequest::ApproveParameterChange(change);
     let report: ApprovalReport = send_control_request(&NodeConfig::read(&config)?, &request)?;
-    let [approved, required] = [report.approved_weight_share, report.required_weight_share].map(|share| 100.0 * share);
-    let state = match report.is_recorded {
-        true => "recorded".into(),
-        false => format!("approved by {approved:.1}% of the weight, and needs over {required:.1}%"),
-    };
-    let fields = [
-        ("Change", report.change.clone()),
-        ("State", state),
-        ("Expires", format!("after epoch {}", report.last_epoch)),
-    ];
+    let mut fields = vec![("Change", report.change.clone())];
+    match report.approval.as_ref().filter(|_| !report.is_recorded) {
+        None => fields.push(("State", "recorded".into())),
+        Some(approval) => {
+            let [approved, required] =
+                [approval.approved_weight_share, approval.required_weight_share].map(|share| 100.0 * share);
+            fields.push(("State", format!("approved by {approved:.1}% of the weight, and needs over {required:.1}%")));
+            fields.push(("Expires", format!("after epoch {}", approval.last_epoch)));
+        }
+    }
     arguments.output.print_result(&report, &format_fields(&fields))
 }
