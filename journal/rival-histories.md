@@ -35,6 +35,15 @@ An independent, model-run review of the table changed four things before it was 
 - `consensus.checkpoint` is the operator's choice of a side, as `--abandon` is. So a live rival below it raises only the alert.
 - Abandoning keeps an open approval. Otherwise a key could give two binding approvals.
 
+## What a key remembers
+
+The first version derived the key's promise from the signing state: the last certificate, and the open approvals. An independent test broke it in five ways,
+because that state forgets old certificates, never sees those behind a snapshot, and kept a copy of the promise that nothing cleared.
+
+The engine now owns the promise. It lists the hash of every recovery of the key's history, which each chain state has, and the base of each confirmed one.
+A key is stopped exactly while its chain lacks an entry that is not abandoned. A count alone would accept a rival with the same number.
+A snapshot's statement of a confirmed recovery does not count as the operator's confirmation of a lower hash rate.
+
 ## Measured
 
 Real processes on one loaded machine, development build, one run: after two sides of two nodes had recovered and reconnected, one side had halted within 5 s.

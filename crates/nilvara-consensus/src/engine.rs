@@ -168,20 +168,7 @@ pub struct EngineOptions {
 impl EngineOptions {
     /// Returns what is known of the recoveries before an engine has read the chain.
     pub fn build_recovery_trust(&self) -> crate::RecoveryTrust {
-        let followed = self.recovery_promise.find_binding_certificate().map(|certificate| &certificate.proposal);
-        let last_confirmed =
-            followed.filter(|known| known.needs_confirmation).map(|known| (known.compute_hash(), known.base_height));
-        crate::RecoveryTrust {
-            confirmed_hashes: self
-                .confirmed_recoveries
-                .iter()
-                .copied()
-                .chain(last_confirmed.map(|base| base.0))
-                .collect(),
-            abandoned_hashes: self.recovery_promise.abandoned_hashes.clone(),
-            last_confirmed,
-            ..Default::default()
-        }
+        self.recovery_promise.build_trust(&self.confirmed_recoveries)
     }
 }
 
@@ -384,6 +371,8 @@ pub enum Effect {
         blocks: Vec<Arc<Block>>,
         messages: Vec<ConsensusMessage>,
     },
+    /// Stores the value beside the key, and passes it to each later engine as [`EngineOptions::recovery_promise`].
+    StorePromise(Box<crate::RecoveryPromise>),
     /// Stores the blocks and the proof, calls fsync, and only then reports them final.
     Finalize(Finalization),
     /// The consensus state at a snapshot height. Follows the storing of that height.

@@ -1,37 +1,8 @@
 //! What an operator can ask of a recovery (section G), and what the engine tells about it.
 
-use std::collections::BTreeSet;
-
-use nilvara_types::{Hash, PublicKey, RecoveryCertificate, RecoveryProposal};
+use nilvara_types::{Hash, PublicKey, RecoveryProposal};
 
 use crate::RecoveryTrust;
-
-/// What binds a key beyond its data directory (rule G8). The driver stores it beside the key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct RecoveryPromise {
-    /// The last recovery that the key has followed.
-    pub followed: Option<RecoveryCertificate>,
-    /// The approvals that may still complete a certificate.
-    pub approvals: Vec<RecoveryProposal>,
-    pub abandoned_hashes: BTreeSet<Hash>,
-}
-
-impl RecoveryPromise {
-    /// Returns the followed recovery, unless the operator has abandoned it.
-    pub fn find_binding_certificate(&self) -> Option<&RecoveryCertificate> {
-        self.followed.as_ref().filter(|followed| !self.abandoned_hashes.contains(&followed.proposal.compute_hash()))
-    }
-
-    /// Returns the promise after the bytes of an [`Effect::Persist`](crate::Effect::Persist), whose engine has started with
-    /// this one. Those omit a recovery that is old, or that the engine has yet to reach.
-    pub fn apply_signing_state(&self, bytes: &[u8]) -> Self {
-        let Some(next) = crate::consensus::decode_recovery_promise(bytes) else { return self.clone() };
-        let previous = Self { followed: self.followed.clone(), ..next.clone() };
-        let certificates = previous.find_binding_certificate().into_iter().chain(next.find_binding_certificate());
-        let followed = certificates.max_by_key(|certificate| certificate.proposal.number).cloned();
-        Self { followed, ..next }
-    }
-}
 
 /// What sync knows about committed blocks above the node's own (rule G2). A height of 0 means none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -125,6 +96,8 @@ pub struct RecoveryStatus {
     pub first_confirmed_height: Option<u64>,
     /// Whether the operator has stopped the key.
     pub is_reporting: bool,
+    /// A recovery that the key has followed or approved with another data directory, and for which it signs nothing (rule G8).
+    pub promised_hash: Option<Hash>,
     pub trust: RecoveryTrust,
     pub later_blocks: LaterBlocks,
     pub reported_weight_share: f64,

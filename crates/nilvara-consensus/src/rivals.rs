@@ -1,6 +1,6 @@
 //! What a node does with a verified commit of another history (section H). The engine, sync and the API all ask here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nilvara_types::{ConfirmedRecoveries, FinalityProof, Hash, RecoveryCertificate, RecoveryProposal};
 
@@ -37,8 +37,8 @@ pub struct RecoveryTrust {
     pub confirmed_hashes: ConfirmedRecoveries,
     /// These outrank `confirmed_hashes`.
     pub abandoned_hashes: BTreeSet<Hash>,
-    /// The hash and the base height of the last complete recovery that has needed and got a confirmation.
-    pub last_confirmed: Option<(Hash, u64)>,
+    /// The hash and the base height of each complete recovery that has needed and got a confirmation, by number.
+    pub confirmed_bases: BTreeMap<u32, (Hash, u64)>,
     pub followed_count: u32,
     /// The boundary that opens the node's current epoch.
     pub epoch_start_height: u64,
@@ -49,7 +49,7 @@ impl RecoveryTrust {
     pub fn judge_signers(&self, start_height: u64, recoveries: &[RecoveryCertificate]) -> RivalVerdict {
         let has_hash = |hash| recoveries.iter().any(|certificate| certificate.proposal.compute_hash() == hash);
         let is_replaced =
-            self.last_confirmed.is_some_and(|(hash, base_height)| start_height <= base_height && !has_hash(hash));
+            self.confirmed_bases.values().any(|&(hash, base_height)| start_height <= base_height && !has_hash(hash));
         let verdicts = recoveries.iter().map(|certificate| self.judge_recovery(&certificate.proposal));
         verdicts.fold(if is_replaced { RivalVerdict::Superseded } else { RivalVerdict::Binding }, RivalVerdict::max)
     }
@@ -74,8 +74,9 @@ impl RecoveryTrust {
         let (statement, recoveries) = (proof.certificate.statement, &proof.recoveries);
         let (start_height, height) =
             (statement.epoch.saturating_mul(epoch_length), statement.get_decided_height(epoch_length));
-        let last_confirmed = self.last_confirmed.filter(|(_, base_height)| height > *base_height);
-        Self { last_confirmed, ..self.clone() }.judge_signers(start_height, recoveries)
+        let mut trust = self.clone();
+        trust.confirmed_bases.retain(|_, (_, base_height)| height > *base_height);
+        trust.judge_signers(start_height, recoveries)
     }
 
     /// Returns the first of `recoveries` that awaits its confirmation.
@@ -101,8 +102,8 @@ mod tests {
         let before = RecoveryTrust { epoch_start_height: 10, ..RecoveryTrust::default() };
         let later_epoch = RecoveryTrust { epoch_start_height: 20, ..before.clone() };
         let after_automatic = RecoveryTrust { followed_count: 1, ..before.clone() };
-        let (confirmed_hashes, last_confirmed) = ([own_hash].into(), Some((own_hash, 15)));
-        let after = RecoveryTrust { confirmed_hashes, last_confirmed, ..after_automatic.clone() };
+        let (confirmed_hashes, confirmed_bases) = ([own_hash].into(), [(1, (own_hash, 15))].into());
+        let after = RecoveryTrust { confirmed_hashes, confirmed_bases, ..after_automatic.clone() };
         let abandoning = RecoveryTrust { abandoned_hashes: [rival_hash].into(), ..after.clone() };
         let cases = [
             (&before, 10, vec![], Binding),

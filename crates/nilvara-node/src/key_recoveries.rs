@@ -72,12 +72,8 @@ impl KeyRecoveries {
         Ok(())
     }
 
-    /// Stores what `signing_state` promises. Must precede the write of that, so that no signature leaves before it is durable.
-    pub fn record_signing_state(&mut self, signing_state: &[u8]) -> Result<()> {
-        self.store_promise(self.promise.apply_signing_state(signing_state))
-    }
-
-    fn store_promise(&mut self, promise: RecoveryPromise) -> Result<()> {
+    /// Is durable when it returns.
+    pub fn store_promise(&mut self, promise: RecoveryPromise) -> Result<()> {
         for KeyPaths { promise_file, .. } in self.paths.iter().filter(|_| promise != self.promise) {
             promise_file.parent().map(std::fs::create_dir_all).transpose()?;
             write_value_file(promise_file, &promise)?;

@@ -38,6 +38,9 @@ pub struct RecoverySummary {
     pub confirmed_recovery_hashes: ConfirmedRecoveries,
     #[serde(default)]
     pub abandoned_recovery_hashes: BTreeSet<Hash>,
+    /// A recovery that the key has followed or approved with another data directory, and for which it signs nothing.
+    #[serde(default)]
+    pub promised_recovery_hash: Option<Hash>,
     /// While the node reports: the highest final block above its own that a peer claims or a client has proven.
     #[serde(default)]
     pub claimed_height: Option<u64>,
@@ -156,7 +159,7 @@ pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
     let status = context.consensus_status.read().recovery.clone();
     let unconfirmed = find_unconfirmed_proposal(context, &status);
     let mut confirmed_recovery_hashes = context.recovery.key_files.lock().confirmed_hashes.clone();
-    confirmed_recovery_hashes.extend(status.trust.last_confirmed.map(|(hash, _)| hash));
+    confirmed_recovery_hashes.extend(status.trust.confirmed_bases.values().map(|(hash, _)| hash));
     confirmed_recovery_hashes.retain(|hash| !status.trust.abandoned_hashes.contains(hash));
     let claimed_height = status.later_blocks.claimed_height.max(status.later_blocks.unavailable_height);
     let own = status
@@ -168,6 +171,7 @@ pub fn build_summary(context: &Context) -> Result<RecoverySummary> {
         recovery_count: status.recovery_count,
         confirmed_recovery_hashes,
         abandoned_recovery_hashes: status.trust.abandoned_hashes.clone(),
+        promised_recovery_hash: status.promised_hash,
         claimed_height: (status.is_reporting && claimed_height > 0).then_some(claimed_height),
         reporters: status.reporters.clone(),
         is_reporting: status.is_reporting,

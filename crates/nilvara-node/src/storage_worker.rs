@@ -33,6 +33,7 @@ pub enum StorageTask {
         blocks: Vec<ExecutedBlock>,
         messages: Vec<ConsensusMessage>,
     },
+    StorePromise(Box<nilvara_consensus::RecoveryPromise>),
     StoreBatch {
         batch: CommittedBatch,
         origin: BatchOrigin,
@@ -94,7 +95,6 @@ impl StorageWorker {
     fn append_task(&mut self, task: StorageTask) -> anyhow::Result<()> {
         match task {
             StorageTask::Persist { signing_state, blocks, messages } => {
-                self.context.recovery.key_files.lock().record_signing_state(&signing_state)?;
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
                 // A start with a wrong directory must leave the original trusted. An empty state assigns the disk identity.
                 let is_syncing = self.context.consensus_status.read().withheld_reason == Some(PendingReason::Syncing);
@@ -105,6 +105,7 @@ impl StorageWorker {
                 }
                 self.held_messages.extend(messages);
             }
+            StorageTask::StorePromise(promise) => self.context.recovery.key_files.lock().store_promise(*promise)?,
             StorageTask::StoreBatch { .. } if self.has_rival_batch => {}
             StorageTask::StoreBatch { batch, origin } => self.append_batch(batch, origin)?,
             StorageTask::WriteSnapshot { metadata, export } => {

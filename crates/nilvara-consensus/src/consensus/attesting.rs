@@ -8,7 +8,7 @@ use super::{
     legacy_basis::{LEGACY_BASIS_VERSION, LegacyBasis},
     recovery::RecoveryRecord,
 };
-use crate::{Effect, RecoveryPromise, SetupError, finality::vote_bound::extract_nonce, signing::DurableState};
+use crate::{Effect, SetupError, finality::vote_bound::extract_nonce, signing::DurableState};
 
 /// The first byte of the encoded limits and certificates.
 pub const SIGNING_STATE_VERSION: u8 = 2;
@@ -43,14 +43,6 @@ pub fn decode_final_level(bytes: Option<&[u8]>) -> nilvara_types::FinalityLevel 
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.
 pub fn decode_signing_state(bytes: Option<&[u8]>) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
     decode_durable_records(bytes).map(|(state, evidence, _)| (state, evidence))
-}
-
-/// Returns what the bytes of an [`Effect::Persist`] hold of a [`RecoveryPromise`], or `None` if no engine has written them.
-pub(crate) fn decode_recovery_promise(bytes: &[u8]) -> Option<RecoveryPromise> {
-    match split_vote_basis(bytes) {
-        (Some(_), [SIGNING_STATE_VERSION, ..]) => Some(RecoveryPromise::default()),
-        _ => decode_durable_records(Some(bytes)).ok().map(|(.., record)| record.into_promise()),
-    }
 }
 
 pub(super) fn decode_durable_records(
@@ -113,6 +105,7 @@ impl Consensus {
 
     /// Rule S3.
     pub(super) fn persist_state(&mut self, hashes: impl IntoIterator<Item = Hash>, messages: Vec<ConsensusMessage>) {
+        self.store_recovery_promise();
         let blocks = self.chain.take_unpersisted_blocks(hashes);
         self.signer.prune_evidence(self.chain.tree.stored().height() / self.parameters().epoch_length);
         let state = self.signer.rules.state();

@@ -37,8 +37,8 @@ use std::{sync::Arc, time::Duration};
 
 use nilvara_types::{ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable};
 
+pub(crate) use self::attesting::split_vote_basis;
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_final_level, decode_lowered_risks, decode_signing_state};
-pub(crate) use self::attesting::{decode_recovery_promise, split_vote_basis};
 pub(crate) use self::finalizing::MAX_UNSTORED_HEIGHTS;
 use self::repair::RepairSchedule;
 use crate::{
@@ -138,7 +138,6 @@ impl Consensus {
         let new_nonce = (!is_disk_trusted).then(|| Hash::compute(Domain::RecoveryReport, &seed).get_prefix());
         let recovery =
             recovery::Recovery::new(recovery_record, &options.recovery_promise, state.recoveries(), new_nonce);
-        options.confirmed_recoveries = options.build_recovery_trust().confirmed_hashes;
         options.confirmed_recoveries.extend(recovery.list_confirmed_hashes());
         signing.set_stopped(recovery.is_stopped());
         signing.enter_epoch(Term::new(recovery.count, checkpoint.epoch), checkpoint.epoch * checkpoint.epoch_length);

@@ -53,6 +53,8 @@ pub struct Node {
     pub latest_snapshot: Option<ChainSnapshot>,
     pub lowered_risks: Vec<(u64, f64)>,
     pub recovery_result: Option<Result<(), nilvara_consensus::RecoveryRefusal>>,
+    /// What this engine has last stored with the key.
+    pub promise: Option<nilvara_consensus::RecoveryPromise>,
     job: Option<MiningJob>,
     pub inputs: Vec<Input>,
 }
@@ -168,6 +170,7 @@ impl Cluster {
             latest_snapshot: None,
             lowered_risks: Vec::new(),
             recovery_result: None,
+            promise: None,
             job: None,
             inputs,
         }
@@ -348,6 +351,7 @@ impl Cluster {
             Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),
             Effect::ThrottleTransactions(_) => node.has_throttled = true,
             Effect::RecoveryResult { result, .. } => node.recovery_result = Some(result),
+            Effect::StorePromise(promise) => node.promise = Some(*promise),
             Effect::Penalize { .. } => self.penalty_count += 1,
             _ => {}
         }

@@ -2,10 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use nilvara_consensus::{Input, LaterBlocks, RecoveryCommand, RecoveryPromise, RecoveryRefusal, RecoveryWait};
+use nilvara_consensus::{
+    Input, LaterBlocks, RecoveryCommand, RecoveryPromise, RecoveryRefusal, RecoveryWait, RivalVerdict,
+};
 use nilvara_types::{
-    Checkpoint, ConfirmedRecoveries, ConsensusMessage, Hash, Parameters, PendingReason, Phase, Pledge, Profile,
-    ProofError, RecoveryCertificate, RecoveryError, RecoveryMessage, RecoveryProposal, SecretKey, verify_batch,
+    Checkpoint, ConfirmedRecoveries, ConsensusMessage, FinalityProof, Hash, Parameters, PendingReason, Phase, Pledge,
+    Profile, ProofError, RecoveryCertificate, RecoveryError, RecoveryMessage, RecoveryProposal, SecretKey,
+    verify_batch,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -86,8 +89,7 @@ impl Cluster {
 
     /// Restarts a node from `copy`, beside what its driver has stored with the key.
     fn restore_node(&mut self, index: usize, copy: Disk) {
-        let signing_state = self.nodes[index].disk.signing_state.as_ref().unwrap();
-        self.options.recovery_promise = RecoveryPromise::default().apply_signing_state(signing_state);
+        self.options.recovery_promise = self.nodes[index].promise.clone().unwrap();
         self.restart_node(index, Some(copy));
         self.options.recovery_promise = RecoveryPromise::default();
     }
@@ -95,6 +97,13 @@ impl Cluster {
     fn lose_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             (self.nodes[index].is_paused, self.nodes[index].side) = (true, 9);
+        }
+    }
+
+    fn return_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            self.nodes[index].side = 0;
+            self.restart_node(index, None);
         }
     }
 
@@ -476,10 +485,7 @@ fn a_restored_survivor_signs_nothing_with_the_returning_signers() {
         cluster.run_seconds(8.0);
         cluster.lose_nodes([1]);
         cluster.restore_node(0, backup);
-        for index in 2..5 {
-            cluster.nodes[index].side = 0;
-            cluster.restart_node(index, None);
-        }
+        cluster.return_nodes(2..5);
         cluster.run_steps(8 * 20);
         assert!(cluster.get_status(2).committed_height <= proposal.base_height, "is_followed: {is_followed}");
         assert_eq!(cluster.get_status(0).recovery.recovery_count, u32::from(is_followed));
@@ -571,4 +577,70 @@ fn a_recovery_after_lost_work_requires_an_attainable_share_of_the_commits() {
     let proposal = cluster.begin_recovery(&[0, 1, 2, 4, 5]);
     let required_share = proposal.bounds.get_intersection_share();
     assert!(required_share < 1.0, "known issue: a commit after the recovery needs a share of {required_share}");
+}
+
+#[test]
+fn a_recovery_that_only_a_snapshot_shows_binds_the_key() {
+    let mut cluster = start_cluster(5, 12);
+    cluster.lose_nodes(2..5);
+    let backup = cluster.nodes[0].disk.clone();
+    let proposal = cluster.recover_network(&[0, 1], 4 * 12);
+    cluster.nodes[0].disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+    // This engine starts without a promise, and neither its record nor its snapshot has the certificate.
+    cluster.restart_node(0, None);
+    cluster.expect_finality(&[0, 1], 2);
+    assert!(cluster.get_status(0).recovery.followed_proposals.is_empty());
+
+    cluster.lose_nodes([1]);
+    cluster.restore_node(0, backup);
+    cluster.return_nodes(2..5);
+    cluster.run_steps(8 * 20);
+    assert!(cluster.get_status(2).committed_height <= proposal.base_height);
+}
+
+#[test]
+fn a_restored_approver_signs_once_its_approval_has_expired() {
+    let mut cluster = start_cluster(5, 1_024);
+    cluster.lose_nodes(2..5);
+    let backup = cluster.nodes[0].disk.clone();
+    let hash = cluster.begin_recovery(&[0, 1]).compute_hash();
+    cluster.approve_proposal(0, hash, true).unwrap();
+    cluster.restore_node(0, backup);
+    assert_eq!(cluster.get_status(0).recovery.promised_hash, Some(hash));
+    cluster.run_command(1, RecoveryCommand::Abort).unwrap();
+    cluster.return_nodes(2..5);
+    cluster.wait_until(40, |cluster| cluster.get_status(0).signing.is_signing);
+}
+
+/// Returns a cluster whose nodes 0 and 1 have followed two confirmed recoveries, their earlier disks, and the proposals.
+fn recover_network_twice() -> (Cluster, [Disk; 2], [RecoveryProposal; 2]) {
+    let mut cluster = start_cluster(5, 1_024);
+    let backups = [0, 1].map(|index| cluster.nodes[index].disk.clone());
+    cluster.run_seconds(2.0);
+    cluster.lose_nodes([3, 4]);
+    let first = cluster.recover_network(&[0, 1, 2], 4);
+    cluster.lose_nodes([2]);
+    let second = cluster.recover_network(&[0, 1], 4);
+    (cluster, backups, [first, second])
+}
+
+#[test]
+fn restored_survivors_sign_after_a_recovery_with_a_lower_number_than_an_abandoned_one() {
+    let (mut cluster, backups, proposals) = recover_network_twice();
+    backups.into_iter().enumerate().for_each(|(index, backup)| cluster.restore_node(index, backup));
+    let hashes = Vec::from_iter(proposals.iter().map(RecoveryProposal::compute_hash));
+    (0..2).for_each(|index| cluster.run_command(index, build_begin_command(false, hashes.clone())).unwrap());
+    let proposal = cluster.wait_for_proposal(&[0, 1]);
+    (0..2).for_each(|index| cluster.approve_proposal(index, proposal.compute_hash(), true).unwrap());
+    cluster.wait_until(60, |cluster| cluster.get_status(0).final_height > proposal.base_height + 2);
+}
+
+#[test]
+fn a_restored_survivor_refuses_the_blocks_that_any_confirmed_recovery_omits() {
+    let (mut cluster, [backup, _], [first, _]) = recover_network_twice();
+    let mut certificate = Checkpoint::from_genesis(&cluster.genesis).build_base_certificate(&first);
+    (certificate.statement.height, certificate.statement.phase) = (first.base_height + 1, Phase::Commit);
+    let proof = FinalityProof { headers: Vec::new(), certificate, recoveries: Vec::new() };
+    cluster.restore_node(0, backup);
+    assert_eq!(cluster.get_status(0).recovery.trust.judge_extension(&proof, 1_024), RivalVerdict::Superseded);
 }

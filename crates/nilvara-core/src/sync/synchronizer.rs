@@ -170,7 +170,8 @@ impl Synchronizer {
     /// Ends a job whose proofs may be of signers that `trust` refuses.
     pub fn set_recovery_trust(&mut self, trust: &RecoveryTrust) {
         let previous = std::mem::replace(&mut self.setup.recovery_trust, trust.clone());
-        if (previous.last_confirmed, &previous.abandoned_hashes) != (trust.last_confirmed, &trust.abandoned_hashes) {
+        if (&previous.confirmed_bases, &previous.abandoned_hashes) != (&trust.confirmed_bases, &trust.abandoned_hashes)
+        {
             (self.job, self.probe, self.proven_height) = (Job::Idle, ReplayProbe::default(), self.own_height);
             self.client_proofs.remove_refused_proof(&self.setup);
         }

@@ -63,7 +63,9 @@ impl Cluster {
             | Effect::ThrottleTransactions(_) => {
                 unreachable!("the core turns this effect into a command")
             }
-            Effect::RecoveryResult { .. } => unreachable!("no simulated operator sends a command"),
+            Effect::RecoveryResult { .. } | Effect::StorePromise(_) => {
+                unreachable!("no simulated operator sends a command")
+            }
             Effect::CheckOldCertificate(certificate) => {
                 self.handle_sync_input(index, SyncInput::OldCertificate(certificate))
             }

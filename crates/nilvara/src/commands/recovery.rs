@@ -73,7 +73,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 }
                 false => {
                     "The node has stopped signing. If it has followed an abandoned recovery or has halted, restart it with an \
-                     empty data directory. Then compare `nilvara recovery status` with the other survivors."
+                     empty data directory. If it is below its consensus.checkpoint, it has only abandoned them, and signs once it \
+                     has caught up. Otherwise compare `nilvara recovery status` with the other survivors."
                 }
             };
             (node, RecoveryCommand::Begin { is_restart: restart, excluded_keys, abandoned_hashes }, text)
@@ -125,6 +126,7 @@ fn format_summary(summary: &RecoverySummary, assumptions: &[String]) -> String {
         (true, ..) => "has approved",
         (_, true, _) => "has not followed the completed recovery, and finalizes nothing",
         (.., true) => "has stopped signing",
+        _ if summary.promised_recovery_hash.is_some() => "signs nothing, because its key is bound to a recovery",
         _ => "takes part in no recovery",
     };
     let mut fields = vec![("Past recoveries", summary.recovery_count.to_string()), ("This node", own_state.into())];
@@ -136,6 +138,7 @@ fn format_summary(summary: &RecoverySummary, assumptions: &[String]) -> String {
         fields.extend((!keys.is_empty()).then(|| (name, format_keys(keys))));
     }
     fields.extend((!summary.reporters.is_empty()).then(|| ("Reporters", format_keys(&summary.reporters))));
+    fields.extend(summary.promised_recovery_hash.map(|hash| ("Key bound to", hash.to_string())));
     fields.extend(summary.abandoned_recovery_hashes.iter().map(|hash| ("Abandoned", hash.to_string())));
     if let Some(height) = summary.claimed_height.filter(|height| summary.base_height.is_some_and(|base| base < *height))
     {

@@ -2,7 +2,9 @@
 
 use std::{path::Path, time::Duration};
 
+use nilvara_config::NodeConfig;
 use nilvara_testbed::{AccountSet, DevnetOptions};
+use nilvara_types::Hash;
 use serde_json::Value;
 
 use crate::{
@@ -18,6 +20,23 @@ async fn run_command(directory: &Path, arguments: &str) -> Result<Value, String>
     match output.status.success() {
         true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
         false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_below_its_checkpoint_abandons_a_recovery_durably() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut devnet = start_devnet(&DevnetOptions::new(directory.path(), 1)).await;
+    let (hash, config_file) = (Hash([7; 32]), devnet.manifest().nodes[0].config_file.clone());
+    let mut config = NodeConfig::read(&config_file).unwrap();
+    config.consensus.checkpoint = Some(Hash([1; 32]));
+    config.write(&config_file).unwrap();
+    for command in [format!("begin --abandon {hash}"), "status".into()] {
+        devnet.kill_node(0).unwrap();
+        devnet.restart_node(0).await.unwrap();
+        run_command(directory.path(), &format!("recovery {command} --config nodes/0/node.toml")).await.unwrap();
+        let status = run_command(directory.path(), "recovery status --config nodes/0/node.toml").await.unwrap();
+        assert_eq!(status["abandoned_recovery_hashes"], serde_json::json!([hash]));
     }
 }
 

@@ -141,9 +141,14 @@ impl Consensus {
         }
         self.recovery.candidates.insert(hash, certificate);
         if self.recovery.candidates.len() > MAX_CANDIDATES {
-            let Recovery { record, proposal, candidates, .. } = &self.recovery;
+            let Recovery { record, promise, proposal, candidates, .. } = &self.recovery;
             let own = record.approvals.iter().chain(proposal.iter().map(|(own, _)| own));
-            let stored = record.followed.values().chain(&record.blocking).map(|known| &known.proposal);
+            let stored = record
+                .followed
+                .values()
+                .chain(&record.blocking)
+                .chain(&promise.certificate)
+                .map(|known| &known.proposal);
             let kept: Vec<Hash> = own.chain(stored).map(|proposal| proposal.compute_hash()).collect();
             let evicted = candidates.iter().filter(|(hash, _)| !kept.contains(hash)).min_by_key(|(_, other)| {
                 (self.is_complete(other), self.table().sum_weight(|key| other.approvals.contains_key(key)))

@@ -106,7 +106,7 @@ impl Consensus {
             if !is_followed || !self.resolve_rival(&certificate) {
                 return;
             }
-        } else if !self.recovery.is_blocked() {
+        } else if self.recovery.record.blocking.is_none() {
             self.block_signing(&certificate);
         }
         if !is_followed {
@@ -142,6 +142,7 @@ impl Consensus {
         self.store_committed_blocks();
         self.recovery.record.followed.remove(&self.recovery.count);
         self.recovery.count -= 1;
+        self.recovery.chain.pop();
         self.chain.pool.restore_checkpoint(base_height);
         self.signer.rules.leave_recovery(self.get_term());
         self.remove_blocks(|block| block.height() > base_height);
@@ -234,6 +235,7 @@ impl Consensus {
 
         let recovery = &mut self.recovery;
         (recovery.count, recovery.change_time) = (proposal.number, self.now.monotonic);
+        recovery.chain.push(proposal.into());
         recovery.record.followed.insert(proposal.number, certificate.clone());
         recovery.record.close_recoveries(proposal.number);
         recovery.candidates.retain(|_, other| other.proposal.number > proposal.number);
@@ -248,7 +250,7 @@ impl Consensus {
         self.replace_checkpoint(certificate);
         let was_resumed = self.signer.rules.is_resumed();
         self.signer.rules.enter_recovery(Term::new(proposal.number, self.epoch()), proposal.base_height, listing);
-        self.signer.rules.set_stopped(self.recovery.is_stopped());
+        self.update_stopped();
         self.apply_table(&previous_table);
         if has_approved {
             // The operator has checked this table, so the node's new weight needs no final block (rule V).

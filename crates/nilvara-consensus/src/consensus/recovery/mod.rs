@@ -19,7 +19,7 @@ use nilvara_types::{
 
 use super::Consensus;
 use crate::{
-    LaterBlocks, RecoveryPromise, RecoveryTrust,
+    Effect, FollowedRecovery, LaterBlocks, RecoveryPromise, RecoveryTrust, RivalVerdict,
     chain::RecoveryLog,
     signing::{Position, Term},
 };
@@ -52,6 +52,10 @@ pub(super) struct Recovery {
     pub record: RecoveryRecord,
     /// The number of recoveries that this engine has followed. After a start, `record` can be ahead of it.
     pub count: u32,
+    /// Those `count` recoveries, oldest first.
+    chain: Vec<FollowedRecovery>,
+    /// Follows `record` and `chain` by [`Self::update_promise`].
+    promise: RecoveryPromise,
     /// The latest verified report of each key, for recovery `count + 1`.
     reports: BTreeMap<PublicKey, (RecoveryReport, Signature)>,
     /// The proposals above `count` with their verified approvals, by hash.
@@ -89,12 +93,39 @@ impl Recovery {
         }
         record.followed.extend(log.certificates.iter().map(|known| (known.proposal.number, known.clone())));
         record.add_promise(promise, log.count());
-        let pending =
-            record.followed.values().chain(&record.blocking).filter(|known| known.proposal.number > log.count());
+        let certificates = record.followed.values().chain(&record.blocking).chain(promise.find_binding_certificate());
+        let pending = certificates.filter(|known| known.proposal.number > log.count());
         let candidates = pending.map(|known| (known.proposal.compute_hash(), known.clone()));
         let candidates = candidates.filter(|(hash, _)| !record.abandoned_hashes.contains(hash)).collect();
         record.close_recoveries(log.count());
-        Self { record, count: log.count(), candidates, ..Self::default() }
+        let proposals = record.followed.values().map(|known| &known.proposal).chain(log.last_confirmed.as_deref());
+        let recent = Vec::from_iter(proposals.map(FollowedRecovery::from));
+        let chain = Vec::from_iter(log.proposal_hashes.iter().map(|&hash| {
+            let known = recent.iter().find(|known| known.hash == hash);
+            FollowedRecovery { hash, confirmed_base_height: known.and_then(|known| known.confirmed_base_height) }
+        }));
+        let mut recovery =
+            Self { record, count: log.count(), chain, promise: promise.clone(), candidates, ..Self::default() };
+        recovery.update_promise();
+        recovery
+    }
+
+    /// Rule G8.
+    fn update_promise(&mut self) {
+        let (record, promise) = (&self.record, &mut self.promise);
+        promise.approvals.clone_from(&record.approvals);
+        promise.abandoned_hashes = record.abandoned_hashes.iter().copied().collect();
+        promise.record_chain(&self.chain, record.pledge.is_some());
+        if let Some(certificate) = record.followed.get(&self.count)
+            && promise.find_missing_hash(&self.chain).is_none()
+            && promise.certificate.as_ref() != Some(certificate)
+        {
+            promise.certificate = Some(certificate.clone());
+        }
+    }
+
+    fn find_missing_hash(&self) -> Option<Hash> {
+        self.promise.find_missing_hash(&self.chain)
     }
 
     /// Returns whether the key may sign nothing, and give no trusted report (rules G1 and G5).
@@ -102,15 +133,15 @@ impl Recovery {
         self.record.pledge.is_some() || !self.record.approvals.is_empty() || self.is_blocked()
     }
 
-    /// Returns whether the node knows a certificate that it has not followed.
+    /// Returns whether the node knows a recovery that it has not followed.
     pub fn is_blocked(&self) -> bool {
-        self.record.blocking.is_some()
+        self.record.blocking.is_some() || self.find_missing_hash().is_some()
     }
 
     /// The operator has confirmed every recovery that the key has approved or followed.
     pub fn list_confirmed_hashes(&self) -> impl Iterator<Item = Hash> {
-        let followed = self.record.followed.values().map(|certificate| &certificate.proposal);
-        followed.chain(&self.record.approvals).map(RecoveryProposal::compute_hash)
+        let certificates = self.record.followed.values().chain(self.promise.find_binding_certificate());
+        certificates.map(|known| &known.proposal).chain(&self.record.approvals).map(RecoveryProposal::compute_hash)
     }
 
     pub fn is_target(&self, hash: Hash) -> bool {
@@ -150,8 +181,6 @@ impl RecoveryRecord {
     fn add_promise(&mut self, promise: &RecoveryPromise, count: u32) {
         self.add_abandoned_hashes(promise.abandoned_hashes.iter().copied());
         let known_count = self.followed.keys().copied().fold(count, u32::max);
-        let missing = promise.find_binding_certificate().filter(|promised| promised.proposal.number > known_count);
-        self.blocking = self.blocking.iter().chain(missing).max_by_key(|known| known.proposal.number).cloned();
         for proposal in promise.approvals.iter().filter(|open| open.number > known_count) {
             if !self.approvals.contains(proposal) {
                 self.approvals.push(proposal.clone());
@@ -164,14 +193,6 @@ impl RecoveryRecord {
         self.abandoned_hashes.extend(hashes);
         self.abandoned_hashes.sort();
         self.abandoned_hashes.dedup();
-    }
-
-    pub fn into_promise(mut self) -> RecoveryPromise {
-        RecoveryPromise {
-            followed: self.followed.pop_last().map(|(_, certificate)| certificate),
-            approvals: self.approvals,
-            abandoned_hashes: self.abandoned_hashes.into_iter().collect(),
-        }
     }
 
     /// Ends everything that waits for a recovery up to number `count`.
@@ -196,21 +217,36 @@ impl Consensus {
 
     pub(super) fn build_recovery_trust(&self) -> RecoveryTrust {
         let (record, log) = (&self.recovery.record, self.chain.tree.committed().state.recoveries());
-        let confirmed_hashes = self.options.confirmed_recoveries.iter().chain(&*log.proposal_hashes).copied().collect();
-        let trust = RecoveryTrust {
-            confirmed_hashes,
-            abandoned_hashes: record.abandoned_hashes.iter().copied().collect(),
-            last_confirmed: None,
+        let mut trust = RecoveryTrust {
             followed_count: self.recovery.count,
             epoch_start_height: self.epoch() * self.parameters().epoch_length,
+            ..self.recovery.promise.build_trust(&self.options.confirmed_recoveries)
         };
-        let proposals = record.followed.values().chain(&record.blocking).map(|known| &known.proposal);
-        let proposals = log.last_confirmed.as_deref().into_iter().chain(proposals);
-        let mut bases =
-            proposals.filter(|known| known.needs_confirmation).map(|known| (known.compute_hash(), known.base_height));
-        let last_confirmed =
-            bases.rfind(|(hash, _)| trust.confirmed_hashes.contains(hash) && !trust.abandoned_hashes.contains(hash));
-        RecoveryTrust { last_confirmed, ..trust }
+        trust.confirmed_hashes.extend(&*log.proposal_hashes);
+        for RecoveryCertificate { proposal, .. } in record.followed.values().chain(&record.blocking) {
+            let hash = proposal.compute_hash();
+            if proposal.needs_confirmation && trust.judge_recovery(proposal) == RivalVerdict::Binding {
+                let replaced = trust.confirmed_bases.insert(proposal.number, (hash, proposal.base_height));
+                if replaced.is_some_and(|(replaced_hash, _)| replaced_hash != hash) {
+                    trust.confirmed_bases.retain(|number, _| *number <= proposal.number);
+                }
+            }
+        }
+        trust
+    }
+
+    /// Must follow each change of the pledge, the approvals, the abandoned hashes or the followed recoveries.
+    fn update_stopped(&mut self) {
+        self.recovery.update_promise();
+        self.signer.rules.set_stopped(self.recovery.is_stopped());
+    }
+
+    /// Must precede each write of the signing state, so that no signature leaves before the promise is durable.
+    pub(super) fn store_recovery_promise(&mut self) {
+        if self.options.recovery_promise != self.recovery.promise {
+            self.options.recovery_promise = self.recovery.promise.clone();
+            self.effects.push(Effect::StorePromise(self.recovery.promise.clone().into()));
+        }
     }
 
     pub(super) fn record_sync_state(&mut self, is_driver_syncing: bool, later_blocks: LaterBlocks) {
@@ -228,7 +264,12 @@ impl Consensus {
     pub(super) fn run_recovery_tasks(&mut self) {
         // A final block above the base proves that the proposal cannot complete without a false confirmation (rule G4).
         let (count, final_height) = (self.recovery.count, self.finality.height);
-        self.recovery.record.approvals.retain(|open| open.number != count + 1 || final_height <= open.base_height);
+        let approvals = &mut self.recovery.record.approvals;
+        if approvals.extract_if(.., |open| open.number == count + 1 && final_height > open.base_height).count() > 0 {
+            self.update_stopped();
+            self.persist_state([], Vec::new());
+        }
+        self.store_recovery_promise();
         let (epoch_length, stored_height) = (self.parameters().epoch_length, self.chain.tree.stored().height());
         let min_height = stored_height.saturating_sub(2 * epoch_length);
         self.recovery.record.followed.retain(|_, certificate| certificate.proposal.base_height >= min_height);

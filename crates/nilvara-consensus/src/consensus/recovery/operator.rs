@@ -39,7 +39,7 @@ impl Consensus {
             }
         };
         if result.is_ok() {
-            self.signer.rules.set_stopped(self.recovery.is_stopped());
+            self.update_stopped();
             self.update_syncing();
             self.persist_own_state();
         }
@@ -89,8 +89,9 @@ impl Consensus {
         }
         let certificate = self.recovery.candidates.get(&hash).ok_or(RecoveryRefusal::UnknownProposal(hash))?;
         let (proposal, is_complete) = (certificate.proposal.clone(), self.is_complete(certificate));
-        if !is_complete && let Some(other) = self.find_unfollowed_proposal() {
-            return Err(RecoveryRefusal::OtherCertificate(other.compute_hash()));
+        let unfollowed_hash = self.find_unfollowed_proposal().map(RecoveryProposal::compute_hash);
+        if !is_complete && let Some(other_hash) = self.recovery.find_missing_hash().or(unfollowed_hash) {
+            return Err(RecoveryRefusal::OtherCertificate(other_hash));
         }
         if proposal.needs_confirmation && !confirms_lost_signers {
             return Err(RecoveryRefusal::Unconfirmed);
@@ -285,11 +286,13 @@ impl Consensus {
 
     pub(in crate::consensus) fn build_recovery_status(&self) -> RecoveryStatus {
         let (recovery, table) = (&self.recovery, self.table());
+        let restored_approval = recovery.record.approvals.last().filter(|_| recovery.record.pledge.is_none());
         let status = RecoveryStatus {
             recovery_count: recovery.count,
             followed_proposals: recovery.list_followed().map(|known| known.proposal.clone()).collect(),
             first_confirmed_height: self.chain.tree.committed().state.recoveries().first_confirmed_height,
             is_reporting: recovery.record.pledge.is_some(),
+            promised_hash: recovery.find_missing_hash().or(restored_approval.map(RecoveryProposal::compute_hash)),
             trust: self.build_recovery_trust(),
             later_blocks: recovery.later_blocks,
             ..RecoveryStatus::default()

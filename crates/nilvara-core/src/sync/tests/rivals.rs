@@ -35,8 +35,8 @@ fn add_recovery(history: &mut TestHistory, base_height: u64) -> RecoveryTrust {
         certificate.signatures = vec![(0, key.sign(&certificate.statement.compute_signing_hash()))].into();
         recoveries.push(recovery.clone());
     }
-    let last_confirmed = Some((hash, base_height));
-    RecoveryTrust { confirmed_hashes: [hash].into(), last_confirmed, followed_count: 1, ..RecoveryTrust::default() }
+    let confirmed_bases = [(1, (hash, base_height))].into();
+    RecoveryTrust { confirmed_hashes: [hash].into(), confirmed_bases, followed_count: 1, ..RecoveryTrust::default() }
 }
 
 /// How another history grows, by one block every 250 ms.
