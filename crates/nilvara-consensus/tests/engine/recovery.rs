@@ -599,6 +599,21 @@ fn a_recovery_that_only_a_snapshot_shows_binds_the_key() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_survivor_without_its_promise_signs_nothing_with_the_returning_signers() {
+    let mut cluster = start_cluster(5, 12);
+    cluster.lose_nodes(2..5);
+    let backup = cluster.nodes[0].disk.clone();
+    let base_height = cluster.recover_network(&[0, 1], 4).base_height;
+    cluster.lose_nodes([1]);
+    cluster.restart_node(0, Some(backup));
+    cluster.return_nodes(2..5);
+    cluster.run_steps(8 * 20);
+    let final_height = cluster.get_status(0).final_height;
+    assert!(final_height <= base_height, "known issue: the replaced signers have finalized height {final_height}");
+}
+
+#[test]
 fn a_restored_approver_signs_once_its_approval_has_expired() {
     let mut cluster = start_cluster(5, 1_024);
     cluster.lose_nodes(2..5);
