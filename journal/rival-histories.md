@@ -35,6 +35,15 @@ An independent, model-run review of the table changed four things before it was 
 - `consensus.checkpoint` is the operator's choice of a side, as `--abandon` is. So a live rival below it raises only the alert.
 - Abandoning keeps an open approval. Otherwise a key could give two binding approvals.
 
+## Two stalled histories
+
+The first halts end the fresh work, so nodes that come later cannot prove either history live. Two rules were considered.
+
+| Rule | Problem |
+|---|---|
+| Halt on signed notices of a third of the present validator set | A new message, and no help if the signers have stopped instead of halting |
+| **Withhold the outcomes above a proven fork while the own history is stalled** | Chosen. Old keys can hide those outcomes during a stall, but cannot cause or prolong one: the engine does not learn of it, and nothing is stored |
+
 ## What a key remembers
 
 The first version derived the key's promise from the signing state: the last certificate, and the open approvals. An independent test broke it in five ways,
@@ -51,4 +60,4 @@ Real processes on one loaded machine, development build, one run: after two side
 ## Not solved
 
 - A halt on fresh work is not transferable. A node that has no link to the rival stalls with its neighbours, and keeps its outcomes.
-- A rival peer that lacks the headers since the fork, or whose history no longer finalizes, raises only the alert.
+- A rival peer that lacks the headers since the fork, or whose history no longer finalizes, does not stop a history that grows.

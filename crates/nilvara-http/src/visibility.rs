@@ -40,9 +40,13 @@ impl Context {
         Some(self.backend.get_consensus_status().conflict_height?.clamp(1, self.get_final_height() + 1))
     }
 
-    /// Returns [`Self::get_conflict_height`] once the halt survives a crash.
+    /// Returns [`Self::get_conflict_height`] once the halt survives a crash. Reads one status, because a withdrawal while
+    /// `syncing` can end.
     pub fn get_halt_height(&self) -> Option<u64> {
-        self.get_conflict_height().filter(|_| !self.is_syncing())
+        let status = self.backend.get_consensus_status();
+        let conflict_height =
+            status.conflict_height.filter(|_| status.withheld_reason != Some(PendingReason::Syncing))?;
+        Some(conflict_height.clamp(1, self.get_final_height() + 1))
     }
 
     /// Returns the reason that a withdrawn outcome reports.

@@ -123,7 +123,8 @@ impl Context {
     pub fn get_current_status(&self) -> Arc<ConsensusStatus> {
         // The age is written after the status, and stays locked here, so it is never newer than the status.
         let (age, timeout) = (self.status_age.read(), compute_withheld_timeout(&self.genesis.parameters));
-        age.apply_timeout(self.consensus_status.read().clone(), self.read_clocks().monotonic, timeout)
+        let status = age.apply_timeout(self.consensus_status.read().clone(), self.read_clocks().monotonic, timeout);
+        self.recovery.apply_dispute(status)
     }
 
     pub fn insert_tentative_block(&self, block: &Arc<Block>, payload: &ExecutedPayload) {

@@ -1,15 +1,20 @@
 //! The node's side of `nilvara recovery`: passes commands to the engine, and stores the operator's confirmations.
 
-use std::{collections::BTreeSet, sync::atomic::AtomicUsize, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use crossbeam_channel::{Sender, bounded};
 use foldhash::HashMap;
 use nilvara_consensus::{
-    Input, LOCAL_PEER, ProposalStatus, RecoveryCommand, RecoveryRefusal, RecoveryStatus, RivalVerdict,
+    ConsensusStatus, Input, LOCAL_PEER, ProposalStatus, RecoveryCommand, RecoveryRefusal, RecoveryStatus, RivalVerdict,
 };
 use nilvara_types::{
-    ConfirmedRecoveries, ConsensusMessage, Hash, PublicKey, RecoveryCertificate, RecoveryMessage, RecoveryProposal,
+    ConfirmedRecoveries, ConsensusMessage, Hash, PendingReason, PublicKey, RecoveryCertificate, RecoveryMessage,
+    RecoveryProposal,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,6 +33,8 @@ pub struct RecoveryState {
     pub key_files: Mutex<KeyRecoveries>,
     /// The connected peers that have proven another history.
     pub rival_peer_count: AtomicUsize,
+    /// The result of `Synchronizer::poll_disputed_height`.
+    disputed_height: Mutex<Option<u64>>,
 }
 
 /// The result of `nilvara recovery status`.
@@ -79,8 +86,32 @@ fn find_unconfirmed_proposal(context: &Context, status: &RecoveryStatus) -> Opti
 }
 
 impl RecoveryState {
+    /// Withdraws the disputed blocks as a halt does that is not stored yet. The engine does not learn of it, and goes on.
+    pub fn apply_dispute(&self, status: Arc<ConsensusStatus>) -> Arc<ConsensusStatus> {
+        let conflict_height = self.disputed_height.lock().filter(|_| status.conflict_height.is_none());
+        if conflict_height.is_none() {
+            return status;
+        }
+        let withheld_reason = Some(PendingReason::Syncing);
+        ConsensusStatus { conflict_height, withheld_reason, ..Arc::unwrap_or_clone(status) }.into()
+    }
+
     pub fn send_reply(&self, request_id: u64, result: Result<(), RecoveryRefusal>) {
         self.reply_senders.lock().remove(&request_id).map(|sender| sender.send(result));
+    }
+}
+
+pub fn record_disputed_height(context: &Context, height: Option<u64>) {
+    if std::mem::replace(&mut *context.recovery.disputed_height.lock(), height) == height {
+        return;
+    }
+    context.finality.send_modify(|_| {});
+    if let Some(height) = height {
+        tracing::warn!(
+            height,
+            "another final history forks at this height, and finality has stalled; the node withholds the outcomes from \
+             there on until it finalizes a block, or its operator abandons that history"
+        );
     }
 }
 

@@ -8,6 +8,7 @@ mod ancestry;
 mod backfill;
 mod background_window;
 mod client_proofs;
+mod dispute;
 mod downloader;
 mod engine_progress;
 mod epoch_repair;

@@ -14,10 +14,12 @@ use super::{
     ancestry::{Ancestry, AncestryCheck},
     backfill::Backfill,
     client_proofs::ClientProofs,
+    dispute::Dispute,
     downloader::Downloader,
     engine_progress::EngineProgress,
     epoch_repair::EpochRepair,
     fork::{GapCheck, check_old_certificate},
+    fresh_work::compute_stall_timeout,
     history::{History, Rival, read_checkpoint, read_hash},
     probe::ReplayProbe,
     protocol::PeerStatus,
@@ -67,6 +69,7 @@ pub struct Synchronizer {
     old_certificates: Vec<Certificate>,
     client_proofs: ClientProofs,
     rival_watch: RivalWatch,
+    dispute: Dispute,
     /// The attempts per second that the engine's vote bound assumes, or 0 without an engine.
     pub reference_hash_rate: f64,
     /// A boundary that the node has followed for a whole signer window. It counts once `required_boundary` is reached.
@@ -125,6 +128,7 @@ impl Synchronizer {
             old_certificates: Vec::new(),
             client_proofs: ClientProofs::default(),
             rival_watch: RivalWatch::default(),
+            dispute: Dispute::default(),
             reference_hash_rate: 0.0,
             own_checkpoint_height: 0,
             recovery_base_height: 0,
@@ -174,6 +178,7 @@ impl Synchronizer {
         {
             (self.job, self.probe, self.proven_height) = (Job::Idle, ReplayProbe::default(), self.own_height);
             self.client_proofs.remove_refused_proof(&self.setup);
+            self.dispute.fork_height = None;
         }
     }
 
@@ -271,6 +276,14 @@ impl Synchronizer {
     /// Returns the number of connected peers that have proven another history.
     pub fn count_rival_peers(&self) -> usize {
         self.rival_watch.count_peers()
+    }
+
+    /// Takes the height that clients see. Returns the height from which the node must not report its blocks final, because a
+    /// superseded history forks there and its own has stalled.
+    pub fn poll_disputed_height(&mut self, final_height: u64) -> Option<u64> {
+        let (now, stall_timeout) = (self.downloader.now, compute_stall_timeout(&self.setup.genesis.parameters));
+        self.dispute.record_final_height(now, final_height);
+        self.dispute.find_height(now, stall_timeout)
     }
 
     /// Returns the value for `Input::LaterBlocks`.
@@ -373,7 +386,8 @@ impl Synchronizer {
                 let certificate = self.setup.recovery_trust.find_unconfirmed(&rival.recoveries).cloned();
                 self.downloader.effects.extend(certificate.map(|found| SyncEffect::UnconfirmedRecovery(found.into())));
             }
-            RivalVerdict::Superseded | RivalVerdict::Discarded => {}
+            RivalVerdict::Superseded => self.dispute.record_fork(rival.conflict.height),
+            RivalVerdict::Discarded => {}
         }
     }
 

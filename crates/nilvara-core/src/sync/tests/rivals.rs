@@ -121,6 +121,25 @@ fn a_rival_recovery_halts_the_node_only_with_fresh_work_and_unless_it_is_abandon
 }
 
 #[test]
+fn a_rival_recovery_disputes_the_final_blocks_only_while_the_own_history_is_stalled() {
+    let (mut own, mut rival) = (build_history(12, None), build_history(12, Some(6)));
+    let (trust, abandoned_hashes) = (add_recovery(&mut own, 4), add_recovery(&mut rival, 5).confirmed_hashes);
+    let mut driver = Driver::new(own, vec![create_honest_peer(&rival)], |setup| setup.recovery_trust = trust.clone());
+    let poll_after = |driver: &mut Driver, seconds, final_height| {
+        driver.run_for(Duration::from_secs(seconds));
+        driver.synchronizer.poll_disputed_height(final_height)
+    };
+    assert_eq!(poll_after(&mut driver, 1, 6), Some(6));
+    for final_height in 7..=12 {
+        assert_eq!([0, 1].map(|seconds| poll_after(&mut driver, seconds, final_height)), [None; 2]);
+    }
+    assert_eq!(poll_after(&mut driver, 60, 12), Some(6));
+    driver.synchronizer.set_recovery_trust(&RecoveryTrust { abandoned_hashes, ..trust.clone() });
+    assert_eq!(poll_after(&mut driver, 60, 12), None);
+    assert!(driver.conflicts.is_empty() && !driver.syncing_changes.contains(&true));
+}
+
+#[test]
 fn the_blocks_that_a_confirmed_recovery_omits_neither_halt_nor_stop_its_follower_nor_are_stored() {
     let omitted = build_history(40, None);
     let mut pruned = omitted.clone();
