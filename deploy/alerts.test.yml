@@ -65,8 +65,8 @@ tests:
   # One node is in a crash loop, and another restarts twice.
   - interval: 20s
     input_series:
-      - {series: 'up{job="nilvara",instance="looping"}', values: 1 1 0 1 1 0 1 1 0 1 1 0 1}
-      - {series: 'nilvara_finality_withheld{instance="looping",reason="syncing"}', values: 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1}
+      - {series: 'up{job="nilvara",instance="looping"}', values: 1 0 1 0 1 0 1 0 1 0 1 0 1}
+      - {series: 'nilvara_finality_withheld{instance="looping",reason="syncing"}', values: 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1}
       - {series: 'up{job="nilvara",instance="healthy"}', values: 1 1 0 1 1 1 1 1 0 1 1 1 1}
       - {series: 'nilvara_finality_withheld{instance="healthy",reason="syncing"}', values: 0 0 stale 1 0 0 0 0 stale 1 0 0 0}
     promql_expr_test:
