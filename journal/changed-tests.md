@@ -117,9 +117,9 @@ An independent, model-run check, on a shared machine with load averages of 55 to
 | `check_promises.py` | Pauses the attacker during one partition | Right: a node that gets certified blocks from the attacker is not cut off. The assertion is unchanged, and the old case follows under all other checks |
 | `check_operations.py` | Waits for the signers before it reads `is_disk_trusted` | As strict: it reads the engine's first value, and fails after a timeout |
 | A restored node after a departure | The rate is approved before the restore | Narrower. The old order is back as the expected failure `a_rate_that_is_approved_after_the_restore_lets_the_node_resume` |
-| Retired nodes | One test replaced four | The command that they tested is deleted. fdad6c21 has added the missing catch-up, as an expected failure |
+| Retired nodes | One test replaced four | Narrower. Restored, except for `successor create`, which is deleted. A node on a backup serves no old balance in all three cases. It no longer catches up to its reported height, which is the expected failure `a_restored_retired_node_catches_up_to_its_reported_height` |
 | The observer's reference rate | 520 s instead of 150 | Follows the new rule. At 150 s the observer still has 512 and the miners 478, which errs on the safe side. Not restored |
-| `test_sync_source_crash.py` | Skipped itself after three unsuitable setups | It now fails after six. The first setup sufficed in 8 of 8 runs, of which four shared two cores |
+| `test_sync_source_crash.py` | Skipped itself after three unsuitable setups | It now fails after six. The first setup sufficed in 8 of 8 logged runs, of which four shared two cores |
 | A restart after a full disk (1e56fed8) | Had no test | `test_node_restarts_if_space_returns_during_its_shutdown` delays the shutdown with an open request. It failed 3 of 3 runs without the fix, and passed 11 of 11 with it |
 | `check-history --power-losses` | Excused `syncing` for ever | The limit is 60 s, the fault suite's time for a recovery. It starts once the node is back, no network fault is active, and all nodes are back or a new height is final. `test_replay.py` passes |
 
