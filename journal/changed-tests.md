@@ -142,3 +142,6 @@ The same check read every changed line of an existing test, fixture or checker. 
 | `restored_nodes_recover_…_far_above_the_committed_block` | No longer an expected failure | Stricter |
 | `a_damaged_deleted_or_foreign_index_is_rebuilt`, and a trade without `--binding` | Renames the directory; exits with 4 | As strict |
 | The history checker, the model of recovery and the sync driver | New rules and effects | The earlier cases are unchanged |
+| `an_accepted_transaction_stays_pending_until_…` | The node ends `syncing` before the last answer | Narrower. The answer while it still syncs is checked again |
+| `what_a_later_block_may_bring_…` | A later block is 503 instead of 404 while finality is withheld | Right: the 404 was the fixed bug |
+| The engine's tests of parameter changes | Approvals name their sequence number | The same assertions |

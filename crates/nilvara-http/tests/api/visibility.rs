@@ -168,6 +168,7 @@ async fn an_accepted_transaction_stays_pending_until_the_block_that_displaces_it
         }
         assert_eq!(get_state().await, "pending (syncing)");
         node.resume_reports();
+        assert_eq!(get_state().await, if installs_snapshot { "unknown (syncing)" } else { "rejected (conflict)" });
         node.update_consensus(|status| status.withheld_reason = None);
         let expected = if installs_snapshot { "unknown (history_unavailable)" } else { "rejected (conflict)" };
         assert_eq!(get_state().await, expected);
