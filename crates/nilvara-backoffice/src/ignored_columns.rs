@@ -1,5 +1,7 @@
 //! Finds the columns of a CSV file that are not read, but may state when or whether a row is to be paid.
 
+use std::ops::RangeInclusive;
+
 use nilvara_api::Reason;
 use nilvara_config::{TableRow, normalize_column_name};
 use nilvara_spreadsheet::is_named_date;
@@ -12,13 +14,11 @@ use crate::{RowStatus, csv_file::KEY_COLUMN};
 const EXECUTION_STEMS: &str = "val exec exctn esecuz ejecuc ausf durchf wertstell uitvoer pay pmt pymt paie pago pagam zahl \
                                betaal betaling settl sttlm sched effectiv release send transfer notbefore earliest";
 const DATE_STEMS: &str = "date datum dato fecha";
-/// These also name durations, and occur inside many words.
-const AMBIGUOUS_DATE_STEMS: &str = "dt data day tag termin time";
+/// These may also name a quantity, such as a duration.
+const AMBIGUOUS_DATE_STEMS: &str = "dt data day tag termin time payon notbefore earliest scheduledfor";
 /// Words that only contain a stem.
-const EXEMPT_WORDS: &str =
-    "approval arrival interval valid update payee payer mandate candidate holiday overtime anzahl";
-/// The serial numbers by which spreadsheets store the dates from 2009 to 2173.
-const DATE_SERIAL_NUMBERS: std::ops::Range<u32> = 40_000..100_000;
+const EXEMPT_WORDS: &str = "approval arrival interval valid update payee payer mandate candidate holiday overtime anzahl \
+                            todate consolidated fulltime parttime onetime";
 const KEY_STEMS: &str = "dempot idempo idemkey idempkey dedup endtoendid e2eid";
 /// Whole names, because `Bank key` and `Posting key` are no idempotency keys.
 const KEY_NAMES: &str = "key paymentkey rowkey uniquekey requestkey transactionkey transferkey";
@@ -137,10 +137,24 @@ fn is_variant<Enum: DeserializeOwned>(cell: &str) -> bool {
 fn may_be_date(cell: &str, date_name: DateName) -> bool {
     let matches_name = match date_name {
         DateName::Certain => cell.contains(char::is_numeric),
-        DateName::Ambiguous => cell.parse().is_ok_and(|number| DATE_SERIAL_NUMBERS.contains(&number)),
+        DateName::Ambiguous => cell.contains(char::is_numeric) && !is_quantity(cell),
         DateName::Absent => false,
     };
     matches_name || has_numeric_date(cell) || is_named_date(cell)
+}
+
+/// Returns whether the digits of `cell` form a count below 1,000, or a decimal number that is no day and month.
+fn is_quantity(cell: &str) -> bool {
+    let is_in = |text: &str, range: RangeInclusive<u64>| text.parse().is_ok_and(|number| range.contains(&number));
+    let number = cell.trim_matches(|character: char| !character.is_ascii_digit());
+    match number.split_once(['.', ',']) {
+        None => is_in(number, 0..=999),
+        Some((whole, fraction)) => {
+            let is_day_and_month =
+                is_in(whole, 1..=31) && is_in(fraction, 1..=12) && (fraction.len() == 2 || cell.ends_with('.'));
+            fraction.len() <= 2 && is_in(fraction, 0..=99) && is_in(whole, 0..=u64::MAX) && !is_day_and_month
+        }
+    }
 }
 
 /// Returns whether `cell` starts like `2027-01-31`, `31. 1. 27`, `2027年1月31日` or `20270131`.

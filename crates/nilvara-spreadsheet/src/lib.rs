@@ -67,7 +67,7 @@ pub fn is_formatted_letter_amount(cell: &str) -> bool {
 pub fn is_named_date(cell: &str) -> bool {
     let numbers = list_numbers(cell);
     // `Feb 2027` names no day.
-    if numbers.len() < 2 && !numbers.first().is_some_and(|day| cell.starts_with(day) && day.len() <= 2) {
+    if numbers.len() < 2 && numbers.first().is_none_or(|day| day.len() > 2) {
         return false;
     }
     let words = list_words(cell);

@@ -24,6 +24,11 @@ async fn column_that_may_be_a_value_date_or_a_key_is_refused() {
             "may be the value_date",
         ),
         (
+            "Value Dt|Zahlungstermin|Pay day|Execution time|Pay on",
+            "990215|15.02.|15.02|15/02|Feb 15|February 15th|1802649600|46433.375|15 / 02 / 2099|15.II.2099",
+            "may be the value_date",
+        ),
+        (
             "Idempotency key (optional)|IdempotencyId|Key|Key [unique]|EndToEndId",
             "order-1",
             "may be the idempotency_key",
@@ -45,6 +50,10 @@ async fn column_that_may_be_a_value_date_or_a_key_is_refused() {
         ("status,payment_id", "pending,17"),
         ("Holiday pay", "1.50"),
         ("Pay period", "Jan 2027"),
+        ("Year-to-date pay", "18400.00"),
+        ("Consolidated pay", "1200.00"),
+        ("Full-time pay", "52000"),
+        ("Pay per day", "1200.00"),
         ("Payment terms", "2/10 net 30"),
         ("Overtime pay", "46000"),
         ("Payment terms (days)", "30"),
