@@ -5,7 +5,7 @@ import re
 from dashboard_support import submit_filter
 from playwright.sync_api import Page, expect
 
-from devnet import Devnet, create_address, create_funded_keys, wait_for_all_nodes
+from devnet import Devnet, create_address, create_funded_keys, wait_for_all_nodes, wait_until
 from nilvara import Transfer, Wallet
 
 HOUR = 3_600
@@ -64,6 +64,27 @@ def test_queued_transfer_reads_as_open_expired_or_cancelled(page: Page, devnet: 
     payer.cancel_payment("open")
     expect_search(page, wallets, "open", ["cancelled"], "700.00 USD")
     expect(submit_filter(page, outcomes["open"].id)).to_contain_text(re.compile("^cancelled "))
+
+
+def test_expired_instruction_reads_as_expired_after_its_key_is_reused(page: Page, devnet: Devnet) -> None:
+    payer, payee = create_wallets(devnet)
+    unfunded_transfer, small_transfer = (Transfer(payee.address, "USD", amount) for amount in ["700", "1"])
+    expired = {
+        "transfer": payer.queue_transfer(unfunded_transfer, 20, idempotency_key="transfer"),
+        "open": payer.create_hold(small_transfer, 20, idempotency_key="open"),
+        "posted": payer.create_hold(small_transfer, 20, idempotency_key="posted"),
+    }
+    wait_until(lambda: all(devnet.client.get_payment(payer.address, key).status == "expired" for key in expired))
+
+    payer.send_transfers({"transfer": small_transfer})
+    open_hold, posted_hold = (
+        payer.create_hold(small_transfer, HOUR, idempotency_key=key) for key in ["open", "posted"]
+    )
+    wait_for_all_nodes(devnet, payee.post_hold(payer.address, "posted", funds=("USD", "1")))
+    for outcome in expired.values():
+        expect(submit_filter(page, outcome.id)).to_contain_text(re.compile(f"^expired .*{outcome.payment_id}"))
+    expect(submit_filter(page, open_hold.id)).to_contain_text(re.compile("^queued .*locked"))
+    expect(submit_filter(page, posted_hold.id)).to_contain_text(re.compile(r"^final .*Posted1\.00 USD"))
 
 
 def test_unfunded_trade_is_open_for_both_parties_until_both_void_it(page: Page, devnet: Devnet) -> None:

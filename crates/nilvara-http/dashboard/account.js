@@ -143,14 +143,10 @@ function listPaymentRows(genesis, address, event) {
 /** Gives `presentStatus` to the instructions that `page` has queued, unless their resolution has a row. */
 async function markOpenInstructions(page) {
   const endedIds = new Set();
-  for (const { sender, position, instructions = [] } of page.events) {
+  for (const { sender, position, cursor, instructions = [] } of page.events) {
     const isQueued = ({ status, payment_id }) => status === "queued" && !endedIds.delete(sender + payment_id);
     const queued = instructions.filter(isQueued);
-    const states = await fetchPresentStates(
-      sender,
-      queued.map(({ payment_id }) => payment_id),
-      position.height,
-    );
+    const states = await fetchPresentStates(sender, queued, { position, cursor });
     // A later resolution is on an earlier page, or has become final since this one was read.
     queued.forEach(
       (instruction, index) =>

@@ -63,14 +63,16 @@ export async function loadBatchPayments(answer, content) {
   const queuedIds = (answer.payments ?? [])
     .filter(({ status }) => status === "queued")
     .map(({ payment_id }) => payment_id);
-  const queuedStates = await fetchPresentStates(content.sender, queuedIds, answer.position?.height);
+  const findInstruction = (id) => event?.instructions?.find(({ payment_id }) => payment_id === id);
+  const queued = queuedIds.map((payment_id) => findInstruction(payment_id) ?? { payment_id });
+  const queuedStates = await fetchPresentStates(content.sender, queued, event ?? answer);
   const loadPayment = async (payment, index) => {
     const outcome = answer.payments?.find(({ payment_index }) => payment_index === index);
-    const instruction = event?.instructions?.find(({ payment_id }) => payment_id === payment.payment_id);
+    const instruction = findInstruction(payment.payment_id);
     const decision = event?.decisions?.find(({ payment_index }) => payment_index === index);
     const [decidedState] =
       decision && outcome.status === "final"
-        ? await fetchPresentStates(decision.instruction_sender, [decision.instruction_id], answer.position.height)
+        ? await fetchPresentStates(decision.instruction_sender, [{ payment_id: decision.instruction_id }], event)
         : [];
     const legs = content.transfers.filter((transfer) => transfer.operation_index === index);
     return {
