@@ -32,3 +32,5 @@ def test_slower_node_refuses_no_payment_whose_funds_or_keys_are_final_elsewhere(
         assert send_transfer(slow_node, "first.key", "1") == 0
         assert run_client(fast_node, "key", "rotate", "--key", "first.key", "--output", "second.key") == 0
         assert send_transfer(slow_node, "second.key", "1") == 0
+        assert run_client(fast_node, "key", "rotate", "--key", "second.key", "--output", "third.key") == 0
+        assert run_client(slow_node, "key", "rotate", "--key", "third.key", "--output", "fourth.key") == 0

@@ -1,21 +1,26 @@
 //! `nilvara key`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
-use nilvara_api::{PaymentState, Reason};
-use nilvara_client::{AccountKey, Error, PaymentError, PaymentFailure, PaymentOptions, Wallet};
+use nilvara_api::{Account, PaymentState, Reason};
+use nilvara_client::{AccountKey, Client, Error, PaymentError, PaymentFailure, PaymentOptions, Wallet};
 use nilvara_config::write_key_file;
 use nilvara_storage::initialize_signing_state;
-use nilvara_types::{Action, Payment, PaymentId, SecretKey, SigningPolicy};
+use nilvara_types::{Action, Payment, PaymentId, PublicKey, SecretKey, SigningPolicy};
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
     key_source::KeySource,
     output::Output,
 };
+
+const ACCOUNT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -88,6 +93,18 @@ fn generate_key(file: &Path, data_directory: Option<&Path>) -> Result<SecretKey>
     Ok(key)
 }
 
+/// Returns the account once the present tip is final. Another node may already have reported a block up to there as final.
+async fn wait_for_tip_account(client: &Client, address: &PublicKey) -> Result<Account> {
+    let tip_height = client.list_node_statuses().await?.iter().map(|status| status.tip_height).fold(0, u64::max);
+    loop {
+        let account = client.get_account(address).await?;
+        if account.height >= tip_height {
+            return Ok(account);
+        }
+        sleep(ACCOUNT_POLL_INTERVAL).await;
+    }
+}
+
 /// The new key is durable before any transaction names it.
 #[tokio::main(flavor = "current_thread")]
 async fn rotate_key(
@@ -96,12 +113,23 @@ async fn rotate_key(
     let (old_key, client) = (key_source.load_key()?, nodes.connect_client().await?);
     let address = old_key.address();
     let mut account = client.get_account(&address).await?;
-    let can_sign = account.signing_policy.is_satisfied_by(&[old_key.public_key()]);
+    let (options, start_time) = (wait.to_options(), Instant::now());
+    let can_sign = |account: &Account| account.signing_policy.is_satisfied_by(&[old_key.public_key()]);
+    let recheck_account = async || {
+        let remaining_time = options.subtract_elapsed(start_time).timeout;
+        let result = timeout(remaining_time, wait_for_tip_account(&client, &address)).await.ok();
+        result.with_context(|| {
+            format!("{key_source} cannot sign for {address} alone unless a pending block changes its keys; retry later")
+        })?
+    };
     let refusal = format!("{key_source} cannot sign for {address} alone; use `nilvara draft set-policy`");
     if let Some(output_file) = new_key_source.get_path()
         && !output_file.try_exists()?
     {
-        ensure!(can_sign, refusal);
+        if !can_sign(&account) {
+            account = recheck_account().await?;
+        }
+        ensure!(can_sign(&account), refusal);
         write_key_file(output_file, &SecretKey::generate().with_address(address))?;
     }
     let new_key = new_key_source.load_key()?;
@@ -109,13 +137,18 @@ async fn rotate_key(
     ensure!(has_address, "the URI in --output must have the query attribute account={address}");
     let is_new_key = new_key.address() == address && ![address, old_key.public_key()].contains(&new_key.public_key());
     ensure!(is_new_key, "{new_key_source} exists, and is not a new key of {address}");
-    let (options, start_time) = (wait.to_options(), Instant::now());
+    let is_rotated = |Account { signing_policy, .. }: &Account| {
+        signing_policy.keys.contains(&new_key.public_key()) && !signing_policy.keys.contains(&old_key.public_key())
+    };
     loop {
-        let policy = &account.signing_policy;
-        if policy.keys.contains(&new_key.public_key()) && !policy.keys.contains(&old_key.public_key()) {
+        if !is_rotated(&account) && !can_sign(&account) {
+            account = recheck_account().await?;
+        }
+        if is_rotated(&account) {
             return Ok(new_key);
         }
-        ensure!(policy.is_satisfied_by(&[old_key.public_key()]), refusal);
+        ensure!(can_sign(&account), refusal);
+        let policy = &account.signing_policy;
         let keys = policy.keys.iter().copied().filter(|key| *key != old_key.public_key()).chain([new_key.public_key()]);
         let (policy, options) = (SigningPolicy::new(1, keys.collect())?, options.subtract_elapsed(start_time));
         let result = match idempotency_key {
