@@ -76,3 +76,18 @@ def test_approval_is_refused_without_a_quorum_and_not_repeated_once_recorded(tmp
         for node in nodes:
             report = json.loads(approve_parameter(node, "operation_fee=20").stdout)
             assert report == {"change": "operation_fee=20", "is_recorded": True}
+
+
+def test_approval_of_the_current_value_replaces_an_open_approval(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        nodes = found_network(stack, tmp_path, [1] * 4)
+        for node in nodes:
+            node.start()
+        wait_until(lambda: all(is_ready(node.url) for node in nodes))
+        for node, fee in [(nodes[0], 100), (nodes[0], 10), (nodes[1], 100), (nodes[2], 100)]:
+            approve_parameter(node, f"operation_fee={fee}").check_returncode()
+        height = fetch_json(nodes[2].url, "status")["final_height"]
+        wait_until(lambda: fetch_json(nodes[2].url, "status")["final_height"] > height + 30)
+        assert json.loads(approve_parameter(nodes[2], "operation_fee=100").stdout)["is_recorded"] is False
+        assert json.loads(approve_parameter(nodes[3], "operation_fee=100").stdout)["change"] == "operation_fee=100"
+        wait_until(lambda: fetch_json(nodes[2].url, "network")["parameters"].get("next_operation_fee"))

@@ -173,8 +173,10 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
     check_change(context, change)?;
     let was_recorded = is_recorded(context, &status, change);
     let mut report = ApprovalReport { change: change.to_string(), is_recorded: was_recorded, approval: None };
+    // Approving the current values is the only way to withdraw an open approval.
+    let has_open_approval = status.approval.is_some_and(|approval| approval.sequence == status.proposal_count);
     // The node accepts a recorded rate that misses the vote bound only with its operator's approval.
-    if was_recorded && !lowers_accepted_rate(&status, change) {
+    if was_recorded && !has_open_approval && !lowers_accepted_rate(&status, change) {
         return Ok(report);
     }
     let sequence = status.proposal_count.saturating_sub(was_recorded.into());

@@ -107,7 +107,11 @@ fn compare_history(context: &Context, proof: FinalityProof) -> Result<HistoryRel
     let is_own_block = read_own_hash(store, header.height)?.map(|hash| hash == header.compute_hash());
     let is_stored = header.height <= store.get_stored_height();
     let relation = match is_own_block {
-        Some(true) if context.is_withdrawn(header.height) => return Ok(HistoryRelation::Conflict),
+        Some(true) if context.get_halt_height().is_some_and(|halt_height| header.height >= halt_height) => {
+            return Ok(HistoryRelation::Conflict);
+        }
+        // A withdrawal without a halt can end.
+        Some(true) if context.is_withdrawn(header.height) => return Ok(HistoryRelation::Behind),
         // The node's own block needs no verification, so the usual request is cheap.
         Some(true) if header.height <= context.get_final_height() => return Ok(HistoryRelation::Contains),
         Some(true) => return Ok(HistoryRelation::Behind),

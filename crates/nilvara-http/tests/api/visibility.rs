@@ -1,7 +1,7 @@
 //! No route presents a withdrawn or unreported block as final.
 
 use futures::{StreamExt, TryStreamExt};
-use nilvara_api::{Cursor, ErrorCode, EventsQuery, Reason, Status, TransactionStatus, WaitQuery};
+use nilvara_api::{Cursor, ErrorCode, EventsQuery, HistoryRelation, Reason, Status, TransactionStatus, WaitQuery};
 use nilvara_client::{NodeClient, StreamMessage};
 use nilvara_http::test_node::*;
 use nilvara_types::{PendingReason, Transaction, TransactionBody};
@@ -107,6 +107,20 @@ async fn a_conflict_that_is_not_stored_withdraws_answers_without_reporting_a_hal
     let (block, status) = (client.get_block(2).await.unwrap(), client.get_status().await.unwrap());
     assert_eq!((refusal, block.reason), (ErrorCode::Syncing, Some(Reason::Syncing)));
     assert_eq!((status.withheld_reason, status.conflict_height), (Some(Reason::Syncing), None));
+}
+
+#[tokio::test]
+async fn a_proof_of_an_own_withdrawn_block_conflicts_only_after_a_halt() {
+    let (node, client) = start_node();
+    finalize_outcomes(&node, || ());
+    let proof = client.get_finality_proof(2).await.unwrap().proof.0;
+    node.update_consensus(|status| {
+        (status.conflict_height, status.withheld_reason) = (Some(2), Some(PendingReason::Syncing))
+    });
+    assert_eq!(client.submit_finality_proof(proof.clone()).await.unwrap(), HistoryRelation::Behind);
+    node.update_consensus(|status| status.withheld_reason = None);
+    node.halt_finality(2);
+    assert_eq!(client.submit_finality_proof(proof).await.unwrap(), HistoryRelation::Conflict);
 }
 
 #[tokio::test]

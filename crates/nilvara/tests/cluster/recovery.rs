@@ -38,6 +38,9 @@ async fn a_node_below_its_checkpoint_abandons_a_recovery_durably() {
         let status = run_command(directory.path(), "recovery status --config nodes/0/node.toml").await.unwrap();
         assert_eq!(status["abandoned_recovery_hashes"], serde_json::json!([hash]));
     }
+    run_command(directory.path(), "recovery abort --config nodes/0/node.toml").await.unwrap();
+    let status = run_command(directory.path(), "recovery status --config nodes/0/node.toml").await.unwrap();
+    assert_eq!(status["abandoned_recovery_hashes"], serde_json::json!([]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
