@@ -156,6 +156,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 
 ## Testing
 
+- [Checking the fixes since `1e56fed8`](fix-check.md)
 - [Attack campaign: more keys, strategies and nodes](attack-campaign.md)
 - [Review of the vote bound: the proof held, the code around it did not](bound-review.md)
 - [Tests that were changed beside a fix](changed-tests.md)

@@ -1,0 +1,50 @@
+# Checking the fixes since `1e56fed8`
+
+## What they cost
+
+Release builds took turns on an otherwise idle machine with 32 cores. The latency is that of
+`scripts/measure_latency.py BINARY region-killed --nodes 16 --no-history`: 10,000 transfers/s with bursts, and a region killed in a burst.
+
+| Load | Build | p99 of the worst minute, s | p50, s |
+|---|---|---|---|
+| 90 s | `1e56fed8` | 3.11, 3.18, 3.19 | 2.60 to 2.62 |
+| | `e004eb84` | 3.26, 3.47, 3.24 | 2.59 to 2.61 |
+| 60 s | `1e56fed8` | 3.04, 3.05, 5.50, 3.05 | 2.57 to 2.59 |
+| | `57bce06c` | 2.96, 3.43, 3.23, 3.32 | 2.55 to 2.59 |
+
+The median p99 rose by 2% and 7%. The longest stall was 0.6 to 1.0 s, against 0.5 to 0.8 s and once 2.2 s. The cause
+was not examined, and the fixes were not timed apart. The nodes' CPU time did not rise.
+
+`scripts/time_pay.py --mode csv --mode draft`, 200,000 rows, three runs:
+
+| Step, s | `1e56fed8` | `e004eb84` |
+|---|---|---|
+| `pay` | 8.6 to 8.9 | 8.8 to 9.0 |
+| Its repetition | 2.4 to 2.6 | 2.7 to 3.0 |
+| Preparing a draft | 108.7 to 109.7 | 108.2 to 109.2 |
+| `draft sign`, which now searches by reference | 1.0 to 1.3 | 2.1 to 2.5 |
+| Paying the draft | 10.1 to 11.8 | 10.3 to 10.7 |
+
+Preparing a draft uses only about 13 s of CPU time in both builds. What it waits for was not examined.
+
+## The reproductions
+
+An independent, model-run test ran the 117 reproductions of the bugs of `1e56fed8` once, on `baf9ea82`.
+
+| Result | Count |
+|---|---|
+| Passes | 94 |
+| Passes with `--offline` added to `draft sign` | 5 |
+| Inconclusive: the node now disconnects the mock peer, and `draft decide` refuses a missing instruction | 2 |
+| Fails, and is a known issue with a test | 16 |
+
+## Clients' records
+
+Another ran its own checker of clients' requests in eight runs with kills, pauses and partitions, on `295ed5cd` and `e5073f05`. No payment was lost or doubled.
+The checker was adapted to the new rules for totals, cancellations and policy changes, and still detected 12 of 12 corrupted records.
+In one run, a node that had been paused for 18 s gave outdated answers without a `withheld_reason` for 2.4 s. That did not repeat in 36 pauses.
+
+## What the fixes broke
+
+Independent tests of the fixes found 35 bugs, in the fixes and beside them. The rule that binds a key to its recoveries needed three passes, and so did the check of unread columns, whose
+every correction traded a false refusal for an early payment or the reverse.
