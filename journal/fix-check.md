@@ -44,7 +44,12 @@ Another ran its own checker of clients' requests in eight runs with kills, pause
 The checker was adapted to the new rules for totals, cancellations and policy changes, and still detected 12 of 12 corrupted records.
 In one run, a node that had been paused for 18 s gave outdated answers without a `withheld_reason` for 2.4 s. That did not repeat in 36 pauses.
 
+## The upgrade
+
+In one independent, model-run test of `8f245c61`, four nodes of `1e56fed8` were upgraded one by one, and then activated block version 5. Seven clients of that release made 575 payments meanwhile.
+None settled twice, also after the new client had repeated them, and all balances were exact. Drafts, archives and receipts were not part of it.
+
 ## What the fixes broke
 
-Independent tests of the fixes found 35 bugs, in the fixes and beside them. The rule that binds a key to its recoveries needed three passes, and so did the check of unread columns, whose
-every correction traded a false refusal for an early payment or the reverse.
+Independent tests of the fixes found 38 bugs, in the fixes and beside them. The rule that binds a key to its recoveries needed three passes. The check of unread columns needed four, and its
+corrections kept trading a false refusal for an early payment or the reverse.

@@ -91,3 +91,18 @@ def test_approval_of_the_current_value_replaces_an_open_approval(tmp_path: Path)
         assert json.loads(approve_parameter(nodes[2], "operation_fee=100").stdout)["is_recorded"] is False
         assert json.loads(approve_parameter(nodes[3], "operation_fee=100").stdout)["change"] == "operation_fee=100"
         wait_until(lambda: fetch_json(nodes[2].url, "network")["parameters"].get("next_operation_fee"))
+
+
+def test_recorded_approval_keeps_an_open_approval_of_another_parameter(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        nodes = found_network(stack, tmp_path, [1] * 4)
+        for node in nodes:
+            node.start()
+        wait_until(lambda: all(is_ready(node.url) for node in nodes))
+        target_rate = fetch_json(nodes[0].url, "network")["parameters"]["target_rate"]
+        approve_parameter(nodes[0], "operation_fee=20").check_returncode()
+        for node, change in zip(
+            nodes[:3], [f"target_rate={target_rate}", "operation_fee=20", "operation_fee=20"], strict=True
+        ):
+            approve_parameter(node, change).check_returncode()
+        wait_until(lambda: fetch_json(nodes[2].url, "network")["parameters"].get("next_operation_fee"))

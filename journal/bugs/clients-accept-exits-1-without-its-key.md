@@ -9,3 +9,5 @@
 **Fix.** An unreadable key or file, or a wrong `--binding`, exits with 4.
 
 **Test.** `accept_without_its_key_or_file_does_not_deny_an_earlier_settlement`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** The gateway drops those without its account in a leg, after it has assigned the ids, so that all other ids stay the same.
 
 **Test.** `a_fee_payer_gets_no_event_of_a_hold_between_other_accounts`.
+
+- **Cost.** None known. The SDKs' `follow_events` still pass the node's whole list to a fee payer.

@@ -9,3 +9,5 @@
 **Fix.** Only `final` and `cancelled` are results of a cancellation; anything else exits with 3, or raises `UnresolvedError`. `draft cancel` takes `--expires-in` and `--retention-payer`, and warns without the latter.
 
 **Test.** `an_old_cancellation_takes_effect_with_a_retention_and_otherwise_leaves_its_payment_open`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** One lock covers both steps, and every fork takes it.
 
 **Test.** `test_child_keeps_no_lock_that_another_thread_was_opening`.
+
+- **Cost.** None known.

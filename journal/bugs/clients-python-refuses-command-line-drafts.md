@@ -9,3 +9,5 @@
 **Fix.** It accepts them, and shows their terms as `action` and `decision`. A batch without a deadline ends with its window.
 
 **Test.** `check_command_line_drafts`.
+
+- **Cost.** None known.

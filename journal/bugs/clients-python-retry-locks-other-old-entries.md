@@ -9,3 +9,5 @@
 **Fix.** It compares first, and locks only a match.
 
 **Test.** `test_retry_locks_no_old_entry_of_another_payment`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** An own outcome counts only above the last attempt's `checked_height`, and from a [current answer](../current-answers.md).
 
 **Test.** `rejection_of_an_earlier_attempt_does_not_end_a_call`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** Memory comes first, and a failed write is logged once.
 
 **Test.** `block_is_remembered_if_its_file_is_unwritable_or_another_process_keeps_the_lock`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** The same.
 
 **Test.** `settled_transaction_of_an_earlier_release_is_not_retired_by_a_node_that_lacks_it`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** It takes its permits as its bytes arrive.
 
 **Test.** `small_chunked_bodies_take_little_of_the_body_budget`.
+
+- **Cost.** None known.

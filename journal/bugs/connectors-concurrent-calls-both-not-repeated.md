@@ -9,3 +9,5 @@
 **Fix.** Only the first of them owns it.
 
 **Test.** `concurrent_calls_share_transactions_and_have_their_own_outcomes`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** The policy lane is refused.
 
 **Test.** `a_plain_offer_cannot_name_the_takers_policy_lane`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** `show` prints the slot and the checked height. `check`, and Python's `add_signature` with a client, refuse a later slot or height, and from block version 5 a change without that height.
 
 **Test.** `sign_refuses_a_policy_change_that_could_follow_another`.
+
+- **Cost.** Signing a policy change needs a node or --offline.

@@ -9,3 +9,5 @@
 **Fix.** Every request after a decision raises `UnresolvedError` instead.
 
 **Test.** `check_failure_after_void`.
+
+- **Cost.** None known.

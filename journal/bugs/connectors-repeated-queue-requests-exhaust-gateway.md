@@ -9,3 +9,5 @@
 **Fix.** The key has the duration instead.
 
 **Test.** `repetitions_of_a_pending_instruction_share_one_job`.
+
+- **Cost.** None known.

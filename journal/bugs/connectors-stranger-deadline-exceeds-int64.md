@@ -9,3 +9,5 @@
 **Fix.** The views and Python clamp them to the end of the year 9999.
 
 **Test.** `the_times_of_a_strangers_instruction_fit_the_schema`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** The check refuses such a draft, `show` names the condition, and a node at version 4 does not admit the transaction after its deadline. A node of `1e56fed8` or a dishonest leader can still include it until the activation.
 
 **Test.** `check_refuses_a_deadline_that_the_block_version_ignores`, `a_node_at_version_4_refuses_a_plain_transaction_after_its_deadline`.
+
+- **Cost.** None known.

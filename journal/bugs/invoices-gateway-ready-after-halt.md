@@ -9,3 +9,5 @@
 **Fix.** `/ready` fails with the halted node's URL.
 
 **Test.** `a_gateway_that_knows_a_halt_is_not_ready`.
+
+- **Cost.** None known.

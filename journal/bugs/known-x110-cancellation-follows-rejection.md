@@ -9,3 +9,5 @@
 **Fix.** The look-up marks such a cancellation with `follows_rejection`, and the gateway omits its event. A node's own events list transactions, and so still have both, as well as the Cancel and the resolution of a queued transfer.
 
 **Test.** `the_cancellation_of_a_rejected_or_paid_key_is_no_event`.
+
+- **Cost.** One look-up per page with a cancellation.

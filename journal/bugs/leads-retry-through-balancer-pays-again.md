@@ -9,3 +9,5 @@
 **Fix.** Only an account, read at a height after the upgrade, whose lane has not used the sequence number is proof. Each request is repeated singly, since a sequence of three always met the syncing node.
 
 **Test.** `settled_transaction_of_an_earlier_release_is_not_retired_by_a_node_that_lacks_it`, `test_guarded_entry_of_a_release_pays_once_from_any_copy`.
+
+- **Cost.** None known.

@@ -9,3 +9,5 @@
 **Fix.** The node then reads each id from its local blocks, and answers `unknown` only for those that fail. If all do, it returns the error.
 
 **Test.** `an_unreadable_block_leaves_only_its_own_ids_unknown`.
+
+- **Cost.** None without a failure.

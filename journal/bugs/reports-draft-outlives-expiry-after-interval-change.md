@@ -9,3 +9,5 @@
 **Fix.** In [block version 5](../block-version-5.md) it has a deadline in ledger time, which both SDKs use for drafts and wallets. A network at version 4 keeps the bug until it activates that.
 
 **Test.** `a_plain_draft_expires_by_time_however_few_blocks_follow`, `a_plain_transaction_expires_at_its_deadline_from_version_5_on`.
+
+- **Cost.** One comparison per plain transaction.

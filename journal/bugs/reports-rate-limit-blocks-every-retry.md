@@ -9,3 +9,5 @@
 **Fix.** If a proxy answers 429 or 503 within 2 s of a node's response, the same request is repeated for up to 2 s. After a 503, a refusal of a submission counts as no answer.
 
 **Test.** `payment_settles_behind_a_proxy_that_refuses_every_second_request`, in both SDKs.
+
+- **Cost.** None known.

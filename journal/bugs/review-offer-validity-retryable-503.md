@@ -9,3 +9,5 @@
 **Fix.** `retain_draft` checks the format first, which the gateway reports as 400.
 
 **Test.** `an_excessive_validity_is_not_retryable`.
+
+- **Cost.** None known.

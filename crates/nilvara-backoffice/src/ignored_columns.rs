@@ -18,7 +18,8 @@ const DATE_STEMS: &str = "date datum dato fecha";
 const AMBIGUOUS_DATE_STEMS: &str = "dt data day tag termin time payon notbefore earliest scheduledfor";
 /// Words that only contain a stem.
 const EXEMPT_WORDS: &str = "approval arrival interval valid update payee payer mandate candidate holiday overtime anzahl \
-                            todate consolidated fulltime parttime onetime";
+                            yeartodate monthtodate paymentstodate consolidated fulltime parttime onetime perday days \
+                            metadata stage percentage";
 const KEY_STEMS: &str = "dempot idempo idemkey idempkey dedup endtoendid e2eid";
 /// Whole names, because `Bank key` and `Posting key` are no idempotency keys.
 const KEY_NAMES: &str = "key paymentkey rowkey uniquekey requestkey transactionkey transferkey";
@@ -143,16 +144,20 @@ fn may_be_date(cell: &str, date_name: DateName) -> bool {
     matches_name || has_numeric_date(cell) || is_named_date(cell)
 }
 
-/// Returns whether the digits of `cell` form a count below 1,000, or a decimal number that is no day and month.
+/// Returns whether the digits of `cell` form a count below 1,000, or a decimal number below 10,000 that is no day and month.
 fn is_quantity(cell: &str) -> bool {
     let is_in = |text: &str, range: RangeInclusive<u64>| text.parse().is_ok_and(|number| range.contains(&number));
     let number = cell.trim_matches(|character: char| !character.is_ascii_digit());
+    if number.strip_prefix('0').is_some_and(|rest| rest.starts_with(|character: char| character.is_ascii_digit())) {
+        return false;
+    }
     match number.split_once(['.', ',']) {
         None => is_in(number, 0..=999),
         Some((whole, fraction)) => {
+            let is_date = |day, month| is_in(day, 1..=31) && is_in(month, 1..=12);
             let is_day_and_month =
-                is_in(whole, 1..=31) && is_in(fraction, 1..=12) && (fraction.len() == 2 || cell.ends_with('.'));
-            fraction.len() <= 2 && is_in(fraction, 0..=99) && is_in(whole, 0..=u64::MAX) && !is_day_and_month
+                (is_date(whole, fraction) || is_date(fraction, whole)) && (fraction.len() == 2 || cell.ends_with('.'));
+            fraction.len() <= 2 && is_in(fraction, 0..=99) && is_in(whole, 0..=9_999) && !is_day_and_month
         }
     }
 }

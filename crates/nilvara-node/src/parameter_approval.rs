@@ -124,6 +124,28 @@ fn is_recorded(context: &Context, status: &ConsensusStatus, change: ParameterCha
         && change.target_rate.is_none_or(|rate| get_target_rate() == rate.get())
 }
 
+fn have_common_parameter(left: ParameterChange, right: ParameterChange) -> bool {
+    let list_presence = |change: ParameterChange| {
+        let ParameterChange {
+            reference_hash_rate,
+            block_version,
+            operation_fee,
+            votes_per_block,
+            block_interval_ms,
+            target_rate,
+        } = change;
+        [
+            reference_hash_rate.is_some(),
+            block_version.is_some(),
+            operation_fee.is_some(),
+            votes_per_block.is_some(),
+            block_interval_ms.is_some(),
+            target_rate.is_some(),
+        ]
+    };
+    std::iter::zip(list_presence(left), list_presence(right)).any(|(is_left, is_right)| is_left && is_right)
+}
+
 fn get_accepted_rate(status: &ConsensusStatus) -> f64 {
     status.reference_vote_rate * status.vote_work as f64
 }
@@ -174,7 +196,9 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
     let was_recorded = is_recorded(context, &status, change);
     let mut report = ApprovalReport { change: change.to_string(), is_recorded: was_recorded, approval: None };
     // Approving the current values is the only way to withdraw an open approval.
-    let has_open_approval = status.approval.is_some_and(|approval| approval.sequence == status.proposal_count);
+    let has_open_approval = status.approval.is_some_and(|approval| {
+        approval.sequence == status.proposal_count && have_common_parameter(approval.change, change)
+    });
     // The node accepts a recorded rate that misses the vote bound only with its operator's approval.
     if was_recorded && !has_open_approval && !lowers_accepted_rate(&status, change) {
         return Ok(report);

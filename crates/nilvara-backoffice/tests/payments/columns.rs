@@ -67,6 +67,47 @@ async fn column_that_may_be_a_value_date_or_a_key_is_refused() {
 }
 
 #[tokio::test]
+async fn number_that_may_be_a_date_is_no_quantity() {
+    let (node, options) = (start_node(), FileOptions::default());
+    for cell in ["20990215.0", "73052.00", "73052.5", "0215", "02.15", "2.15"] {
+        assert_refused(prepare_file(&node, &format_file("Value Dt", cell), &options).await, "may be the value_date");
+    }
+    let file = format_file("Pagamento date", "990215");
+    assert_refused(prepare_file(&node, &file, &options).await, "may be the value_date");
+}
+
+#[tokio::test]
+async fn column_that_only_contains_a_date_stem_is_ignored() {
+    let (node, options) = (start_node(), FileOptions::default());
+    for (column, cell) in [
+        ("Pay per day", "1200"),
+        ("Payment terms (days)", "2/10 net 30"),
+        ("Payment metadata", "order 48213"),
+        ("Payment stage", "2 of 3"),
+        ("Pay percentage", "33.333"),
+        ("Payments to date", "3"),
+    ] {
+        assert!(prepare_file(&node, &format_file(column, cell), &options).await.is_ok(), "{column}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn value_date_under_an_unknown_name_is_refused() {
+    let node = start_node();
+    let result = prepare_file(&node, &format_file("振込日", "2100-01-02"), &FileOptions::default()).await;
+    assert!(result.is_err(), "known issue: the row would be paid before its value date");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn past_pay_period_is_ignored() {
+    let (node, file) = (start_node(), format_file("Pay period", "01/01/2020 - 31/01/2020"));
+    let error = prepare_file(&node, &file, &FileOptions::default()).await.err().map(|error| error.to_string());
+    assert!(!error.is_some_and(|text| text.contains("may be the value_date")), "known issue: the file is refused");
+}
+
+#[tokio::test]
 async fn scheduling_refuses_dates_in_an_unknown_column() {
     let (node, options) = (start_node(), RunOptions { queue_duration: Some(scheduling::DAY), ..create_options() });
     let prepare_schedule = async |column, cell| {

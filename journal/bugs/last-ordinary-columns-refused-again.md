@@ -1,0 +1,7 @@
+# `Pay per day` = `1200` refused a paid file
+
+- **Found by** an independent, model-run test of the fix for [dates without a year](invoices-date-without-year-pays-early.md), which had caused it.
+- **Cause.** Stems match inside words, as `tag` does in `stage`.
+- **Fix.** More words are exempt, which cannot be complete. `Transfer tag` = `104233` is still refused, because `Tag` is German for day.
+- **Cost.** Under those words, only a full date refuses a file.
+- **Test.** `column_that_only_contains_a_date_stem_is_ignored`. `past_pay_period_is_ignored` is expected to fail.
