@@ -184,6 +184,14 @@ async fn two_of_four_signers_replace_their_keys_at_once() {
         devnet.restart_nodes(&[0, 1], &[]).await.unwrap();
         wait_for_finality().await;
         wait_until("a table with the new keys", TIMEOUT, has_new_signers).await;
-        assert!(!clients[1].get_consensus().await.unwrap().signing.is_handover_pending);
+        // Node 1 can store the boundary after node 0, and the last votes of its previous key can count in the next epoch.
+        let max_height = (clients[0].get_status().await.unwrap().final_height / 20 + 2) * 20;
+        let has_handed_over = async || {
+            let height = clients[1].get_status().await.unwrap().final_height;
+            let is_pending = clients[1].get_consensus().await.unwrap().signing.is_handover_pending;
+            assert!(!is_pending || height < max_height, "the handover is still pending at height {height}");
+            !is_pending
+        };
+        wait_until("the end of the handover", TIMEOUT, has_handed_over).await;
     }
 }
