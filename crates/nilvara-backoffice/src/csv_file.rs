@@ -12,6 +12,7 @@ use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey, TransactionFor
 use crate::{
     FileOptions, PaymentFile, PaymentRow,
     ignored_columns::IgnoredColumns,
+    ignored_dates::IgnoredDates,
     payment_file::{MAX_ROW_COUNT, parse_reference},
     truncation::find_truncation,
 };
@@ -75,8 +76,7 @@ pub(crate) fn read_rows(path: &Path, options: &FileOptions, genesis: &Genesis) -
         (1..=MAX_ROW_COUNT).contains(&row_count),
         "{path}: the file has {row_count} payments, expected 1 to {MAX_ROW_COUNT}"
     );
-    let has_date_column = parser.date_columns.is_some_and(|columns| !columns.is_empty());
-    Ok(PaymentFile { ignored_date_column: ignored_columns.date_column.filter(|_| !has_date_column), ..parser.file })
+    Ok(parser.file)
 }
 
 impl RowParser<'_> {
@@ -99,6 +99,8 @@ impl RowParser<'_> {
         }
         let list_date_columns = || VALUE_DATE_COLUMNS.into_iter().filter(|column| row.has_column(column)).collect();
         let date_columns = self.date_columns.get_or_insert_with(list_date_columns);
+        let create_ignored_dates = || IgnoredDates::new(row, !date_columns.is_empty(), self.options.time_zone.clone());
+        self.file.ignored_dates.get_or_insert_with(create_ignored_dates).add_row(row);
         let value_time = parse_value_time(row, date_columns, &self.options.time_zone);
         let defect = find_padded_header(row)
             .or_else(|| find_unstable_identity(key, &transfer.reference))

@@ -7,6 +7,7 @@ mod file_draft;
 mod funds_check;
 mod history_scan;
 mod ignored_columns;
+mod ignored_dates;
 mod iso_names;
 mod pain_file;
 mod payment_file;

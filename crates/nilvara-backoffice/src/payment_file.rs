@@ -11,6 +11,7 @@ use nilvara_types::{Action, Asset, Genesis, Instruction, MAX_REFERENCE_BYTES, Pa
 
 use crate::{
     IsoNames, RowResult, RowStatus, compute_row_id, csv_file,
+    ignored_dates::IgnoredDates,
     pain_file::{self, Initiation},
 };
 
@@ -135,8 +136,8 @@ pub struct PaymentFile {
     pub(crate) indexes: HashMap<PaymentId, usize>,
     /// Present for pain.001.
     pub(crate) initiation: Option<Initiation>,
-    /// The name of a column with dates, in a CSV file without a column of value dates.
-    pub(crate) ignored_date_column: Option<String>,
+    /// Present for CSV.
+    pub(crate) ignored_dates: Option<IgnoredDates>,
 }
 
 impl PaymentFile {

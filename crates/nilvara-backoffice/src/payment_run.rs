@@ -95,15 +95,16 @@ impl PaymentRun {
         let payer = payer.into();
         let sender = payer.get_address()?;
         file.check_debtor(&sender)?;
-        if let (Some(name), Some(_)) = (&file.ignored_date_column, options.queue_duration) {
-            bail!("the file has no column value_date, but dates in {name:?}; rename that column, or omit --schedule");
-        }
         // A later balance could lack the amounts of rows that the look-up still shows as unpaid.
         let (start_time, account) =
             (options.start_time.unwrap_or_else(Instant::now), client.get_account(&sender).await?);
         let mut run = Self { client, payer, account, file, options, start_time, checked_height: 0, ledger_time_ms: 0 };
         run.check_rows().await?;
-        if run.file.count_rows(RowStatus::Unpaid) > 0 {
+        let has_unpaid_row = run.file.count_rows(RowStatus::Unpaid) > 0;
+        if let Some(dates) = &run.file.ignored_dates {
+            dates.check_dates(has_unpaid_row.then_some(run.ledger_time_ms), options.queue_duration.is_some())?;
+        }
+        if has_unpaid_row {
             match &run.payer {
                 Payer::Key(key) => check_signing_policy(&run.account, key)?,
                 Payer::Account(_) => {}

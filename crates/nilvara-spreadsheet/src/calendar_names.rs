@@ -1,6 +1,6 @@
 //! The names of months, weekdays and day periods in every locale of CLDR.
 
-use std::{collections::BTreeSet, ops::Bound, sync::LazyLock};
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use icu_datetime::provider::names::{
     DatetimeNamesDayperiodV1, DatetimeNamesMonthGregorianV1, DatetimeNamesWeekdayV1, MonthNames,
@@ -29,13 +29,15 @@ const _: () = {
     impl_datetime_names_weekday_v1!(CldrProvider, ITER);
 };
 
-static MONTH_WORDS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+/// Each word with the number of its month. Some name several months.
+static MONTH_WORDS: LazyLock<BTreeSet<(String, i8)>> = LazyLock::new(|| {
     let payloads = load_all_locales::<DatetimeNamesMonthGregorianV1>();
     let lists = payloads.iter().filter_map(|payload| match payload.get() {
         MonthNames::Linear(names) => Some(names),
         _ => None,
     });
-    collect_words(lists.flat_map(|names| names.iter()).chain([WINDOWS_MONTH_NAME]))
+    let names = lists.flat_map(|names| names.iter().zip(1..)).chain([(WINDOWS_MONTH_NAME, 3)]);
+    names.flat_map(|(name, month)| list_words(name).into_iter().map(move |word| (word, month))).collect()
 });
 
 static WEEKDAY_WORDS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
@@ -55,10 +57,14 @@ pub(crate) fn is_day_period_name(word: &str) -> bool {
 
 /// `word` is in lower case, without accents.
 pub(crate) fn is_month_name(word: &str) -> bool {
-    let following_words = MONTH_WORDS.range::<str, _>((Bound::Included(word), Bound::Unbounded));
-    word.len() >= MIN_PREFIX_LENGTH
-        && word != EXEMPT_MONTH_NAME
-        && following_words.take(1).any(|name| name.starts_with(word))
+    list_months(word).next().is_some()
+}
+
+/// Returns the numbers of the months whose name starts with `word`, which is in lower case, without accents.
+pub(crate) fn list_months(word: &str) -> impl Iterator<Item = i8> {
+    let is_prefix = word.len() >= MIN_PREFIX_LENGTH && word != EXEMPT_MONTH_NAME;
+    let following_words = MONTH_WORDS.range((word.to_owned(), 0)..);
+    following_words.take_while(move |(name, _)| is_prefix && name.starts_with(word)).map(|&(_, month)| month)
 }
 
 /// `word` is in lower case, without accents.

@@ -4,12 +4,14 @@
 //! if it is a short integer, or ASCII text with a word that no value contains.
 
 mod calendar_names;
+mod date_readings;
 
 use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
 
 use iso_currency::{Currency, IntoEnumIterator};
 
 use crate::calendar_names::{is_day_period_name, is_month_name, is_weekday_name, list_words};
+pub use crate::date_readings::{DateReadings, parse_date_readings};
 
 /// Excel's default format saves a longer integer in scientific notation.
 const MAX_INTEGER_LENGTH: usize = 11;
@@ -61,18 +63,6 @@ pub fn is_formatted_letter_amount(cell: &str) -> bool {
     let is_symbol = |word: &String| word.len() == 1 && CURRENCY_WORDS.contains(word);
     [".00", ",00"].iter().any(|decimals| cell.contains(decimals))
         && matches!(&list_words(cell)[..], [word] if is_symbol(word))
-}
-
-/// Returns whether `cell` may be a date with the name of its month or its weekday, such as `15-Feb-27` or `Mon 15.02.2027`.
-pub fn is_named_date(cell: &str) -> bool {
-    let numbers = list_numbers(cell);
-    // `Feb 2027` names no day.
-    if numbers.len() < 2 && numbers.first().is_none_or(|day| day.len() > 2) {
-        return false;
-    }
-    let words = list_words(cell);
-    words.iter().any(|word| is_month_name(word) || (numbers.len() >= 3 && is_weekday_name(word)))
-        && may_be_date(cell, &words, &numbers)
 }
 
 /// Returns the cause for which a spreadsheet may save `cell` differently.

@@ -92,19 +92,33 @@ async fn column_that_only_contains_a_date_stem_is_ignored() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn value_date_under_an_unknown_name_is_refused() {
-    let node = start_node();
-    let result = prepare_file(&node, &format_file("振込日", "2100-01-02"), &FileOptions::default()).await;
-    assert!(result.is_err(), "known issue: the row would be paid before its value date");
+async fn future_date_under_an_unknown_name_is_refused_until_the_rows_are_paid() {
+    let (node, options) = (start_node(), FileOptions::default());
+    for (column, cell) in [("振込日", "2100-01-02"), ("Date", "2 Jan 2100"), ("Maksupäivä", "2.1.2100")] {
+        assert_refused(prepare_file(&node, &format_file(column, cell), &options).await, "may be the value_date");
+    }
+    assert!(prepare_file(&node, &format_file("振込日,value_date", "2100-01-02"), &options).await.is_ok());
+    pay_rows(&node, "@,USD,1.00,INV-1,\n@,USD,1.00,INV-2,\n").await;
+    let run = prepare_file(&node, &format_file("振込日", "2100-01-02"), &options).await.unwrap();
+    assert_eq!(run.file().count_rows(RowStatus::AlreadyPaid), 2);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn past_pay_period_is_ignored() {
-    let (node, file) = (start_node(), format_file("Pay period", "01/01/2020 - 31/01/2020"));
-    let error = prepare_file(&node, &file, &FileOptions::default()).await.err().map(|error| error.to_string());
-    assert!(!error.is_some_and(|text| text.contains("may be the value_date")), "known issue: the file is refused");
+async fn cell_that_is_no_future_value_date_is_ignored() {
+    let node = start_node();
+    for (column, cell) in [
+        ("Pay period", "01/01/1960 - 31/01/1960"),
+        ("Last payment date", "1960-01-31"),
+        ("振込日", "1960/1/31"),
+        ("Transfer tag", "104233"),
+        ("Due date", "2100-01-02"),
+        ("Fälligkeit", "02.01.2100"),
+        ("Sort code", "30-12-28"),
+        ("Customer", "20990215"),
+        ("Purpose", "Rent until 2100-01-02"),
+    ] {
+        assert!(prepare_file(&node, &format_file(column, cell), &FileOptions::default()).await.is_ok(), "{column}");
+    }
 }
 
 #[tokio::test]
