@@ -2,7 +2,7 @@
 //!
 //! The engine knows neither that its thread is paused or blocked, nor that the disk or the ledger lags behind it.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use nilvara_consensus::ConsensusStatus;
 use nilvara_types::PendingReason;
@@ -18,19 +18,26 @@ pub struct StatusAge {
     commit_time: Option<Duration>,
     /// Until then, the node may be catching up after an interval without a commit.
     catch_up_deadline: Duration,
+    /// From the start of the first to the end of the last pause of the engine, until it commits a block that was sent later.
+    /// The engine dates the blocks that were queued meanwhile by their processing, so they look new.
+    pause: Option<Range<Duration>>,
 }
 
 impl StatusAge {
     /// Records the committed height of a status that is published at the monotonic time `now`.
     pub fn record_commits(&mut self, now: Duration, status: &ConsensusStatus, delay_bound: Duration) {
         let previous_height = std::mem::replace(&mut self.committed_height, status.committed_height);
+        if self.commit_time.is_some() && now > self.publication_time + delay_bound {
+            self.pause = Some(self.pause.take().map_or(self.publication_time, |pause| pause.start)..now);
+        }
         if status.withheld_reason == Some(PendingReason::Syncing) {
-            self.commit_time = None;
+            (self.commit_time, self.pause) = (None, None);
         } else if status.committed_height > previous_height {
             if self.is_commit_overdue(now, delay_bound) {
                 self.catch_up_deadline = now + 2 * delay_bound;
             }
             self.commit_time = Some(now);
+            self.pause.take_if(|pause| now >= pause.end + delay_bound);
         }
     }
 
@@ -64,8 +71,11 @@ impl StatusAge {
     ) -> Arc<ConsensusStatus> {
         let time = self.unreported_heights.front().map_or(self.publication_time, |&(_, time)| time);
         if now.saturating_sub(time) <= timeout || status.conflict_height.is_some() {
+            let has_long_pause = self.pause.as_ref().is_some_and(|pause| now > pause.start + timeout);
             return match status.next_withheld_reason {
-                Some((stall_time, reason)) if now >= stall_time && status.withheld_reason.is_none() => {
+                Some((stall_time, reason))
+                    if (now >= stall_time || has_long_pause) && status.withheld_reason.is_none() =>
+                {
                     Arc::new(ConsensusStatus { withheld_reason: Some(reason), ..Arc::unwrap_or_clone(status) })
                 }
                 _ => status,
@@ -134,6 +144,24 @@ mod tests {
         let get_reason =
             |seconds| age.apply_timeout(status.clone(), Duration::from_secs(seconds), TIMEOUT).withheld_reason;
         assert_eq!([102, 103, 108].map(get_reason), [None, Some(reason), Some(PendingReason::Syncing)]);
+    }
+
+    #[test]
+    fn blocks_that_were_queued_during_a_pause_do_not_show_that_finality_advances() {
+        let list_withheld_seconds = |last_commit_seconds: u64| {
+            let (mut age, delay_bound) = (StatusAge::default(), Duration::from_secs(2));
+            Vec::from_iter((1..=5).chain(25..=30).filter(|&seconds| {
+                let (now, committed_height) = (Duration::from_secs(seconds), seconds.min(last_commit_seconds));
+                let stall_time = Duration::from_secs(committed_height) + TIMEOUT;
+                let next_withheld_reason = Some((stall_time, PendingReason::AwaitingBlock));
+                let status = ConsensusStatus { committed_height, next_withheld_reason, ..ConsensusStatus::default() };
+                age.record_commits(now, &status, delay_bound);
+                age.record_status(now, &status, 0);
+                age.apply_timeout(status.into(), now, TIMEOUT).withheld_reason.is_some()
+            }))
+        };
+        assert_eq!(list_withheld_seconds(26), Vec::from_iter(25..=30));
+        assert_eq!(list_withheld_seconds(30), [25, 26]);
     }
 
     #[test]
