@@ -12,6 +12,7 @@ use nilvara_types::{
     TransactionId, compute_max_use_units, split_payload,
 };
 
+pub use self::batches::count_ids;
 use crate::{
     BlockContext, InclusionError, PayloadError,
     account::Field,
@@ -26,6 +27,7 @@ use crate::{
         compute_max_operation_count, compute_max_payment_count, compute_minimum_fee,
     },
     records::{StateReader, create_policy_height_key},
+    selection::Resources,
     state::{Delta, State},
 };
 
@@ -182,6 +184,7 @@ pub struct Executor<'a> {
     balance_price: Amount,
     /// The limit on [`Self::count_growth_units`].
     max_growth_units: u64,
+    reward_growth_units: u64,
     free_operation_count: u64,
     free_payment_count: u64,
     transaction_count: u32,
@@ -239,6 +242,7 @@ impl<'a> Executor<'a> {
         };
         Self {
             genesis,
+            reward_growth_units: writer.growth.unit_count,
             writer,
             version,
             height,
@@ -308,9 +312,19 @@ impl<'a> Executor<'a> {
         result
     }
 
-    /// Returns how many more use units the block can hold, if they are payments.
-    pub fn count_free_units(&self) -> u64 {
-        self.free_payment_count.min(self.max_use_units - self.use_unit_count)
+    pub fn get_height(&self) -> u64 {
+        self.height
+    }
+
+    /// Returns what the transactions of the block may use. Call it before the first.
+    pub fn list_capacity(&self, max_bytes: u64) -> Resources {
+        let growth_unit_count = self.max_growth_units - self.reward_growth_units;
+        [max_bytes, self.free_operation_count, self.max_use_units, self.free_payment_count, growth_unit_count]
+    }
+
+    /// Sets the limit on the growth of all transactions, up to that of [`Self::list_capacity`].
+    pub fn limit_growth(&mut self, unit_count: u64) {
+        self.max_growth_units = self.reward_growth_units + unit_count;
     }
 
     /// Yields for each transfer of `transaction` whether the sender's balance covers it by itself.
@@ -465,7 +479,7 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    fn count_growth_units(&self) -> u64 {
+    pub fn count_growth_units(&self) -> u64 {
         self.writer.growth.unit_count + self.writer.growth.retention_unit_count
     }
 

@@ -184,16 +184,20 @@ pub struct Claim {
     pub balance: Amount,
 }
 
-/// Returns the max-min fair part of `capacity` for each claim, or `None` if all fit. Half of the weight is divided equally, and half
-/// by balance.
+/// Yields the weight of the account with each of `balances`. Half of the total is divided equally, and half by balance.
+pub fn compute_weights(balances: &[Amount]) -> impl Iterator<Item = f64> {
+    let mean_balance = balances.iter().map(|&balance| balance as f64).sum::<f64>() / balances.len() as f64;
+    balances.iter().map(move |&balance| 1.0 + balance as f64 / mean_balance.max(1.0))
+}
+
+/// Returns the weighted max-min fair part of `capacity` for each claim, or `None` if all fit.
 pub fn divide_capacity(claims: &[Claim], capacity: u64) -> Option<Vec<u64>> {
     if claims.iter().map(|claim| claim.cost).sum::<u64>() <= capacity {
         return None;
     }
-    let mean_balance = claims.iter().map(|claim| claim.balance as f64).sum::<f64>() / claims.len() as f64;
-    let compute_weight = |claim: &Claim| 1.0 + claim.balance as f64 / mean_balance.max(1.0);
+    let weights = Vec::from_iter(compute_weights(&Vec::from_iter(claims.iter().map(|claim| claim.balance))));
     let mut levels =
-        Vec::from_iter(claims.iter().map(|claim| (claim.cost as f64 / compute_weight(claim), compute_weight(claim))));
+        Vec::from_iter(claims.iter().zip(&weights).map(|(claim, &weight)| (claim.cost as f64 / weight, weight)));
     levels.sort_unstable_by(|first, second| first.0.total_cmp(&second.0));
     let (mut free_capacity, mut open_weight) = (capacity as f64, levels.iter().map(|entry| entry.1).sum::<f64>());
     for &(level, weight) in &levels[..levels.len() - 1] {
@@ -202,8 +206,8 @@ pub fn divide_capacity(claims: &[Claim], capacity: u64) -> Option<Vec<u64>> {
         }
         (free_capacity, open_weight) = (free_capacity - level * weight, open_weight - weight);
     }
-    let compute_share = |claim: &Claim| (free_capacity / open_weight * compute_weight(claim)).ceil() as u64;
-    Some(claims.iter().map(|claim| claim.cost.min(compute_share(claim))).collect())
+    let compute_share = |weight: f64| (free_capacity / open_weight * weight).ceil() as u64;
+    Some(claims.iter().zip(weights).map(|(claim, weight)| claim.cost.min(compute_share(weight))).collect())
 }
 
 #[cfg(test)]

@@ -92,6 +92,10 @@ impl Entry {
     }
 }
 
+pub fn is_checked_above(transaction: &Transaction, height: u64) -> bool {
+    transaction.as_batch().is_some_and(|batch| batch.checked_height > height)
+}
+
 fn find_body(transaction: &Transaction) -> Option<&TransactionBody> {
     transaction.as_plain().map(|plain| &plain.body)
 }
@@ -103,6 +107,8 @@ pub struct Mempool {
     pub unsent_times: [Option<Duration>; 2],
     /// Neither are excess transactions of any origin that arrived at or after this time.
     pub excess_time: Option<Duration>,
+    /// Nor are batches with a greater checked height.
+    pub max_checked_height: Option<u64>,
     pub traffic: TrafficMeter,
     pub dropped_ids: DroppedIds,
     /// Each account whose policy a tentative block changes, with the hash of that block.
@@ -297,6 +303,7 @@ impl Mempool {
     fn is_withheld(&self, entry: &Entry, arrival_time: Duration) -> bool {
         let has_reached = |time: Option<Duration>| time.is_some_and(|time| arrival_time >= time);
         (has_reached(self.excess_time) && entry.priority == Priority::Excess)
+            || self.max_checked_height.is_some_and(|height| is_checked_above(&entry.transaction, height))
             || (self.unsent_times != [None; 2]
                 && entry.origin == Some(Origin::Local)
                 && has_reached(self.unsent_times[entry.priority as usize]))
@@ -320,14 +327,7 @@ impl Mempool {
             .map(|(arrival, entry)| (arrival.to_time(), &entry.transaction, entry.sender))
             .collect();
         let get_balance = Box::new(|index| self.indexes.senders[index].native_balance);
-        Candidates {
-            transactions,
-            arrival_times,
-            payer_indexes,
-            get_balance,
-            withheld_time,
-            backlog_bytes: self.get_executable_payload_bytes(),
-        }
+        Candidates { transactions, arrival_times, payer_indexes, get_balance, withheld_time }
     }
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {

@@ -2,18 +2,21 @@
 //!
 //! Selection replays the candidates in arrival order. One that follows a sequence gap or lacks funds is deferred until
 //! the transaction that it depends on has executed. Timeouts run on the arrival times of that replay, so a backlog does
-//! not shorten them. If the candidates do not fit, those beyond their payer's fair share come last.
+//! not shorten them. If the candidates do not fit, [`block_shares`] divides the block among their payers.
+
+mod block_shares;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use foldhash::HashMap;
-use nilvara_types::{Amount, PAYLOAD_BYTES_PER_OPERATION, PublicKey, Transaction};
+use foldhash::{HashMap, HashSet};
+use nilvara_types::{Amount, PublicKey, Transaction};
 use smallvec::SmallVec;
 
+pub use self::block_shares::Resources;
+use self::block_shares::{BlockShares, FIRST_PASS_GROWTH_DIVISOR, GROWTH_INDEX};
 use crate::{
     InclusionError,
-    execution::{Execution, Executor, Overdraft, list_credits},
-    fair_share::{Claim, divide_capacity},
+    execution::{Execution, Executor, Overdraft, list_authorizers, list_credits},
     mempool::{Slot, get_slot},
     prefetch::split_batches,
 };
@@ -53,8 +56,6 @@ pub struct Candidates<'a> {
     pub payer_indexes: Vec<u32>,
     /// Returns the native balance for an entry of `payer_indexes`.
     pub get_balance: Box<dyn Fn(u32) -> Amount + 'a>,
-    /// The encoded length of the mempool's executable transactions that no block contains.
-    pub backlog_bytes: u64,
     /// The arrival of the oldest transaction that is left out for now. It may hold the funds of another, so no timeout expires after it.
     pub withheld_time: Duration,
 }
@@ -62,13 +63,12 @@ pub struct Candidates<'a> {
 impl<'a> Candidates<'a> {
     pub fn from_given(transactions: &'a [Transaction]) -> Self {
         let arrival_times = vec![Duration::ZERO; transactions.len()];
-        let (payer_indexes, get_balance) = (Vec::new(), Box::new(|_| 0));
+        let (payer_indexes, get_balance) = (vec![0; transactions.len()], Box::new(|_| 0));
         Self {
             transactions: transactions.iter().collect(),
             arrival_times,
             payer_indexes,
             get_balance,
-            backlog_bytes: 0,
             withheld_time: Duration::MAX,
         }
     }
@@ -79,6 +79,8 @@ pub struct SelectionLimits {
     max_transaction_bytes: u64,
     funding_timeout: Duration,
     end_time: Duration,
+    /// Given transactions keep their order instead.
+    is_shared: bool,
 }
 
 impl SelectionLimits {
@@ -89,37 +91,8 @@ impl SelectionLimits {
             }
             Selection::Given(_) => (max_payload_bytes, Duration::ZERO, Duration::ZERO),
         };
-        Self { max_bytes, max_transaction_bytes: max_payload_bytes, funding_timeout, end_time }
-    }
-}
-
-/// What each paying account may still add to a block that cannot hold all candidates.
-struct PayerShares {
-    /// A use unit counts as this many bytes if that is more, so that the shares apply to whichever limit the block reaches.
-    bytes_per_unit: u64,
-    /// By the entries of [`Candidates::payer_indexes`].
-    free_bytes: HashMap<u32, u64>,
-}
-
-impl PayerShares {
-    /// Returns `None` if the candidates fit.
-    fn divide_block(candidates: &Candidates, max_bytes: u64, max_units: u64) -> Option<Self> {
-        if candidates.backlog_bytes <= max_bytes.min(max_units.saturating_mul(PAYLOAD_BYTES_PER_OPERATION)) {
-            return None;
-        }
-        let mut shares = Self { bytes_per_unit: max_bytes / max_units.max(1), free_bytes: HashMap::default() };
-        let mut claims = HashMap::<u32, Claim>::default();
-        for (transaction, &payer) in candidates.transactions.iter().zip(&candidates.payer_indexes) {
-            let create_claim = || Claim { cost: 0, balance: (candidates.get_balance)(payer) };
-            claims.entry(payer).or_insert_with(create_claim).cost += shares.compute_cost(transaction);
-        }
-        let (payers, claims): (Vec<_>, Vec<_>) = claims.into_iter().unzip();
-        shares.free_bytes.extend(payers.into_iter().zip(divide_capacity(&claims, max_bytes)?));
-        Some(shares)
-    }
-
-    fn compute_cost(&self, transaction: &Transaction) -> u64 {
-        (transaction.count_use_units() * self.bytes_per_unit).max(transaction.encoded_length() as u64)
+        let is_shared = matches!(selection, Selection::Mempool { .. });
+        Self { max_bytes, max_transaction_bytes: max_payload_bytes, funding_timeout, end_time, is_shared }
     }
 }
 
@@ -132,6 +105,17 @@ struct Progress {
     has_deadline: bool,
     is_timed_out: bool,
     is_selected: bool,
+    /// Whether a limit of the block has excluded it, or a candidate on which it may depend.
+    is_excluded: bool,
+}
+
+/// What the excluded candidates would provide. No timeout expires for a candidate that waits for it.
+#[derive(Default)]
+struct Exclusions<'a> {
+    /// The excluded candidates that the other fields do not cover yet.
+    unexamined: Vec<CandidateIndex>,
+    recipients: HashSet<&'a PublicKey>,
+    next_slots: HashSet<Slot>,
 }
 
 struct Selector<'a, 'b> {
@@ -149,10 +133,8 @@ struct Selector<'a, 'b> {
     postponed_execution_budget: usize,
     /// When to decide again whether an unfunded candidate is rejected.
     deadlines: BTreeSet<(Duration, CandidateIndex)>,
-    over_sender_share: Vec<CandidateIndex>,
-    /// Set once a limit of the block has excluded a candidate. It may hold the funds of another, so no timeout expires after it.
-    is_clock_stopped: bool,
-    shares: Option<PayerShares>,
+    exclusions: Exclusions<'a>,
+    shares: Option<BlockShares<'a>>,
     free_bytes: u64,
     selected: Vec<Transaction>,
 }
@@ -163,7 +145,11 @@ pub fn select_transactions(
     candidates: &Candidates,
     limits: SelectionLimits,
 ) -> Vec<Transaction> {
-    let shares = PayerShares::divide_block(candidates, limits.max_bytes, executor.count_free_units());
+    let capacity = executor.list_capacity(limits.max_bytes);
+    let shares = limits.is_shared.then(|| BlockShares::new(candidates, capacity, executor.get_height()));
+    if shares.is_some() {
+        executor.limit_growth(capacity[GROWTH_INDEX] / FIRST_PASS_GROWTH_DIVISOR);
+    }
     let mut selector = Selector {
         executor,
         candidates,
@@ -175,15 +161,15 @@ pub fn select_transactions(
         postponed_execution_budget: MIN_POSTPONED_EXECUTION_COUNT
             + POSTPONED_EXECUTIONS_PER_CANDIDATE * candidates.transactions.len(),
         deadlines: BTreeSet::new(),
-        over_sender_share: Vec::new(),
-        is_clock_stopped: false,
+        exclusions: Exclusions::default(),
         shares,
         free_bytes: limits.max_bytes,
         selected: Vec::new(),
         limits,
     };
     selector.replay_arrivals();
-    selector.fill_remaining_bytes();
+    selector.executor.limit_growth(capacity[GROWTH_INDEX]);
+    selector.run_second_pass();
     selector.execute_postponed();
     selector.selected
 }
@@ -204,10 +190,14 @@ impl Selector<'_, '_> {
         self.expire_deadlines(self.limits.end_time);
     }
 
-    fn fill_remaining_bytes(&mut self) {
-        self.shares = None;
-        for index in std::mem::take(&mut self.over_sender_share) {
-            self.execute_with_dependents(index);
+    fn run_second_pass(&mut self) {
+        self.shares.iter_mut().for_each(BlockShares::start_second_pass);
+        while let Some(index) = self.shares.as_mut().and_then(BlockShares::take_next) {
+            self.execute_candidate(index);
+            if let Some(shares) = &mut self.shares {
+                shares.end_turn(index);
+                self.ready.drain(..).for_each(|index| shares.add_dependent(index));
+            }
         }
     }
 
@@ -226,8 +216,7 @@ impl Selector<'_, '_> {
         while !self.postponed.is_empty() {
             let indexes = std::mem::take(&mut self.postponed);
             let Some(budget) = self.postponed_execution_budget.checked_sub(indexes.len()) else {
-                self.is_clock_stopped = true;
-                return;
+                return self.exclusions.unexamined.extend(indexes);
             };
             self.postponed_execution_budget = budget;
             indexes.into_iter().for_each(|index| self.execute_with_dependents(index));
@@ -240,18 +229,23 @@ impl Selector<'_, '_> {
         if progress.is_selected || transaction.encoded_length() as u64 > self.limits.max_transaction_bytes {
             return;
         }
-        if !self.has_space(transaction) {
-            self.is_clock_stopped = true;
-            return;
-        }
-        if self.shares.as_ref().is_some_and(|shares| shares.free_bytes[&self.candidates.payer_indexes[index]] == 0) {
-            self.is_clock_stopped = true;
-            return self.over_sender_share.push(index);
+        // The oldest candidate needs no share, so that none waits for ever.
+        if !self.has_space(transaction)
+            || (!self.selected.is_empty()
+                && self.shares.as_mut().is_some_and(|shares| shares.defer_if_over_share(index)))
+        {
+            return self.exclusions.unexamined.push(index);
         }
         let is_timed_out = progress.is_timed_out || self.limits.funding_timeout.is_zero();
         let overdraft = if is_timed_out { Overdraft::Reject } else { Overdraft::Defer };
+        let first_growth_count = self.executor.count_growth_units();
         match self.executor.execute_transaction(transaction, overdraft) {
-            Ok(Execution::Included { is_settled }) => self.record_inclusion(index, is_settled),
+            Ok(Execution::Included { is_settled }) => {
+                if let Some(shares) = &mut self.shares {
+                    shares.record_inclusion(index, self.executor.count_growth_units() - first_growth_count);
+                }
+                self.record_inclusion(index, is_settled);
+            }
             Ok(Execution::Deferred { debtor }) => {
                 self.wait_for_credit(index, debtor);
                 if !std::mem::replace(&mut self.progress[index].has_deadline, true) {
@@ -262,9 +256,15 @@ impl Selector<'_, '_> {
                 self.wait_for_credit(index, sender)
             }
             Err(InclusionError::SequenceGap { .. }) => {
-                self.awaiting_predecessor.entry(get_slot(transaction.id())).or_default().push(index);
+                let slot = get_slot(transaction.id());
+                self.awaiting_predecessor.entry(slot).or_default().push(index);
+                self.exclusions.unexamined.extend(self.exclusions.next_slots.contains(&slot).then_some(index));
             }
-            Err(InclusionError::GrowthLimit | InclusionError::OperationLimit) => self.is_clock_stopped = true,
+            Err(InclusionError::GrowthLimit) => {
+                self.shares.iter_mut().for_each(|shares| shares.record_growth_limit(index));
+                self.exclusions.unexamined.push(index);
+            }
+            Err(InclusionError::OperationLimit) => self.exclusions.unexamined.push(index),
             Err(_) => {}
         }
     }
@@ -275,11 +275,6 @@ impl Selector<'_, '_> {
         self.progress[index].is_selected = true;
         self.selected.push(transaction.clone());
         self.free_bytes = self.free_bytes.saturating_sub(byte_count);
-        if let Some(shares) = &mut self.shares {
-            let cost = shares.compute_cost(transaction);
-            let payer = self.candidates.payer_indexes[index];
-            shares.free_bytes.entry(payer).and_modify(|free_bytes| *free_bytes = free_bytes.saturating_sub(cost));
-        }
         if !self.awaiting_predecessor.is_empty() {
             self.ready.extend(self.awaiting_predecessor.remove(&(lane_key, sequence + 1)).into_iter().flatten().rev());
         }
@@ -303,6 +298,28 @@ impl Selector<'_, '_> {
 
     fn wait_for_credit(&mut self, index: CandidateIndex, debtor: &PublicKey) {
         self.awaiting_credit.entry(*debtor).or_default().push(index);
+        self.exclusions.unexamined.extend(self.exclusions.recipients.contains(debtor).then_some(index));
+    }
+
+    /// Returns whether the candidate at `index` is excluded, or may be funded by one that is.
+    fn depends_on_exclusion(&mut self, index: CandidateIndex) -> bool {
+        let Exclusions { unexamined, recipients, next_slots } = &mut self.exclusions;
+        while let Some(index) = unexamined.pop() {
+            if std::mem::replace(&mut self.progress[index].is_excluded, true) {
+                continue;
+            }
+            let transaction = self.candidates.transactions[index];
+            for (recipient, ..) in list_credits(transaction).filter(|credit| recipients.insert(credit.0)) {
+                unexamined.extend(self.awaiting_credit.get(recipient).into_iter().flatten());
+            }
+            let (lane_key, sequence) = get_slot(transaction.id());
+            let next_slot = (lane_key, sequence.wrapping_add(1));
+            if transaction.as_plain().is_some() && next_slots.insert(next_slot) {
+                unexamined.extend(self.awaiting_predecessor.get(&next_slot).into_iter().flatten());
+            }
+        }
+        self.progress[index].is_excluded
+            || list_authorizers(self.candidates.transactions[index]).any(|account| recipients.contains(account))
     }
 
     fn compute_last_deadline(&self, index: CandidateIndex) -> Duration {
@@ -317,7 +334,6 @@ impl Selector<'_, '_> {
     fn expire_deadlines(&mut self, time: Duration) {
         while let Some(&(deadline, index)) = self.deadlines.first()
             && deadline <= time.min(self.candidates.withheld_time)
-            && !self.is_clock_stopped
         {
             self.deadlines.pop_first();
             if self.progress[index].is_selected {
@@ -326,8 +342,10 @@ impl Selector<'_, '_> {
             if deadline == self.compute_last_deadline(index) || self.delays_funded_payment(index) {
                 // A postponed candidate may hold the funds of this one.
                 self.execute_postponed();
-                self.progress[index].is_timed_out = !self.is_clock_stopped;
-                self.execute_with_dependents(index);
+                if !self.depends_on_exclusion(index) {
+                    self.progress[index].is_timed_out = true;
+                    self.execute_with_dependents(index);
+                }
             } else {
                 self.schedule_deadline(index, deadline);
             }

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Returns how many ids `batch` can add to the window.
-fn count_ids(batch: &Batch) -> u64 {
+pub fn count_ids(batch: &Batch) -> u64 {
     batch.payments.iter().map(|payment| 1 + u64::from(payment.secondary_id.is_some())).sum()
 }
 

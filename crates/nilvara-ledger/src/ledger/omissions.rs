@@ -5,7 +5,7 @@ use std::time::Duration;
 use nilvara_types::Block;
 
 use super::{BuiltPayload, Ledger};
-use crate::{BlockContext, Selection};
+use crate::{BlockContext, Selection, mempool::is_checked_above};
 
 impl Ledger {
     /// Returns whether an honest leader would put a transaction that has arrived by `arrived_by` into a child of the
@@ -20,7 +20,10 @@ impl Ledger {
             return false;
         }
         let context = BlockContext::new(block.hash(), height, block.header().timestamp_ms);
+        // A batch with a greater checked height may have been invalid in `block`, or refused by its leader.
+        self.mempool.write().max_checked_height = Some(self.final_height());
         let built = self.build_payload(context, &[], Selection::Mempool { arrived_by, max_bytes: 1 });
+        self.mempool.write().max_checked_height = None;
         built.is_ok_and(|built| !built.payload().get_signed_transactions().is_empty())
     }
 
@@ -30,6 +33,7 @@ impl Ledger {
         // Leaders select oldest first.
         let oldest = built.payload().get_signed_transactions().first();
         let arrival_time = oldest.and_then(|transaction| self.mempool.read().find_arrival_time(transaction.id()));
-        (built.context.parent == block.hash()).then(|| arrival_time.is_some_and(|time| time <= arrived_by))
+        let is_ahead = oldest.is_some_and(|transaction| is_checked_above(transaction, self.final_height()));
+        (built.context.parent == block.hash() && !is_ahead).then(|| arrival_time.is_some_and(|time| time <= arrived_by))
     }
 }

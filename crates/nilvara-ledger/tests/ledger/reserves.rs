@@ -55,7 +55,8 @@ fn growth_beyond_the_block_limit_waits_and_does_not_delay_other_payments() {
     );
     assert_eq!(chain.check_settlement(2, &transactions), Ok(()));
     chain.ledger.admit_transactions(&transactions, Origin::Peer, START);
-    assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, [&transactions[..4], &transactions[6..]].concat());
+    let expected = [&transactions[..1], &transactions[6..], &transactions[1..4]].concat();
+    assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, expected);
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, transactions[4..6]);
     assert_eq!(chain.get_account(0).reserve, 6 * 256 * ACCOUNT_PRICE);
 }

@@ -196,6 +196,19 @@ fn a_block_omits_only_the_old_transactions_that_a_leader_would_select() {
     assert_eq!(*chain.append_block(2_000, u64::MAX).transactions, [omitted]);
 }
 
+#[test]
+fn a_block_does_not_omit_a_batch_that_only_its_child_can_contain() {
+    let mut chain = create_setup().create_chain();
+    chain.admit_at(0, &[create_batch(0, 1, &[create_transfer_payment(0, 1, USD, 1)])]);
+    for expected in [false, true] {
+        let (block, _) = chain.propose_block(Selection::Given(&[]));
+        assert_eq!(chain.ledger.has_omitted_transactions(&block, START), expected);
+        let early = chain.ledger.build_payload(create_context(&block), &[], WHOLE_MEMPOOL).unwrap();
+        assert_eq!(chain.ledger.find_omission(&block, START, &early), expected.then_some(true));
+        chain.finalize_block(&block);
+    }
+}
+
 /// Returns whether the next block contains the transfer of account 1 to `recipient`. It arrives after `backlog`, which the equally
 /// rich account 0 sends in batches of `batch_length`.
 fn is_selected_behind_backlog(backlog: &[Payment], batch_length: usize, recipient: u32) -> bool {
@@ -211,17 +224,15 @@ fn is_selected_behind_backlog(backlog: &[Payment], batch_length: usize, recipien
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_busy_sender_leaves_others_a_share_of_the_limit_on_new_state() {
     let backlog = Vec::from_iter((0..4_096).map(|id| create_transfer_payment(id, 100 + id, NATIVE_ASSET, 1_000)));
     let [to_existing_account, to_new_account] =
         [0, 2].map(|recipient| is_selected_behind_backlog(&backlog, MAX_OPERATIONS, recipient));
     assert!(to_existing_account);
-    assert!(to_new_account, "known issue: the backlog has used the whole limit on new state");
+    assert!(to_new_account, "the backlog has used the whole limit on new state");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn full_batches_leave_others_a_share_of_the_limit_on_payment_ids() {
     let create_row = |id| Payment {
         secondary_id: Some(create_payment(1_000_000 + id, Action::Cancel).id),
@@ -232,5 +243,79 @@ fn full_batches_leave_others_a_share_of_the_limit_on_payment_ids() {
     let [behind_partial_batches, behind_full_batches] =
         [250, MAX_OPERATIONS].map(|batch_length| is_selected_behind_backlog(&backlog, batch_length, 0));
     assert!(behind_partial_batches);
-    assert!(behind_full_batches, "known issue: the backlog has used the whole limit on payment ids");
+    assert!(behind_full_batches, "the backlog has used the whole limit on payment ids");
+}
+
+/// Four of the backlogs' batches would use the whole limit.
+#[test]
+fn the_backlogs_of_many_senders_leave_a_later_sender_its_share_of_new_state() {
+    const SENDER_COUNT: u32 = 8;
+    for batch_length in [1, MAX_OPERATIONS as u32] {
+        let balances = Vec::from_iter((0..=SENDER_COUNT).map(|account| (account, NATIVE_ASSET, 1 << 50)));
+        let (mut chain, mut recipients) = (Setup::new(&balances).create_chain(), 100..);
+        let mut create_opening_batch = |sender, length| {
+            let create_payment = |recipient| create_transfer_payment(recipient, recipient, NATIVE_ASSET, 1_000);
+            create_batch(sender, 0, &Vec::from_iter(recipients.by_ref().take(length as usize).map(create_payment)))
+        };
+        for index in 0..160 {
+            chain.admit_at(index.into(), &[create_opening_batch(index % SENDER_COUNT, MAX_OPERATIONS as u32)]);
+        }
+        let later = create_opening_batch(SENDER_COUNT, batch_length);
+        chain.admit_at(200, std::slice::from_ref(&later));
+        let block_count = (1..).find(|_| chain.append_block(300, u64::MAX).transactions.contains(&later)).unwrap();
+        assert!(block_count <= if batch_length == 1 { 1 } else { 10 }, "{block_count} blocks for {batch_length}");
+    }
+}
+
+#[test]
+fn a_lane_leaves_others_a_share_of_the_limits_on_new_state_and_on_operations() {
+    for first_recipient in [Some(100_u32), None] {
+        let mut chain = Setup::new(&[0, 1].map(|account| (account, NATIVE_ASSET, 1 << 50))).create_chain();
+        let create_link = |sender, sequence: u32| {
+            let create_operation = |index: u32| match first_recipient {
+                Some(first) => create_transfer(first + (sender << 20) + 256 * sequence + index, NATIVE_ASSET, 1_000),
+                None => Operation::Noop,
+            };
+            create_transaction(sender, 0, sequence.into(), &Vec::from_iter((0..256).map(create_operation)))
+        };
+        // In this order, the first sequence makes all others executable at once.
+        chain.admit_at(0, &Vec::from_iter((0..600).rev().map(|sequence| create_link(0, sequence))));
+        chain.admit_at(1, &[create_link(1, 0)]);
+        let executed = chain.append_block(2, u64::MAX);
+        assert_eq!(executed.transactions.len(), if first_recipient.is_some() { 4 } else { 512 });
+        assert!(executed.transactions.contains(&create_link(1, 0)), "first_recipient {first_recipient:?}");
+    }
+}
+
+#[test]
+fn a_backlog_stops_only_the_funding_timeouts_that_depend_on_it() {
+    let mut setup = create_setup();
+    setup.balances[0].amount = 1 << 50;
+    setup.genesis.opening_balances_hash = compute_opening_balances_hash(&setup.balances);
+    let mut chain = setup.create_chain();
+    let payments = Vec::from_iter((0..2_048).map(|id| create_transfer_payment(id, 100 + id, NATIVE_ASSET, 1_000)));
+    chain.admit_at(0, &Vec::from_iter(payments.chunks(MAX_OPERATIONS).map(|payments| create_batch(0, 0, payments))));
+    let funding = [create_transfer_payment(5_000, 99, NATIVE_ASSET, 1_000), create_transfer_payment(5_001, 1, USD, 5)];
+    // The funds pass through a lane of account 1 and through account 2.
+    let dependents = [(2, 0, 3), (1, 1, 2), (1, 0, 4)]
+        .map(|(sender, sequence, recipient)| create_usd_transfer(sender, sequence, recipient, 2));
+    let overdraft = create_usd_transfer(8, 0, 7, 1);
+    chain.admit_at(1, &[&dependents[..], &[overdraft.clone(), create_batch(0, 0, &funding)]].concat());
+    let executed = chain.append_block(9_000, u64::MAX);
+    assert!(executed.transactions.contains(&overdraft) && executed.rejections.0.len() == 1);
+    (0..2).for_each(|_| assert_eq!(chain.append_block(9_000, u64::MAX).rejections.0, []));
+    assert_eq!(chain.get_account(3).balances[1], (USD, 2));
+}
+
+#[test]
+fn a_sender_that_exhausts_the_postponed_executions_stops_no_timeout_of_another() {
+    let mut chain = create_setup().create_chain();
+    let overdrafts = (0..400).map(|lane| create_transaction(1, lane, 0, &[create_transfer(2, USD, 1_000)]));
+    chain.admit_at(2_000, &Vec::from_iter(overdrafts));
+    // The rejection of each overdraft of account 3 makes the leader execute those of account 1 again.
+    for sequence in 0..100 {
+        chain.admit_at(10 * sequence, &[create_transaction(3, sequence as u16, 0, &[create_transfer(2, USD, 1)])]);
+        chain.admit_at(2_995 + 10 * sequence, &[create_usd_transfer(0, sequence, 1, 1)]);
+    }
+    assert_eq!(chain.append_block(4_500, u64::MAX).rejections.0.len(), 100);
 }
