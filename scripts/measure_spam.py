@@ -36,6 +36,7 @@ class Row:
 ROWS = {
     "one-account": Row(1, 20_000),
     "many-accounts": Row(1_000, 20_000),
+    "large-batches": Row(1, 100_000, 256),
     "rising-fee": Row(100, 200_000, 256, None, 90),
 }
 

@@ -142,7 +142,7 @@ impl<T: Item> Gossip<T> {
         if entry.arrival == Arrival::Queued {
             return self.local_queues[priority as usize].push_item(context.now, id, item.get_wire_bytes());
         }
-        self.shares.record_items(priority, 1);
+        self.shares.record_bytes(priority, item.get_wire_bytes());
         self.unsent_ids.push(id);
         if let Arrival::Pulled { slot } | Arrival::Pushed { slot } = entry.arrival
             && uses_trees
@@ -397,9 +397,9 @@ impl<T: Item> Gossip<T> {
             && (priority == Priority::Excess || !self.shares.has_excess_load());
         let queue = &mut self.local_queues[priority as usize];
         let released_items = queue.release_items(context, priority, is_congested, self.distinct_count, is_unsent);
-        self.shares.record_items(priority, released_items.len());
         for (id, delegate) in released_items {
             let Some(entry) = self.cache.get_mut(id) else { continue };
+            self.shares.record_bytes(priority, entry.item.get_wire_bytes());
             entry.arrival = if delegate.is_some() { Arrival::Repeated } else { Arrival::Local };
             entry.mark_handled(context.now);
             match delegate.filter(|_| !entry.is_included) {

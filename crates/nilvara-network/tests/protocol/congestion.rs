@@ -207,8 +207,8 @@ fn the_clients_of_the_busiest_nodes_recover_within_45_seconds_of_an_overload() {
 }
 
 /// Returns the p99 of the time until every node has a transaction of a load of a third of the capacity, while the first
-/// `spamming_node_count` nodes also get three times the capacity.
-fn measure_delay_beside_spam(spamming_node_count: usize) -> Duration {
+/// `spamming_node_count` nodes also get three times the capacity, in transactions of `operation_count`, which is 1 or 256.
+fn measure_delay_beside_spam(spamming_node_count: usize, operation_count: usize) -> Duration {
     let mut simulation = connect_nodes(NetworkConfig::default(), MESH_SIZE);
     simulation.nodes.iter_mut().for_each(|node| node.megabits = 15.0);
     let (mut progress, mut delays) = (BTreeMap::new(), Vec::new());
@@ -224,8 +224,9 @@ fn measure_delay_beside_spam(spamming_node_count: usize) -> Duration {
                 priority: Priority::Normal,
             });
             if step >= 30 && origin < spamming_node_count && protocol.get_admission_limit(Priority::Excess) != Some(0) {
-                let sequences = 1_000..1_000 + 2_400 / spamming_node_count as u64;
-                let spam = Vec::from_iter(sequences.map(|sequence| create_transaction(sender_index, sequence, 1)));
+                let sequences = 1_000..1_000 + (2_400 / spamming_node_count).div_ceil(operation_count) as u64;
+                let spam = sequences.map(|sequence| create_transaction(sender_index, sequence, operation_count));
+                let spam = Vec::from_iter(spam);
                 submit_transactions(&mut simulation, origin, &spam);
             }
         }
@@ -250,9 +251,15 @@ fn measure_delay_beside_spam(spamming_node_count: usize) -> Duration {
 #[test]
 fn normal_transactions_do_not_wait_behind_excess_ones() {
     for spamming_node_count in [1, MESH_SIZE] {
-        let delay = measure_delay_beside_spam(spamming_node_count);
+        let delay = measure_delay_beside_spam(spamming_node_count, 1);
         assert!(delay < 2 * SECOND, "p99 is {delay:?} beside {spamming_node_count} spamming nodes");
     }
+}
+
+#[test]
+fn normal_transactions_do_not_wait_behind_a_few_large_excess_ones() {
+    let delay = measure_delay_beside_spam(MESH_SIZE, 256);
+    assert!(delay < 2 * SECOND, "p99 is {delay:?}");
 }
 
 #[test]
