@@ -41,3 +41,21 @@ Refusing to start below 5,000 descriptors would exclude a common default. The se
 the store caches 128 files, and each index run stays open. Lowering the connection limit alone is not enough, because refused
 connections (up to 256) and evicted ones that have not closed yet also hold descriptors. So the accept loop counts all of its
 sockets, and stops accepting at the limit. `tests/test_descriptor_limit.py` repeats the run.
+
+## The costliest request of each route
+
+`crates/nilvara-http/tests/route_limits.rs` has one for every route of the schema, on a block of 65,536 payments with the longest references.
+One client sends it 96 times at once, and reads no response. One run in one process, with the test profile at a load average of about 100:
+
+| Route | Peak heap (MiB) | All 96 (s) | Another client's slowest look-up (ms) |
+|---|---|---|---|
+| `history`, `recent`, a block's `transactions` | 217 to 223 | 1.5 to 2.2 | 51 to 672 |
+| `references/lookup` | 194 | 1.4 | 50 |
+| `instructions` | 161 | 0.3 | 7 |
+| `payments/lookup` | 159 | 0.5 | 239 |
+| `transactions/lookup` | 152 | 8.4 | 24, [from 6,000](bugs/limits-large-lookups-delay-other-clients.md) |
+| `settlement-sets` | 110 | 0.4 | 82 |
+| `POST transactions` | 73 | 0.3 | 77 |
+| The 25 others | At most 10 | | |
+
+Pages are still encoded on a server thread, which takes about 15 ms each. The test has no long history, archive, waiting request or currency with many holders.

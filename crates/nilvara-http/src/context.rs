@@ -109,7 +109,7 @@ impl Context {
         (Some(client_permit), self.block_reader_permits.acquire().await)
     }
 
-    /// Limits the searches by reference that keep their matches in memory between two jobs.
+    /// Limits the searches by reference and the large look-ups that keep their results in memory between two jobs.
     pub async fn acquire_search_permits(&self) -> impl Sized + use<'_> {
         let client_permit = CONNECTION.get().client.search_permits.clone().acquire_owned().await;
         (client_permit, self.search_permits.acquire().await)
@@ -139,7 +139,7 @@ impl Context {
     ) -> Result<T> {
         let (context, connection) = (self.clone(), CONNECTION.get());
         let _permit = connection.client.job_permits[pool as usize].acquire().await;
-        self.pools[pool as usize].run_job(move || work(&context)).await
+        self.pools[pool as usize].run_job(connection.client.address, move || work(&context)).await
     }
 
     /// Returns what `read` finds in the store for `height`, or an error that says why there is nothing.

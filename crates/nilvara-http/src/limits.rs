@@ -43,7 +43,7 @@ tokio::task_local! {
 
 /// An IPv4 address or an IPv6 /64 network.
 pub struct Client {
-    address: IpAddr,
+    pub address: IpAddr,
     /// By [`Pool`](crate::context::Pool).
     pub job_permits: [Semaphore; 3],
     pub block_reader_permits: Arc<Semaphore>,

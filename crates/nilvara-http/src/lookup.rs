@@ -22,6 +22,16 @@ use crate::{
 
 /// A larger request is searched for mistyped ids only among its conflicts. Its other mistyped ids are `not_seen`.
 const MAX_SEARCHED_UNKNOWN_COUNT: usize = 16;
+/// One job reads about this many payments, and a larger response is encoded outside the server's threads.
+pub const PAYMENTS_PER_STEP: usize = 8_192;
+
+/// An id whose outcome the store may have.
+struct ConsumedId {
+    /// In the request.
+    index: usize,
+    id: TransactionId,
+    was_pending: bool,
+}
 
 /// What this node knows about one id.
 #[derive(Clone)]
@@ -170,30 +180,30 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
         });
         let is_unknown = matches!(records[index], Record::Unknown(_));
         if if id.is_batch() { is_unknown } else { id.sequence < ledger.get_next_sequence(&id.lane_key) } {
-            consumed_ids.push((index, *id));
+            consumed_ids.push(ConsumedId { index, id: *id, was_pending: !is_unknown });
         }
     }
     if consumed_ids.is_empty() {
         return Ok(records);
     }
-    let read_outcomes = move |context: &Context| {
-        let mut payment_count = 0;
-        for (index, id) in consumed_ids {
-            let was_pending = matches!(records[index], Record::Pending { .. });
-            if let Some(record) = read_outcome(context, &id, was_pending || context.backend.ledger().is_dropped(&id))? {
+    let (consumed_ids, mut read_count, mut payment_count) = (Arc::new(consumed_ids), 0, 0);
+    let mut permits = None;
+    while read_count < consumed_ids.len() {
+        if read_count > 0 && permits.is_none() {
+            permits = Some(context.acquire_search_permits().await);
+        }
+        let step_ids = consumed_ids.clone();
+        let read_step = move |context: &Context| read_outcomes(context, &step_ids[read_count..]);
+        for record in context.run_blocking(Pool::PointReads, read_step).await? {
+            if let Some(record) = record {
                 payment_count += record.count_payments();
-                check_payment_count(payment_count)?;
-                records[index] = record;
+                records[consumed_ids[read_count].index] = record;
             }
+            read_count += 1;
         }
-        let is_seen_loser =
-            |record: &Record| matches!(record, Record::Outcome(Outcome { conflicting_id: Some(_), is_seen: true, .. }));
-        if records.iter().any(is_seen_loser) {
-            context.backend.save_dropped_ids();
-        }
-        Ok(records)
-    };
-    let records = context.run_blocking(Pool::PointReads, read_outcomes).await?;
+        check_payment_count(payment_count)?;
+    }
+    drop(permits);
     let heights = records.iter().filter_map(|record| match record {
         Record::Outcome(outcome) => Some(outcome.block.height),
         _ => None,
@@ -201,6 +211,25 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
     // After a failure, the outcomes that are still unreported are hidden one by one.
     let _ = context.wait_until_reported(heights.max().unwrap_or(0)).await;
     Ok(records.into_iter().map(|record| record.hide_unreportable(context)).collect())
+}
+
+/// Reads the first of `ids`, until they have [`PAYMENTS_PER_STEP`] payments.
+fn read_outcomes(context: &Context, ids: &[ConsumedId]) -> Result<Vec<Option<Record>>> {
+    let (mut records, mut payment_count) = (Vec::new(), 0);
+    for ConsumedId { id, was_pending, .. } in ids {
+        let record = read_outcome(context, id, *was_pending || context.backend.ledger().is_dropped(id))?;
+        payment_count += record.as_ref().map_or(0, Record::count_payments);
+        records.push(record);
+        if payment_count > PAYMENTS_PER_STEP {
+            break;
+        }
+    }
+    let is_seen_loser =
+        |record: &Record| matches!(record, Record::Outcome(Outcome { conflicting_id: Some(_), is_seen: true, .. }));
+    if records.iter().flatten().any(is_seen_loser) {
+        context.backend.save_dropped_ids();
+    }
+    Ok(records)
 }
 
 /// Like [`find_records`], for ids that may be mistyped or belong to another network.

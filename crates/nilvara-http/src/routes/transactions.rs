@@ -23,7 +23,7 @@ use crate::{
     extract::{Path, Query, RequestBody, check_batch_length},
     history::convert_legs,
     limits::{CONNECTION, Permit},
-    lookup::{Outcome, Record, find_records, find_typed_records, wait_for_statuses},
+    lookup::{Outcome, PAYMENTS_PER_STEP, Record, find_records, find_typed_records, wait_for_statuses},
     submission_body::decode_submission,
 };
 
@@ -75,8 +75,7 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
     // A refusal after the submission would state that nothing was submitted.
     let payment_count: usize =
         transactions.iter().filter_map(Transaction::as_batch).map(|batch| batch.payments.len()).sum();
-    let permit =
-        context.reserve_response((transactions.len() + 1) * MAX_STATUS_BYTES + payment_count * MAX_PAYMENT_BYTES)?;
+    let permit = context.reserve_response(estimate_list_bytes(transactions.len(), payment_count))?;
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
     let answers = admit_transactions(&context, &transactions, memory_permit.clone()).await?;
     let records = find_records(&context, &ids).await?;
@@ -214,7 +213,7 @@ pub async fn get_transactions(
     Query(query): Query<WaitQuery>,
     headers: HeaderMap,
     body: RequestBody,
-) -> Result<Json<StatusList>> {
+) -> Result<Response> {
     let LookupRequest { ids, are_computed } = body.parse_json()?;
     check_batch_length(ids.len(), "ids")?;
     let network_id = headers.get(NETWORK_ID_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
@@ -222,7 +221,17 @@ pub async fn get_transactions(
     // A long wait must not hold the body budget that submissions need.
     let _permit = context.lookup_ids.acquire_permit(ids.len())?;
     drop(body);
-    Ok(Json(StatusList { results: wait_for_statuses(&context, &ids, are_computed, query).await?, error: None }))
+    let list = StatusList { results: wait_for_statuses(&context, &ids, are_computed, query).await?, error: None };
+    let payment_count: usize = list.results.iter().map(|status| status.payments.len()).sum();
+    if payment_count <= PAYMENTS_PER_STEP {
+        return Ok(Json(list).into_response());
+    }
+    let permit = context.reserve_response(estimate_list_bytes(ids.len(), payment_count))?;
+    context.run_job(Pool::Scans, move |_| Ok((Extension(permit), Json(list)).into_response())).await
+}
+
+fn estimate_list_bytes(status_count: usize, payment_count: usize) -> usize {
+    (status_count + 1) * MAX_STATUS_BYTES + payment_count * MAX_PAYMENT_BYTES
 }
 
 /// The backend skips the signature of a known id or a consumed sequence number. A bad one must still be refused.

@@ -220,3 +220,19 @@ async fn a_resent_batch_stays_final_while_a_tentative_block_resolves_the_hold_of
     assert_eq!(client.submit_transactions(&batch).await.unwrap()[0].status, Status::Final);
     client.get_transaction_proof(batch[0].id()).await.unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn the_history_lists_the_cancellation_of_a_queued_transfer_once() {
+    let (node, _) = start_node();
+    queue_instructions(&node);
+    node.finalize_transactions(&[node.sign_batch(0, 2, vec![create_payment(0, Action::Cancel)])]);
+    SetFinder::new(node.ledger().clone()).update_proposal();
+    node.finalize_mempool();
+    let (_, page) = get_json(&node, &format!("/v1/accounts/{}/history", derive_address(0))).await;
+    let payments = page["events"].as_array().unwrap().iter().filter_map(|event| event["payments"].as_array()).flatten();
+    let count =
+        payments.filter(|view| view["payment_id"] == json!(derive_id(0)) && view["status"] == "cancelled").count();
+    assert_ne!(count, 0);
+    assert!(count == 1, "known issue: {count} events state the cancellation");
+}
