@@ -5,12 +5,13 @@ use std::{hash::BuildHasher, sync::Arc};
 use borsh::BorshSerialize;
 use foldhash::{HashMap, HashSet, quality::RandomState};
 use nilvara_state::{Change, ChangeList, Key, Record, RecordCache, prefetch_value};
-use nilvara_types::{Hash, InstructionNumber, PublicKey, encode};
+use nilvara_types::{Hash, PublicKey, encode};
 
 use crate::{
     account::Account,
     globals::Globals,
     hashed_slab::IndexTable,
+    instructions::InstructionChanges,
     legacy::{LegacyRows, LegacySavepoint},
     prefetch::BATCH_OPERATION_COUNT,
     pricing::Growth,
@@ -60,7 +61,7 @@ pub struct DeltaWriter<'a> {
     pub depositor: Option<(PublicKey, u64)>,
     pub policy_changes: Vec<PublicKey>,
     pub first_native_credits: HashSet<PublicKey>,
-    pub closed_numbers: Vec<InstructionNumber>,
+    pub instruction_changes: InstructionChanges,
     /// The state of `tip.legacy` in the parent. Present before block version 4.
     legacy_start: Option<LegacySavepoint>,
     accounts: Vec<LoadedAccount>,
@@ -99,7 +100,7 @@ impl<'a> DeltaWriter<'a> {
             depositor: None,
             policy_changes: Vec::new(),
             first_native_credits: HashSet::default(),
-            closed_numbers: Vec::new(),
+            instruction_changes: InstructionChanges::default(),
             legacy_start,
             account_indexes: IndexTable::default(),
             hasher: RandomState::default(),
@@ -227,7 +228,7 @@ impl<'a> DeltaWriter<'a> {
         self.tip.overlay.apply_changes(&changes);
         self.tip.globals = self.globals;
         let legacy = self.tip.legacy.as_mut().zip(self.legacy_start).map(|(rows, start)| rows.take_delta(start));
-        let Self { globals, policy_changes, first_native_credits, closed_numbers, .. } = self;
+        let Self { globals, policy_changes, first_native_credits, instruction_changes, .. } = self;
         Delta {
             changes: vec![changes],
             parent_globals,
@@ -236,7 +237,7 @@ impl<'a> DeltaWriter<'a> {
             legacy,
             policy_changes,
             first_native_credits,
-            closed_numbers: closed_numbers.into(),
+            instruction_changes: instruction_changes.into(),
         }
     }
 

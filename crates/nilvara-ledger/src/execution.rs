@@ -20,6 +20,7 @@ use crate::{
     cells::CellKey,
     delta_writer::{AccountIndex, DeltaWriter, Savepoint},
     globals::Globals,
+    instructions::SenderTag,
     operations::Failure,
     prefetch::{append_other_keys, list_addresses, split_batches},
     pricing::{
@@ -189,8 +190,8 @@ pub struct Executor<'a> {
     free_payment_count: u64,
     transaction_count: u32,
     rejections: Rejections,
-    /// Includes the instructions that the block has queued or marked.
-    touched_numbers: Vec<InstructionNumber>,
+    /// Includes the instructions that the block has queued or marked, each with the sender of that payment.
+    touched_numbers: Vec<(SenderTag, InstructionNumber)>,
 }
 
 impl<'a> Executor<'a> {

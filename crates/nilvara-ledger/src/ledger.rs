@@ -350,8 +350,10 @@ impl Ledger {
         };
         let max_payload_bytes = self.genesis.parameters.max_payload_bytes;
         let mut proposal = self.instruction_feed.get_proposal();
-        let active_blocks = self.tree.list_active_blocks().filter(|_| proposal.found_set.is_some());
-        proposal.closed_numbers.extend(active_blocks.map(|block| (block.height, block.delta.closed_numbers.clone())));
+        let active_blocks = self.tree.list_active_blocks();
+        proposal
+            .later_blocks
+            .extend(active_blocks.map(|block| (block.height, block.delta.instruction_changes.clone())));
         let max_signed_bytes = max_payload_bytes - proposal.compute_reserved_bytes(max_payload_bytes);
         let limits = SelectionLimits::new(selection, max_signed_bytes, mempool.limits.funding_timeout);
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);

@@ -112,15 +112,34 @@ impl DeltaWriter<'_> {
         Ok(())
     }
 
-    /// `payer` has the index `account`. An issuer's debit raises the supply, which its own cell holds.
+    /// Like [`Self::apply_debit`], but fails if the debit uses what holds or the reserve lock.
     #[inline]
-    pub fn debit_payer<'t>(
+    fn debit_payer<'t>(
         &mut self,
         payer: &'t PublicKey,
         account: AccountIndex,
         asset: &Asset,
         amount: Amount,
     ) -> Result<(), Failure<'t>> {
+        if self.apply_debit(payer, account, asset, amount)?.is_some_and(|key| !self.covers_holds(key, asset)) {
+            return Err((RejectionReason::InsufficientFunds, payer));
+        }
+        if *asset == Asset::NATIVE && !self.covers_reserve(account) {
+            return Err((RejectionReason::InsufficientReserve, payer));
+        }
+        Ok(())
+    }
+
+    /// Returns the debited balance of `payer`, which has the index `account`. An issuer's debit instead raises the supply, which its
+    /// own cell holds.
+    #[inline]
+    pub fn apply_debit<'t>(
+        &mut self,
+        payer: &'t PublicKey,
+        account: AccountIndex,
+        asset: &Asset,
+        amount: Amount,
+    ) -> Result<Option<CellKey>, Failure<'t>> {
         if let Asset::Issued(currency) = asset
             && currency.issuer() == payer
         {
@@ -130,16 +149,10 @@ impl DeltaWriter<'_> {
                 field: Field::IssuedBalance(self.find_or_create_currency(currency).ok_or(overflow)?),
             };
             self.set_value(key, self.get_value(key).checked_add(amount).ok_or(overflow)?);
-            return Ok(());
+            return Ok(None);
         }
         let key = self.find_balance_field(asset).map(|field| CellKey { account, field });
-        if !key.is_some_and(|key| self.decrease_value(key, amount) && self.covers_holds(key, asset)) {
-            return Err((RejectionReason::InsufficientFunds, payer));
-        }
-        if *asset == Asset::NATIVE && !self.covers_reserve(account) {
-            return Err((RejectionReason::InsufficientReserve, payer));
-        }
-        Ok(())
+        key.filter(|&key| self.decrease_value(key, amount)).map(Some).ok_or((RejectionReason::InsufficientFunds, payer))
     }
 
     /// An issuer's supply stays.
@@ -155,7 +168,7 @@ impl DeltaWriter<'_> {
         }
     }
 
-    /// Credits funds that [`Self::debit_payer`] has debited. An issuer's credit lowers the supply.
+    /// Credits funds that [`Self::apply_debit`] has debited. An issuer's credit lowers the supply.
     #[inline]
     pub fn credit_recipient(&mut self, recipient: &PublicKey, asset: &Asset, amount: Amount) {
         let field = self.find_balance_field(asset).expect("a debited currency exists");

@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use nilvara_state::{ChangeList, Overlay, RecordSet};
-use nilvara_types::{
-    Amount, BlockHeader, Demand, Genesis, InstructionNumber, OpeningBalances, PAYMENT_WINDOW_HEIGHTS, PublicKey,
-};
+use nilvara_types::{Amount, BlockHeader, Demand, Genesis, OpeningBalances, PAYMENT_WINDOW_HEIGHTS, PublicKey};
 use parking_lot::RwLock;
 
 use crate::{
@@ -18,6 +16,7 @@ use crate::{
     delta_writer::{DeltaWriter, LoadedAccount},
     execution::BATCH_RULES_VERSION,
     globals::Globals,
+    instructions::InstructionChanges,
     legacy::{LegacyDelta, LegacyRows},
     opening_state::build_opening_rows,
     payment_window::{PaymentWindow, Segment},
@@ -40,8 +39,7 @@ pub struct Delta {
     pub policy_changes: Vec<PublicKey>,
     /// Includes every account whose native balance the block has created.
     pub first_native_credits: HashSet<PublicKey>,
-    /// Includes every instruction that the block has resolved, posted or voided.
-    pub closed_numbers: Arc<Vec<InstructionNumber>>,
+    pub instruction_changes: Arc<InstructionChanges>,
 }
 
 /// What only the ledger's thread reads.

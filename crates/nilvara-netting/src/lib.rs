@@ -7,6 +7,7 @@ mod bit_set;
 mod leg_index;
 mod offsets;
 mod price;
+mod set_limits;
 mod solver;
 
 use std::cmp::Reverse;
@@ -14,6 +15,7 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
+pub use crate::set_limits::{SetLimits, arrange_set};
 use crate::{
     leg_index::LegIndex,
     offsets::find_offsetting_pairs,
@@ -76,12 +78,11 @@ impl<Account, Asset> Instruction<Account, Asset> {
 /// With `max_count`, larger instructions have priority. Apply the result, and call again with the rest.
 pub fn find_settlement_set<Account: Hash + Eq, Asset: Hash + Eq>(
     instructions: &[Instruction<Account, Asset>],
-    mut get_balance: impl FnMut(&Account, &Asset) -> u64,
+    get_balance: impl FnMut(&Account, &Asset) -> u64,
     max_count: Option<usize>,
 ) -> Vec<usize> {
     let (graph, payers) = Graph::new(instructions);
-    let balances =
-        Vec::from_iter(payers.iter().map(|payer| payer.map_or(0, |(account, asset)| get_balance(account, asset))));
+    let balances = list_balances(&payers, get_balance);
     let mut selected =
         Solver::new(&graph, &balances, SEARCH_EFFORT).select_all((0..).take(instructions.len()).collect());
     selected.extend(graph.select_pairs(&selected, &balances));
@@ -93,6 +94,37 @@ pub fn find_settlement_set<Account: Hash + Eq, Asset: Hash + Eq>(
     selected.into_iter().map(|index| index as usize).collect()
 }
 
+/// By position, its account and its asset, or `None` if it has no debits.
+pub type Payers<'a, Account, Asset> = Vec<Option<(&'a Account, &'a Asset)>>;
+
+fn index_positions<Account: Hash + Eq, Asset: Hash + Eq>(
+    instructions: &[Instruction<Account, Asset>],
+) -> (Vec<[PositionLeg; 2]>, Payers<'_, Account, Asset>) {
+    assert!(instructions.len() < 1 << 30, "{} instructions have too many legs for u32 indexes", instructions.len());
+    let (mut positions, mut payers) = (HashMap::default(), Vec::new());
+    let mut legs = vec![[PositionLeg::default(); 2]; instructions.len()];
+    for (instruction, position_legs) in instructions.iter().zip(&mut legs) {
+        for (leg, position_leg) in instruction.iter_legs().zip(position_legs).filter(|(leg, _)| leg.payer != leg.payee)
+        {
+            let [payer, payee] = [&leg.payer, &leg.payee].map(|account| {
+                let next_position = positions.len() as u32;
+                *positions.entry((account, &leg.asset)).or_insert(next_position)
+            });
+            payers.resize(positions.len(), None);
+            payers[payer as usize] = Some((&leg.payer, &leg.asset));
+            *position_leg = PositionLeg { payer, payee, amount: leg.amount };
+        }
+    }
+    (legs, payers)
+}
+
+fn list_balances<Account, Asset>(
+    payers: &Payers<Account, Asset>,
+    mut get_balance: impl FnMut(&Account, &Asset) -> u64,
+) -> Vec<u64> {
+    payers.iter().map(|payer| payer.map_or(0, |(account, asset)| get_balance(account, asset))).collect()
+}
+
 /// Instructions that are indexed for searches, with any balances.
 pub struct Graph {
     legs: Vec<[PositionLeg; 2]>,
@@ -100,26 +132,10 @@ pub struct Graph {
 }
 
 impl Graph {
-    /// Also returns the account and the asset of each position, or `None` for a position without debits.
     pub fn new<Account: Hash + Eq, Asset: Hash + Eq>(
         instructions: &[Instruction<Account, Asset>],
-    ) -> (Self, Vec<Option<(&Account, &Asset)>>) {
-        assert!(instructions.len() < 1 << 30, "{} instructions have too many legs for u32 indexes", instructions.len());
-        let (mut positions, mut payers) = (HashMap::default(), Vec::new());
-        let mut legs = vec![[PositionLeg::default(); 2]; instructions.len()];
-        for (instruction, position_legs) in instructions.iter().zip(&mut legs) {
-            for (leg, position_leg) in
-                instruction.iter_legs().zip(position_legs).filter(|(leg, _)| leg.payer != leg.payee)
-            {
-                let [payer, payee] = [&leg.payer, &leg.payee].map(|account| {
-                    let next_position = positions.len() as u32;
-                    *positions.entry((account, &leg.asset)).or_insert(next_position)
-                });
-                payers.resize(positions.len(), None);
-                payers[payer as usize] = Some((&leg.payer, &leg.asset));
-                *position_leg = PositionLeg { payer, payee, amount: leg.amount };
-            }
-        }
+    ) -> (Self, Payers<'_, Account, Asset>) {
+        let (legs, payers) = index_positions(instructions);
         (Self::from_legs(legs, payers.len()), payers)
     }
 
@@ -171,7 +187,7 @@ impl Graph {
 
 /// Sorts `indexes` by the first leg's amount relative to the mean of its asset, which stands in for an exchange rate.
 /// An issuer therefore gains no priority from a currency with large amounts.
-pub fn sort_by_descending_size<Account, Asset: Hash + Eq>(
+fn sort_by_descending_size<Account, Asset: Hash + Eq>(
     instructions: &[Instruction<Account, Asset>],
     indexes: &mut [u32],
 ) {

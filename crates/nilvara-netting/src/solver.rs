@@ -111,7 +111,7 @@ impl<'a> Solver<'a> {
     }
 
     /// Moves a feasible subset of `candidates` to `selected`, and drops those that no subset could fund.
-    fn add_feasible_subset(&mut self, candidates: &mut Vec<u32>, selected: &mut Vec<u32>) {
+    pub fn add_feasible_subset(&mut self, candidates: &mut Vec<u32>, selected: &mut Vec<u32>) {
         candidates.iter().for_each(|&index| self.apply_legs(index, 1));
         let mut payers = Vec::new();
         for &index in candidates.iter() {

@@ -1,8 +1,8 @@
 //! Seeded properties of `find_settlement_set`, checked with an independent sum.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use nilvara_netting::{Graph, Instruction, Leg, PART_LENGTH, find_settlement_set};
+use nilvara_netting::{Graph, Instruction, Leg, PART_LENGTH, SetLimits, arrange_set, find_settlement_set};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,6 +21,18 @@ fn find_set(instructions: &[TestInstruction], balances: &Balances, max_count: Op
     assert!(set.is_sorted_by(|left, right| left < right), "the indexes are not strictly ascending");
     assert!(set.len() <= max_count.unwrap_or(usize::MAX));
     assert!(is_feasible(set.iter().map(|&index| &instructions[index]), balances), "a balance is negative");
+    set
+}
+
+fn limit_set(feasible: &[TestInstruction], balances: &Balances, max_count: usize, max_payer_count: usize) -> Vec<u32> {
+    let get_balance = |&account: &u32, &asset: &u32| balances.get(&(account, asset)).map_or(0, |&value| value as u64);
+    let set = arrange_set(feasible, get_balance, SetLimits { max_count, max_payer_count });
+    let list_instructions = || set.iter().map(|&index| &feasible[index as usize]);
+    let debits =
+        list_instructions().flat_map(Instruction::iter_legs).filter(|leg| leg.payer != leg.payee && leg.amount > 0);
+    assert!(HashSet::<_>::from_iter(debits.map(|leg| (leg.payer, leg.asset))).len() <= max_payer_count);
+    assert!(set.len() <= max_count && HashSet::<_>::from_iter(&set).len() == set.len());
+    assert!(is_feasible(list_instructions(), balances), "a balance is negative");
     set
 }
 
@@ -110,6 +122,9 @@ fn arbitrary_inputs_give_feasible_deterministic_sets() {
             assert_eq!(set.len(), instructions.len(), "seed {seed}");
         }
         find_set(&instructions, &balances, Some(rng.random_range(0..10)));
+        let feasible = Vec::from_iter(set.iter().map(|&index| instructions[index]));
+        assert_eq!(limit_set(&feasible, &balances, 30, 8).len(), feasible.len(), "seed {seed}");
+        limit_set(&feasible, &balances, rng.random_range(0..10), rng.random_range(0..6));
     }
 }
 
@@ -230,6 +245,29 @@ fn feasible_cycle_above_max_count_blocks_no_other_cycle() {
     let small_cycle = (0..3).map(|index| make_payment(index, (index + 1) % 3, 5));
     let payments: Vec<_> = large_cycle.chain(small_cycle).collect();
     assert_eq!(find_set(&payments, &Balances::new(), Some(10)), [25, 26, 27]);
+}
+
+/// The ring pays account 0, and 300 accounts that pay account 1.
+#[test]
+fn a_ring_above_a_limit_and_what_it_funds_displace_no_other_cycle() {
+    let cycle = [make_payment(0, 1, 10_000), make_payment(1, 0, 6_000), make_payment(1, 0, 4_000)];
+    let ring = (0..200)
+        .map(|index| make_payment(100 + index, 100 + (index + 1) % 200, if index == 199 { 7_301 } else { 7_000 }));
+    let dependents = (1_000..1_300).flat_map(|account| [make_payment(100, account, 1), make_payment(account, 1, 1)]);
+    let payments = Vec::from_iter(cycle.into_iter().chain(ring).chain(dependents).chain([make_payment(100, 0, 1)]));
+    let balances = Balances::from([((299, 0), 301)]);
+    assert!(is_feasible(&payments, &balances));
+    for (max_count, max_payer_count) in [(100, 10_000), (10_000, 100)] {
+        let mut set = limit_set(&payments, &balances, max_count, max_payer_count);
+        set.sort_unstable();
+        assert_eq!(set, [0, 1, 2], "max_count {max_count}");
+    }
+}
+
+#[test]
+fn payers_take_turns_in_a_set() {
+    let payments = Vec::from_iter((0..1_000).map(|_| make_payment(0, 9, 100)).chain([make_payment(1, 9, 1)]));
+    assert_eq!(limit_set(&payments, &compute_net_debits(&payments), 3, 2), [0, 1_000, 1]);
 }
 
 #[test]

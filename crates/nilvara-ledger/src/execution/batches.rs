@@ -133,7 +133,7 @@ impl Executor<'_> {
                 self.claim_policy_change(address, open.batch.checked_height)?;
                 self.writer.set_policy(open.sender, policy);
             }
-            Action::Cancel => self.touched_numbers.extend(self.writer.cancel_instruction(address, payment)),
+            Action::Cancel => self.cancel_instruction(address, payment),
             Action::Close => return Err((RejectionReason::Expired, address)),
             Action::Retain(retention) => self.writer.retain_id(retention, self.height, self.clock.read_exact_time()),
             Action::Queue(instruction) => self.queue_instruction(open, payment, instruction)?,

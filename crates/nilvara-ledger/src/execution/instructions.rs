@@ -1,10 +1,10 @@
 //! The signed actions on instructions.
 
-use nilvara_types::{Batch, Decision, Instruction, Payment, RejectionReason};
+use nilvara_types::{Batch, Decision, Instruction, Payment, PublicKey, RejectionReason};
 
 use super::{Executor, batches::OpenBatch};
 use crate::{
-    instructions::{Mark, OpenInstruction},
+    instructions::{MAX_LEAD_MS, Mark, OpenInstruction, SettlementWindow},
     operations::Failure,
 };
 
@@ -33,13 +33,24 @@ impl Executor<'_> {
             return Err((RejectionReason::InsufficientReserve, batch.get_paying_account()));
         }
         self.writer.open_instruction(sender, &open).map_err(|reason| (reason, &batch.sender))?;
-        self.touched_numbers.push(open.number);
+        self.touched_numbers.push(((&batch.sender).into(), open.number));
+        let is_near = open.deadline_ms <= self.time_ms.saturating_add(MAX_LEAD_MS);
+        self.writer
+            .instruction_changes
+            .new_windows
+            .extend(SettlementWindow::from_instruction(&open).filter(|_| is_near));
         Ok(())
+    }
+
+    pub(super) fn cancel_instruction(&mut self, sender: &PublicKey, cancellation: &Payment) {
+        let number = self.writer.cancel_instruction(sender, cancellation);
+        self.touched_numbers.extend(number.map(|number| (sender.into(), number)));
     }
 
     pub(super) fn decide_instruction<'t>(&mut self, batch: &'t Batch, decision: &Decision) -> Result<(), Failure<'t>> {
         let number = self.writer.decide_instruction(batch, decision, |deadline_ms| self.clock.is_past(deadline_ms));
-        self.touched_numbers.push(number.ok_or((RejectionReason::InstructionUnavailable, &batch.sender))?);
+        let number = number.ok_or((RejectionReason::InstructionUnavailable, &batch.sender))?;
+        self.touched_numbers.push(((&batch.sender).into(), number));
         Ok(())
     }
 }

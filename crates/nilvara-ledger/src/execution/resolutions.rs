@@ -14,12 +14,17 @@ use crate::{
     PayloadError, Selection, SetError,
     account::Field,
     cells::CellKey,
-    instructions::{InstructionReader, NetPositions, OpenInstruction, Proposal, ResultFinder, find_part},
+    instructions::{
+        InstructionReader, NetPositions, OpenInstruction, Proposal, ResultFinder, compute_max_ended_count, find_part,
+        take_in_turns,
+    },
     records::{INSTRUCTION_GROUP_LENGTH, StateReader, create_instruction_key},
 };
 
 /// A leader examines this many of the instructions that its block has queued or marked. The solver's thread gets the others.
 const MAX_TOUCHED_COUNT: usize = 4_096;
+/// The same for the [urgent windows](Proposal::list_urgent_windows).
+const MAX_URGENT_COUNT: usize = 8_192;
 /// The encoded length of an outline without its numbers.
 const OUTLINE_BYTES: u64 = 126;
 const NUMBER_BYTES: u64 = size_of::<InstructionNumber>() as u64;
@@ -104,11 +109,24 @@ impl Executor<'_> {
 
     /// Returns them by sender and number.
     fn select_entries(&mut self, proposal: &Proposal, max_count: usize) -> Vec<Entry> {
-        let touched_numbers = Vec::from_iter(self.touched_numbers.iter().copied().take(MAX_TOUCHED_COUNT));
+        let later_changes =
+            proposal.later_blocks.iter().map(|entry| &*entry.1).chain([&self.writer.instruction_changes]);
+        let mut urgent_windows = proposal.list_urgent_windows(self.time_ms).peekable();
+        let has_numbers =
+            proposal.found_set.is_some() || !proposal.ended_numbers.is_empty() || urgent_windows.peek().is_some();
+        let closed_numbers = HashSet::from_iter(
+            later_changes.filter(|_| has_numbers).flat_map(|changes| changes.closed_numbers.iter().copied()),
+        );
+        let ended_numbers = proposal.ended_numbers.iter().copied().filter(|number| !closed_numbers.contains(number));
+        let ended_numbers = Vec::from_iter(ended_numbers.take(compute_max_ended_count(self.genesis)));
+        let urgent_windows = urgent_windows.filter(|window| !closed_numbers.contains(&window.number));
+        let urgent_numbers =
+            take_in_turns(urgent_windows.map(|window| (window.sender, window.number)), MAX_URGENT_COUNT);
+        let touched_numbers = take_in_turns(self.touched_numbers.iter().copied(), MAX_TOUCHED_COUNT);
         let mut selected = Vec::new();
         self.add_entries(&mut selected, &proposal.offered_numbers, max_count);
-        let found_numbers = self.select_found_numbers(proposal, &selected, max_count);
-        for numbers in [&found_numbers, &proposal.ended_numbers, &touched_numbers] {
+        let found_numbers = self.select_found_numbers(proposal, closed_numbers, &selected, max_count);
+        for numbers in [&found_numbers, &ended_numbers, &urgent_numbers, &touched_numbers] {
             self.add_entries(&mut selected, numbers, max_count);
         }
         selected.sort_by_cached_key(|(open, _)| (open.sender, open.number));
@@ -120,13 +138,12 @@ impl Executor<'_> {
     fn select_found_numbers(
         &mut self,
         proposal: &Proposal,
+        mut excluded: HashSet<InstructionNumber>,
         selected: &[Entry],
         max_count: usize,
     ) -> Vec<InstructionNumber> {
         let Some(set) = proposal.found_set.as_ref().filter(|_| selected.len() < max_count) else { return Vec::new() };
-        let closed_numbers =
-            proposal.closed_numbers.iter().flat_map(|entry| entry.1.iter()).chain(&self.writer.closed_numbers);
-        let excluded = HashSet::from_iter(closed_numbers.copied().chain(selected.iter().map(|entry| entry.0.number)));
+        excluded.extend(selected.iter().map(|entry| entry.0.number));
         let (state, positions, mut finder) = (&self.writer, sum_entries(selected), ResultFinder::default());
         let is_due = |number, open: &OpenInstruction| {
             !excluded.contains(&number)

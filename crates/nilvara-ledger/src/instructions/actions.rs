@@ -98,7 +98,7 @@ impl DeltaWriter<'_> {
     fn mark_instruction(&mut self, open: OpenInstruction, mark: Mark) -> InstructionNumber {
         let open = OpenInstruction { mark, ..open };
         self.write_value(create_instruction_key(open.number), &open);
-        self.closed_numbers.extend(open.is_decided().then_some(open.number));
+        self.instruction_changes.closed_numbers.extend(open.is_decided().then_some(open.number));
         open.number
     }
 }

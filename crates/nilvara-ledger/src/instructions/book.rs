@@ -48,8 +48,7 @@ impl InstructionFeed {
         if delta.parent_globals.instructions.open_count > 0 || delta.globals.instructions.open_count > 0 {
             lists.extend_from_slice(&delta.changes);
             *change_count += delta.changes.iter().map(|list| list.changes.len()).sum::<usize>();
-            let closed_numbers = Some((height, delta.closed_numbers.clone())).filter(|entry| !entry.1.is_empty());
-            self.proposal.lock().closed_numbers.extend(closed_numbers);
+            self.proposal.lock().later_blocks.push((height, delta.instruction_changes.clone()));
         }
         *last_height = height;
         changes.take_if(|changes| changes.change_count > MAX_CHANGE_COUNT);

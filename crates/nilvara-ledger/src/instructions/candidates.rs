@@ -12,14 +12,19 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use nilvara_types::{Amount, Asset, InstructionNumber, InstructionResult, PublicKey};
 
-use super::{InstructionReader, OpenInstruction, ResultFinder};
+use super::{InstructionReader, OpenInstruction, ResultFinder, SettlementWindow};
 use crate::tables::Tables;
 
 /// An account and an asset.
 pub type PositionKey = (PublicKey, Asset);
-/// Whether it is no hold, how many of its sender's instructions had ended before it, and its number. So holds, which lock funds, go
-/// first, and one sender's backlog delays no other.
-type EndedKey = (bool, u64, InstructionNumber);
+/// How many instructions of its [`EndedQueue`] were waiting with it, and its number. So one queue's backlog delays no other.
+type EndedKey = (u64, InstructionNumber);
+/// A sender, and whether the instructions are holds, which lock funds.
+type EndedQueue = (PublicKey, bool);
+
+fn get_ended_queue(open: &OpenInstruction) -> EndedQueue {
+    (open.sender, open.instruction.is_hold())
+}
 
 struct Entry {
     open: Arc<OpenInstruction>,
@@ -40,7 +45,8 @@ pub struct Candidates {
     timers: BTreeSet<(u64, InstructionNumber)>,
     positions: BTreeMap<PositionKey, PayingPosition>,
     ended_keys: BTreeSet<EndedKey>,
-    ended_counts: HashMap<PublicKey, u64>,
+    ended_counts: HashMap<EndedQueue, u64>,
+    future_windows: BTreeSet<SettlementWindow>,
     /// This and the next two fields are the changes since the last [`Self::take_affected`].
     new_numbers: Vec<InstructionNumber>,
     raised_positions: HashSet<PositionKey>,
@@ -114,7 +120,12 @@ impl Candidates {
 
     /// Yields the instructions that a block can resolve without a settlement, most urgent first.
     pub fn list_ended(&self) -> impl Iterator<Item = InstructionNumber> {
-        self.ended_keys.iter().map(|key| key.2)
+        self.ended_keys.iter().map(|key| key.1)
+    }
+
+    /// Yields by deadline the windows that have not started.
+    pub fn list_future_windows(&self) -> impl Iterator<Item = SettlementWindow> {
+        self.future_windows.iter().copied()
     }
 
     fn insert_entry(&mut self, tables: &Tables, finder: &mut ResultFinder, open: Arc<OpenInstruction>) {
@@ -136,16 +147,18 @@ impl Candidates {
         self.new_numbers.extend(is_due.then_some(number));
         self.is_changed |= is_due;
         let ended_key = (result.is_some() && !is_due).then(|| {
-            let count = self.ended_counts.entry(open.sender).and_modify(|count| *count += 1).or_insert(1);
-            (!open.instruction.is_hold(), *count, number)
+            let count = self.ended_counts.entry(get_ended_queue(&open)).and_modify(|count| *count += 1).or_insert(1);
+            (*count, number)
         });
         self.ended_keys.extend(ended_key);
+        self.future_windows.extend(SettlementWindow::from_instruction(&open).filter(|_| result.is_none()));
         self.entries.insert(number, Entry { open, timer_ms, is_due, ended_key });
     }
 
     fn remove_entry(&mut self, number: InstructionNumber) -> Option<Arc<OpenInstruction>> {
         let Entry { open, timer_ms, is_due, ended_key } = self.entries.remove(&number)?;
         timer_ms.map(|time_ms| self.timers.remove(&(time_ms, number)));
+        SettlementWindow::from_instruction(&open).map(|window| self.future_windows.remove(&window));
         for key in open.list_legs().filter(|_| is_due).map(|leg| (*leg.payer, leg.asset.clone())) {
             let debits = &mut self.positions.get_mut(&key).expect("a due instruction has its positions").due_debits;
             if debits.remove(&number).is_some() && debits.is_empty() {
@@ -157,9 +170,9 @@ impl Candidates {
         }
         self.is_changed |= is_due;
         if ended_key.is_some_and(|key| self.ended_keys.remove(&key))
-            && *self.ended_counts.entry(open.sender).and_modify(|count| *count -= 1).or_default() == 0
+            && *self.ended_counts.entry(get_ended_queue(&open)).and_modify(|count| *count -= 1).or_default() == 0
         {
-            self.ended_counts.remove(&open.sender);
+            self.ended_counts.remove(&get_ended_queue(&open));
         }
         Some(open)
     }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use nilvara_netting::{Graph, sort_by_descending_size};
+use nilvara_netting::Graph;
 use nilvara_types::{Amount, Asset, InstructionNumber, PublicKey};
 
 use super::{OpenInstruction, candidates::PositionKey, set::convert_instructions};
 
 pub struct FoundSet {
-    /// Largest first. The number is beside the pointer, so that skipping a resolved instruction costs no cache miss.
+    /// In the order of [`nilvara_netting::arrange_set`]. The number is beside the pointer, so that skipping a resolved instruction costs no cache miss.
     pub(super) instructions: Vec<(InstructionNumber, Arc<OpenInstruction>)>,
     graph: Graph,
     /// By position of `graph`, those that pay.
@@ -16,24 +16,14 @@ pub struct FoundSet {
 }
 
 impl FoundSet {
-    pub(super) fn new(instructions: &[Arc<OpenInstruction>]) -> Self {
-        let (converted, mut indexes) = (
-            convert_instructions(instructions.iter().map(Arc::as_ref)),
-            Vec::from_iter((0..).take(instructions.len())),
-        );
-        sort_by_descending_size(&converted, &mut indexes);
-        let sorted = Vec::from_iter(indexes.iter().map(|&index| converted[index as usize]));
-        let (graph, payers) = Graph::new(&sorted);
-        let instructions = indexes.iter().map(|&index| &instructions[index as usize]);
+    pub(super) fn new(instructions: &[&Arc<OpenInstruction>]) -> Self {
+        let converted = convert_instructions(instructions.iter().map(|open| open.as_ref()));
+        let (graph, payers) = Graph::new(&converted);
         Self {
-            instructions: instructions.map(|open| (open.number, open.clone())).collect(),
+            instructions: instructions.iter().map(|&open| (open.number, open.clone())).collect(),
             graph,
             payers: payers.into_iter().map(|payer| payer.map(|(&&account, &asset)| (account, asset.clone()))).collect(),
         }
-    }
-
-    pub(super) fn count_payers(&self) -> usize {
-        self.payers.iter().flatten().count()
     }
 
     /// Returns a [part](Graph::find_part) of the instructions that pass `is_due`, which can settle with `get_balance`.

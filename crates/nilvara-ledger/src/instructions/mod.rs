@@ -9,6 +9,7 @@ mod found_set;
 mod proposal;
 mod removal;
 mod set;
+mod windows;
 
 pub use book::{AccountInstructions, InstructionBook, InstructionFeed, InstructionFilter, InstructionTotals};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,9 +18,10 @@ use nilvara_types::{
     Action, Amount, Asset, Instruction, InstructionLeg, InstructionNumber, InstructionResult, Payment, PaymentId,
     PublicKey,
 };
-pub use proposal::{Proposal, SearchReport, SetFinder};
+pub use proposal::{Proposal, SearchReport, SetFinder, compute_max_ended_count};
 pub use removal::ResolvedGroup;
 pub use set::{NetPositions, SetError, find_part};
+pub use windows::{MAX_LEAD_MS, SenderTag, SettlementWindow, take_in_turns};
 
 use crate::{
     account::Field,
@@ -35,6 +37,15 @@ pub struct InstructionCounts {
     pub open_count: u64,
     /// The top of the stack of [`ResolvedGroup`]s.
     pub first_resolved_group: Option<u64>,
+}
+
+/// What a leader must know of a block that the solver has not seen. Both lists can have entries of a transaction that was rolled back.
+#[derive(Default)]
+pub struct InstructionChanges {
+    /// The instructions that the block has resolved, posted or voided.
+    pub closed_numbers: Vec<InstructionNumber>,
+    /// Of those that it has queued, if they close within [`MAX_LEAD_MS`].
+    pub new_windows: Vec<SettlementWindow>,
 }
 
 /// What the parties have decided about an open instruction.

@@ -3,25 +3,33 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use nilvara_netting::find_settlement_set;
-use nilvara_types::{InstructionNumber, InstructionResult, MAX_SET_LENGTH};
+use nilvara_netting::{SetLimits, arrange_set, find_settlement_set};
+use nilvara_types::{Genesis, InstructionNumber, InstructionResult, MAX_SET_LENGTH};
 
 use super::{
-    NetPositions, OpenInstruction, ResultFinder, SetError,
+    InstructionChanges, NetPositions, OpenInstruction, ResultFinder, SetError, SettlementWindow,
     candidates::{Candidates, PositionKey},
     found_set::FoundSet,
     set::convert_instructions,
+    windows::MAX_LEAD_MS,
 };
 use crate::{LedgerReader, tables::Tables};
 
-/// The limit on a proposal's instructions that end without a settlement, which bounds the work of expiry in a block.
-const MAX_ENDED_COUNT: usize = 8_192;
+/// A proposal lists the ended instructions for this many blocks, because it changes only once the first of them is final.
+const ENDED_BLOCK_COUNT: usize = 16;
+/// A window is urgent if it closes within this multiple of the solver's lag behind the block's ledger time.
+const URGENT_LAG_FACTOR: u64 = 3;
 /// The limit on a client's set, which a leader reads from the state even if it fails.
 const MAX_OFFERED_COUNT: usize = 16_384;
 /// The limit on the paying positions of the solver's set. A leader reads their balances even if the set fails.
 const MAX_PAYER_COUNT: usize = 32_768;
 /// While there is a proposal, signed transactions leave it this fraction of a payload.
 const RESERVED_BYTES_DIVISOR: u64 = 8;
+
+/// Returns the limit on a block's instructions that end without a settlement, which bounds the work of expiry: 32 per millisecond.
+pub fn compute_max_ended_count(genesis: &Genesis) -> usize {
+    (genesis.parameters.block_interval_ms.saturating_mul(32) as usize).clamp(8_192, MAX_SET_LENGTH / 2)
+}
 
 /// It is based on the final state, so the leader checks every number again.
 #[derive(Clone, Default)]
@@ -31,14 +39,27 @@ pub struct Proposal {
     pub found_set: Option<Arc<FoundSet>>,
     /// Posted, void and expired instructions, and those with replaced keys.
     pub ended_numbers: Arc<Vec<InstructionNumber>>,
-    /// With their heights, the [closed numbers](crate::state::Delta::closed_numbers) of the blocks that the solver has not seen.
-    pub closed_numbers: Vec<(u64, Arc<Vec<InstructionNumber>>)>,
+    /// The ledger time of the solver's state.
+    pub time_ms: u64,
+    /// By deadline, those that have not started at `time_ms`.
+    pub future_windows: Arc<Vec<SettlementWindow>>,
+    /// With their heights, the blocks that the solver has not seen.
+    pub later_blocks: Vec<(u64, Arc<InstructionChanges>)>,
 }
 
 impl Proposal {
     pub fn compute_reserved_bytes(&self, max_payload_bytes: u64) -> u64 {
         let is_empty = self.offered_numbers.is_empty() && self.found_set.is_none() && self.ended_numbers.is_empty();
         if is_empty { 0 } else { max_payload_bytes / RESERVED_BYTES_DIVISOR }
+    }
+
+    /// Yields the windows that contain `time_ms`, and that may close before the solver's set has their instruction.
+    pub fn list_urgent_windows(&self, time_ms: u64) -> impl Iterator<Item = &SettlementWindow> {
+        let horizon_ms = time_ms.saturating_add(time_ms.saturating_sub(self.time_ms).saturating_mul(URGENT_LAG_FACTOR));
+        let known = self.future_windows.iter().take_while(move |window| window.deadline_ms <= horizon_ms);
+        known.chain(self.later_blocks.iter().flat_map(|entry| &entry.1.new_windows)).filter(move |window| {
+            window.not_before_ms <= time_ms && (time_ms..=horizon_ms).contains(&window.deadline_ms)
+        })
     }
 }
 
@@ -79,7 +100,12 @@ impl SetFinder {
         let tables = self.ledger.tables.read().clone();
         self.candidates.apply_changes(&tables, changes.instructions, &changes.accounts);
         let Proposal { offered_numbers, mut found_set, .. } = feed.get_proposal();
-        feed.proposal.lock().ended_numbers = Arc::new(self.candidates.list_ended().take(MAX_ENDED_COUNT).collect());
+        let ended_count = ENDED_BLOCK_COUNT * compute_max_ended_count(&self.ledger.genesis);
+        let ended_numbers = Arc::new(self.candidates.list_ended().take(ended_count).collect());
+        feed.proposal.lock().ended_numbers = ended_numbers;
+        let max_deadline_ms = tables.final_time_ms.saturating_add(MAX_LEAD_MS);
+        let windows = self.candidates.list_future_windows().take_while(|window| window.deadline_ms <= max_deadline_ms);
+        let future_windows = Arc::new(windows.take(MAX_SET_LENGTH).collect());
         let is_offer_invalid = !offered_numbers.is_empty() && check_set(&self.ledger, &offered_numbers).is_err();
         let report = self.candidates.take_affected(&self.feasible_payers).map(|affected| {
             let set = self.find_set(&tables, &affected, found_set.as_deref());
@@ -92,7 +118,8 @@ impl SetFinder {
         if is_offer_invalid && Arc::ptr_eq(&proposal.offered_numbers, &offered_numbers) {
             proposal.offered_numbers = Arc::default();
         }
-        proposal.closed_numbers.retain(|entry| entry.0 > height);
+        proposal.later_blocks.retain(|entry| entry.0 > height);
+        (proposal.time_ms, proposal.future_windows) = (tables.final_time_ms, future_windows);
         // The previous set is dropped after the lock.
         std::mem::swap(&mut proposal.found_set, &mut found_set);
         report
@@ -104,7 +131,7 @@ impl SetFinder {
         affected: &[Arc<OpenInstruction>],
         previous: Option<&FoundSet>,
     ) -> FoundSet {
-        let mut feasible = self.select_feasible(affected, None);
+        let mut feasible = self.select_feasible(affected);
         self.feasible_payers = Vec::from_iter(list_payers(&feasible));
         // After some parts of a set, a new search can fail to find the rest.
         let rest = previous.iter().flat_map(|set| &set.instructions).filter(|entry| self.candidates.is_due(entry.0));
@@ -116,19 +143,21 @@ impl SetFinder {
                 self.feasible_payers.extend(list_payers(&feasible));
             }
         }
-        let mut set = FoundSet::new(&feasible);
-        while set.instructions.len() > MAX_SET_LENGTH || set.count_payers() > MAX_PAYER_COUNT {
-            set = FoundSet::new(&self.select_feasible(&feasible, Some(MAX_SET_LENGTH.min(set.instructions.len() / 2))));
-        }
-        set
+        let limits = SetLimits { max_count: MAX_SET_LENGTH, max_payer_count: MAX_PAYER_COUNT };
+        let indexes = arrange_set(
+            &convert_instructions(feasible.iter().map(Arc::as_ref)),
+            |account, asset| self.candidates.get_available_amount(account, asset),
+            limits,
+        );
+        FoundSet::new(&Vec::from_iter(indexes.into_iter().map(|index| &feasible[index as usize])))
     }
 
-    fn select_feasible(&self, due: &[Arc<OpenInstruction>], max_count: Option<usize>) -> Vec<Arc<OpenInstruction>> {
+    fn select_feasible(&self, due: &[Arc<OpenInstruction>]) -> Vec<Arc<OpenInstruction>> {
         let instructions = convert_instructions(due.iter().map(Arc::as_ref));
         let indexes = find_settlement_set(
             &instructions,
             |account, asset| self.candidates.get_available_amount(account, asset),
-            max_count,
+            None,
         );
         indexes.into_iter().map(|index| due[index].clone()).collect()
     }

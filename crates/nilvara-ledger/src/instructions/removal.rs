@@ -43,7 +43,7 @@ impl DeltaWriter<'_> {
     /// `numbers` are open and ascending.
     pub fn mark_resolved(&mut self, numbers: &[InstructionNumber]) {
         self.globals.instructions.open_count -= numbers.len() as u64;
-        self.closed_numbers.extend(numbers);
+        self.instruction_changes.closed_numbers.extend(numbers);
         for numbers in
             numbers.chunk_by(|left, right| left / INSTRUCTION_GROUP_LENGTH == right / INSTRUCTION_GROUP_LENGTH)
         {

@@ -94,7 +94,9 @@ impl<'a> NetPositions<'a> {
         }
         for (&(address, asset), position) in list_debits() {
             let account = writer.load_account(address);
-            writer.debit_payer(address, account, asset, to_amount(-position.net_amount)).expect("the debit is covered");
+            writer
+                .apply_debit(address, account, asset, to_amount(-position.net_amount))
+                .expect("the balance exceeds what is available");
         }
         for (&(address, asset), position) in self.0.iter().filter(|entry| entry.1.net_amount > 0) {
             let (depositor, growth) = (position.depositor.expect("an instruction credits it"), writer.growth);

@@ -193,21 +193,22 @@ fn an_unfunded_cycle_settles_once_it_closes_and_returns_its_reserves() {
 
 #[test]
 fn an_instruction_settles_only_from_its_earliest_time_to_its_deadline() {
-    let mut network = Network::new(2, &[(0, USD, 10)]);
+    let mut network = Network::new(2, &[(0, USD, 11)]);
+    // The window of instruction 2 contains no block, and that of instruction 4 one.
     let payments = [
         (0, queue_transfer(1, 1, 4)),
-        (0, set_times(queue_transfer(2, 1, 6), 3_000, 3_000)),
+        (0, set_times(queue_transfer(2, 1, 6), 3_001, 3_999)),
         (1, set_times(queue_transfer(3, 0, 100), 0, 3_999)),
+        (0, set_times(queue_transfer(4, 1, 1), 3_000, 3_000)),
     ];
     assert_eq!(network.send_payments(payments), expect_resolved(&[(1, Settled)]));
     let reader = network.leader.ledger.reader();
     assert_eq!(network.append_block(&[]), Results::default());
     assert_eq!(reader.offer_settlement_set(vec![1]), Err(SetError::NotDue(1)));
-    assert_eq!(network.append_block(&[]), Results::default());
-    // The solver has seen instruction 2 due at 3,000 ms, but the next block is past its deadline.
+    assert_eq!(network.append_block(&[]), expect_resolved(&[(4, Settled)]));
     assert_eq!(network.append_block(&[]), Results::default());
     assert_eq!(network.append_block(&[]), expect_resolved(&[(2, Expired), (3, Expired)]));
-    assert_eq!([0, 1].map(|account| network.get_balance(account, USD)), [6, 4]);
+    assert_eq!([0, 1].map(|account| network.get_balance(account, USD)), [6, 5]);
     assert_eq!(network.send_payments([(0, queue_transfer(2, 1, 6))]), expect_resolved(&[(2, Settled)]));
 }
 
@@ -568,14 +569,13 @@ fn a_set_has_a_limit_on_its_payers_and_the_next_set_has_the_rest() {
     let batches = Vec::from_iter((0..PAYER_COUNT).map(|sender| network.create_batch(sender, payment.clone())));
     batches.chunks(10_000).for_each(|batches| drop(network.append_block(batches)));
     network.advance_to_height(10);
-    for _ in 0..2 {
-        assert_eq!(network.finder.update_proposal().unwrap().set_length, 17_000);
-        assert_eq!(network.append_block(&[]).resolved.len(), 17_000);
+    for expected_length in [32_768, 1_232] {
+        assert_eq!(network.finder.update_proposal().unwrap().set_length, expected_length);
+        assert_eq!(network.append_block(&[]).resolved.len(), expected_length);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_limit_on_payers_leaves_a_set_that_fills_a_block() {
     const PAYER_COUNT: u32 = 33_000;
     let mut network = Network::new(PAYER_COUNT, &Vec::from_iter((0..PAYER_COUNT).map(|account| (account, USD, 3))));
@@ -585,11 +585,10 @@ fn the_limit_on_payers_leaves_a_set_that_fills_a_block() {
     network.advance_to_height(10);
     let SearchReport { candidate_count, set_length } = network.finder.update_proposal().unwrap();
     assert!(candidate_count == 2 * PAYER_COUNT as usize && set_length > 0);
-    assert!(set_length >= 32_768, "known issue: the search has kept {set_length} of {candidate_count} instructions");
+    assert!(set_length >= 32_768, "the search has kept {set_length} of {candidate_count} instructions");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_ring_above_the_limit_on_payers_does_not_split_the_set_of_others() {
     // Each trade has two paying positions.
     const RING_LENGTH: u32 = 16_385;
@@ -610,7 +609,7 @@ fn a_ring_above_the_limit_on_payers_does_not_split_the_set_of_others() {
     });
     let expected = [0, 1, 2].map(|id| (id, Settled));
     assert_eq!(beside_open_ring, expected);
-    assert_eq!(beside_closed_ring, expected, "known issue: the transfers that offset exactly have not settled");
+    assert_eq!(beside_closed_ring, expected, "the transfers that offset exactly have not settled");
 }
 
 /// Returns a network in which account 0 has `hold_count` holds that expire at 5,000 ms.
@@ -621,7 +620,6 @@ fn create_network_with_holds(hold_count: u32) -> Network {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_expired_holds_of_one_sender_do_not_delay_the_expiry_of_another() {
     let [behind_few_holds, behind_many_holds] = [100, 10_000].map(|hold_count| {
         let mut network = create_network_with_holds(hold_count);
@@ -632,11 +630,10 @@ fn the_expired_holds_of_one_sender_do_not_delay_the_expiry_of_another() {
         resolved.contains(&(hold_count, Expired))
     });
     assert!(behind_few_holds);
-    assert!(behind_many_holds, "known issue: the block has ended only holds");
+    assert!(behind_many_holds, "the block has ended only holds");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_block_ends_expired_instructions_before_its_parent_is_final() {
     let mut network = create_network_with_holds(10_000);
     network.advance_to_height(6);
@@ -645,11 +642,10 @@ fn a_block_ends_expired_instructions_before_its_parent_is_final() {
     assert_eq!(list_resolutions(&parent_payload).count(), 8_192);
     network.finder.update_proposal();
     let (_, payload) = network.leader.propose_on(&parent, &[], WHOLE_MEMPOOL);
-    assert_eq!(list_resolutions(&payload).count(), 10_000 - 8_192, "known issue: the proposal lists only the parent's");
+    assert_eq!(list_resolutions(&payload).count(), 10_000 - 8_192, "the proposal lists only the parent's");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_funded_transfer_settles_in_a_window_that_is_shorter_than_the_finality_latency() {
     const TENTATIVE_BLOCK_COUNT: usize = 2;
     let [in_long_window, in_short_window] = [20_000, 11_000].map(|deadline_ms| {
@@ -669,7 +665,47 @@ fn a_funded_transfer_settles_in_a_window_that_is_shorter_than_the_finality_laten
         results[0]
     });
     assert_eq!(in_long_window, Settled);
-    assert_eq!(in_short_window, Settled, "known issue: the solver finds it due only at the final time");
+    assert_eq!(in_short_window, Settled, "the solver finds it due only at the final time");
+}
+
+/// The solver has seen none of these instructions.
+#[test]
+fn senders_take_turns_in_the_instructions_that_a_leader_settles_itself() {
+    for not_before_ms in [0, 2_000] {
+        let mut network = Network::new(2, &[(1, USD, 1)]);
+        let create_urgent = |id| set_times(queue_transfer(id, 7, 1), not_before_ms, not_before_ms.max(1_000));
+        let unfunded = Vec::from_iter((1..10_000).map(create_urgent));
+        let mut batches = Vec::from_iter(unfunded.chunks(MAX_OPERATIONS).map(|payments| create_batch(0, 0, payments)));
+        batches.push(network.create_batch(1, create_urgent(0)));
+        let (parent, first) = network.leader.propose_block(Selection::Given(&batches));
+        let second = network.leader.propose_on(&parent, &[], WHOLE_MEMPOOL).1;
+        let expected_counts = if not_before_ms == 0 { [1, 0] } else { [0, 1] };
+        assert_eq!([first, second].map(|payload| list_resolutions(&payload).count()), expected_counts);
+    }
+}
+
+#[test]
+fn a_set_and_a_transfer_can_debit_the_same_amount() {
+    let (native_amount, issued) = (NATIVE_FUNDS - 3 * FEE - DEPOSIT, Asset::from(create_currency(0)));
+    for (asset, available_amount) in [(USD.into(), 70), (Asset::NATIVE, native_amount), (issued.clone(), u64::MAX - 5)]
+    {
+        for (is_queued, excess) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+            let mut network = Network::new(2, &[(0, USD, 100)]);
+            network.send_payments([(0, queue_hold(1, 1, 30)), (0, create_transfer_payment(2, 1, issued.clone(), 5))]);
+            let own_deposit = if is_queued && asset == Asset::NATIVE { DEPOSIT } else { 0 };
+            let other_reserve =
+                if asset == Asset::NATIVE { network.follower.get_account(0).reserve - DEPOSIT } else { 0 };
+            let transfer = build_transfer(1, asset.clone(), available_amount - other_reserve - own_deposit + excess);
+            let payment = if is_queued {
+                queue_terms(3, Terms::Transfer(transfer))
+            } else {
+                create_payment(3, Action::Transfer(transfer))
+            };
+            let Results { reasons, resolved } = network.send_payments([(0, payment)]);
+            let is_settled = if is_queued { !resolved.is_empty() } else { reasons.is_empty() };
+            assert_eq!(is_settled, excess == 0, "{asset:?}, is_queued {is_queued}");
+        }
+    }
 }
 
 #[test]
