@@ -133,6 +133,26 @@ impl CamtStatement {
     }
 }
 
+/// A node that has pruned the block may still know which heights precede a time.
+async fn read_timestamp_ms(client: &Client, height: u64) -> Result<u64> {
+    match client.call_with_retries(|node: NodeClient| async move { node.get_block(height).await }).await {
+        Err(error) if error.get_code() == Some(nilvara_api::ErrorCode::HistoryUnavailable) => {}
+        block => return Ok(block?.timestamp_ms),
+    }
+    let mut candidates = 0..1 << 48;
+    while candidates.start + 1 < candidates.end {
+        let time_ms = u64::midpoint(candidates.start, candidates.end);
+        let is_later = match client.find_height(time_ms).await {
+            Err(error) if error.get_code() == Some(nilvara_api::ErrorCode::HistoryUnavailable) => false,
+            view => view?.height >= height,
+        };
+        candidates = if is_later { candidates.start..time_ms } else { time_ms..candidates.end };
+    }
+    // This fails if the result is only the start of the stored history.
+    client.find_height(candidates.start).await?;
+    Ok(candidates.start)
+}
+
 impl Statement<CamtStatement> {
     /// Sets the dates of the balances, which [`Self::write_document`] needs. They default to those of the first and last block.
     pub async fn read_period(&mut self, client: &Client, from_date: Option<Date>, to_date: Option<Date>) -> Result<()> {
@@ -141,9 +161,8 @@ impl Statement<CamtStatement> {
             (Some(date), _) => anyhow::Ok(date),
             (None, 0) => Ok(writer.convert_time(client.genesis().timestamp_ms)?.0),
             (None, _) => {
-                let block =
-                    client.call_with_retries(|node: NodeClient| async move { node.get_block(height).await }).await;
-                Ok(writer.convert_time(block.context("cannot read the statement's dates")?.timestamp_ms)?.0)
+                let timestamp_ms = read_timestamp_ms(client, height).await;
+                Ok(writer.convert_time(timestamp_ms.context("cannot read the statement's dates")?)?.0)
             }
         };
         let opening_date = read_date(from_date, *heights.start().min(heights.end())).await?;

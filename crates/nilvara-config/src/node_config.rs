@@ -129,6 +129,8 @@ pub struct StorageConfig {
     /// `None` is 5 s.
     #[serde(with = "humantime_serde")]
     pub archive_timeout: Option<Duration>,
+    /// The memory for decoded parts of packs. `None` is 64 MiB. The fault suite lowers it, so that a short history exceeds it.
+    pub archive_cache_bytes: Option<usize>,
     /// The size of the recent blocks that stay in the log after they are archived. `None` is 8 GiB.
     pub recent_bytes: Option<u64>,
     /// Deletes blocks more than this many heights below the final block: once `archive` has them, and without that setting

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
 use nilvara_config::ApiConfig;
-use nilvara_storage::{Lookup, StoreReader, allow_archive_reads, try_without_archive};
+use nilvara_storage::{AccountSet, Lookup, StoreReader, allow_archive_reads, try_without_archive};
 use nilvara_types::{BackfillState, NetworkId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -165,17 +165,23 @@ impl Context {
     /// Returns the maximal range around `height` in which the store holds every final block. Reads the store if `height` is
     /// below a gap.
     pub fn find_held_range(&self, height: u64) -> Result<RangeInclusive<u64>> {
+        self.find_account_range(&AccountSet::default(), height)
+    }
+
+    /// Like [`Self::find_held_range`], for the history of `accounts`. An empty set selects all accounts.
+    pub fn find_account_range(&self, accounts: &AccountSet, height: u64) -> Result<RangeInclusive<u64>> {
         let (store, first_height) = (self.backend.store(), self.backend.store().get_first_contiguous_height());
         if height >= first_height {
             return Ok(first_height..=u64::MAX);
         }
-        let range = store.list_held_ranges().into_iter().find(|range| range.contains(&height));
+        let ranges = if accounts.is_empty() { store.list_held_ranges() } else { store.list_account_ranges(accounts) };
+        let range = ranges.into_iter().find(|range| range.contains(&height));
         range.ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
     }
 
-    /// Checks that the store holds every final block of `heights`.
-    pub fn check_history(&self, heights: RangeInclusive<u64>) -> Result<()> {
-        match *self.find_held_range(*heights.start())?.end() {
+    /// Checks that the store has the history of `accounts` at all `heights`.
+    pub fn check_history(&self, accounts: &AccountSet, heights: RangeInclusive<u64>) -> Result<()> {
+        match *self.find_account_range(accounts, *heights.start())?.end() {
             end if end < *heights.end() => Err(self.create_history_error(&format!("the block at height {}", end + 1))),
             _ => Ok(()),
         }

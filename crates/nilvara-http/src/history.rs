@@ -25,7 +25,7 @@ const MAX_PROBES_PER_PAGE: u64 = 1 << 16;
 /// Selects the transactions that involve any of some accounts. An empty filter selects all.
 #[derive(Clone, Default)]
 pub struct AccountFilter {
-    accounts: Arc<HashSet<PublicKey>>,
+    pub accounts: Arc<HashSet<PublicKey>>,
 }
 
 impl AccountFilter {
@@ -155,7 +155,8 @@ fn find_heights(
 ) -> Result<(Vec<u64>, u64)> {
     let store = context.backend.store();
     let last_height = last_height.min(first_height + MAX_PROBES_PER_PAGE / filter.accounts.len().max(1) as u64);
-    let (mut heights, last_height) = (Vec::new(), last_height.min(*context.find_held_range(first_height)?.end()));
+    let (mut heights, last_height) =
+        (Vec::new(), last_height.min(*context.find_account_range(&filter.accounts, first_height)?.end()));
     if filter.accounts.is_empty() {
         heights.extend((first_height..=last_height).take(MAX_BLOCKS_PER_PAGE));
     }
@@ -163,7 +164,7 @@ fn find_heights(
         heights.extend(store.find_account_heights(account, first_height..=last_height, MAX_BLOCKS_PER_PAGE)?);
     }
     // Checked before and after the index reads, because the history can grow downward or be pruned meanwhile.
-    context.check_history(first_height..=last_height)?;
+    context.check_history(&filter.accounts, first_height..=last_height)?;
     heights.sort_unstable();
     heights.dedup();
     heights.truncate(MAX_BLOCKS_PER_PAGE);

@@ -6,7 +6,7 @@ use std::{num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
 use nilvara_api::TransactionResult;
-use nilvara_storage::{AccountSet, BlockSummary, ExecutedTransaction};
+use nilvara_storage::{AccountSet, BlockSummary, ExecutedTransaction, Lookup};
 use nilvara_types::{Hash, Rejections};
 
 use crate::{context::Context, error::Result};
@@ -69,7 +69,11 @@ pub struct PayloadReader<'a> {
 impl<'a> PayloadReader<'a> {
     /// Also opens a block that is not reported final yet.
     pub fn open_block(context: &'a Context, height: u64) -> Result<Self> {
-        let lookup = context.backend.store().read_payload_summary(height)?;
+        let lookup = match context.backend.store().read_payload_summary(height)? {
+            // An extract may have the transactions of some accounts.
+            Lookup::NotHeld => context.backend.store().read_summary(height)?,
+            lookup => lookup,
+        };
         let is_recent = height >= context.backend.store().get_first_local_height();
         Ok(Self {
             context,
@@ -100,6 +104,7 @@ impl<'a> PayloadReader<'a> {
         index: u32,
     ) -> Result<Option<TransactionResult<'_>>> {
         let (store, height) = (self.context.backend.store(), self.summary.height);
+        self.is_recent = self.is_recent && (accounts.is_empty() || self.read_transaction(index).is_ok());
         if accounts.is_empty() || self.is_recent {
             return self.read_transaction(index).map(Some);
         }

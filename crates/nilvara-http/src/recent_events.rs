@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use nilvara_api::{Cursor, Event, EventPage, PaymentState, RecentEventsQuery, TransferView, unquote_reference};
+use nilvara_storage::AccountSet;
 use nilvara_types::PublicKey;
 
 use crate::{
@@ -96,7 +97,9 @@ pub async fn read_recent_page(
     for _ in 0..MAX_SCANNED_BLOCK_COUNT {
         let (last_height, filter) = (get_last_height(page.cursor), filter.clone());
         let find_height = move |context: &Context| {
-            let find_first_height = || context.find_held_range(last_height).map(|range| *range.start());
+            let find_first_height = || {
+                context.find_account_range(&AccountSet::from_iter([account]), last_height).map(|range| *range.start())
+            };
             // A page that starts in the log ends with it, so that the newest events never wait for the archive.
             let min_height = if is_recent { context.backend.store().get_first_local_height() } else { 1 };
             let previous_first_height = find_first_height()?.max(min_height);

@@ -13,9 +13,10 @@ use std::{
 
 use foldhash::HashSet;
 use itertools::Itertools;
-use nilvara_storage::{AccountSet, BlockSummary, read_available_bytes};
+use nilvara_storage::{AccountSet, BlockSummary, StoreReader, read_available_bytes};
 use nilvara_types::PublicKey;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::{
     AccountView, IndexError, Result, TableBuilder,
@@ -42,7 +43,7 @@ const MARK_LIFETIME_HEIGHTS: u64 = 1 << 21;
 #[derive(Clone)]
 pub struct IndexOptions {
     pub directory: PathBuf,
-    /// The index writes nothing that leaves less free space, so that it never takes the log's last bytes.
+    /// The index writes nothing that leaves less free space, except the copies for which pruning waits.
     pub min_free_bytes: u64,
     /// Whether the store may delete blocks, so that the index must copy the transactions.
     pub stores_bodies: bool,
@@ -191,6 +192,14 @@ impl IndexDatabase {
 
     pub(crate) fn read_stored_coverage<T>(&self, read: impl FnOnce(&Coverage) -> T) -> T {
         read(&self.state.lock().stored_coverage)
+    }
+
+    /// Returns the first height that only the local disk of `store` has, and that neither the stored tables nor
+    /// `ignored_heights` cover. Pruning must keep the blocks from there on.
+    pub fn find_pruning_limit(&self, store: &StoreReader, ignored_heights: &RangeSet<u64>) -> u64 {
+        let covered_heights = &self.read_stored_coverage(Coverage::list_indexed_heights) | ignored_heights;
+        let heights = &store.list_held_heights() & &RangeSet::from_iter(covered_heights.gaps(&(1..u64::MAX)));
+        store.exclude_packed_heights(&heights).first().map_or(0, |heights| heights.start)
     }
 
     fn is_retained(&self, account: &PublicKey) -> bool {
@@ -347,7 +356,9 @@ impl IndexDatabase {
             (state.coverage.clone(), state.tables.clone())
         };
         let (inputs, mut files): (Vec<_>, Vec<_>) = tables.iter().cloned().partition(|table| table.is_in_memory());
-        self.check_free_space(inputs.iter().map(|table| table.byte_count).sum())?;
+        if !self.options.stores_bodies {
+            self.check_free_space(inputs.iter().map(|table| table.byte_count).sum())?;
+        }
         let merge = Merge::new(inputs);
         let output = (!merge.tables.is_empty()).then(|| self.write_table(&merge)).transpose()?;
         files.extend(output.clone());

@@ -43,9 +43,8 @@ impl SharedState {
             } else if let Err(error) = self.run_database(is_unusable) {
                 is_unusable = matches!(error, IndexError::Damaged(_));
                 tracing::warn!(%error, is_rebuilding = is_unusable, "payment look-ups answer unknown until the index reopens");
-                // Only a repeated failure lets the store prune blocks that the index lacks.
                 if failure_time.replace(Instant::now()).is_some_and(|time| time.elapsed() < 2 * RETRY_INTERVAL) {
-                    self.store.set_pruning_limit(None);
+                    self.store.set_pruning_limit(self.options.stores_bodies.then_some(0));
                     retry_time = Instant::now() + RETRY_INTERVAL;
                 }
             }
@@ -61,8 +60,9 @@ impl SharedState {
         let database = Arc::new(IndexDatabase::open(self.options.clone())?);
         let awaits_accounts = self.options.stores_bodies && !self.options.served_accounts.is_empty();
         let min_stored_height = if awaits_accounts { u64::MAX } else { 0 }.into();
-        let (is_flush_failing, gaps) = Default::default();
-        let indexer = Indexer { shared: self, database: &database, is_flush_failing, min_stored_height, gaps };
+        let (is_flush_failing, gaps, damaged_heights) = Default::default();
+        let indexer =
+            Indexer { shared: self, database: &database, is_flush_failing, min_stored_height, gaps, damaged_heights };
         thread::scope(|scope| {
             let create_builder = |name: &str| thread::Builder::new().name(name.into());
             let mut threads = Vec::new();
@@ -99,6 +99,8 @@ struct Indexer<'a> {
     min_stored_height: AtomicU64,
     /// The heights that the store holds, and that [`Self::fill_gaps`] has yet to read.
     gaps: Mutex<RangeSet<u64>>,
+    /// Pruning does not wait for these, because no peer may be able to repair them.
+    damaged_heights: Mutex<RangeSet<u64>>,
 }
 
 impl Indexer<'_> {
@@ -132,23 +134,23 @@ impl Indexer<'_> {
                 if !fs::exists(&shared.options.directory)? {
                     return Err(io::Error::other(format!("{} was deleted", shared.options.directory.display())).into());
                 }
-                if has_jumped || self.gaps.lock().is_empty() {
+                if has_jumped || self.get_first_gap_height().is_none() {
                     let gaps = self.find_gaps();
                     *self.gaps.lock() = gaps;
                     gap_thread.unpark();
                 }
+                shared.store.set_pruning_limit(Some(self.find_pruning_limit()).filter(|_| {
+                    // The archive has the blocks of any other node.
+                    shared.options.stores_bodies || !is_flush_failing
+                }));
                 scan_time = Instant::now() + SCAN_INTERVAL;
             }
             if database.is_flush_due() {
                 maintenance_thread.unpark();
             }
-            let first_gap_height = self.get_first_gap_height();
-            shared
-                .store
-                .set_pruning_limit((!is_flush_failing).then(|| self.find_first_needed_height(first_gap_height)));
             // An index that is ahead of a restored log cannot be compared with it yet.
             if self.get_height() <= final_height {
-                self.publish_state(first_gap_height.is_some() && !is_flush_failing);
+                self.publish_state(self.get_first_gap_height().is_some() && !is_flush_failing);
             }
             if !has_advanced {
                 thread::park_timeout(SCAN_INTERVAL);
@@ -157,8 +159,15 @@ impl Indexer<'_> {
         Ok(())
     }
 
+    /// Pruning waits for the heights outside the packs, so those come first. The others must not use the last free space.
     fn get_first_gap_height(&self) -> Option<u64> {
-        self.gaps.lock().first().map(|gap| gap.start)
+        let gaps = self.gaps.lock().clone();
+        let first_height = gaps.first()?.start;
+        if !self.shared.options.stores_bodies {
+            return Some(first_height);
+        }
+        let unpacked_height = self.shared.store.exclude_packed_heights(&gaps).first().map(|gap| gap.start);
+        unpacked_height.or_else(|| self.database.check_free_space(0).ok().map(|()| first_height))
     }
 
     /// Runs until the database is closed. Unparks `waiting_threads` when a flush is due, and after the last gap.
@@ -174,10 +183,15 @@ impl Indexer<'_> {
                 thread::park_timeout(FLUSH_POLL_INTERVAL);
                 continue;
             }
-            if let Some((summary, builder)) = self.read_block(height)
-                && let Err(error) = self.database.add_block(&summary, Some(builder))
-            {
-                self.shared.report_error(&error);
+            match self.read_block(height) {
+                Ok(Some((summary, builder))) => {
+                    self.damaged_heights.lock().remove(height..height + 1);
+                    self.database
+                        .add_block(&summary, Some(builder))
+                        .unwrap_or_else(|error| self.shared.report_error(&error));
+                }
+                Err(error) if !error.is_damage() => {}
+                Ok(None) | Err(_) => self.damaged_heights.lock().insert(height..height + 1),
             }
             self.gaps.lock().remove(height..height + 1);
             if self.get_first_gap_height().is_none() || self.database.is_flush_due() {
@@ -186,17 +200,12 @@ impl Indexer<'_> {
         }
     }
 
-    /// Returns the first height that the index would have to read after a crash.
-    fn find_first_needed_height(&self, first_gap_height: Option<u64>) -> u64 {
-        if self.database.read_stored_coverage(|stored| stored.height) < self.min_stored_height.load(Ordering::SeqCst) {
-            return 0;
+    fn find_pruning_limit(&self) -> u64 {
+        let mut ignored_heights = self.damaged_heights.lock().clone();
+        if self.database.read_stored_coverage(|stored| stored.height) >= self.min_stored_height.load(Ordering::SeqCst) {
+            ignored_heights.extend(Some(self.shared.get_old_heights()).filter(|heights| !heights.is_empty()));
         }
-        let covered_heights = self.database.read_coverage(|coverage| coverage.list_indexed_heights());
-        self.database.read_stored_coverage(|stored| {
-            let stored_heights = stored.list_indexed_heights();
-            let unstored = covered_heights.iter().find_map(|range| stored_heights.gaps(range).next());
-            unstored.map(|range| range.start).into_iter().chain(first_gap_height).fold(stored.height + 1, u64::min)
-        })
+        self.database.find_pruning_limit(&self.shared.store, &ignored_heights)
     }
 
     /// Fails if the index is of another history than the store, such as after a copy of one of the two.
@@ -220,17 +229,17 @@ impl Indexer<'_> {
             return Ok(false);
         };
         match self.read_block(summary.height) {
-            Some((summary, builder)) => self.database.add_block(&summary, Some(builder))?,
-            None => self.database.add_block(&summary, None)?,
+            Ok(Some((summary, builder))) => self.database.add_block(&summary, Some(builder))?,
+            Ok(None) | Err(_) => self.database.add_block(&summary, None)?,
         }
         Ok(true)
     }
 
-    /// Returns `None` if the store cannot supply the payload. The height then remains a gap, and the store repairs damage.
-    fn read_block(&self, height: u64) -> Option<(BlockSummary, TableBuilder)> {
+    /// Returns `None` if the store lacks the payload. The height remains a gap then and after an error, and the store repairs damage.
+    fn read_block(&self, height: u64) -> nilvara_storage::Result<Option<(BlockSummary, TableBuilder)>> {
         let SharedState { store, ledger, options, .. } = self.shared;
-        let (summary, mut builder) =
-            (store.read_payload_summary(height).ok()?.into_option()?, self.database.create_builder());
+        let Lookup::Found(summary) = store.read_payload_summary(height)? else { return Ok(None) };
+        let mut builder = self.database.create_builder();
         let is_legacy = ledger.get_last_legacy_height().is_none_or(|legacy_height| height <= legacy_height);
         let add_result = |builder: &mut TableBuilder, location, result: TransactionResult| {
             let stores_body = options.stores_bodies || options.served_accounts.contains(result.transaction.sender());
@@ -245,17 +254,16 @@ impl Indexer<'_> {
                 )
             });
             builder.add_results(&Vec::from_iter(results), add_result);
-            return Some((summary, builder));
+            return Ok(Some((summary, builder)));
         }
         for first_index in (0..summary.transaction_count).step_by(CHUNK_LENGTH as usize) {
-            let Ok(Lookup::Found(chunk)) = store.read_transactions(height, first_index..first_index + CHUNK_LENGTH)
-            else {
-                return None;
+            let Lookup::Found(chunk) = store.read_transactions(height, first_index..first_index + CHUNK_LENGTH)? else {
+                return Ok(None);
             };
             let results = chunk.iter().map(|(transaction, rejections)| TransactionResult { transaction, rejections });
             builder.add_results(&Vec::from_iter((first_index..).map(locate).zip(results)), add_result);
         }
-        Some((summary, builder))
+        Ok(Some((summary, builder)))
     }
 
     /// Returns the heights up to that of the index which the store holds, and which the index lacks and would not drop.

@@ -61,6 +61,7 @@ fn build_archive_options(config: &NodeConfig, environment: Environment) -> Resul
         sources: sources.collect::<Result<_>>().context("storage.archive_sources")?,
         timeout: storage.archive_timeout.unwrap_or(defaults.timeout),
         recent_bytes: storage.recent_bytes.unwrap_or(defaults.recent_bytes),
+        cache_bytes: storage.archive_cache_bytes.unwrap_or(defaults.cache_bytes),
     }))
 }
 

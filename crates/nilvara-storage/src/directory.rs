@@ -13,7 +13,7 @@ use rustix::fs::AtFlags;
 
 use crate::{
     Result, StorageError,
-    error::PathContext,
+    error::{PathContext, repeat_failed_read},
     mount_guard::{MountGuard, check_mount},
 };
 
@@ -47,7 +47,7 @@ pub fn get_address_path(data_directory: &Path) -> PathBuf {
 
 /// Returns `None` if the format file at `path` is missing or damaged.
 fn read_format(path: &Path) -> Result<Option<String>> {
-    let content = match fs::read(path).with_path(path) {
+    let content = match repeat_failed_read(|| fs::read(path)).with_path(path) {
         Err(error) if error.is_damage() => return Ok(None),
         content => content?,
     };

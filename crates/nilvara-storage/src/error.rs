@@ -10,6 +10,8 @@ use rustix::io::Errno;
 
 pub type Result<T> = std::result::Result<T, StorageError>;
 
+const READ_ATTEMPT_COUNT: usize = 3;
+
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     #[error("{}: {cause}", path.display())]
@@ -38,7 +40,7 @@ pub enum StorageError {
     #[error("{0}")]
     Archive(String),
     #[error("the store refuses writes because an earlier write failed: {0}")]
-    Poisoned(String),
+    Poisoned(io::Error),
 }
 
 /// Returns whether `error` shows a missing file or unreadable sectors, as opposed to a failure that a retry may not have.
@@ -51,6 +53,17 @@ pub fn is_data_loss(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::IO))
 }
 
+/// Repeats `read` if it fails with an error that counts as damage, because a loose cable or a network disk gives the same one.
+pub(crate) fn repeat_failed_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for _ in 1..READ_ATTEMPT_COUNT {
+        match read() {
+            Err(error) if is_data_loss(&error) && error.kind() != io::ErrorKind::NotFound => {}
+            result => return result,
+        }
+    }
+    read()
+}
+
 impl StorageError {
     /// Returns whether a file has lost data, as opposed to a failure that a retry may not have.
     pub fn is_damage(&self) -> bool {
@@ -58,9 +71,17 @@ impl StorageError {
             || matches!(self, Self::Io { cause, .. } if is_data_loss(cause))
     }
 
+    /// Returns that of the system call that has failed, in this write or in an earlier one.
+    pub fn get_io_kind(&self) -> Option<io::ErrorKind> {
+        match self {
+            Self::Io { cause, .. } | Self::Poisoned(cause) => Some(cause.kind()),
+            _ => None,
+        }
+    }
+
     pub fn is_out_of_space(&self) -> bool {
         use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))
+        matches!(self.get_io_kind(), Some(StorageFull | QuotaExceeded | FileTooLarge))
     }
 }
 

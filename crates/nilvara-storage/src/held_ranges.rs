@@ -4,17 +4,37 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeSet;
 
-use crate::{StoreReader, history::History};
+use crate::{AccountSet, StoreReader, history::History};
+
+fn convert_ranges(heights: RangeSet<u64>) -> Vec<RangeInclusive<u64>> {
+    heights
+        .into_iter()
+        .map(|range| range.start..=if range.end == u64::MAX { u64::MAX } else { range.end - 1 })
+        .collect()
+}
 
 impl StoreReader {
     /// Returns the maximal ranges in which every block is held with its payload and indexed, in any tier, ascending. The last
     /// one ends at `u64::MAX`. Reads a few entries of each log segment below the recent heights.
     pub fn list_held_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let ranges = self.list_held_heights().into_iter();
-        ranges.map(|range| range.start..=if range.end == u64::MAX { u64::MAX } else { range.end - 1 }).collect()
+        convert_ranges(self.list_held_heights())
     }
 
-    pub(crate) fn list_held_heights(&self) -> RangeSet<u64> {
+    /// Like [`Self::list_held_ranges`], for the headers, and for the transactions and votes of `accounts`.
+    pub fn list_account_ranges(&self, accounts: &AccountSet) -> Vec<RangeInclusive<u64>> {
+        // An extract precedes the deletion of its blocks, so this order misses no height.
+        let held_heights = self.list_held_heights();
+        convert_ranges(&held_heights | &self.list_extracted_heights(accounts))
+    }
+
+    /// Returns the part of `heights` that no pack has.
+    pub fn exclude_packed_heights(&self, heights: &RangeSet<u64>) -> RangeSet<u64> {
+        let mut heights = heights.clone();
+        self.history.view.read().packed_heights.iter().for_each(|packed| heights.remove(packed.clone()));
+        heights
+    }
+
+    pub fn list_held_heights(&self) -> RangeSet<u64> {
         let mut heights = self.list_local_ranges();
         let view = self.history.view.read();
         heights.remove(0..view.get_min_height());

@@ -40,6 +40,7 @@ mod commit_threshold;
 mod compaction;
 mod directory;
 mod error;
+mod expected_heights;
 mod fetched;
 mod first_start;
 mod held_ranges;
@@ -73,6 +74,7 @@ pub use archive::{
 };
 pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, read_legacy_creation_time_ms};
 pub use error::{Result, StorageError, is_data_loss};
+pub use expected_heights::EXPECTED_HEIGHTS_FILE;
 pub use fetched::FetchedWriter;
 pub use first_start::initialize_signing_state;
 pub use identity::get_key_state_path;

@@ -7,6 +7,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use rangemap::RangeSet;
 
 use crate::{StoreReader, segment::check_segment_length};
 
@@ -89,17 +90,28 @@ impl StoreReader {
         })?
     }
 
-    /// Like [`Self::get_first_contiguous_height`], and above the blocks that are known to be lost. Reads no file.
-    pub fn get_first_intact_height(&self) -> u64 {
-        let get_last_height = |request: &RepairRequest| match request {
-            RepairRequest::Lost { heights, .. } => Some(*heights.end()),
+    /// Returns the heights of lost log segments and packs that have no replacement yet, and those of a missing archive.
+    fn list_lost_heights(&self) -> RangeSet<u64> {
+        let get_heights = |request: &RepairRequest| match request {
+            RepairRequest::Lost { heights, .. } => Some(*heights.start()..heights.end() + 1),
             RepairRequest::Gap => None,
         };
-        let lost_heights = Vec::from_iter(self.repair_queue.lock().iter().filter_map(get_last_height));
+        let mut ranges = Vec::from_iter(self.repair_queue.lock().iter().filter_map(get_heights));
         let archive_end = if self.is_archive_missing() { self.get_first_local_height() } else { 0 };
         let view = self.history.view.read();
-        let lost_height = lost_heights.into_iter().filter(|height| !view.has_unlogged_copy(*height)).max();
-        view.first_contiguous_height.max(archive_end).max(lost_height.map_or(0, |height| height + 1))
+        ranges.retain(|heights| !view.has_unlogged_copy(heights.end - 1));
+        ranges.into_iter().chain((archive_end > 0).then_some(0..archive_end)).collect()
+    }
+
+    /// Like [`Self::get_first_contiguous_height`], and above the blocks that are known to be lost. Reads no file.
+    pub fn get_first_intact_height(&self) -> u64 {
+        self.get_first_contiguous_height().max(self.list_lost_heights().last().map_or(0, |heights| heights.end))
+    }
+
+    pub(crate) fn list_intact_heights(&self) -> RangeSet<u64> {
+        let mut heights = self.list_held_heights();
+        self.list_lost_heights().into_iter().for_each(|lost| heights.remove(lost));
+        heights
     }
 
     pub(crate) fn is_repair_queued(&self, height: u64) -> bool {

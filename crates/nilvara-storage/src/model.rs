@@ -28,7 +28,7 @@ pub struct StoreOptions {
     pub retained_heights: Option<u64>,
     /// It also deletes the oldest blocks while the file system has less free space than this.
     pub min_free_bytes: u64,
-    /// With an archive, only `min_free_bytes` deletes a block that the archive lacks.
+    /// With an archive, no block is deleted that it lacks.
     pub archive: Option<Arc<ArchiveOptions>>,
     /// The accounts whose whole history stays on the local disk.
     pub served_accounts: Option<Arc<AccountSet>>,

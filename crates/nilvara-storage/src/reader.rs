@@ -18,6 +18,7 @@ use crate::{
     AccountSet, AccountTransactions, BlockSummary, ExecutedTransaction, FinalTransaction, Lookup, Result, Snapshot,
     StorageError, StoreOptions,
     archive::Archive,
+    expected_heights::ExpectedHeights,
     history::History,
     index::{Index, names_any_account},
     index_run::Entry,
@@ -37,11 +38,14 @@ pub struct StoreReader {
     pub(crate) index: Arc<Index>,
     pub(crate) fetched_index: Arc<Index>,
     pub(crate) archive: Option<Arc<Archive>>,
+    /// The extracts that have no pack.
+    pub(crate) served_history: Option<Arc<Archive>>,
     pub(crate) options: StoreOptions,
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
     pub(crate) damaged_epochs: Arc<Mutex<BTreeSet<u64>>>,
     pub(crate) repair_queue: Arc<Mutex<VecDeque<RepairRequest>>>,
+    pub(crate) expected_heights: Arc<ExpectedHeights>,
     pub(crate) header_directory: Arc<Path>,
     pub(crate) epoch_length: u64,
 }
@@ -67,7 +71,7 @@ impl StoreReader {
         self.options.served_accounts.as_deref().unwrap_or(&NO_ACCOUNTS)
     }
 
-    /// Keeps the blocks from `height` on beyond `retained_heights`. Below half of `min_free_bytes`, they are still pruned.
+    /// Keeps the blocks from `height` on in spite of `retained_heights` and `min_free_bytes`.
     pub fn set_pruning_limit(&self, height: Option<u64>) {
         *self.history.pruning_limit.write() = height;
     }
@@ -77,9 +81,10 @@ impl StoreReader {
         *self.history.state_working_bytes.write() = byte_count;
     }
 
+    /// The store may lack the rest of the block.
     pub fn read_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
         let result = self.history.read_height(height, |entry, _| Ok(Some(entry.to_summary())));
-        self.continue_in_archive(height, result, |block| block.read_summary())
+        self.continue_in_extracts(height, &AccountSet::default(), result, |block| block.read_summary())
     }
 
     /// Like [`Self::read_summary`], for a block whose payload is held. The log lacks that of an installed snapshot.
@@ -90,7 +95,7 @@ impl StoreReader {
 
     pub fn read_header(&self, height: u64) -> Result<Lookup<BlockHeader>> {
         let result = self.history.read_height(height, |entry, file| entry.block.read_header(file).map(Some));
-        self.continue_in_archive(height, result, |block| block.read_header())
+        self.continue_in_extracts(height, &AccountSet::default(), result, |block| block.read_header())
     }
 
     /// Reads the header and the body, but not the payload.
@@ -173,7 +178,9 @@ impl StoreReader {
             }
             Ok((entry.to_summary(), transactions))
         });
-        self.continue_in_archive(height, result, |block| block.read_account_transactions(accounts, indexes))
+        self.continue_in_extracts(height, accounts, result, |block| {
+            block.read_account_transactions(accounts, indexes.clone())
+        })
     }
 
     pub(crate) fn get_epoch_path(&self, epoch: u64) -> PathBuf {
@@ -259,8 +266,9 @@ impl StoreReader {
         drop(view);
         let logged = self.index.find_account_heights(account, logged_heights, max_count)?;
         let fetched = self.fetched_index.find_account_heights(account, heights, max_count)?;
-        let archived = self.find_archived_account_heights(account, archived_heights, max_count)?;
-        Ok(logged.into_iter().merge(fetched).merge(archived).dedup().take(max_count).collect())
+        let archived = self.find_archived_account_heights(false, account, archived_heights.clone(), max_count)?;
+        let extracted = self.find_archived_account_heights(true, account, archived_heights, max_count)?;
+        Ok([logged, fetched, archived, extracted].into_iter().kmerge().dedup().take(max_count).collect())
     }
 
     pub fn get_latest_snapshot(&self) -> Option<Arc<Snapshot>> {

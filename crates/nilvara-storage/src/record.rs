@@ -17,7 +17,7 @@ use nilvara_types::encode;
 use crate::{
     Result, StorageError,
     directory::{TEMPORARY_EXTENSION, remove_file, sync_parent_directory},
-    error::PathContext,
+    error::{PathContext, repeat_failed_read},
     mount_guard::check_mount,
 };
 
@@ -86,11 +86,11 @@ pub struct RecordFile {
 
 impl RecordFile {
     pub fn open(path: &Path) -> Result<Self> {
-        Ok(Self { path: path.to_owned(), file: File::open(path).with_path(path)? })
+        Ok(Self { path: path.to_owned(), file: repeat_failed_read(|| File::open(path)).with_path(path)? })
     }
 
     pub fn open_writable(path: &Path) -> Result<Self> {
-        let file = File::options().read(true).write(true).open(path);
+        let file = repeat_failed_read(|| File::options().read(true).write(true).open(path));
         check_mount(path)?;
         Ok(Self { path: path.to_owned(), file: file.with_path(path)? })
     }
@@ -101,7 +101,7 @@ impl RecordFile {
 
     fn read_unverified(&self, offsets: Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
-        match self.file.read_exact_at(&mut bytes, offsets.start) {
+        match repeat_failed_read(|| self.file.read_exact_at(&mut bytes, offsets.start)) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Err(self.create_corruption_error(offsets.start, format!("the file ends before offset {}", offsets.end)))
             }
@@ -148,7 +148,7 @@ impl RecordFile {
     }
 
     pub fn read_length(&self) -> Result<u64> {
-        Ok(self.file.metadata().with_path(&self.path)?.len())
+        Ok(repeat_failed_read(|| self.file.metadata()).with_path(&self.path)?.len())
     }
 
     pub fn check_min_length(&self, min_length: u64) -> Result<()> {
@@ -335,5 +335,5 @@ pub fn read_value_file<T: BorshDeserialize>(path: &Path) -> Result<T> {
 
 /// Reads what [`write_value_file`] has written. Returns `None` if `path` does not exist.
 pub fn read_optional_value_file<T: BorshDeserialize>(path: &Path) -> Result<Option<T>> {
-    path.try_exists().with_path(path)?.then(|| read_value_file(path)).transpose()
+    repeat_failed_read(|| path.try_exists()).with_path(path)?.then(|| read_value_file(path)).transpose()
 }

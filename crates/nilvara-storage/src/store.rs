@@ -1,8 +1,11 @@
 //! The single writer of a data directory.
 
+pub(crate) mod pruning;
+
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
+    time::Duration,
 };
 
 use crossbeam_channel::Sender;
@@ -17,8 +20,9 @@ use crate::{
     compaction::Compactor,
     directory::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, HEADER_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY,
-        SNAPSHOT_DIRECTORY, read_available_bytes, read_legacy_creation_time_ms, require_available_bytes,
+        SNAPSHOT_DIRECTORY, read_legacy_creation_time_ms,
     },
+    expected_heights::ExpectedHeights,
     first_start::{erase_legacy_mark, erase_marks, preserve_original, write_legacy_mark},
     identity::LastBlock,
     index::Index,
@@ -33,11 +37,10 @@ use crate::{
     worker::{Worker, WriteFailure},
 };
 
+const OPEN_RETRY_DELAYS: [Duration; 3] = [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(4)];
 const SNAPSHOT_RESERVE_DIVISOR: u64 = 256;
 /// Without pruning for space, the node stops below this fraction of `reserved_bytes`, and snapshots leave twice as much.
 const STOP_RESERVE_DIVISOR: u64 = 64;
-/// While the disk is short of space, segments end at this fraction of `segment_bytes`, so that they can be pruned sooner.
-const SHORT_SEGMENT_DIVISOR: u64 = 32;
 
 type SnapshotJob = (SnapshotMetadata, Box<dyn ExactSizeIterator<Item = Vec<u8>> + Send>);
 
@@ -107,7 +110,19 @@ impl Store {
             directory.write_format_file()?;
         }
         let open_log = || Log::open(log_directory.clone(), genesis.compute_network_id());
-        let log = match open_log() {
+        let mut log = open_log();
+        // A rollback costs the disk its trust, without which a sole signer never resumes.
+        for delay in OPEN_RETRY_DELAYS {
+            if let Err(error @ StorageError::Io { cause, .. }) = &log
+                && error.is_damage()
+                && cause.kind() != std::io::ErrorKind::NotFound
+            {
+                tracing::warn!(%error, "cannot open the log; retrying in {delay:?}");
+                std::thread::sleep(delay);
+                log = open_log();
+            }
+        }
+        let log = match log {
             // The trust of an older format rests on file times, which a repair would change.
             Err(error) if error.is_damage() && !directory.has_legacy_format => {
                 tracing::warn!(%error, "the end of the log is damaged");
@@ -125,6 +140,8 @@ impl Store {
             None => Archive::open_unused(&directory.path, log.state.network_id, stored_height, &served_accounts)?,
         };
         let archive = archive.map(Arc::new);
+        let extracted_accounts = if options.archive.is_some() { Arc::default() } else { served_accounts };
+        let served_history = Archive::open_served_history(&directory.path, &extracted_accounts)?.map(Arc::new);
         let mut view = log.history.view.write();
         view.has_archive = options.archive.is_some();
         view.packed_heights = archive.iter().flat_map(|archive| archive.list_packed_heights()).collect();
@@ -140,11 +157,17 @@ impl Store {
             index: open_index(INDEX_DIRECTORY, first_logged_height, false)?,
             fetched_index: open_index(ARCHIVE_DIRECTORY, min_height, true)?,
             archive,
+            served_history,
             options: options.clone(),
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
             damaged_epochs: Arc::default(),
             repair_queue: Arc::default(),
+            expected_heights: ExpectedHeights::open(
+                signers.key_states[0].1.directory.clone(),
+                options.archive.is_none(),
+            )?
+            .into(),
             header_directory: directory.path.join(HEADER_DIRECTORY).into(),
             epoch_length: genesis.parameters.epoch_length,
         };
@@ -536,154 +559,5 @@ impl Store {
             store.snapshot_height = height;
             store.reader.snapshot_set.publish_snapshot(snapshot)
         })
-    }
-
-    /// A halt may withdraw reported blocks, and its certificates show which keys have signed both histories.
-    fn get_max_archived_height(&self) -> u64 {
-        let state = &self.log.state;
-        let is_halted = state.evidence.is_some() && state.reporting.conflict_height < u64::MAX;
-        if is_halted || self.directory.has_legacy_format {
-            0
-        } else {
-            state.get_reported_block().0.min(self.reader.get_last_old_height())
-        }
-    }
-
-    /// Lets the archive advance, deletes what it has released or `retained_heights` excludes, and deletes the oldest segment if the disk has less than `min_free_bytes`. Must follow a
-    /// commit. If `min_free_bytes` is 0, fails before the disk is full.
-    pub fn prune_history(&mut self) -> Result<()> {
-        let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
-        let pruning_limit = self.log.history.pruning_limit.read().unwrap_or(u64::MAX);
-        let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
-        // Any peer can start a download, so that must not fill the disk.
-        let required_bytes = options.reserved_bytes.saturating_add(*self.log.history.state_working_bytes.read());
-        let downloaded_height = snapshot_set
-            .find_downloaded_height()
-            .filter(|_| available_bytes >= options.min_free_bytes.saturating_add(required_bytes));
-        let pruning_limit = pruning_limit.min(downloaded_height.unwrap_or(u64::MAX));
-        let mut height = match self.reader.archive.as_ref().filter(|_| options.archive.is_some()) {
-            Some(archive) => {
-                archive.max_height.store(self.get_max_archived_height(), Ordering::SeqCst);
-                0
-            }
-            None => options.get_retained_height(self.log.state.stored_height).min(pruning_limit),
-        };
-        // History is not deleted for space that a merge returns. The merge itself ends before the disk is full.
-        let merging_bytes: u64 = [&self.reader.index, &self.reader.fetched_index]
-            .iter()
-            .map(|index| index.merging_bytes.load(Ordering::SeqCst))
-            .sum();
-        let view = self.log.history.view.read();
-        let fetched_end = view.fetched_segments.values().next().map(|segment| segment.number + 1);
-        let logged_end = view.segments.get(1).map(|segment| segment.first_height);
-        let has_heights = !view.active_entries.is_empty();
-        drop(view);
-        let target_bytes = if options.min_free_bytes == 0 {
-            0
-        } else {
-            options.min_free_bytes.saturating_add(*self.log.history.state_working_bytes.read())
-        };
-        if available_bytes.saturating_add(merging_bytes) < target_bytes {
-            // The payment index may use half of `min_free_bytes` to copy the blocks that it still needs.
-            let can_wait = available_bytes >= target_bytes - options.min_free_bytes / 2;
-            let oldest_end = fetched_end.into_iter().chain(logged_end).min();
-            height = height.max(oldest_end.filter(|end| !can_wait || *end <= pruning_limit).unwrap_or(0));
-            let mut view = self.log.history.view.write();
-            view.min_fetched_height = view.min_fetched_height.max(height);
-            drop(view);
-            if snapshot_set.snapshots.read().first().is_some_and(|older| older.height() < height) {
-                snapshot_set.remove_oldest(1)?;
-            }
-        }
-        // Pruning blocks keeps more than this free, unless none are left to prune.
-        let snapshot_height = snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
-        if available_bytes < options.min_free_bytes / 2
-            && fetched_end.into_iter().chain(logged_end).all(|end| end > snapshot_height)
-        {
-            self.reader.remove_header_files(1)?;
-        }
-        // A rotation needs some space itself.
-        let can_rotate =
-            self.log.segment.get_length().min(available_bytes) >= self.segment_bytes / SHORT_SEGMENT_DIVISOR;
-        let is_short = available_bytes.saturating_sub(self.segment_bytes) < target_bytes;
-        if is_short && can_rotate && has_heights {
-            self.guard_write(|store| store.log.rotate_segment())?;
-        }
-        let first_kept_number = self.prune_segments(height, true)?;
-        let stop_bytes = self.reader.options.reserved_bytes / STOP_RESERVE_DIVISOR;
-        if read_available_bytes(&self.log.history.log_files.directory)? < stop_bytes {
-            // There may be no next call, so the remaining headers are dropped and the files are removed at once.
-            if let Some(number) = self.prune_segments(height, false)?.or(first_kept_number) {
-                self.guard_write(|store| store.log.history.log_files.remove_files_below(number, LOG_EXTENSION))?;
-            }
-        } else if let Some(number) = first_kept_number {
-            self.segment_remover.replace_job(number);
-        }
-        let required_bytes = if self.reader.options.min_free_bytes == 0 { stop_bytes } else { 0 };
-        require_available_bytes(&self.log.history.log_files.directory, required_bytes)
-    }
-
-    /// Deletes whole segments below `height`, but keeps every block from the older stored snapshot on. Deletes nothing
-    /// before the first snapshot. Cheap when no segment qualifies. A background thread removes the files. The headers are
-    /// copied first, which can take several calls.
-    pub fn prune_below(&mut self, height: u64) -> Result<()> {
-        if let Some(first_kept_number) = self.prune_segments(height, true)? {
-            self.segment_remover.replace_job(first_kept_number);
-        }
-        Ok(())
-    }
-
-    /// Returns the number below which the caller must remove the log's files, if it has changed.
-    fn prune_segments(&mut self, height: u64, keeps_headers: bool) -> Result<Option<u64>> {
-        let snapshot_height = self.reader.snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
-        self.guard_write(|store| {
-            let pruning_limit = store.log.history.pruning_limit.read().unwrap_or(u64::MAX);
-            let released_height =
-                store.reader.archive.as_ref().map_or(0, |archive| archive.released_height.load(Ordering::SeqCst));
-            let view = store.log.history.view.read();
-            let fetched_end = view.find_pruning_end(height.min(snapshot_height));
-            let released_segment = view.find_log_segment(released_height.min(pruning_limit).min(snapshot_height));
-            let (first_height, end_height) =
-                (view.get_first_height(), fetched_end.max(released_segment.map_or(0, |segment| segment.first_height)));
-            let first_height =
-                view.fetched_segments.keys().next().map_or(first_height, |first| first_height.min(*first));
-            drop(view);
-            let mut height = end_height;
-            if keeps_headers {
-                store.uncopied_height = store.reader.copy_headers(store.uncopied_height.max(first_height), end_height);
-                height = height.min(store.uncopied_height);
-            }
-            store.reader.prune_fetched_segments(height.min(fetched_end))?;
-            store.log.prune_below(height)
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use nilvara_types::{BlockHeader, Profile};
-
-    use super::*;
-
-    #[test]
-    fn the_space_that_the_state_needs_starts_pruning_unless_a_merge_returns_it() {
-        let directory = tempfile::tempdir().unwrap();
-        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
-        let options = StoreOptions { min_free_bytes: 1, ..StoreOptions::default() };
-        let (mut store, _) = Store::open(directory.path(), &genesis, &PublicKey([1; 32]), options).unwrap();
-        store.reader.set_state_working_bytes(u64::MAX);
-        store.log.history.view.write().segments.push(crate::segment::SegmentId { number: 1, first_height: 9 });
-        let snapshot_set = store.reader.snapshot_set.clone();
-        for height in [1, 2] {
-            let block = Block::from_header(BlockHeader { height, ..BlockHeader::default() }).into();
-            let metadata = SnapshotMetadata { block, chain_state: Vec::new(), ledger_manifest: Vec::new() };
-            snapshot_set.publish_snapshot(snapshot_set.write_snapshot(&metadata, std::iter::empty()).unwrap()).unwrap();
-        }
-        // Pruning for space starts with the older snapshot.
-        for (merging_bytes, expected_count) in [(u64::MAX, 2), (0, 1)] {
-            store.reader.index.merging_bytes.store(merging_bytes, Ordering::SeqCst);
-            store.prune_history().unwrap();
-            assert_eq!(snapshot_set.snapshots.read().len(), expected_count);
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! Background threads, and the failure that they share with the writer.
 
 use std::{
+    io,
     sync::{Arc, OnceLock},
     thread::{self, JoinHandle},
 };
@@ -12,16 +13,17 @@ use crate::{Result, StorageError, StoreOptions};
 /// The first failed write of any thread. After a failed fsync the kernel may have dropped the dirty pages, so a later
 /// fsync that succeeds proves nothing.
 #[derive(Clone, Default)]
-pub struct WriteFailure(Arc<OnceLock<String>>);
+pub struct WriteFailure(Arc<OnceLock<(io::ErrorKind, String)>>);
 
 impl WriteFailure {
     /// Runs `write` unless an earlier write has failed, and records its failure.
     pub fn guard_write<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
-        if let Some(cause) = self.0.get() {
-            return Err(StorageError::Poisoned(cause.clone()));
+        if let Some((kind, cause)) = self.0.get() {
+            return Err(StorageError::Poisoned(io::Error::new(*kind, cause.clone())));
         }
         write().inspect_err(|error| {
-            if !matches!(error, StorageError::InvalidWrite(_)) && self.0.set(error.to_string()).is_ok() {
+            let failure = (error.get_io_kind().unwrap_or(io::ErrorKind::Other), error.to_string());
+            if !matches!(error, StorageError::InvalidWrite(_)) && self.0.set(failure).is_ok() {
                 tracing::error!(%error, "storage write failed");
             }
         })

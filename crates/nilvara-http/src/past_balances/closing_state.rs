@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use nilvara_ledger::{Ledger, PastState};
-use nilvara_storage::StoreReader;
+use nilvara_storage::{AccountSet, StoreReader};
 use nilvara_types::{Hash, PublicKey};
 use parking_lot::Mutex;
 
@@ -81,7 +81,7 @@ impl ClosingStates {
     pub fn remove_unneeded_states(&self, store: &StoreReader) {
         // A snapshot that is installed during this call can end the last range at `stored_height` or above.
         let stored_height = store.get_stored_height();
-        let ranges = store.list_held_ranges();
+        let ranges = store.list_account_ranges(&AccountSet::default());
         let is_needed =
             |height| height >= stored_height || ranges.iter().any(|range| !range.is_empty() && *range.end() == height);
         let mut states = self.0.lock();
@@ -94,7 +94,8 @@ impl ClosingStates {
 /// Returns the balances of `account` at the end of the held range around `height`, if that state is stored.
 pub async fn find_closing_sample(context: &Arc<Context>, account: PublicKey, height: u64) -> Result<Option<Sample>> {
     let find_sample = move |context: &Context| {
-        let range = context.find_held_range(height + 1).or_else(|_| context.find_held_range(height)).ok()?;
+        let find_range = |height| context.find_account_range(&AccountSet::from_iter([account]), height);
+        let range = find_range(height + 1).or_else(|_| find_range(height)).ok()?;
         let block = (*range.end(), read_block_hash(context.backend.store(), *range.end())?);
         let state = context.backend.closing_states().0.lock().get(&block)?.clone();
         let balances = name_balances(context, &state.read_account(&account).ok()?);

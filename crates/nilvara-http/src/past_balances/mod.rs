@@ -76,7 +76,8 @@ pub async fn compute_past_balances(
 /// Returns a sample at or above `height`: the first in the spans with transactions of `account`, or else a new one.
 /// Returns `None` if the store lacks a block in between.
 async fn find_next_sample(context: &Arc<Context>, account: PublicKey, height: u64) -> Result<Option<Sample>> {
-    let find_range = move |context: &Context| Ok(context.find_held_range(height + 1).ok());
+    let find_range =
+        move |context: &Context| Ok(context.find_account_range(&AccountSet::from_iter([account]), height + 1).ok());
     let Some(held_range) = context.run_blocking(Pool::Scans, find_range).await? else { return Ok(None) };
     let (mut next_height, last_height, mut sample) = (Some(height), *held_range.end(), None);
     while let Some(span_height) = next_height.filter(|_| sample.is_none()) {
@@ -111,7 +112,10 @@ async fn sum_changes(context: &Arc<Context>, account: PublicKey, heights: RangeI
     if heights.is_empty() {
         return Ok(Changes::new());
     }
-    let check_history = |heights| context.run_blocking(Pool::Scans, |context| context.check_history(heights));
+    let check_history = |heights| {
+        context
+            .run_blocking(Pool::Scans, move |context| context.check_history(&AccountSet::from_iter([account]), heights))
+    };
     check_history(heights.clone()).await?;
     let mut changes = Changes::from([(Asset::NATIVE, sum_rewards(context, account, heights.clone()).await?)]);
     let mut remaining_heights = heights.clone();

@@ -22,10 +22,10 @@ pub async fn sum_rewards(context: &Arc<Context>, miner: PublicKey, heights: Rang
     let (mut first_height, last_height) = heights.clone().into_inner();
     while first_height <= last_height {
         let count_part = move |context: &Context| {
-            let start_height =
-                context.backend.store().skip_heights_without_votes(&miner, first_height..=last_height)?;
-            let end_height = last_height.min(*get_span(start_height, SPAN_LENGTHS[0]).end());
-            Ok((count_votes(context, &miner, start_height..=end_height)?, end_height))
+            // Pruning can leave only an extract at any time.
+            count_held_votes(context, &miner, first_height..=last_height).or_else(|error| {
+                context.backend.store().count_extracted_votes(&miner, first_height..=last_height)?.ok_or(error)
+            })
         };
         let (part_count, end_height) = context.run_blocking(Pool::Scans, count_part).await?;
         (vote_count, first_height) = (vote_count + part_count, end_height + 1);
@@ -41,6 +41,15 @@ pub async fn sum_rewards(context: &Arc<Context>, miner: PublicKey, heights: Rang
         vote_count = count_paid_votes(context, miner, heights, opening_supply).await?;
     }
     Ok(i128::from(vote_count) * i128::from(genesis.vote_reward))
+}
+
+/// Returns the number of rewarded votes of `miner` in a first part of `heights`, and the last height of that part.
+fn count_held_votes(context: &Context, miner: &PublicKey, heights: RangeInclusive<u64>) -> Result<(u64, u64)> {
+    let (first_height, last_height) = heights.into_inner();
+    let last_height = last_height.min(*context.find_held_range(first_height)?.end());
+    let start_height = context.backend.store().skip_heights_without_votes(miner, first_height..=last_height)?;
+    let end_height = last_height.min(*get_span(start_height, SPAN_LENGTHS[0]).end());
+    Ok((count_votes(context, miner, start_height..=end_height)?, end_height))
 }
 
 /// Fails if the ledger has so many accounts that a reward may create none. No block records which votes that affected.

@@ -6,6 +6,7 @@ use nilvara_api::{
     ReadinessQuery, ScheduledFee, ScheduledVersion, ScheduledVoteRate, SigningView, TentativeBlockView,
 };
 use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus, VoteRequirement};
+use nilvara_storage::EXPECTED_HEIGHTS_FILE;
 use nilvara_types::{BackfillState, PendingReason};
 
 use super::SharedContext;
@@ -52,6 +53,14 @@ pub async fn check_readiness(
             let message = format!(
                 "data_directory has no space for the blocks below height {}; add space, or let the node prune with \
                  storage.min_free_bytes or storage.retained_heights",
+                status.first_stored_height
+            );
+            Err(HttpError::new(ErrorCode::NotReady, message))
+        }
+        None if context.backend.store().has_lost_history() => {
+            let message = format!(
+                "the node has lost blocks below height {}, and no peer has replaced them; connect one that has them, or \
+                 restore them, or accept the loss by deleting {EXPECTED_HEIGHTS_FILE} in the key's directory in key-state",
                 status.first_stored_height
             );
             Err(HttpError::new(ErrorCode::NotReady, message))

@@ -82,7 +82,11 @@ async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Curso
     }
     let cursor = validate_cursor(&context, cursor).await?;
     context.check_not_withdrawn(cursor.height)?;
-    context.run_blocking(Pool::PointReads, move |context| context.find_held_range(cursor.height)).await?;
+    let accounts = match &source {
+        Source::Events(filter) => filter.accounts.clone(),
+        Source::FinalBlocks => Arc::default(),
+    };
+    context.run_blocking(Pool::PointReads, move |context| context.find_account_range(&accounts, cursor.height)).await?;
     let permit = context.streams.acquire_permit(1)?;
     let mut opening = Vec::new();
     match source {

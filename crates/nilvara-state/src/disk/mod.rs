@@ -15,6 +15,7 @@ use std::{
         Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 pub use checkpoint::DiskCheckpoint;
@@ -33,6 +34,7 @@ const DAMAGE_FILE: &str = "damaged";
 /// Starts the name of each directory that the next start deletes.
 const TEMPORARY_LABEL: &str = "temporary";
 const MAX_OPEN_FILE_COUNT: usize = 128;
+const READ_RETRY_DELAYS_MS: [u64; 4] = [1, 10, 100, 1_000];
 /// The share of the memory that is left for the tables' indexes and filters, and for the blocks of scans.
 const TABLE_MEMORY_DIVISOR: usize = 3;
 /// The share of the memory that holds the blocks of scans.
@@ -186,17 +188,29 @@ impl DiskStore {
     }
 }
 
+/// A failed read ends the process, but its cause may pass, such as a lack of descriptors or of memory.
+fn repeat_failed_read<T>(read: impl Fn() -> Result<T>) -> Result<T> {
+    let mut result = read();
+    for delay_ms in READ_RETRY_DELAYS_MS {
+        if result.is_err() {
+            std::thread::sleep(Duration::from_millis(delay_ms));
+            result = read();
+        }
+    }
+    result
+}
+
 impl Store for DiskStore {
     fn has_slow_reads(&self) -> bool {
         true
     }
 
     fn read_records(&self, keys: &[&Key]) -> Result<Vec<Record>> {
-        self.tree.read_records(keys)
+        repeat_failed_read(|| self.tree.read_records(keys))
     }
 
     fn scan_records(&self, positions: RangeInclusive<Position>) -> Result<Vec<PositionedRecord>> {
-        self.tree.scan_records(positions)
+        repeat_failed_read(|| self.tree.scan_records(positions.clone()))
     }
 
     fn queue_batch(&self, batch: Arc<WriteBatch>) {

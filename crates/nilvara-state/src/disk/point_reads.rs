@@ -40,8 +40,8 @@ struct TableReader {
     id: GlobalTableId,
     files: Arc<DescriptorTable>,
     /// Both are loaded by their first use.
-    index: OnceLock<Result<BlockIndex>>,
-    filter: OnceLock<Result<Option<FilterBlock>>>,
+    index: OnceLock<BlockIndex>,
+    filter: OnceLock<Option<FilterBlock>>,
 }
 
 /// The first data block of a table that can have a key.
@@ -51,6 +51,14 @@ struct Location<'a> {
     handle: BlockHandle,
     /// Whether the key can also be in a later block.
     is_ambiguous: bool,
+}
+
+/// Keeps no error, because the next read may succeed.
+fn get_or_load<T>(cell: &OnceLock<T>, load_value: impl FnOnce() -> Result<T>) -> Result<&T> {
+    match cell.get() {
+        Some(value) => Ok(value),
+        None => load_value().map(|value| cell.get_or_init(|| value)),
+    }
 }
 
 fn read_block(file: &File, handle: BlockHandle, expected_type: BlockType) -> Result<Block> {
@@ -104,14 +112,13 @@ impl TableReader {
                 .map(|handle| Ok(FilterBlock::new(read_block(&*self.open_file()?, handle, BlockType::Filter)?)))
                 .transpose()
         };
-        let filter = self.filter.get_or_init(load_filter).as_ref().map_err(Clone::clone)?;
+        let filter = get_or_load(&self.filter, load_filter)?;
         Ok(filter.as_ref().map_or(Ok(true), |filter| filter.maybe_contains_hash(key_hash))?)
     }
 
     /// `key` must be in the table's range.
     fn locate_key(&self, key: &[u8]) -> Result<Location<'_>> {
-        let (index, prefix) =
-            (self.index.get_or_init(|| self.load_index()).as_ref().map_err(Clone::clone)?, get_prefix(key));
+        let (index, prefix) = (get_or_load(&self.index, || self.load_index())?, get_prefix(key));
         let block_index = index.prefixes.partition_point(|&last_prefix| last_prefix < prefix);
         let (handle, is_ambiguous) = (index.handles[block_index], index.prefixes[block_index] == prefix);
         Ok(Location { reader: self, file: self.open_file()?, handle, is_ambiguous })

@@ -17,17 +17,32 @@ use super::{
     inspection::InspectionState,
     packing::PackingState,
     relocation::Relocation,
+    served_history::Extractor,
 };
 use crate::{Result, StorageError, StoreReader};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Dropping it waits for the thread, which ends once its `close_signal` is disconnected.
 pub struct ArchiverThread(Option<JoinHandle<()>>);
 
 impl ArchiverThread {
+    fn spawn_thread(reader: &StoreReader, run_steps: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+        let initialize_thread = reader.options.initialize_thread;
+        let thread = thread::Builder::new().name("archive".into()).spawn(move || {
+            initialize_thread();
+            allow_archive_reads(run_steps)
+        });
+        thread.expect("the process can start a thread")
+    }
+
+    /// Without an archive, the thread only keeps the history of served accounts.
     pub fn spawn(reader: &StoreReader, genesis: &Genesis, close_signal: Receiver<()>) -> Self {
+        if let Some(history) = reader.find_written_extracts() {
+            let extractor = Extractor::new(reader.clone(), history.clone(), close_signal);
+            return Self(Some(Self::spawn_thread(reader, || extractor.run_steps())));
+        }
         Self(reader.archive.clone().filter(|_| reader.options.archive.is_some()).map(|archive| {
             let add_signal = |bucket: &Bucket| bucket.with_close_signal(close_signal.clone());
             let archiver = Archiver {
@@ -46,9 +61,7 @@ impl ArchiverThread {
                 import: ImportState::default(),
                 inspection: InspectionState::default(),
             };
-            let thread =
-                thread::Builder::new().name("archive".into()).spawn(|| allow_archive_reads(|| archiver.run_steps()));
-            thread.expect("the process can start a thread")
+            Self::spawn_thread(reader, || archiver.run_steps())
         }))
     }
 }
@@ -78,8 +91,7 @@ type Step = fn(&mut Archiver) -> Result<bool>;
 
 impl Archiver {
     fn run_steps(mut self) {
-        (self.reader.options.initialize_thread)();
-        let steps: [(&str, Step); 8] = [
+        let steps: [(&str, Step); 9] = [
             ("inspect the archive", Self::inspect_next_pack),
             ("archive blocks", Self::pack_next_heights),
             ("delete archived blocks from the local disk", Self::release_local_blocks),
@@ -88,8 +100,9 @@ impl Archiver {
             ("update the history of served accounts", Self::update_next_extract),
             ("delete the replaced history of served accounts", Self::clean_next_epoch),
             ("copy the archive to its configured location", Self::relocate_next_pack),
+            ("record the stored heights", |archiver| archiver.reader.update_expected_heights().map(|()| false)),
         ];
-        let (mut retry_times, mut delay) = ([None; 8], POLL_INTERVAL);
+        let (mut retry_times, mut delay) = ([None; 9], POLL_INTERVAL);
         while self.close_signal.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
             delay = POLL_INTERVAL;
             for ((description, run_step), retry_time) in steps.iter().zip(&mut retry_times) {

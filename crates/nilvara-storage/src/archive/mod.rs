@@ -17,6 +17,7 @@ mod queries;
 mod release;
 mod relocation;
 mod search;
+mod served_history;
 
 use std::{
     collections::BTreeSet,
@@ -44,6 +45,7 @@ const CATALOG_DIRECTORY: &str = "catalog";
 const SERVED_DIRECTORY: &str = "served";
 /// The local disk is not expected to hang.
 const EXTRACT_TIMEOUT: Duration = Duration::from_secs(60);
+const DEFAULT_CACHE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug)]
 pub struct ArchiveOptions {
@@ -55,6 +57,8 @@ pub struct ArchiveOptions {
     pub timeout: Duration,
     /// The log keeps about this much, and beyond it only what is not archived.
     pub recent_bytes: u64,
+    /// The memory for decoded frames.
+    pub cache_bytes: usize,
 }
 
 impl ArchiveOptions {
@@ -62,7 +66,13 @@ impl ArchiveOptions {
     pub fn new(data_directory: &Path) -> Self {
         let location =
             BucketLocation::Directory(data_directory.join(crate::directory::ARCHIVE_DIRECTORY).join("packs"));
-        Self { location, sources: Vec::new(), timeout: Duration::from_secs(5), recent_bytes: 8 << 30 }
+        Self {
+            location,
+            sources: Vec::new(),
+            timeout: Duration::from_secs(5),
+            recent_bytes: 8 << 30,
+            cache_bytes: DEFAULT_CACHE_BYTES,
+        }
     }
 }
 
@@ -85,6 +95,8 @@ pub struct Archive {
     pub max_height: AtomicU64,
     /// The log may delete the segments below this height.
     pub released_height: AtomicU64,
+    /// Whether pruning for space waits for the next pack.
+    pub is_space_short: AtomicBool,
     is_importing: AtomicBool,
     is_failing: AtomicBool,
     /// Whether the last check has found no marker.
@@ -136,16 +148,23 @@ impl Archive {
         if catalog.list_packs(0..u64::MAX).next().is_none() || catalog.directory.join(RELOCATED_FILE).exists() {
             earlier_bucket = None;
         }
-        Ok(Self {
-            bucket: bucket.with_fallback(earlier_bucket.as_ref()),
-            earlier_bucket,
-            extract_bucket: Bucket::open(&extract_location, FORMAT_DIRECTORY, EXTRACT_TIMEOUT)
-                .map_err(StorageError::Archive)?,
-            sources,
+        let extract_bucket =
+            Bucket::open(&extract_location, FORMAT_DIRECTORY, EXTRACT_TIMEOUT).map_err(StorageError::Archive)?;
+        let archive = Self::new(bucket.with_fallback(earlier_bucket.as_ref()), extract_bucket, catalog);
+        let cache = FrameCache::new(options.cache_bytes);
+        Ok(Self { earlier_bucket, sources, cache, recent_bytes: options.recent_bytes, ..archive })
+    }
+
+    fn new(bucket: Bucket, extract_bucket: Bucket, catalog: Catalog) -> Self {
+        Self {
+            bucket,
+            earlier_bucket: None,
+            extract_bucket,
+            sources: Vec::new(),
             catalog,
-            cache: FrameCache::default(),
+            cache: FrameCache::new(DEFAULT_CACHE_BYTES),
             search_progress: SearchProgress::default(),
-            recent_bytes: options.recent_bytes,
+            recent_bytes: 0,
             retry_time: Mutex::default(),
             suspect_packs: Mutex::default(),
             suspect_extracts: Mutex::default(),
@@ -154,7 +173,8 @@ impl Archive {
             is_importing: AtomicBool::default(),
             is_failing: AtomicBool::default(),
             is_missing: AtomicBool::default(),
-        })
+            is_space_short: AtomicBool::default(),
+        }
     }
 
     /// Opens the default archive of an earlier run, if it still has packs. A store without an archive only reads it.
@@ -208,7 +228,7 @@ impl Archive {
         let read_frame = |name: &str, frame: &FrameReference| {
             read_frame(&self.extract_bucket, name, frame).map_err(|error| {
                 if self.suspect_extracts.lock().insert(entry.first_height) {
-                    tracing::warn!(name, %error, "rebuilding the history of served accounts from the archive");
+                    tracing::warn!(name, %error, "an extract with the history of served accounts is unreadable");
                 }
                 create_read_error(entry, &error)
             })

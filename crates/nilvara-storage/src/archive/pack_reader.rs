@@ -19,36 +19,36 @@ use super::format::{
 };
 use crate::{BlockSummary, Result, StorageError, index::collect_accounts};
 
-const MAX_CACHED_BYTES: usize = 64 << 20;
 /// The overhead of a cache entry.
 const MIN_ENTRY_BYTES: usize = 256;
 
 type CachedValues = LruCache<(Hash, u32), (Arc<dyn Any + Send + Sync>, usize)>;
 
 /// Decoded frames with their sizes in memory, by the digest of their object and their offset.
-pub struct FrameCache(Mutex<(CachedValues, usize)>);
-
-impl Default for FrameCache {
-    fn default() -> Self {
-        Self(Mutex::new((LruCache::unbounded(), 0)))
-    }
+pub struct FrameCache {
+    values: Mutex<(CachedValues, usize)>,
+    max_bytes: usize,
 }
 
 impl FrameCache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { values: Mutex::new((LruCache::unbounded(), 0)), max_bytes }
+    }
+
     pub fn get_or_load<T: Any + Send + Sync>(
         &self,
         key: (Hash, u32),
         load_value: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
-        if let Some(value) = self.0.lock().0.get(&key).and_then(|(value, _)| value.clone().downcast().ok()) {
+        if let Some(value) = self.values.lock().0.get(&key).and_then(|(value, _)| value.clone().downcast().ok()) {
             return Ok(value);
         }
         let (value, value_bytes) = load_value()?;
         let (value, entry_bytes) = (Arc::new(value), value_bytes + MIN_ENTRY_BYTES);
-        let (values, byte_count) = &mut *self.0.lock();
+        let (values, byte_count) = &mut *self.values.lock();
         *byte_count += entry_bytes;
         *byte_count -= values.put(key, (value.clone(), entry_bytes)).map_or(0, |replaced| replaced.1);
-        while *byte_count > MAX_CACHED_BYTES
+        while *byte_count > self.max_bytes
             && let Some((_, (_, evicted_bytes))) = values.pop_lru()
         {
             *byte_count -= evicted_bytes;

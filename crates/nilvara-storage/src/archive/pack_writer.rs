@@ -3,7 +3,9 @@
 use nilvara_columns::{EncodedFrames, FrameWriter, encode_frame};
 use nilvara_types::{BlockHeader, BlockRisk, ExecutedBlock, FinalityProof, Hash, PublicKey, encode};
 
-use super::format::{FrameReference, IndexHead, IndexKey, KeyHasher, PackObjects, Position, compute_digest};
+use super::format::{
+    FrameReference, IndexHead, IndexKey, KeyHasher, MAX_HINTED_HEIGHTS, PackObjects, Position, compute_digest,
+};
 use crate::{AccountSet, BlockSummary, block_record::measure_encoding, index::collect_accounts};
 
 /// About 2,000 single transfers, which a look-up of one of them decodes.
@@ -35,6 +37,11 @@ pub struct PackWriter<'a> {
     /// A key's hash and the index of a chunk.
     entries: Vec<(u64, u16)>,
     miners: AccountSet,
+    /// Whether an extract also has the headers of the blocks without a transaction of its accounts.
+    has_all_headers: bool,
+    /// Of the added transactions.
+    pub has_plain_transactions: bool,
+    pub has_late_batches: bool,
 }
 
 fn describe_frame(offset: usize, frame: &[u8]) -> FrameReference {
@@ -69,7 +76,14 @@ impl<'a> PackWriter<'a> {
             chunk_positions: Vec::new(),
             entries: Vec::new(),
             miners: AccountSet::default(),
+            has_all_headers: false,
+            has_plain_transactions: false,
+            has_late_batches: false,
         }
+    }
+
+    pub fn with_all_headers(self) -> Self {
+        Self { has_all_headers: true, ..self }
     }
 
     fn includes_account(&self, account: &PublicKey) -> bool {
@@ -89,12 +103,14 @@ impl<'a> PackWriter<'a> {
             if accounts.is_empty() {
                 continue;
             }
-            let position = (block.height(), index);
+            let (position, id) = ((block.height(), index), transaction.id());
+            self.has_plain_transactions |= !id.is_batch();
+            self.has_late_batches |= id.is_batch() && position.0 > id.sequence.saturating_add(MAX_HINTED_HEIGHTS);
             if self.chunks.get_frame_length() == 0 {
                 self.chunk_positions.push(position);
             }
             self.chunks.push_record(&(position, transaction, executed.rejections.select_transaction(index)));
-            let slot = IndexKey::Slot(transaction.id().lane_key, transaction.id().sequence);
+            let slot = IndexKey::Slot(id.lane_key, id.sequence);
             let keys = accounts.drain(..).map(IndexKey::Account).chain([slot]);
             let chunk_index = u16::try_from(self.chunk_positions.len() - 1).expect("a pack has under 32 GiB");
             self.entries.extend(keys.map(|key| (self.hasher.hash_key(&key), chunk_index)));
@@ -108,7 +124,7 @@ impl<'a> PackWriter<'a> {
         if self.served_accounts.is_none() {
             self.groups.push_record(block);
             self.group_block_count += 1;
-        } else if self.entries.len() == entry_count {
+        } else if self.entries.len() == entry_count && !self.has_all_headers {
             return;
         }
         let summary = BlockSummary {

@@ -13,13 +13,16 @@ use rangemap::RangeSet;
 use super::{
     archiver::{Archiver, RETRY_INTERVAL, create_bucket_error},
     bucket::{Bucket, BucketLocation},
-    format::{IndexKey, MAX_HINTED_HEIGHTS, PackEntry, PackObjects, get_epoch_directory},
+    format::{IndexKey, PackEntry, PackObjects, get_epoch_directory},
     pack_writer::{EncodedPack, PackWriter},
 };
-use crate::{Lookup, Result, StorageError, StoreReader, directory::require_available_bytes};
+use crate::{
+    Lookup, Result, StorageError, StoreReader, directory::require_available_bytes,
+    store::pruning::SHORT_SEGMENT_DIVISOR,
+};
 
 /// Of encoded blocks. A pack is built in memory.
-const MAX_PACK_BYTES: u64 = 64 << 20;
+pub const MAX_PACK_BYTES: u64 = 64 << 20;
 /// Heights beside a gap may still get neighbours. They form a short pack once they have not changed for this time.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -146,12 +149,12 @@ impl Archiver {
             candidate.byte_count += lookup.ok().and_then(|lookup| lookup.into_option()?.encoded_length).unwrap_or(0);
             candidate.measured_end += 1;
         }
-        candidate.byte_count >= max_bytes
+        let is_space_short = self.archive.is_space_short.load(Ordering::SeqCst);
+        candidate.byte_count >= max_bytes / if is_space_short { SHORT_SEGMENT_DIVISOR } else { 1 }
     }
 
     pub fn build_pack(&self, heights: Range<u64>, source: &mut dyn BlockSource) -> Result<BuiltPack> {
         let (mut writers, mut hashes) = (None, (Hash::ZERO, Hash::ZERO));
-        let (mut has_plain_transactions, mut has_late_batches) = (false, false);
         let served_accounts = self.reader.get_served_accounts();
         let (threshold, mut proof) = (self.reader.read_commit_threshold(heights.start)?, None::<FinalityProof>);
         for height in heights.clone() {
@@ -176,10 +179,6 @@ impl Archiver {
                     block.hash()
                 )));
             }
-            for id in executed.payload.iter().map(|transaction| transaction.id()) {
-                has_plain_transactions |= !id.is_batch();
-                has_late_batches |= id.is_batch() && height > id.sequence.saturating_add(MAX_HINTED_HEIGHTS);
-            }
             if proof.as_ref().is_none_or(|proof| proof.certificate.statement.height < height) {
                 let next_proof = source.read_proof(height)?;
                 if let Some(proof) = &proof
@@ -200,6 +199,7 @@ impl Archiver {
             }
         }
         let (pack, extract) = writers.expect("a pack has a block");
+        let (has_plain_transactions, has_late_batches) = (pack.has_plain_transactions, pack.has_late_batches);
         let EncodedPack { objects, contents } = pack.encode_pack(&self.reader.read_short_spans(heights.clone())?);
         let extract = (!extract.is_empty()).then(|| extract.encode_pack(&[]));
         let entry = PackEntry {
@@ -238,7 +238,10 @@ impl Archiver {
         if let BucketLocation::Directory(directory) = &*bucket.location
             && let Some(path) = directory.ancestors().find(|path| path.exists())
         {
-            require_available_bytes(path, self.reader.options.reserved_bytes.saturating_add(content.len() as u64))?;
+            // Pruning for space waits for this object.
+            let options = &self.reader.options;
+            let reserved_bytes = if options.min_free_bytes == 0 { options.reserved_bytes } else { 0 };
+            require_available_bytes(path, reserved_bytes.saturating_add(content.len() as u64))?;
         }
         bucket.write_object(name, content).map_err(|error| create_bucket_error(bucket, name, error))
     }

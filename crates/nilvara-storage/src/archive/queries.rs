@@ -107,6 +107,25 @@ impl StoreReader {
         }
     }
 
+    /// Like [`Self::continue_in_archive`], and then in an extract without a pack that has the history of all `accounts`.
+    pub(crate) fn continue_in_extracts<T>(
+        &self,
+        height: u64,
+        accounts: &AccountSet,
+        local_result: Result<Lookup<T>>,
+        read: impl Fn(ArchivedBlock) -> Result<T>,
+    ) -> Result<Lookup<T>> {
+        match (self.continue_in_archive(height, local_result, &read), self.served_history.as_deref()) {
+            (Ok(Lookup::NotHeld), Some(archive))
+                if let Some(entry) = archive.catalog.find_pack(height)
+                    && accounts.iter().all(|account| archive.catalog.covers_account(&entry, account)) =>
+            {
+                read(ArchivedBlock { archive, entry: &entry, height }).map(Lookup::Found)
+            }
+            (result, _) => result,
+        }
+    }
+
     /// Returns the hash at `height` if a pack ends there, or starts above it. Reads nothing.
     pub fn find_cataloged_hash(&self, height: u64) -> Option<Hash> {
         let catalog = &self.archive.as_ref()?.catalog;
@@ -142,9 +161,13 @@ impl StoreReader {
         sequence: u64,
         id: Option<&TransactionId>,
     ) -> Result<Option<FinalTransaction>> {
-        let Some(archive) = self.archive.as_deref() else { return Ok(None) };
         let end_height = self.get_first_recent_height();
-        for scope in [SearchScope::Extracts, SearchScope::All] {
+        for (archive, scope) in [
+            (&self.served_history, SearchScope::Extracts),
+            (&self.archive, SearchScope::Extracts),
+            (&self.archive, SearchScope::All),
+        ] {
+            let Some(archive) = archive.as_deref() else { continue };
             // A batch usually follows its checked height at once, and other look-ups are mostly for recent transactions.
             let entries: Box<dyn Iterator<Item = _>> = match id.filter(|id| id.is_batch()) {
                 Some(_) => Box::new(archive.catalog.list_packs(sequence.saturating_add(1)..end_height)),
@@ -167,15 +190,19 @@ impl StoreReader {
         Ok(None)
     }
 
+    /// Searches the extracts without packs if `is_extracted`, and otherwise the archive.
     pub(crate) fn find_archived_account_heights(
         &self,
+        is_extracted: bool,
         account: &PublicKey,
         heights: RangeInclusive<u64>,
         max_count: usize,
     ) -> Result<Vec<u64>> {
-        let (Some(archive), mut found) = (self.archive.as_deref(), Vec::new()) else { return Ok(Vec::new()) };
+        let archive = if is_extracted { &self.served_history } else { &self.archive };
+        let (Some(archive), mut found) = (archive.as_deref(), Vec::new()) else { return Ok(Vec::new()) };
         let heights = *heights.start()..=(self.get_first_recent_height() - 1).min(*heights.end());
         let entries = archive.catalog.list_packs(*heights.start()..heights.end() + 1);
+        let entries = entries.filter(|entry| !is_extracted || archive.catalog.covers_account(entry, account));
         let mut matches = archive.search_packs(IndexKey::Account(*account), SearchScope::All, entries);
         while found.len() < max_count
             && let Some(entry) = matches.next().transpose()?

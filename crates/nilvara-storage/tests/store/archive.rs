@@ -240,6 +240,141 @@ fn the_history_of_served_accounts_needs_no_archive() {
     wait_until(|| is_served_locally(&fixture, &store.create_reader(), 5, &all_heights));
 }
 
+fn create_pruning_fixture(served_numbers: &[u64]) -> Fixture {
+    let mut fixture = create_fixture(HEIGHT, None);
+    (fixture.options.archive, fixture.options.retained_heights) = (None, Some(1));
+    serve_accounts(&mut fixture, served_numbers);
+    fixture
+}
+
+fn list_account_ranges(reader: &StoreReader, account_number: u64) -> Vec<RangeInclusive<u64>> {
+    reader.list_account_ranges(&AccountSet::from_iter([create_account(account_number)]))
+}
+
+#[test]
+fn pruning_without_an_archive_keeps_the_history_of_the_accounts_that_were_served() {
+    let (mut fixture, mut first_heights) = (create_pruning_fixture(&[]), Vec::new());
+    for (numbers, heights) in
+        [(&[RECIPIENT, 0][..], 1..=40), (&[RECIPIENT, 5], 41..=70), (&[RECIPIENT, 0], 71..=HEIGHT)]
+    {
+        serve_accounts(&mut fixture, numbers);
+        let (mut store, _) = fixture.open_store().unwrap();
+        finalize_heights(&fixture, &mut store, heights.clone());
+        prune_until(&mut store, |reader| reader.get_first_contiguous_height() > heights.end() - 5);
+        first_heights.push(store.create_reader().get_first_contiguous_height());
+    }
+    fixture.options.served_accounts = None;
+    let reader = fixture.open_store().unwrap().0.create_reader();
+    assert_eq!(list_account_ranges(&reader, RECIPIENT), [1..=u64::MAX]);
+    assert!(is_served_locally(&fixture, &reader, RECIPIENT, &list_recipient_heights(HEIGHT)));
+    assert_eq!(list_account_ranges(&reader, 0), [1..=first_heights[0] - 1, first_heights[1]..=u64::MAX]);
+    assert_eq!(list_account_ranges(&reader, 5), [first_heights[0]..=first_heights[1] - 1, first_heights[2]..=u64::MAX]);
+    let accounts = AccountSet::from_iter([create_account(5)]);
+    assert_eq!(reader.read_account_transactions(&accounts, 3, 0..u32::MAX).unwrap(), Lookup::NotHeld);
+    assert_eq!(reader.read_executed_block(3).unwrap(), Lookup::NotHeld);
+    assert_eq!(reader.read_header(4).unwrap(), Lookup::Found(fixture.get_block(4).block.header().clone()));
+    let count_votes = |number| reader.count_extracted_votes(&create_account(number), 2..=3).unwrap();
+    assert_eq!([0, RECIPIENT, 5].map(count_votes), [Some((2, 3)), Some((0, 3)), None]);
+}
+
+#[test]
+fn pruning_waits_for_an_extract_that_cannot_be_written() {
+    let mut fixture = create_pruning_fixture(&[RECIPIENT]);
+    fixture.options.min_free_bytes = u64::MAX;
+    let (mut store, _) = fixture.open_store().unwrap();
+    fs::write(fixture.path().join("extracts"), "no directory").unwrap();
+    finalize_heights(&fixture, &mut store, 1..=40);
+    prune_for_a_second(&mut store);
+    assert_eq!(store.create_reader().get_first_contiguous_height(), 1);
+    fs::remove_file(fixture.path().join("extracts")).unwrap();
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() > 30);
+    assert!(is_served_locally(&fixture, &store.create_reader(), RECIPIENT, &list_recipient_heights(40)));
+}
+
+#[test]
+fn an_extract_whose_blocks_are_still_stored_gains_a_new_account() {
+    let mut fixture = create_pruning_fixture(&[RECIPIENT]);
+    let (mut store, _) = fixture.open_store().unwrap();
+    store.create_reader().set_pruning_limit(Some(0));
+    finalize_heights(&fixture, &mut store, 1..=40);
+    prune_until(&mut store, |reader| {
+        reader.count_extracted_votes(&create_account(RECIPIENT), 30..=30).unwrap().is_some()
+    });
+    drop(store);
+    serve_accounts(&mut fixture, &[RECIPIENT, 5]);
+    let (mut store, _) = fixture.open_store().unwrap();
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() > 30);
+    assert!(is_served_locally(&fixture, &store.create_reader(), 5, &Vec::from_iter(1..=40)));
+}
+
+#[test]
+fn the_history_of_served_accounts_outlives_the_default_archive_of_an_earlier_run() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&fixture, HEIGHT));
+    (fixture.options.archive, fixture.options.retained_heights) = (None, Some(1));
+    serve_accounts(&mut fixture, &[RECIPIENT]);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, HEIGHT + 1..=HEIGHT + 20);
+    prune_until(&mut store, |reader| {
+        let is_extracted =
+            |height| reader.count_extracted_votes(&create_account(RECIPIENT), height..=height).unwrap().is_some();
+        (1..=HEIGHT).all(is_extracted)
+    });
+    drop(store);
+    fs::remove_dir_all(get_archive_path(&fixture)).unwrap();
+    let reader = fixture.open_store().unwrap().0.create_reader();
+    assert!(is_served_locally(&fixture, &reader, RECIPIENT, &list_recipient_heights(HEIGHT + 20)));
+}
+
+#[test]
+fn pruning_for_space_waits_for_the_archive_and_lets_it_take_recent_blocks() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    (fixture.options.min_free_bytes, fixture.options.certificate_heights) = (u64::MAX, u64::MAX);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fs::write(get_archive_path(&fixture), "no directory").unwrap();
+    finalize_heights(&fixture, &mut store, 1..=HEIGHT);
+    prune_for_a_second(&mut store);
+    assert_eq!(store.create_reader().get_first_recent_height(), 1);
+    fs::remove_file(get_archive_path(&fixture)).unwrap();
+    prune_until(&mut store, |reader| reader.get_first_recent_height() > HEIGHT - 8);
+    assert_complete(&fixture, &store.create_reader(), HEIGHT);
+}
+
+#[test]
+fn a_new_disk_has_lost_history_until_it_has_every_block_of_the_old_one() {
+    let (old, new, key_state) =
+        (create_fixture(HEIGHT, None), create_fixture(HEIGHT, None), tempfile::tempdir().unwrap());
+    let open_store = |fixture: &Fixture| {
+        let (directories, key) = ([key_state.path().into()], create_key().public_key());
+        Store::open_with_key_state(&directories, fixture.path(), &fixture.genesis, &key, fixture.options.clone())
+            .unwrap()
+            .0
+    };
+    let directory = get_key_state_path(key_state.path(), &create_key().public_key(), old.genesis.compute_network_id());
+    old.install_snapshot(&mut old.open_store().unwrap().0, 40, 2).unwrap();
+    old.commit_heights(&mut old.open_store().unwrap().0, 41..=50).unwrap();
+    let store = open_store(&old);
+    wait_until(|| directory.join(EXPECTED_HEIGHTS_FILE).exists());
+    // Neither a joiner nor a node that returns after a long outage has lost a copy.
+    assert!(!store.create_reader().has_lost_history());
+    drop(store);
+    let mut store = open_store(&old);
+    old.install_snapshot(&mut store, 80, 4).unwrap();
+    wait_until(|| !store.create_reader().has_lost_history());
+    drop(store);
+
+    let mut store = open_store(&new);
+    new.install_snapshot(&mut store, 80, 4).unwrap();
+    let reader = store.create_reader();
+    for _ in 0..2 {
+        assert!(reader.has_lost_history());
+        prune_for_a_second(&mut store);
+        assert!(reader.has_lost_history());
+        fetch_missing_range(&new, &reader);
+    }
+    assert_eq!((reader.get_first_intact_height(), reader.has_lost_history()), (41, false));
+}
+
 #[test]
 fn a_start_removes_the_extracts_that_a_crash_has_left() {
     let mut fixture = create_fixture(HEIGHT, None);

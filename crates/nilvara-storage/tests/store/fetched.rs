@@ -580,9 +580,9 @@ fn a_restored_segment_is_indexed_although_runs_were_written_without_it() {
 }
 
 #[test]
-fn pruning_for_space_waits_for_the_pruning_limit_while_half_of_the_space_is_free() {
+fn pruning_for_space_waits_for_the_pruning_limit() {
     let mut fixture = Fixture::new(40, 6, SMALL_FILES);
-    fixture.options.min_free_bytes = nilvara_storage::read_available_bytes(fixture.path()).unwrap() / 10 * 14;
+    fixture.options.min_free_bytes = u64::MAX;
     let (mut store, _) = fixture.open_store().unwrap();
     fixture.commit_heights(&mut store, 1..=40).unwrap();
     store.write_snapshot(fixture.create_metadata(40), create_chunks(40).into_iter()).unwrap();

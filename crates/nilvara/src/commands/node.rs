@@ -1,7 +1,7 @@
 //! `nilvara node`.
 
 use std::{
-    io::Write,
+    io::{self, Write},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
@@ -45,27 +45,36 @@ pub fn run(
     if let Err(error) = nilvara_node::run_node(config.clone(), create_engine, action_hook) {
         // A direct write to a full pipe would keep the failed process alive.
         writer.write_all(format!("error: {error:#}\n").as_bytes())?;
-        // The state's unwritten changes take up to half of its cache.
-        let state_bytes =
-            nilvara_node::is_state_out_of_space(&error).then_some(config.ledger.state_cache_bytes as u64 / 2);
-        let required_bytes = RESTART_FREE_BYTES + state_bytes.unwrap_or(0);
-        // Space can return while the node stops, so the free bytes only decide about other errors, such as a quota's.
-        let was_disk_full = matches!(
-            error.downcast_ref(),
-            Some(StorageError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::StorageFull
-        );
-        let is_disk_full = (state_bytes.is_some() || error.downcast_ref().is_some_and(StorageError::is_out_of_space))
-            && (was_disk_full || read_available_bytes(&config.data_directory)? < required_bytes);
-        if is_disk_full {
+        let required_bytes = find_restart_bytes(&error, &config);
+        if let Some(required_bytes) = required_bytes {
             tracing::error!("the node has stopped, and restarts once data_directory has {required_bytes} bytes free");
         }
         drop(flush_guard);
-        if is_disk_full {
+        if let Some(required_bytes) = required_bytes {
             return restart_with_space(&config, required_bytes);
         }
         std::process::exit(1);
     }
     Ok(())
+}
+
+/// Returns the free space for a restart, if a full disk has caused `error`.
+fn find_restart_bytes(error: &anyhow::Error, config: &NodeConfig) -> Option<u64> {
+    if nilvara_node::is_state_out_of_space(error) {
+        // The state's unwritten changes take up to half of its cache.
+        return Some(RESTART_FREE_BYTES + config.ledger.state_cache_bytes as u64 / 2);
+    }
+    let get_kind = |cause: &(dyn std::error::Error + 'static)| {
+        cause.downcast_ref().and_then(StorageError::get_io_kind).or(cause.downcast_ref().map(io::Error::kind))
+    };
+    // Space can return while the node stops, so the free bytes only decide about other errors, such as a quota's.
+    let is_disk_full = |kind| match kind {
+        io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
+            read_available_bytes(&config.data_directory).is_ok_and(|byte_count| byte_count < RESTART_FREE_BYTES)
+        }
+        kind => kind == io::ErrorKind::StorageFull,
+    };
+    error.chain().filter_map(get_kind).any(is_disk_full).then_some(RESTART_FREE_BYTES)
 }
 
 pub fn run_with_next_version(arguments: Arguments) -> anyhow::Result<()> {
@@ -109,4 +118,21 @@ fn restart_process() -> anyhow::Result<()> {
     let program = if path.exists() { &path } else { Path::new("/proc/self/exe") };
     let mut arguments = std::env::args_os();
     Err(Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_error_of_a_full_disk_restarts_the_node_although_the_space_has_returned() {
+        let config = NodeConfig { data_directory: std::env::temp_dir(), ..NodeConfig::default() };
+        let restarts = |error: anyhow::Error| find_restart_bytes(&error.context("a thread failed"), &config).is_some();
+        assert!(restarts(nilvara_state::StoreError::OutOfSpace.into()));
+        for (kind, expected) in [(io::ErrorKind::StorageFull, true), (io::ErrorKind::PermissionDenied, false)] {
+            assert_eq!(restarts(io::Error::from(kind).into()), expected);
+            assert_eq!(restarts(StorageError::Io { path: "a".into(), cause: kind.into() }.into()), expected);
+            assert_eq!(restarts(StorageError::Poisoned(kind.into()).into()), expected);
+        }
+    }
 }

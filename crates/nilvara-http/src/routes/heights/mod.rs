@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use axum::{Json, extract::State};
 use nilvara_api::{ErrorResponse, HeightQuery, HeightView};
+use nilvara_storage::AccountSet;
 use nilvara_types::LEDGER_TIME_BLOCK_VERSION;
 
 use super::SharedContext;
@@ -32,7 +33,10 @@ pub async fn find_height(State(context): SharedContext, Query(query): Query<Heig
             Ok((header.version >= LEDGER_TIME_BLOCK_VERSION).then_some(header.timestamp_ms))
         };
         let mut ranges = Vec::from_iter(
-            store.list_held_ranges().into_iter().map(|range| *range.start()..range.end().saturating_add(1)),
+            store
+                .list_account_ranges(&AccountSet::default())
+                .into_iter()
+                .map(|range| *range.start()..range.end().saturating_add(1)),
         );
         ranges.push(store.get_first_contiguous_height()..final_height + 1);
         // This range is searched first, so a recent time needs no archive.

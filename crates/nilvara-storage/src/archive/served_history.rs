@@ -1,0 +1,215 @@
+//! The history of served accounts on a node that prunes without an archive.
+//!
+//! Before pruning deletes a block, a thread copies its header, and the transactions and votes of the served accounts, into an
+//! extract. These extracts have no pack and their own catalog, because nothing can rebuild them. See `journal/history-tiers.md`.
+
+use std::{
+    ops::{Range, RangeInclusive},
+    path::Path,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, TryRecvError};
+use nilvara_types::{Hash, PublicKey, encode};
+use rangemap::RangeSet;
+
+use super::{
+    Archive, ArchiveOptions,
+    archiver::{POLL_INTERVAL, RETRY_INTERVAL, create_bucket_error},
+    bucket::{Bucket, BucketLocation},
+    catalog::Catalog,
+    format::{FORMAT_DIRECTORY, PackEntry},
+    pack_reader::PackReader,
+    pack_writer::{EncodedPack, PackWriter},
+    packing::MAX_PACK_BYTES,
+};
+use crate::{AccountSet, Result, StorageError, StoreReader};
+
+const DIRECTORY: &str = "extracts";
+/// Has the height and the miner of each rewarded vote of a served account.
+const VOTES_ATTACHMENT: &str = "votes-1";
+/// A query decodes all headers of an extract at once.
+const MAX_HEIGHT_COUNT: u64 = 4_096;
+/// Pruning waits this long for a peer to replace damaged blocks.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Archive {
+    /// `served_accounts` are those of new extracts. Returns `None` if that is empty, and there are no extracts.
+    pub fn open_served_history(data_directory: &Path, served_accounts: &AccountSet) -> Result<Option<Self>> {
+        let directory = data_directory.join(DIRECTORY);
+        let catalog = Catalog::open_without_packs(&directory, served_accounts)?;
+        if served_accounts.is_empty() && catalog.list_packs(0..u64::MAX).next().is_none() {
+            return Ok(None);
+        }
+        let timeout = ArchiveOptions::new(data_directory).timeout;
+        let bucket = Bucket::open(&BucketLocation::Directory(directory), FORMAT_DIRECTORY, timeout)
+            .map_err(StorageError::Archive)?;
+        Ok(Some(Self::new(bucket.clone(), bucket, catalog)))
+    }
+}
+
+impl StoreReader {
+    /// Returns the extracts without packs, if pruning must wait for them.
+    pub(crate) fn find_written_extracts(&self) -> Option<&Arc<Archive>> {
+        self.served_history
+            .as_ref()
+            .filter(|_| self.options.archive.is_none() && !self.get_served_accounts().is_empty())
+    }
+
+    /// Returns the heights at which an extract without a pack has the history of all `accounts`.
+    pub(crate) fn list_extracted_heights(&self, accounts: &AccountSet) -> RangeSet<u64> {
+        self.served_history.as_ref().map(|history| history.catalog.list_covered_heights(accounts)).unwrap_or_default()
+    }
+
+    /// If an extract without a pack has the first of `heights` for `miner`, returns the number of its rewarded votes in the part
+    /// of `heights` that this extract has, and the last height of that part.
+    pub fn count_extracted_votes(&self, miner: &PublicKey, heights: RangeInclusive<u64>) -> Result<Option<(u64, u64)>> {
+        let Some(history) = self.served_history.as_deref() else { return Ok(None) };
+        let entry = history.catalog.find_pack(*heights.start());
+        let Some(entry) = entry.filter(|entry| history.catalog.covers_account(entry, miner)) else { return Ok(None) };
+        let count_votes = |reader: &PackReader| {
+            let bytes = reader.find_attachment(VOTES_ATTACHMENT)?.unwrap_or_default();
+            let votes: Vec<(u64, PublicKey)> = borsh::from_slice(&bytes)
+                .map_err(|error| StorageError::Archive(format!("cannot decode the votes of an extract: {error}")))?;
+            Ok(votes.iter().filter(|(height, voter)| voter == miner && heights.contains(height)).count() as u64)
+        };
+        Ok(Some((history.read_covered(&entry, true, count_votes)?, entry.last_height.min(*heights.end()))))
+    }
+}
+
+/// Extracts the blocks up to the `max_height` of `history`, and sets its `released_height`.
+pub struct Extractor {
+    reader: StoreReader,
+    history: Arc<Archive>,
+    close_signal: Receiver<()>,
+    /// They need no new extract, or cannot get one.
+    finished_heights: RangeSet<u64>,
+    /// Since when each attempt has failed at its first block.
+    failure_time: Option<Instant>,
+}
+
+impl Extractor {
+    pub fn new(reader: StoreReader, history: Arc<Archive>, close_signal: Receiver<()>) -> Self {
+        let finished_heights = history.catalog.list_covered_heights(reader.get_served_accounts());
+        Self { reader, history, close_signal, finished_heights, failure_time: None }
+    }
+
+    pub fn run_steps(mut self) {
+        let mut delay = Duration::ZERO;
+        while self.close_signal.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+            delay = match self.extract_next_heights() {
+                Ok(true) => Duration::ZERO,
+                Ok(false) => POLL_INTERVAL,
+                Err(error) => {
+                    tracing::warn!(%error, "pruning waits until the history of served accounts is copied");
+                    RETRY_INTERVAL
+                }
+            };
+        }
+    }
+
+    /// Returns whether it has made progress.
+    fn extract_next_heights(&mut self) -> Result<bool> {
+        let end_height = self.history.max_height.load(Ordering::SeqCst) + 1;
+        let held = self.reader.list_held_heights();
+        let due = &held & &RangeSet::from_iter(self.finished_heights.gaps(&(1..end_height)));
+        // Pruning leaves the packs of an earlier run alone, so they come last. The operator may delete them.
+        let unpacked = self.reader.exclude_packed_heights(&due);
+        let released_height = unpacked.first().map_or(end_height, |heights| heights.start);
+        self.history.released_height.store(released_height, Ordering::SeqCst);
+        let Some(heights) = unpacked.first().or(due.first()) else { return Ok(false) };
+        let (entry, is_packed) = (self.history.catalog.list_packs(heights.clone()).next(), unpacked.is_empty());
+        let heights = match entry.map(|entry| entry.get_heights()) {
+            // It lacks an account that is served now, and only all its blocks can replace it.
+            Some(outdated) if outdated.start <= heights.start => {
+                let can_replace = held.gaps(&outdated).next().is_none();
+                match can_replace.then(|| self.write_extract(outdated.clone(), true)) {
+                    Some(Err(error)) if !self.is_lost(&error, is_packed) => return Err(error),
+                    _ => outdated,
+                }
+            }
+            next_heights => {
+                let end_height = next_heights
+                    .map_or(heights.end, |next_heights| next_heights.start)
+                    .min(heights.start.next_multiple_of(self.reader.epoch_length) + 1)
+                    .min(heights.start + MAX_HEIGHT_COUNT);
+                match self.write_extract(heights.start..end_height, false) {
+                    Err(error) if self.is_lost(&error, is_packed) => {
+                        tracing::warn!(height = heights.start, %error, "the history of served accounts lacks a block");
+                        heights.start..heights.start + 1
+                    }
+                    result => result?,
+                }
+            }
+        };
+        self.finished_heights.insert(heights);
+        Ok(true)
+    }
+
+    /// Returns whether `error` may show damage, and no block has been readable for [`REPAIR_TIMEOUT`].
+    fn is_lost(&mut self, error: &StorageError, is_packed: bool) -> bool {
+        (error.is_damage() || is_packed)
+            && self.failure_time.get_or_insert_with(Instant::now).elapsed() >= REPAIR_TIMEOUT
+    }
+
+    /// Returns the heights of the new extract, which are only the first of `heights` unless `needs_all_heights`.
+    fn write_extract(&mut self, heights: Range<u64>, needs_all_heights: bool) -> Result<Range<u64>> {
+        let accounts = self.reader.get_served_accounts();
+        let (mut writer, mut votes, mut byte_count) = (None, Vec::new(), 0);
+        let (mut parent_hash, mut last_block) = (Hash::ZERO, (0, Hash::ZERO));
+        for height in heights.clone() {
+            let create_error =
+                |cause| StorageError::Archive(format!("cannot read the block at height {height}: {cause}"));
+            if self.close_signal.try_recv() == Err(TryRecvError::Disconnected) {
+                return Err(create_error("the store is closing"));
+            }
+            let result = self.reader.read_executed_block(height);
+            let (executed, risk) =
+                match result.and_then(|lookup| lookup.into_option().ok_or(create_error("it is gone"))) {
+                    Err(_) if writer.is_some() && !needs_all_heights => break,
+                    result => result?,
+                };
+            let block = &executed.block;
+            let writer = writer.get_or_insert_with(|| {
+                parent_hash = block.parent();
+                PackWriter::new(block.hash(), Some(accounts)).with_all_headers()
+            });
+            writer.add_block(&executed, risk);
+            let miners = block.body().list_rewarded_miners().into_iter();
+            votes.extend(miners.filter(|miner| accounts.contains(miner)).map(|miner| (height, miner)));
+            last_block = (height, block.hash());
+            byte_count += executed.payload.iter().map(|transaction| transaction.encoded_length() as u64).sum::<u64>();
+            if byte_count >= MAX_PACK_BYTES && !needs_all_heights {
+                break;
+            }
+        }
+        self.failure_time = None;
+        let writer = writer.expect("heights is not empty");
+        let (has_plain_transactions, has_late_batches) = (writer.has_plain_transactions, writer.has_late_batches);
+        let EncodedPack { objects, contents } = writer.encode_pack(&[(VOTES_ATTACHMENT.into(), encode(&votes))]);
+        let Archive { bucket, catalog, .. } = &*self.history;
+        let entry = PackEntry {
+            epoch: (heights.start - 1) / self.reader.epoch_length,
+            first_height: heights.start,
+            last_height: last_block.0,
+            parent_hash,
+            last_hash: last_block.1,
+            objects,
+            has_plain_transactions,
+            has_late_batches,
+            extract: Some(objects.into()),
+            served_generation: catalog.served_generation,
+        };
+        let (names, heights) = (entry.list_names(&objects), entry.get_heights());
+        for (name, content) in names.iter().zip(contents) {
+            bucket.write_object(name, content).map_err(|error| create_bucket_error(bucket, name, error))?;
+        }
+        let replaced_entry = catalog.find_pack(heights.start);
+        catalog.insert_pack(entry, self.reader.epoch_length)?;
+        let replaced_names = replaced_entry.iter().flat_map(|entry| entry.list_names(&entry.objects));
+        replaced_names.filter(|name| !names.contains(name)).for_each(|name| drop(bucket.remove_object(&name)));
+        tracing::info!(?heights, "copied the history of served accounts");
+        Ok(heights)
+    }
+}

@@ -1,0 +1,85 @@
+//! The heights that the node has held with any data directory, recorded beside its key. While it lacks one of them, the network
+//! has lost a copy of that block, so no operator may erase another one.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+use crate::{
+    Result, StoreReader,
+    directory::remove_file,
+    record::{read_optional_value_file, write_value_file},
+};
+
+/// The name has the format's version.
+pub const EXPECTED_HEIGHTS_FILE: &str = "held-heights-1";
+/// The file can lack the heights that the store has gained in the last interval.
+const WRITE_INTERVAL: Duration = Duration::from_secs(10);
+
+struct Record {
+    heights: RangeSet<u64>,
+    /// While the store's first intact height does not exceed this, it has all `heights`.
+    max_first_height: u64,
+    has_file: bool,
+    write_time: Option<Instant>,
+}
+
+pub struct ExpectedHeights {
+    path: PathBuf,
+    record: Mutex<Record>,
+}
+
+impl ExpectedHeights {
+    /// A store that `prunes` for good is expected to hold nothing.
+    pub fn open(key_state_directory: PathBuf, prunes: bool) -> Result<Self> {
+        let path = key_state_directory.join(EXPECTED_HEIGHTS_FILE);
+        if prunes {
+            remove_file(&path)?;
+        }
+        let ranges: Option<Vec<_>> = match read_optional_value_file(&path) {
+            Err(error) if error.is_damage() => None,
+            ranges => ranges?,
+        };
+        let (has_file, heights) = (ranges.is_some(), RangeSet::from_iter(ranges.unwrap_or_default()));
+        let max_first_height = heights.first().map_or(u64::MAX, |heights| heights.start);
+        Ok(Self { path, record: Record { heights, max_first_height, has_file, write_time: None }.into() })
+    }
+}
+
+impl StoreReader {
+    /// Returns whether the store may lack a block that this key's node has held. Reads no file.
+    pub fn has_lost_history(&self) -> bool {
+        self.get_first_intact_height() > self.expected_heights.record.lock().max_first_height
+    }
+
+    /// Compares the expected heights with the intact ones, and adds those. Only one thread may call this.
+    pub(crate) fn update_expected_heights(&self) -> Result<()> {
+        let ExpectedHeights { path, record } = &*self.expected_heights;
+        let (first_height, stored_height) = (self.get_first_intact_height(), self.get_stored_height());
+        let mut intact = self.list_intact_heights();
+        intact.insert(first_height..u64::MAX);
+        let has_file = path.try_exists().unwrap_or(true);
+        let mut state = record.lock();
+        // The operator has accepted a loss.
+        if state.has_file && !has_file {
+            (state.heights, state.has_file, state.write_time) = (RangeSet::new(), false, None);
+        }
+        let is_complete = state.heights.iter().all(|heights| intact.gaps(heights).next().is_none());
+        state.max_first_height =
+            state.heights.first().filter(|_| !is_complete).map_or(first_height, |first| first.start);
+        intact.remove(stored_height + 1..u64::MAX);
+        let heights = &state.heights | &intact;
+        if heights == state.heights || state.write_time.is_some_and(|time| time.elapsed() < WRITE_INTERVAL) {
+            return Ok(());
+        }
+        drop(state);
+        write_value_file(path, &Vec::from_iter(heights.iter()))?;
+        let mut state = record.lock();
+        (state.heights, state.has_file, state.write_time) = (heights, true, Some(Instant::now()));
+        Ok(())
+    }
+}
