@@ -168,7 +168,7 @@ impl Context {
         self.find_account_range(&AccountSet::default(), height)
     }
 
-    /// Like [`Self::find_held_range`], for the history of `accounts`. An empty set selects all accounts.
+    /// Like [`Self::find_held_range`], for the history of `accounts`, which may continue below the range. An empty set selects all.
     pub fn find_account_range(&self, accounts: &AccountSet, height: u64) -> Result<RangeInclusive<u64>> {
         let (store, first_height) = (self.backend.store(), self.backend.store().get_first_contiguous_height());
         if height >= first_height {

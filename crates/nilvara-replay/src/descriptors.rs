@@ -2,7 +2,7 @@
 
 use libc::{c_int, c_void, pollfd};
 
-use crate::{get_errno, scheduler::NEVER, turn::Turn};
+use crate::{get_errno, read_faults::should_fail_read, scheduler::NEVER, turn::Turn};
 
 const LOCK_RETRY_NANOSECONDS: u64 = 1_000_000;
 
@@ -47,7 +47,7 @@ intercept! {
 
     fn read(turn, descriptor: c_int, buffer: *mut c_void, length: usize) -> isize {
         wait_until_ready(turn, descriptor, libc::POLLIN);
-        read(descriptor, buffer, length)
+        if should_fail_read(turn, descriptor) { -1 } else { read(descriptor, buffer, length) }
     }
 
     fn recv(turn, descriptor: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize {

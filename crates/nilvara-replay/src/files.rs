@@ -13,6 +13,7 @@ use libc::{c_char, c_int, c_void, off64_t};
 use crate::{
     descriptors::wait_until_ready,
     disk::{EntryChange, count_operation, lock_disk},
+    read_faults::should_fail_lookup,
     scheduler::DISK_DIRECTORY,
     set_errno,
     turn::Turn,
@@ -29,6 +30,10 @@ fn read_status(descriptor: c_int) -> libc::stat {
     let mut status = unsafe { std::mem::zeroed() };
     unsafe { libc::fstat(descriptor, &mut status) };
     status
+}
+
+pub fn is_disk_file(descriptor: c_int) -> bool {
+    read_status(descriptor).st_dev == *DISK_DEVICE
 }
 
 /// Returns how many of `length` bytes can be written without blocking. An `offset` of `None` is the descriptor's own.
@@ -121,7 +126,11 @@ intercept! {
 
     fn open64(turn, path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
         let open_file = || open64(path, flags, mode);
-        if flags & libc::O_CREAT == 0 { open_file() } else { create_entry(turn, path, open_file) }
+        match flags & libc::O_CREAT {
+            0 if should_fail_lookup(turn, path) => -1,
+            0 => open_file(),
+            _ => create_entry(turn, path, open_file),
+        }
     }
 
     fn mkdir(turn, path: *const c_char, mode: libc::mode_t) -> c_int {

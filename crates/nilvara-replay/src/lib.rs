@@ -36,6 +36,7 @@ mod descriptors;
 mod disk;
 mod files;
 mod processes;
+mod read_faults;
 mod scheduler;
 mod sockets;
 mod threads;

@@ -60,6 +60,7 @@ pub struct Scheduler {
     pub port_count: u16,
     pub power_loss_count: u32,
     pub failed_sync_count: u32,
+    pub failed_read_count: u32,
     current_index: usize,
     thread_count: usize,
     threads: [Thread; MAX_THREAD_COUNT],

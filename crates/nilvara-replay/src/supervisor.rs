@@ -95,13 +95,14 @@ pub fn run_simulation(options: &Options) -> Result<ExitCode> {
 
     let scheduler = memory.get_scheduler();
     eprintln!(
-        "seed {}: {:.1} s simulated in {:.1} s, {} switches, {} power losses, {} failed syncs, transcript {:016x}",
+        "seed {}: {:.1} s simulated in {:.1} s, {} switches, {} power losses, {} failed syncs, {} failed reads, transcript {:016x}",
         options.seed,
         scheduler.now as f64 / 1e9,
         start_time.elapsed().as_secs_f64(),
         scheduler.switch_count,
         scheduler.power_loss_count,
         scheduler.failed_sync_count,
+        scheduler.failed_read_count,
         scheduler.transcript_hash
     );
     if let Some(directory) = &options.output_directory {

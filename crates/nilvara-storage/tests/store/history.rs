@@ -233,7 +233,9 @@ fn failed_background_write_stops_the_writer() {
     fixture.commit_heights(&mut store, 1..=1).unwrap();
     fs::remove_dir(fixture.path().join("snapshots")).unwrap();
     store.write_snapshot(fixture.create_metadata(1), std::iter::empty()).unwrap();
-    wait_until(|| matches!(store.commit(), Err(StorageError::Poisoned(cause)) if cause.to_string().contains("snapshot")));
+    wait_until(
+        || matches!(store.commit(), Err(StorageError::Poisoned(cause)) if cause.to_string().contains("snapshot")),
+    );
 }
 
 #[test]

@@ -22,7 +22,7 @@ const MAX_FILE_COUNT: usize = 3;
 
 impl Harness {
     /// Returns up to `MAX_FILE_COUNT` files with adjacent names.
-    fn choose_files(&mut self, directory: &Path) -> Vec<PathBuf> {
+    pub fn choose_files(&mut self, directory: &Path) -> Vec<PathBuf> {
         let entries = WalkDir::new(directory).sort_by_file_name().into_iter().flatten();
         let files = entries.filter(|entry| entry.file_type().is_file() && entry.file_name() != UPGRADE_RECORD);
         let paths = Vec::from_iter(files.map(walkdir::DirEntry::into_path));

@@ -6,10 +6,12 @@ mod disks;
 mod harness;
 mod operations;
 mod parameters;
+mod payers;
 mod queries;
 mod random;
 mod recovery;
 mod scenarios;
+mod storage;
 mod upgrade;
 
 use std::{
@@ -78,7 +80,7 @@ pub struct SuiteOptions {
     /// Runs the nodes with another build of `nilvara`, which must have the same formats.
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
-    /// The build from which the scenarios upgrade and random-upgrade start: a release with block version 3.
+    /// The build from which the upgrade scenarios start: a release with block version 3, or any for random-storage-upgrade.
     #[arg(long, value_name = "FILE")]
     release_binary: Option<PathBuf>,
     /// Passes `--account-workers N` to the load. Default: 16 in the scenario account-operations, and 0 in the others.
@@ -113,7 +115,7 @@ pub async fn run_fault_suite(
     let is_possible = |scenario: &&Scenario| !scenario.is_upgrade() || options.release_binary.is_some();
     ensure!(
         options.scenarios.iter().all(|scenario| is_possible(&scenario)),
-        "the scenario upgrade needs --release-binary, and so does random-upgrade"
+        "the scenario upgrade needs --release-binary, and so do random-upgrade and random-storage-upgrade"
     );
     let scenarios = if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios };
     for &scenario in scenarios.iter().filter(is_possible) {
@@ -135,7 +137,10 @@ fn build_devnet_options(options: &SuiteOptions, scenario: Scenario, directory: &
     if scenario.has_short_epochs() {
         devnet.parameter_overrides.extend(SHORT_EPOCH_PARAMETERS.map(parse_assignment));
     }
-    if matches!(scenario, Scenario::RandomOperations | Scenario::RandomUpgrade) {
+    if matches!(
+        scenario,
+        Scenario::RandomOperations | Scenario::RandomUpgrade | Scenario::RandomStorage | Scenario::RandomStorageUpgrade
+    ) {
         devnet.parameter_overrides.extend(OPERATION_PARAMETERS.map(parse_assignment));
     }
     if scenario == Scenario::Pruning {

@@ -49,9 +49,9 @@ const STEPS: [(Step, u32); 7] = [
     (Step::KeyReplacement, 1),
 ];
 
-struct Operator<'a> {
-    harness: &'a mut Harness,
-    checker: &'a QueryChecker,
+pub(super) struct Operator<'a> {
+    pub harness: &'a mut Harness,
+    pub checker: &'a QueryChecker,
 }
 
 pub(super) async fn run_random_operations(harness: &mut Harness, rate: f64) -> Result<()> {
@@ -90,7 +90,7 @@ impl Operator<'_> {
         random::run_last_scenario(self.harness, rate).await
     }
 
-    async fn wait_until_ready(&mut self) -> Result<()> {
+    pub async fn wait_until_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + 2 * RECOVERY_TIMEOUT;
         for node in self.harness.list_nodes() {
             while self.checker.read_ready_height(node).await?.is_none() {
@@ -116,7 +116,7 @@ impl Operator<'_> {
         let nodes = self.harness.list_nodes();
         self.harness.kill_nodes(&nodes)?;
         for &node in &nodes {
-            let (random, is_pruning) = (&mut self.harness.random, self.checker.pruning_node == Some(node));
+            let (random, is_pruning) = (&mut self.harness.random, self.checker.may_prune(node));
             let storage = nilvara_config::StorageConfig {
                 segment_bytes: Some(1 << random.random_range(17..22)),
                 certificate_heights: Some(1 << random.random_range(4..11)),
@@ -184,11 +184,15 @@ impl Operator<'_> {
         self.harness.end_network_faults()
     }
 
-    async fn restart_with_damage(&mut self, node: usize) -> Result<()> {
+    pub async fn restart_with_damage(&mut self, node: usize) -> Result<()> {
         self.harness.kill_nodes(&[node])?;
         for _ in 0..self.harness.random.random_range(1..=3) {
             self.harness.damage_files(node)?;
         }
+        self.restart_repeatedly(node).await
+    }
+
+    pub async fn restart_repeatedly(&mut self, node: usize) -> Result<()> {
         for _ in 1..MAX_START_COUNT {
             match self.harness.restart_nodes(&[node], &[]).await {
                 Err(_) if self.harness.devnet.take_exited_nodes().iter().map(|exit| exit.0).eq([node]) => {}

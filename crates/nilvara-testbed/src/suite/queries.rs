@@ -3,7 +3,7 @@
 //! Each question has one answer. A node may postpone it, but only a pruning node may refuse it permanently.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
     time::{Duration, Instant},
 };
@@ -59,7 +59,7 @@ pub(super) struct QueryChecker {
     clients: Vec<NodeClient>,
     network_id: NetworkId,
     epoch_length: u64,
-    pub pruning_node: Option<usize>,
+    pruning_nodes: Mutex<BTreeSet<usize>>,
     /// By height, when a status first had it as the highest final one.
     final_times: Mutex<BTreeMap<u64, Instant>>,
     /// The first answer, and its node.
@@ -77,10 +77,23 @@ impl QueryChecker {
             clients,
             network_id,
             epoch_length,
-            pruning_node,
+            pruning_nodes: BTreeSet::from_iter(pruning_node).into(),
             final_times: Mutex::default(),
             answers: Mutex::default(),
         }
+    }
+
+    pub fn may_prune(&self, node: usize) -> bool {
+        self.pruning_nodes.lock().contains(&node)
+    }
+
+    pub fn set_pruning(&self, node: usize, may_prune: bool) {
+        let mut nodes = self.pruning_nodes.lock();
+        if may_prune {
+            nodes.insert(node)
+        } else {
+            nodes.remove(&node)
+        };
     }
 
     /// Returns the highest height that was reported final at least `age` ago.
@@ -129,7 +142,7 @@ impl QueryChecker {
         let Ok(status) = self.clients[node].check_readiness().await else { return Ok(None) };
         let first_height = status.first_stored_height;
         ensure!(
-            first_height <= 1 || self.pruning_node == Some(node),
+            first_height <= 1 || self.may_prune(node),
             "node {node} is ready without the blocks below height {first_height}"
         );
         Ok(Some(status.final_height))
@@ -158,7 +171,7 @@ impl QueryChecker {
             heights.clone().step_by(self.epoch_length as usize).map(|height| (Route::Checkpoint, height));
         for (route, height) in heights.map(|height| (Route::BlockTransactions, height)).chain(epoch_queries) {
             let query = Query { route, height, index: 0 };
-            for node in (0..self.clients.len()).filter(|&node| self.pruning_node != Some(node)) {
+            for node in (0..self.clients.len()).filter(|&node| !self.may_prune(node)) {
                 let deadline = Instant::now() + RECOVERY_TIMEOUT;
                 let answer = loop {
                     match self.send_query(node, query, None).await {
@@ -179,7 +192,7 @@ impl QueryChecker {
             Err(error) => error,
         };
         let is_allowed = match error.get_code() {
-            Some(ErrorCode::HistoryUnavailable) => self.pruning_node == Some(node),
+            Some(ErrorCode::HistoryUnavailable) => self.may_prune(node),
             // They are retryable only after a change of the account.
             Some(ErrorCode::UnfundedFee | ErrorCode::UnauthorizedSigner) => false,
             _ => error.is_retryable(),

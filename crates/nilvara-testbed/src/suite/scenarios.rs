@@ -15,7 +15,7 @@ use super::{
     clock::ClockShim,
     disks,
     harness::{Harness, RECOVERY_TIMEOUT},
-    operations, parameters, random, recovery, upgrade,
+    operations, parameters, random, recovery, storage, upgrade,
 };
 use crate::Fault;
 
@@ -61,6 +61,8 @@ pub enum Scenario {
     Random,
     RandomOperations,
     RandomUpgrade,
+    RandomStorage,
+    RandomStorageUpgrade,
 }
 
 impl fmt::Display for Scenario {
@@ -92,7 +94,7 @@ impl Scenario {
     }
 
     pub(super) fn is_upgrade(self) -> bool {
-        matches!(self, Self::Upgrade | Self::RandomUpgrade)
+        matches!(self, Self::Upgrade | Self::RandomUpgrade | Self::RandomStorageUpgrade)
     }
 
     /// Returns the smallest network that can be divided as the scenario requires.
@@ -114,7 +116,9 @@ impl Scenario {
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
             | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations
             | Recovery | RecoveryInterrupted | RecoveryOldDisks | ParameterChange | VoteRate | BlockVersion
-            | Upgrade | Random | RandomOperations | RandomUpgrade => Some("returns_after_outage"),
+            | Upgrade | Random | RandomOperations | RandomUpgrade | RandomStorage | RandomStorageUpgrade => {
+                Some("returns_after_outage")
+            }
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -177,6 +181,11 @@ impl Scenario {
             Self::RandomUpgrade => {
                 upgrade::replace_release_randomly(harness).await?;
                 operations::run_random_operations(harness, rate).await
+            }
+            Self::RandomStorage => storage::run_random_storage(harness).await,
+            Self::RandomStorageUpgrade => {
+                upgrade::replace_release_at_once(harness).await?;
+                storage::run_random_storage(harness).await
             }
             Self::AccountOperations => {
                 for scenario in [Self::PartitionFlapping, Self::KillAll, Self::OldDisk] {

@@ -65,6 +65,14 @@ pub(super) async fn replace_release_randomly(harness: &mut Harness) -> Result<()
     harness.expect_block_version(&harness.list_nodes(), LEDGER_TIME_BLOCK_VERSION).await
 }
 
+pub(super) async fn replace_release_at_once(harness: &mut Harness) -> Result<()> {
+    let nodes = harness.list_nodes();
+    harness.expect_progress(&nodes, 2 * EPOCH_DURATION).await?;
+    let start_time = Instant::now();
+    harness.replace_build(&nodes, "node").await?;
+    harness.expect_recovery(start_time).await
+}
+
 /// All nodes but one get a test version and approve it. That one exits when the version starts, and continues once it has it.
 pub(super) async fn activate_block_version(harness: &mut Harness, node_count: usize) -> Result<()> {
     const SUBCOMMAND: &str = "next-version-node";
