@@ -40,6 +40,8 @@ pub(crate) struct ReportContext<'a> {
     pub position: Position,
     /// [`TableBounds::mined_share`] of the current table.
     pub mined_share: u32,
+    /// [`crate::RecoveryPromise::is_incomplete`].
+    pub is_promise_incomplete: bool,
 }
 
 impl ReportContext<'_> {
@@ -172,14 +174,26 @@ impl LocalSigner {
         }
         let ((weight, share), table) = (self.count_reports(context), context.chain.table());
         let is_unmet = weight as f64 <= share * table.compute_total_weight() as f64;
-        (is_unmet && is_reduced_quorum(weight, table)).then_some(share)
+        let promise_share = self.may_have_lost_recovery(context, weight).then_some(2.0 / 3.0);
+        let shares = is_unmet.then_some(share).into_iter().chain(promise_share);
+        shares.reduce(f64::max).filter(|_| is_reduced_quorum(weight, table))
+    }
+
+    /// Rule G8. Returns whether the signers that are not among the reporters of `weight` may have completed a recovery that
+    /// this key has forgotten. Its honest approvers have over a third of the weight, and give no trusted report.
+    fn may_have_lost_recovery(&self, context: &ReportContext, weight: u128) -> bool {
+        context.is_promise_incomplete
+            && !self.rules.state().is_trusted
+            && 3 * weight < 2 * context.chain.table().compute_total_weight()
     }
 
     /// Rule R2.
     pub fn can_resume(&self, context: &ReportContext) -> bool {
-        !self.rules.is_resumed()
-            && context.position >= self.rules.get_report_position()
-            && self.is_sufficient(context, self.count_reports(context))
+        if self.rules.is_resumed() || context.position < self.rules.get_report_position() {
+            return false;
+        }
+        let reports @ (weight, _) = self.count_reports(context);
+        self.is_sufficient(context, reports) && !self.may_have_lost_recovery(context, weight)
     }
 
     pub fn is_next_height_locked(&self, chain: &LocalChain) -> bool {

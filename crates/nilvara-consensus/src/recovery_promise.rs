@@ -31,6 +31,9 @@ pub struct RecoveryPromise {
     /// The approvals that may still complete a certificate.
     pub approvals: Vec<RecoveryProposal>,
     pub abandoned_hashes: BTreeSet<Hash>,
+    /// Whether the key may have promised more, because its files were lost or copied. A trusted disk ends that.
+    #[borsh(skip)]
+    pub is_incomplete: bool,
 }
 
 impl RecoveryPromise {

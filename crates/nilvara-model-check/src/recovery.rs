@@ -29,7 +29,7 @@ pub struct RecoveryModel {
     /// Whether signer 0 can return from a copy of its disk, once.
     pub has_restore: bool,
     /// Whether the operators truly confirm the loss of the signers that never begin. Those return and sign at any time.
-    /// Signer 0 is restored only after its approval, with its `key-state`.
+    /// Signer 0 is restored only after its approval, with or without its `key-state`.
     pub is_confirmed: bool,
     pub weakening: Option<RecoveryWeakening>,
 }
@@ -53,7 +53,7 @@ pub enum RecoveryWeakening {
     FalseConfirmation,
     /// G6: a base at a boundary needs the weight only in the epoch that it closes.
     OneTable,
-    /// G8: a restored disk forgets the key's approval.
+    /// G8: a key that has lost its approval resumes on reports of 60%.
     LostPromise,
 }
 
@@ -75,7 +75,7 @@ pub enum Step {
     Abort { signer: usize },
     Approve { signer: usize, proposal: usize },
     Follow { signer: usize, proposal: usize },
-    Restore { is_empty: bool },
+    Restore { is_empty: bool, has_promise: bool },
     Report { reporter: usize },
     Resume { block: u8 },
 }
@@ -352,16 +352,16 @@ impl RecoveryModel {
     fn add_restore_steps(&self, state: &State, steps: &mut Vec<(Step, Option<State>)>) {
         let Some((reporters, highest_report)) = state.reports else {
             let has_approved = state.proposals.iter().any(|proposal| proposal.approvers & 1 != 0);
-            for is_empty in [false, true].into_iter().filter(|_| has_approved || !self.is_confirmed) {
+            // A recovery without a confirmation is safe even if the key has lost its `key-state`.
+            let cases = [(false, false), (true, false), (false, true), (true, true)].into_iter();
+            for (is_empty, has_promise) in cases.filter(|case| if self.is_confirmed { has_approved } else { !case.1 }) {
                 let mut next = State { reports: Some(Default::default()), ..state.clone() };
                 let node = &mut next.nodes[0];
                 node.rules = SigningRules::new(Some(*node.rules.state()).filter(|_| !is_empty), false);
-                // A recovery without a confirmation is safe even if the key has lost its `key-state`.
-                let has_promise = self.is_confirmed && !self.is_weakened(RecoveryWeakening::LostPromise);
                 (node.context, node.pledge, node.has_approval) = (Context::default(), None, has_promise);
                 node.rules.set_stopped(has_promise);
                 node.first_nonce = node.begin_count + 1;
-                steps.push((Step::Restore { is_empty }, Some(next)));
+                steps.push((Step::Restore { is_empty, has_promise }, Some(next)));
             }
             return;
         };
@@ -377,7 +377,11 @@ impl RecoveryModel {
             steps.push((Step::Report { reporter }, is_trusted.then(|| State { reports, ..state.clone() })));
         }
         let [weight, faulty_weight, total_weight] = self.sum_weights(state, context, reporters);
-        let has_reports = 5 * weight >= 3 * total_weight && 3 * weight > total_weight + 3 * faulty_weight;
+        let needs_two_thirds =
+            self.is_confirmed && !state.nodes[0].has_approval && !self.is_weakened(RecoveryWeakening::LostPromise);
+        let has_reports = 5 * weight >= 3 * total_weight
+            && 3 * weight > total_weight + 3 * faulty_weight
+            && (!needs_two_thirds || 3 * weight >= 2 * total_weight);
         for block in state.list_blocks(context).filter(|_| has_reports) {
             let (mut next, height) = (state.clone(), state.get_block(block).height);
             next.nodes[0].rules.resume_signing(height, self.get_end_height(context));

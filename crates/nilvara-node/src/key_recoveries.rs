@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use nilvara_consensus::RecoveryPromise;
-use nilvara_storage::{get_key_state_path, read_optional_value_file, write_value_file};
-use nilvara_types::{ConfirmedRecoveries, Hash, NetworkId, PublicKey};
+use nilvara_storage::{get_key_state_path, has_seal, read_optional_value_file, write_seal, write_value_file};
+use nilvara_types::{ConfirmedRecoveries, Domain, Hash, NetworkId, PublicKey};
 
 /// The default has no files, and stores nothing.
 #[derive(Default)]
@@ -23,6 +23,30 @@ struct KeyPaths {
     promise_file: PathBuf,
     /// Has one empty file per hash.
     confirmation_directory: PathBuf,
+}
+
+impl KeyPaths {
+    /// The seal shows that `promise_file` is neither missing nor from a backup.
+    fn get_seal_file(&self) -> PathBuf {
+        self.promise_file.with_extension("recovery-seal-1")
+    }
+
+    fn read_promise(&self) -> Result<RecoveryPromise> {
+        let promise: RecoveryPromise = read_optional_value_file(&self.promise_file)?.unwrap_or_default();
+        Ok(RecoveryPromise { is_incomplete: !has_seal(&self.get_seal_file(), compute_hash(&promise))?, ..promise })
+    }
+
+    fn write_promise(&self, promise: &RecoveryPromise) -> Result<()> {
+        self.promise_file.parent().map(std::fs::create_dir_all).transpose()?;
+        if self.promise_file.exists() || compute_hash(promise) != compute_hash(&RecoveryPromise::default()) {
+            write_value_file(&self.promise_file, promise)?;
+        }
+        Ok(write_seal(&self.get_seal_file(), if promise.is_incomplete { Hash::ZERO } else { compute_hash(promise) })?)
+    }
+}
+
+fn compute_hash(promise: &RecoveryPromise) -> Hash {
+    Hash::compute(Domain::RecoveryProposal, promise)
 }
 
 fn read_hashes(directory: &Path) -> Result<ConfirmedRecoveries> {
@@ -48,15 +72,14 @@ impl KeyRecoveries {
             promise_file: get_key_state_path(directory, &key, network_id).with_extension("recovery-promise-1"),
             confirmation_directory: directory.join(format!("{key}.confirmed-recoveries")),
         }));
-        let read_files = |paths: &KeyPaths| -> Result<(Option<RecoveryPromise>, _)> {
-            Ok((read_optional_value_file(&paths.promise_file)?, read_hashes(&paths.confirmation_directory)?))
-        };
+        let read_files =
+            |paths: &KeyPaths| anyhow::Ok((paths.read_promise()?, read_hashes(&paths.confirmation_directory)?));
         let (promise, confirmed_hashes) = read_files(&paths[0])?;
-        let (previous_promise, previous_hashes) = paths.get(1).map(read_files).transpose()?.unwrap_or_default();
-        let inherited_promise = previous_promise.filter(|_| promise.is_none());
-        let mut recoveries = Self { paths, promise: promise.unwrap_or_default(), confirmed_hashes };
+        let (previous_promise, previous_hashes) = paths.get(1).map(read_files).transpose()?.unzip();
+        let inherited_promise = previous_promise.filter(|_| !paths[0].promise_file.exists());
+        let mut recoveries = Self { paths, promise, confirmed_hashes };
         inherited_promise.into_iter().try_for_each(|promise| recoveries.store_promise(promise))?;
-        previous_hashes.into_iter().try_for_each(|hash| recoveries.store_confirmation(hash))?;
+        previous_hashes.into_iter().flatten().try_for_each(|hash| recoveries.store_confirmation(hash))?;
         Ok(recoveries)
     }
 
@@ -74,10 +97,7 @@ impl KeyRecoveries {
 
     /// Is durable when it returns.
     pub fn store_promise(&mut self, promise: RecoveryPromise) -> Result<()> {
-        for KeyPaths { promise_file, .. } in self.paths.iter().filter(|_| promise != self.promise) {
-            promise_file.parent().map(std::fs::create_dir_all).transpose()?;
-            write_value_file(promise_file, &promise)?;
-        }
+        self.paths.iter().filter(|_| promise != self.promise).try_for_each(|paths| paths.write_promise(&promise))?;
         self.promise = promise;
         Ok(())
     }
@@ -105,5 +125,35 @@ mod tests {
             let new_key = open_keys(indexes);
             assert_eq!((&new_key.promise, new_key.confirmed_hashes), (&promise, [Hash([7; 32])].into()));
         }
+    }
+
+    #[test]
+    fn a_missing_or_restored_promise_is_incomplete_until_the_engine_completes_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_key = |name: &str| {
+            KeyRecoveries::open([(PublicKey([1; 32]), &directory.path().join(name))], NetworkId::default()).unwrap()
+        };
+        let back_up_files = |name: &str, is_link: bool| {
+            std::fs::create_dir(directory.path().join(name)).unwrap();
+            for entry in directory.path().join("original").read_dir().unwrap().map(Result::unwrap) {
+                let path = directory.path().join(name).join(entry.file_name());
+                let copy_file = || std::fs::copy(entry.path(), &path).map(drop);
+                if is_link { std::fs::hard_link(entry.path(), &path) } else { copy_file() }.unwrap();
+            }
+        };
+        let mut promise = open_key("original").promise;
+        for (index, is_incomplete) in (0..).zip([true, false]) {
+            assert!(open_key("original").promise.is_incomplete);
+            promise.abandoned_hashes.insert(Hash([index; 32]));
+            promise.is_incomplete = is_incomplete;
+            open_key("original").store_promise(promise.clone()).unwrap();
+        }
+        back_up_files("copy", false);
+        back_up_files("link", true);
+        assert!(open_key("copy").promise.is_incomplete);
+        promise.approvals.push(RecoveryProposal::default());
+        open_key("original").store_promise(promise.clone()).unwrap();
+        assert_eq!(open_key("original").promise, promise);
+        assert!(open_key("link").promise.is_incomplete);
     }
 }

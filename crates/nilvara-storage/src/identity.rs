@@ -13,7 +13,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Hash, NetworkId, PublicKey};
+use nilvara_types::{Hash, NetworkId, PublicKey, encode};
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 
 use crate::{
@@ -64,6 +64,20 @@ fn read_generation(file: &File) -> io::Result<usize> {
 /// Deletes a marker, and empties it so that no hard link keeps it valid.
 pub fn erase_marker(path: &Path) -> Result<()> {
     File::create(path).and_then(|file| file.sync_all()).and_then(|()| fs::remove_file(path)).with_path(path)
+}
+
+/// Durably writes a file that states `hash`, and that no copy can replace. A hard link gets the new content too.
+pub fn write_seal(path: &Path, hash: Hash) -> Result<()> {
+    let file = File::create(path).with_path(path)?;
+    let content = encode(&(FileIdentity::read_birth(path)?, hash));
+    file.write_all_at(&content, 0).and_then(|()| file.sync_all()).with_path(path)?;
+    path.parent().map_or(Ok(()), sync_path)
+}
+
+/// Returns whether `path` is the original file into which [`write_seal`] has written `hash`.
+pub fn has_seal(path: &Path, hash: Hash) -> Result<bool> {
+    Ok(path.try_exists().with_path(path)?
+        && fs::read(path).with_path(path)? == encode(&(FileIdentity::read_birth(path)?, hash)))
 }
 
 /// The marker that a log expects.

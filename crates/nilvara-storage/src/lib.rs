@@ -77,7 +77,7 @@ pub use error::{Result, StorageError, is_data_loss};
 pub use expected_heights::EXPECTED_HEIGHTS_FILE;
 pub use fetched::FetchedWriter;
 pub use first_start::initialize_signing_state;
-pub use identity::get_key_state_path;
+pub use identity::{get_key_state_path, has_seal, write_seal};
 pub use model::*;
 pub use nilvara_types::SnapshotMetadata;
 pub use node_records::NodeRecord;

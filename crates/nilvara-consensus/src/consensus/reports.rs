@@ -164,6 +164,7 @@ impl Consensus {
             chain: &self.chain,
             position: self.get_signing_position(),
             mined_share: self.finality.get_table_bounds().mined_share,
+            is_promise_incomplete: self.recovery.is_promise_incomplete(),
         }
     }
 

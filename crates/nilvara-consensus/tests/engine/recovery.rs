@@ -94,6 +94,12 @@ impl Cluster {
         self.options.recovery_promise = RecoveryPromise::default();
     }
 
+    /// Restarts a node from `copy`, on a machine that lacks what its driver has stored with the key.
+    fn restore_node_without_promise(&mut self, index: usize, copy: Disk) {
+        self.nodes[index].promise = Some(RecoveryPromise { is_incomplete: true, ..RecoveryPromise::default() });
+        self.restore_node(index, copy);
+    }
+
     fn lose_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             (self.nodes[index].is_paused, self.nodes[index].side) = (true, 9);
@@ -606,11 +612,22 @@ fn a_survivor_without_its_promise_signs_nothing_with_the_returning_signers() {
     let backup = cluster.nodes[0].disk.clone();
     let base_height = cluster.recover_network(&[0, 1], 4).base_height;
     cluster.lose_nodes([1]);
-    cluster.restart_node(0, Some(backup));
+    cluster.restore_node_without_promise(0, backup);
     cluster.return_nodes(2..5);
     cluster.run_steps(8 * 20);
-    let final_height = cluster.get_status(0).final_height;
-    assert!(final_height <= base_height, "known issue: the replaced signers have finalized height {final_height}");
+    let status = cluster.get_status(0);
+    assert!(status.final_height <= base_height && cluster.get_status(2).committed_height <= base_height, "{status:?}");
+    assert_eq!(status.signing.required_report_share, Some(2.0 / 3.0));
+}
+
+#[test]
+fn a_key_without_its_promise_resumes_once_the_reports_exclude_a_recovery() {
+    let mut cluster = start_cluster(5, 1_024);
+    let backups = [0, 1].map(|index| cluster.nodes[index].disk.clone());
+    cluster.restore_node_without_promise(0, backups[0].clone());
+    cluster.restart_node(1, Some(backups[1].clone()));
+    cluster.expect_finality(&[0, 1, 2], 8);
+    assert_eq!(cluster.nodes[0].promise, Some(RecoveryPromise::default()));
 }
 
 #[test]

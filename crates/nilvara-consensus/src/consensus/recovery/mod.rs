@@ -124,6 +124,10 @@ impl Recovery {
         }
     }
 
+    pub fn is_promise_incomplete(&self) -> bool {
+        self.promise.is_incomplete
+    }
+
     fn find_missing_hash(&self) -> Option<Hash> {
         self.promise.find_missing_hash(&self.chain)
     }
@@ -243,6 +247,7 @@ impl Consensus {
 
     /// Must precede each write of the signing state, so that no signature leaves before the promise is durable.
     pub(super) fn store_recovery_promise(&mut self) {
+        self.recovery.promise.is_incomplete &= !self.signer.rules.state().is_trusted;
         if self.options.recovery_promise != self.recovery.promise {
             self.options.recovery_promise = self.recovery.promise.clone();
             self.effects.push(Effect::StorePromise(self.recovery.promise.clone().into()));
