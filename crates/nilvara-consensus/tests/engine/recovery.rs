@@ -572,7 +572,6 @@ fn the_report_of_a_key_that_has_left_the_table_is_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_recovery_after_lost_work_requires_an_attainable_share_of_the_commits() {
     let parameters = Parameters { window_epochs: 2, epoch_length: 80, ..crate::signer_bound::create_parameters() };
     let mut cluster = Cluster::with_weights(&[1, 1, 1, 1, 0, 0], parameters);
@@ -582,7 +581,10 @@ fn a_recovery_after_lost_work_requires_an_attainable_share_of_the_commits() {
     cluster.run_seconds(8.0);
     let proposal = cluster.begin_recovery(&[0, 1, 2, 4, 5]);
     let required_share = proposal.bounds.get_intersection_share();
-    assert!(required_share < 1.0, "known issue: a commit after the recovery needs a share of {required_share}");
+    assert!(required_share < 1.0, "a commit after the recovery needs a share of {required_share}");
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 12);
+    cluster.recover_network(&[0, 1, 2, 4, 5], 4);
+    assert!(cluster.get_status(0).final_height < proposal.base_height.next_multiple_of(80));
 }
 
 #[test]

@@ -258,7 +258,9 @@ impl Consensus {
         let highest = self.list_certified_blocks().max_by_key(|block| (block.height(), block.hash()));
         let base = self.cut_at_boundary(highest.expect("the committed block is certified"));
         let derive_proposal = |needs_confirmation| self.derive_proposal(base, &reporters, needs_confirmation);
-        derive_proposal(false).or_else(|| derive_proposal(true)).ok_or(RecoveryWait::InsufficientWeight)
+        // Without a confirmation, the attacker's share of the reporters can be so high that no commit would be final.
+        let automatic = derive_proposal(false).filter(|proposal| proposal.bounds.get_intersection_share() < 1.0);
+        automatic.or_else(|| derive_proposal(true)).ok_or(RecoveryWait::InsufficientWeight)
     }
 
     pub(super) fn update_own_proposal(&mut self) {
