@@ -15,7 +15,7 @@ const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
 /// A request of a smaller signer costs proportionally more, so that splitting a key gains no requests. Such a signer can also
 /// pay like a key without weight.
-pub(crate) const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
+const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
 /// The mean number of votes per second, of all miners, that earn their key a credit. Each answer enlarges all heartbeats.
 const CREDIT_RATE: f64 = 16.0;
 const MAX_CREDIT_COUNT: usize = 1_024;
@@ -64,7 +64,7 @@ pub(crate) struct Reporter {
     timing: Timing,
     budgets: HashMap<Requester, Budget>,
     recent_requests: VecDeque<(u64, PublicKey)>,
-    /// A credit pays for the next request of a key with little or no weight. A flood can exhaust the budgets of honest relays.
+    /// A credit pays for the next request of its key. Restarts can exhaust its own budget, and a flood those of honest relays.
     credited_keys: VecDeque<PublicKey>,
     /// Each key's latest request. Heartbeats repeat an answer for `Δ`, because a later one can overtake it.
     open_requests: BTreeMap<PublicKey, OpenRequest>,
@@ -110,8 +110,8 @@ impl Reporter {
     }
 
     /// A replay of an old request must not spend the credit.
-    fn uses_credit(&self, now: Now, request: &ReportRequest, weight_share: f64) -> bool {
-        weight_share < MIN_FULL_RATE_SHARE && !self.is_stale(now, request) && self.has_credit(&request.key)
+    fn uses_credit(&self, now: Now, request: &ReportRequest) -> bool {
+        !self.is_stale(now, request) && self.has_credit(&request.key)
     }
 
     fn is_stale(&self, now: Now, request: &ReportRequest) -> bool {
@@ -168,8 +168,7 @@ impl Reporter {
     }
 
     pub fn is_useful(&self, now: Now, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
-        (self.uses_credit(now, request, weight_share)
-            || self.charge_request(now, source, request, weight_share).is_some())
+        (self.uses_credit(now, request) || self.charge_request(now, source, request, weight_share).is_some())
             && !self.recent_requests.contains(&(request.nonce, request.key))
     }
 
@@ -178,7 +177,7 @@ impl Reporter {
         if !self.is_useful(now, source, request, weight_share) {
             return false;
         }
-        let is_credited = self.uses_credit(now, request, weight_share);
+        let is_credited = self.uses_credit(now, request);
         if is_credited {
             self.remove_credits(&request.key);
         } else {

@@ -11,7 +11,6 @@ use super::Consensus;
 use crate::{
     LOCAL_PEER, Round,
     local_signer::ReportContext,
-    reporter::MIN_FULL_RATE_SHARE,
     restart::{is_reduced_quorum, sum_reporting_weight},
     signing::Term,
 };
@@ -151,7 +150,6 @@ impl Consensus {
     /// Returns whether the node must mine a vote that pays for its next request.
     pub(super) fn needs_request_credit(&self) -> bool {
         !self.signer.rules.is_resumed()
-            && self.chain.get_weight_share(&self.key) < MIN_FULL_RATE_SHARE
             && self.signer.report_collector.lacks_answers(self.table())
             && !self.signer.reporter.has_credit(&self.miner)
     }

@@ -28,7 +28,6 @@ fn restored_disks_never_resume_by_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_signer_resumes_as_quickly_after_many_restarts_as_after_the_first() {
     let mut cluster = Cluster::new(4);
     cluster.run_seconds(8.0);
@@ -44,7 +43,7 @@ fn a_signer_resumes_as_quickly_after_many_restarts_as_after_the_first() {
     };
     let seconds = Vec::from_iter((0..22).map(measure_restart_seconds));
     assert!(seconds[..10].iter().all(|seconds| *seconds <= 6), "{seconds:?}");
-    assert!(seconds.iter().all(|seconds| *seconds <= 12), "known issue: the restarts have taken {seconds:?} s");
+    assert!(seconds.iter().all(|seconds| *seconds <= 12), "the restarts have taken {seconds:?} s");
 }
 
 #[test]
