@@ -161,8 +161,6 @@ pub struct EngineOptions {
     pub recovery_promise: crate::RecoveryPromise,
     /// For the simulator. A node has no setting for it.
     pub variant: Option<Variant>,
-    /// Replaces `BLOCK_VERSION` in a network's first block. For the simulator, whose seeded schedules depend on the block hashes.
-    pub first_block_version: Option<u8>,
 }
 
 impl EngineOptions {

@@ -1,7 +1,7 @@
 //! Decides which block miners vote on, and which votes this node's blocks carry (rules C1 to C4 and C7).
 
 use foldhash::HashSet;
-use nilvara_types::{BlockBody, Hash, MIN_ENGINE_BLOCK_VERSION, Phase};
+use nilvara_types::{BLOCK_VERSION, BlockBody, Hash, MIN_ENGINE_BLOCK_VERSION, Phase};
 
 use super::Consensus;
 use crate::{Effect, MiningJob, TreeBlock, Variant, chain::BlockDraft};
@@ -51,7 +51,6 @@ impl Consensus {
         if parent.block.height() > 0 {
             return Some(draft);
         }
-        let version = self.options.first_block_version.unwrap_or(nilvara_types::BLOCK_VERSION);
-        BlockDraft::from_versioned_body(&self.genesis, &parent.state, version, draft.body().clone()).ok()
+        BlockDraft::from_versioned_body(&self.genesis, &parent.state, BLOCK_VERSION, draft.body().clone()).ok()
     }
 }

@@ -144,7 +144,6 @@ impl Cluster {
             is_disk_trusted: disk.is_trusted,
             is_key_in_use: false,
             options: EngineOptions {
-                first_block_version: Some(nilvara_types::LEDGER_TIME_BLOCK_VERSION),
                 variant: self.options.variant,
                 finality_level: self.options.finality_level,
                 ..Default::default()
