@@ -28,6 +28,9 @@ pub(crate) struct Timing {
     pub expired_block_delay: Duration,
     /// A smaller change between the two clocks is an error of reading them.
     pub min_clock_step: Duration,
+    /// A node follows a forward step of over `Δ` only after this time (rule T5). Peers hold a signed reading until the next
+    /// heartbeat arrives, so the errors of clocks that are wrong in turn would otherwise add up.
+    pub forward_step_delay: Duration,
     pub heartbeat_interval: Duration,
     /// The shortest time between two heartbeats of one signer.
     pub min_heartbeat_interval: Duration,
@@ -73,6 +76,7 @@ impl Timing {
             vote_expiry_timeout: stall_timeout + 2 * delay_bound,
             expired_block_delay: 6 * delay_bound,
             min_clock_step: (delay_bound / 32).max(Duration::from_millis(10)),
+            forward_step_delay: 3 * delay_bound,
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
             report_timeout: delay_bound * 5 / 2,

@@ -77,6 +77,8 @@ pub struct Consensus {
     now: Now,
     /// [`Now::get_origin_ms`] after the latest step of the wall clock.
     clock_origin_ms: i128,
+    /// Since when the wall clock has been over `Δ` ahead of `clock_origin_ms`.
+    forward_step_time: Option<Duration>,
     /// The time of the next poll, and of the next run of the periodic tasks.
     deadline: Duration,
     next_tick_time: Duration,
@@ -178,6 +180,7 @@ impl Consensus {
             start: now,
             now,
             clock_origin_ms: now.get_origin_ms(),
+            forward_step_time: None,
             deadline: time,
             next_tick_time: time,
             effects: Vec::new(),
@@ -281,8 +284,11 @@ impl Consensus {
     /// Takes the driver's clocks. The delay monitors, here and at the peers, must learn of a step of the wall clock.
     fn set_time(&mut self, now: Now) {
         let step_ms = now.get_origin_ms() - self.clock_origin_ms;
-        if step_ms.unsigned_abs() > self.timing.min_clock_step.as_millis() {
-            self.clock_origin_ms += step_ms;
+        let is_far_ahead = step_ms > self.timing.delay_bound.as_millis() as i128;
+        self.forward_step_time = is_far_ahead.then(|| self.forward_step_time.unwrap_or(now.monotonic));
+        let is_due = self.forward_step_time.is_none_or(|time| now.monotonic >= time + self.timing.forward_step_delay);
+        if is_due && step_ms.unsigned_abs() > self.timing.min_clock_step.as_millis() {
+            (self.clock_origin_ms, self.forward_step_time) = (now.get_origin_ms(), None);
             self.signer.reporter.record_clock_step(step_ms);
             self.monitor.record_own_clock_step(step_ms);
         }
