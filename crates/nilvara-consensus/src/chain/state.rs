@@ -353,8 +353,8 @@ impl ChainState {
     }
 
     /// Returns whether `key` is in the table, or may enter the next one.
-    pub fn has_weight_or_new_work(&self, key: &PublicKey) -> bool {
-        self.table.find_index(key).is_some() || self.weights.has_current_work(key)
+    pub fn has_weight_or_new_work(&self, parameters: &Parameters, key: &PublicKey) -> bool {
+        self.table.find_index(key).is_some() || self.weights.may_enter_table(parameters, key)
     }
 
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].

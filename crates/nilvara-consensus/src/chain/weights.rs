@@ -64,6 +64,15 @@ fn replace_keys<T: AddAssign + Copy>(entries: &mut Vec<(PublicKey, T)>, next_key
     merge_equal_keys(entries);
 }
 
+/// `entries` are ordered by key.
+fn find_value<T: Copy>(entries: &[(PublicKey, T)], key: &PublicKey) -> Option<T> {
+    entries.binary_search_by(|entry| entry.0.cmp(key)).ok().map(|index| entries[index].1)
+}
+
+fn get_min_signer_weight(parameters: &Parameters) -> u64 {
+    EPOCH_WEIGHT / MAX_SIGNERS as u64 * parameters.window_epochs
+}
+
 /// Returns `part / total` of `EPOCH_WEIGHT`, rounded down.
 fn to_epoch_weight(part: u128, total: u128) -> u32 {
     let shift = u32::BITS.saturating_sub(total.leading_zeros());
@@ -136,8 +145,14 @@ impl WeightWindow {
         previous.unwrap_or(&mut self.current).add_votes(group, earns_weight);
     }
 
-    pub fn has_current_work(&self, key: &PublicKey) -> bool {
-        self.current.work_by_miner.binary_search_by(|entry| entry.0.cmp(key)).is_ok()
+    /// Returns whether `key` has work in the current epoch, or a signer's weight with the late votes of the previous one.
+    pub fn may_enter_table(&self, parameters: &Parameters, key: &PublicKey) -> bool {
+        let previous_weight = self.previous.as_ref().and_then(|epoch| {
+            find_value(&epoch.work_by_miner, key).map(|work| to_epoch_weight(work, epoch.total_work))
+        });
+        let closed_weights = self.closed.iter().filter_map(|epoch| find_value(&epoch.weights, key));
+        find_value(&self.current.work_by_miner, key).is_some()
+            || closed_weights.chain(previous_weight).map(u64::from).sum::<u64>() >= get_min_signer_weight(parameters)
     }
 
     pub fn get_previous_epoch_work(&self) -> u128 {
@@ -195,7 +210,7 @@ impl WeightWindow {
         for (key, weight) in epochs.iter().flat_map(|epoch| &epoch.weights) {
             *weights.entry(*key).or_default() += u64::from(*weight);
         }
-        weights.retain(|_, weight| *weight >= EPOCH_WEIGHT / MAX_SIGNERS as u64 * parameters.window_epochs);
+        weights.retain(|_, weight| *weight >= get_min_signer_weight(parameters));
 
         let signer_weight = weights.values().sum();
         let vote_counts = epochs.iter().map(|epoch| epoch.vote_count).collect();

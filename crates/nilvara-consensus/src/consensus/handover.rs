@@ -36,7 +36,8 @@ impl Consensus {
         let blocks = ancestors.take_while(|block| block.height() > self.chain.tree.stored().height());
         let unused_key = self.find_unused_keyring().map(Keyring::public_key);
         blocks.chain([self.chain.tree.stored()]).any(|block| {
-            self.needs_handover(&block.state) || unused_key.is_some_and(|key| block.state.has_weight_or_new_work(&key))
+            self.needs_handover(&block.state)
+                || unused_key.is_some_and(|key| block.state.has_weight_or_new_work(self.parameters(), &key))
         })
     }
 
