@@ -243,6 +243,8 @@ pub enum Input {
     Syncing(bool),
     /// Transactions reach this node late, because its link is full. Repeated while that holds.
     Lagging,
+    /// A client waits for a lower `vote_risk`, so a node without a recent anchor must mine one (section V).
+    VoteRiskAwaited,
     /// Building, executing or applying blocks has just occupied the ledger for this long (rule L2).
     LedgerBusy(Duration),
     /// The operator approves this proposal (rule P). It replaces an earlier approval. If its sequence number is used, the node

@@ -50,6 +50,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns whether the node's previous process may have withdrawn the stored outcomes without a record of it.
     fn is_history_unconfirmed(&self) -> bool;
 
+    /// Records that a client waits for a lower `vote_risk`. A node that neither signs nor mines computes one only then.
+    fn request_vote_risk(&self);
+
     /// Takes a verified proof of a block that the store lacks.
     fn submit_finality_proof(&self, proof: FinalityProof);
 

@@ -360,6 +360,7 @@ pub async fn wait_for_statuses(
     let mut records =
         if are_computed { find_records(context, ids).await? } else { find_typed_records(context, ids).await? };
     let (mut is_expired, mut permit) = (wait.is_zero(), None);
+    context.request_risk(max_risk);
     while !is_expired {
         let open_indexes: Vec<_> = (0..ids.len()).filter(|&index| records[index].is_open()).collect();
         let is_complete = |state: &FinalityState| {
@@ -380,6 +381,7 @@ pub async fn wait_for_statuses(
             () = sleep_until(deadline) => true,
             () = context.shutdown.cancelled() => true,
         };
+        context.request_risk(max_risk);
         read_height = context.get_final_height();
         let open_ids: Vec<_> = open_indexes.iter().map(|&index| ids[index]).collect();
         let mut open_records = find_records(context, &open_ids).await?;

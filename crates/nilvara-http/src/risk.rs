@@ -52,6 +52,13 @@ impl Context {
         risk
     }
 
+    /// Must be called for each final block during which a request waits for `max_risk`.
+    pub(crate) fn request_risk(&self, max_risk: f64) {
+        if max_risk < 1.0 {
+            self.backend.request_vote_risk();
+        }
+    }
+
     /// `followed_proposals` are those of the engine, which include the recoveries of an epoch that has no proof yet.
     fn read_epoch_figures(&self, epoch: u64, followed_proposals: &[RecoveryProposal]) -> Result<EpochFigures, String> {
         let genesis = self.backend.genesis();

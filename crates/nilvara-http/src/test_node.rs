@@ -624,6 +624,8 @@ impl Backend for TestBackend {
         *self.is_history_unconfirmed.lock()
     }
 
+    fn request_vote_risk(&self) {}
+
     fn submit_finality_proof(&self, _proof: FinalityProof) {}
 
     fn get_backfill_state(&self) -> BackfillState {

@@ -1,6 +1,9 @@
 //! The node as the HTTP server sees it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -185,6 +188,10 @@ impl Backend for NodeBackend {
     fn is_history_unconfirmed(&self) -> bool {
         let is_syncing = self.get_consensus_status().withheld_reason == Some(PendingReason::Syncing);
         is_syncing && self.context.run_token.get().is_some_and(RunToken::is_unconfirmed)
+    }
+
+    fn request_vote_risk(&self) {
+        self.context.is_vote_risk_awaited.store(true, Ordering::Relaxed);
     }
 
     fn submit_finality_proof(&self, proof: FinalityProof) {

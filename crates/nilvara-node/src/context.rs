@@ -1,7 +1,7 @@
 //! The state and the queues that the node's threads share.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -57,6 +57,8 @@ pub struct Context {
     pub backfill_state: RwLock<BackfillState>,
     /// The executed blocks above the stored block.
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
+    /// Whether a client has waited for `max_risk` since the engine's last poll.
+    pub is_vote_risk_awaited: AtomicBool,
     pub histograms: Histograms,
     pub recovery: crate::recovery::RecoveryState,
 
@@ -98,6 +100,7 @@ impl Context {
             finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
             consensus_status: RwLock::default(),
             status_age: RwLock::default(),
+            is_vote_risk_awaited: AtomicBool::new(false),
             run_token: OnceLock::new(),
             backfill_state: RwLock::default(),
             tentative_blocks: RwLock::default(),

@@ -84,13 +84,13 @@ impl Consensus {
         }
     }
 
-    /// Returns whether the node must mine a vote: to meet the bound that it waits for, or rarely to accept a lower rate.
+    /// Returns whether the node must mine a vote: for the bound that it or a client waits for, or rarely to accept a lower rate.
     pub(super) fn needs_anchor(&self) -> bool {
         let (tip, interval) = (self.chain.tree.tip(), self.timing.anchor_interval);
         let is_overdue = |interval| self.finality.votes.is_anchor_overdue(tip, interval);
         // `anchor_interval` would delay a join by 10 minutes on `k51`.
         let is_first_anchor = self.finality.height == 0 && !tip.bound.has_anchor();
-        match self.get_vote_requirement() > VoteRequirement::None {
+        match self.get_vote_requirement() > VoteRequirement::None || self.finality.votes.is_risk_awaited {
             true => is_overdue(if is_first_anchor { interval.min(self.timing.delay_bound) } else { interval }),
             false => {
                 is_overdue(interval * DECAY_ANCHOR_FACTOR)

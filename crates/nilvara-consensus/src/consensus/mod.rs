@@ -360,6 +360,7 @@ impl Engine for Consensus {
         self.set_time(now);
         match input {
             Input::VoteMined(vote, salt) => {
+                self.finality.votes.is_risk_awaited = false;
                 self.record_own_vote(vote);
                 self.publish_own_echo(&vote, salt);
             }
@@ -381,6 +382,7 @@ impl Engine for Consensus {
             Input::Syncing(is_syncing) => self.record_sync_state(is_syncing, self.recovery.later_blocks),
             Input::LaterBlocks(blocks) => self.record_sync_state(self.recovery.is_driver_syncing, blocks),
             Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
+            Input::VoteRiskAwaited => self.finality.votes.is_risk_awaited = true,
             Input::LedgerBusy(duration) => self.pacemaker.record_ledger_time(&self.timing, duration),
             Input::ApproveParameterChange(proposal) => self.approve_parameter_change(proposal),
             Input::Conflict(conflict) => self.halt_finality(conflict),

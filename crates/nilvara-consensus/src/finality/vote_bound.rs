@@ -81,6 +81,8 @@ pub(crate) struct VoteRiskTracker {
     pub echoes: EchoPool,
     /// When this engine last mined a vote, or started.
     pub last_vote_time: Duration,
+    /// Whether a client has waited for a bound since then.
+    pub is_risk_awaited: bool,
     /// The work of the votes since `rate_time`.
     recent_work: f64,
     recent_own_work: f64,
@@ -111,6 +113,7 @@ impl VoteRiskTracker {
             anchors: HashMap::default(),
             echoes: EchoPool::default(),
             last_vote_time: now,
+            is_risk_awaited: false,
             recent_work: 0.0,
             recent_own_work: 0.0,
             recent_mined_work: 0.0,

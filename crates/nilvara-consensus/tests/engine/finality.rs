@@ -739,15 +739,15 @@ fn a_returning_node_lowers_a_recent_peak_rate_only_by_the_epochs_since_that_peak
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_node_that_neither_signs_nor_mines_keeps_bounding_the_vote_risk() {
+fn a_node_that_neither_signs_nor_mines_bounds_the_vote_risk_for_a_waiting_client() {
     let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
     let mut cluster = Cluster::with_weights(&[0, 1, 1, 1, 1], parameters);
     cluster.nodes[0].votes_per_step = 0;
     cluster.run_seconds(60.0);
     let height = cluster.get_status(0).final_height;
-    cluster.run_seconds(30.0);
+    cluster.nodes[0].inputs.push(nilvara_consensus::Input::VoteRiskAwaited);
+    cluster.run_seconds(5.0);
     let has_bound = |index: usize| cluster.nodes[index].lowered_risks.iter().any(|entry| entry.0 >= height);
     assert!(height > 100 && has_bound(1), "{:?}", cluster.get_status(0));
-    assert!(has_bound(0), "known issue: the block at height {height} has no vote_risk after 30 s");
+    assert!(has_bound(0), "the block at height {height} has no vote_risk after 5 s");
 }

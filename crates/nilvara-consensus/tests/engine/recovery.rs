@@ -607,7 +607,6 @@ fn a_recovery_that_only_a_snapshot_shows_binds_the_key() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_survivor_without_its_promise_signs_nothing_with_the_returning_signers() {
     let mut cluster = start_cluster(5, 12);
     cluster.lose_nodes(2..5);

@@ -75,6 +75,7 @@ pub async fn wait_for_payments(
     let mut conflict_height = context.get_conflict_height();
     let mut answer = read_answer(context, account, &request, Vec::new()).await?;
     loop {
+        context.request_risk(max_risk);
         // A halt may have withdrawn any outcome, and a recovery may have restored it.
         if std::mem::replace(&mut conflict_height, context.get_conflict_height()) != conflict_height {
             answer = read_answer(context, account, &request, Vec::new()).await?;
