@@ -160,16 +160,20 @@ async fn two_of_four_signers_replace_their_keys_at_once() {
         wait_until("new final blocks", TIMEOUT, has_advanced).await;
     };
     let keys = [(); 2].map(|()| SecretKey::generate());
-    let has_new_signers = async || {
-        let Some(epoch) = (clients[0].get_status().await.unwrap().final_height / 20).checked_sub(1) else {
+    let has_new_signers = async |min_height: u64| {
+        let boundary_height = clients[0].get_status().await.unwrap().final_height / 20 * 20;
+        if boundary_height < min_height {
             return false;
-        };
+        }
+        let epoch = boundary_height / 20 - 1;
         let table = clients[0].get_epoch_proof(epoch).await.unwrap().next_table;
         let is_new = |signer: &&Signer| keys.iter().any(|key| key.public_key() == signer.key);
         let weight: u128 = table.signers.iter().filter(is_new).map(|signer| u128::from(signer.weight)).sum();
         table.signers.len() == 4 && weight * 100 > table.compute_total_weight() * 45
     };
     wait_for_finality().await;
+    let is_epoch_start = async || clients[0].get_status().await.unwrap().tip_height % 20 < 6;
+    wait_until("the start of an epoch", TIMEOUT, is_epoch_start).await;
     for is_handing_over in [true, false] {
         for (index, key) in keys.iter().enumerate() {
             let path = directory.path().join(format!("nodes/{index}/node.toml"));
@@ -181,17 +185,21 @@ async fn two_of_four_signers_replace_their_keys_at_once() {
             config.write(&path).unwrap();
             devnet.kill_node(index).unwrap();
         }
+        // The chain has stalled. The previous keys' last votes count after an earlier boundary, and need a second handover.
+        let min_height = devnet.create_client(2).unwrap().get_status().await.unwrap().tip_height + 10;
         devnet.restart_nodes(&[0, 1], &[]).await.unwrap();
         wait_for_finality().await;
-        wait_until("a table with the new keys", TIMEOUT, has_new_signers).await;
-        // Node 1 can store the boundary after node 0, and the last votes of its previous key can count in the next epoch.
-        let max_height = (clients[0].get_status().await.unwrap().final_height / 20 + 2) * 20;
-        let has_handed_over = async || {
-            let height = clients[1].get_status().await.unwrap().final_height;
-            let is_pending = clients[1].get_consensus().await.unwrap().signing.is_handover_pending;
-            assert!(!is_pending || height < max_height, "the handover is still pending at height {height}");
-            !is_pending
-        };
-        wait_until("the end of the handover", TIMEOUT, has_handed_over).await;
+        wait_until("a table with the new keys", TIMEOUT, async || has_new_signers(min_height).await).await;
+        let boundary_height = clients[0].get_status().await.unwrap().final_height / 20 * 20;
+        for client in &clients {
+            // These fields and `is_handover_pending` come from one status, which can be older than `final_height`.
+            let has_boundary = async || {
+                let view = client.get_consensus().await.unwrap();
+                view.committed_height >= boundary_height
+                    && view.blocks.iter().all(|block| block.height > boundary_height)
+            };
+            wait_until("the boundary of that table", TIMEOUT, has_boundary).await;
+            assert!(!client.get_consensus().await.unwrap().signing.is_handover_pending);
+        }
     }
 }

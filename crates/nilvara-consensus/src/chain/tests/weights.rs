@@ -149,3 +149,15 @@ fn short_lived_keys_neither_bloat_the_state_nor_displace_800_miners() {
         assert!(size < size_limit);
     }
 }
+
+#[test]
+fn late_votes_of_a_key_that_has_handed_over_announce_its_return_to_the_table() {
+    for (late_vote_count, expected) in [(1, false), (64, true)] {
+        let (mut window, previous_key) = (Window::new(2), create_key(1));
+        window.weights.add_handover(KeyHandover { previous_key, next_key: create_key(2) });
+        window.add_epoch([(1, 8_192)]);
+        window.add_votes(0, 1, [(1, late_vote_count)]);
+        assert_eq!(window.weights.may_enter_table(&window.parameters, &previous_key), expected);
+        assert_eq!(window.add_epoch([(2, 8_192)]).unwrap().find_index(&previous_key).is_some(), expected);
+    }
+}
