@@ -257,12 +257,15 @@ fn restored_nodes_recover_within_15_seconds_of_a_stall_beyond_an_epoch_boundary(
         "54055ms restart 1,10,4 old",
         "63174ms heal",
     ];
-    let mut options = SimulationOptions { seed: 730_029, ..create_honest_options(12, 110, &faults) };
-    (options.parameters.epoch_length, options.parameters.snapshot_interval, options.transfer_rate) = (30, 16, 100);
-    let report = run_simulation(&options).unwrap();
-    let seconds = report.longest_recovery_seconds;
-    assert!(seconds < 40.0 && [report.conflict_count, report.halt_count] == [0; 2], "{report:?}");
-    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+    // The result depends on the blocks' hashes. About one seed in 25 shows the issue.
+    for seed in 730_029..730_129 {
+        let mut options = SimulationOptions { seed, ..create_honest_options(12, 110, &faults) };
+        (options.parameters.epoch_length, options.parameters.snapshot_interval, options.transfer_rate) = (30, 16, 100);
+        let report = run_simulation(&options).unwrap();
+        let seconds = report.longest_recovery_seconds;
+        assert!(seconds < 40.0 && [report.conflict_count, report.halt_count] == [0; 2], "{report:?}");
+        assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s with seed {seed}");
+    }
 }
 
 /// With drawn leaders and fixed timeouts, this seed had a p99 of 74 s.
