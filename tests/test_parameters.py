@@ -77,6 +77,16 @@ def test_approval_is_refused_without_a_quorum_and_not_repeated_once_recorded(tmp
             report = json.loads(approve_parameter(node, "operation_fee=20").stdout)
             assert report == {"change": "operation_fee=20", "is_recorded": True}
 
+        # The proposal of the fee with a new rate does not restart the fee's notice period.
+        parameters = fetch_json(nodes[2].url, "network")["parameters"]
+        hash_rate = round(parameters["reference_hash_rate"] * 1.01)
+        for node in nodes[:3]:
+            approve_parameter(node, f"operation_fee=20 reference_hash_rate={hash_rate}").check_returncode()
+        wait_until(lambda: fetch_json(nodes[2].url, "network")["parameters"]["reference_hash_rate"] == hash_rate)
+        height = fetch_json(nodes[2].url, "consensus")["committed_height"]
+        wait_until(lambda: fetch_json(nodes[2].url, "status")["final_height"] >= height)
+        assert fetch_json(nodes[2].url, "network")["parameters"] == parameters | {"reference_hash_rate": hash_rate}
+
 
 def test_approval_of_the_current_value_replaces_an_open_approval(tmp_path: Path) -> None:
     with ExitStack() as stack:

@@ -106,6 +106,11 @@ pub fn log_voided_approval(context: &Context, status: &ConsensusStatus, previous
 
 /// Returns whether the committed block of `status` has the values of `change`.
 fn is_recorded(context: &Context, status: &ConsensusStatus, change: ParameterChange) -> bool {
+    remove_recorded_values(context, status, change) == ParameterChange::default()
+}
+
+/// Returns the part of `change` that differs from the committed block of `status`.
+fn remove_recorded_values(context: &Context, status: &ConsensusStatus, change: ParameterChange) -> ParameterChange {
     // The ledger has only final values. A block leaves the tentative ones after the ledger has applied it.
     let blocks = context.tentative_blocks.read();
     let ancestors = std::iter::successors(blocks.get(&status.tip_hash), |child| blocks.get(&child.block.parent()));
@@ -117,11 +122,15 @@ fn is_recorded(context: &Context, status: &ConsensusStatus, change: ParameterCha
     let get_target_rate =
         || changes.iter().find_map(|change| change.target_rate).map_or(context.ledger.get_target_rate(), u32::from);
     let latest = status.schedules.get_parameters(&context.genesis.parameters, u64::MAX);
-    change.reference_hash_rate.is_none_or(|rate| status.reference_hash_rate == rate)
-        && change.block_version.is_none_or(|version| status.schedules.version.latest == version)
-        && change.apply_vote_rate(&latest).is_none_or(|proposed| proposed == latest)
-        && change.operation_fee.is_none_or(|fee| get_fee() == fee)
-        && change.target_rate.is_none_or(|rate| get_target_rate() == rate.get())
+    let is_vote_rate_new = change.apply_vote_rate(&latest).is_some_and(|proposed| proposed != latest);
+    ParameterChange {
+        reference_hash_rate: change.reference_hash_rate.filter(|rate| status.reference_hash_rate != *rate),
+        block_version: change.block_version.filter(|version| status.schedules.version.latest != *version),
+        operation_fee: change.operation_fee.filter(|fee| get_fee() != *fee),
+        votes_per_block: change.votes_per_block.filter(|_| is_vote_rate_new),
+        block_interval_ms: change.block_interval_ms.filter(|_| is_vote_rate_new),
+        target_rate: change.target_rate.filter(|rate| get_target_rate() != rate.get()),
+    }
 }
 
 fn have_common_parameter(left: ParameterChange, right: ParameterChange) -> bool {
@@ -189,7 +198,7 @@ fn wait_until_in_sync(context: &Context, change: ParameterChange) -> Result<Arc<
     Ok(status)
 }
 
-/// Returns once the approval is durable. A recorded change is not proposed again, which would restart its notice period.
+/// Returns once the approval is durable. A recorded value is not proposed again, which would restart its notice period.
 pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> Result<ApprovalReport> {
     let status = wait_until_in_sync(context, change)?;
     check_change(context, change)?;
@@ -204,6 +213,12 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
         return Ok(report);
     }
     let sequence = status.proposal_count.saturating_sub(was_recorded.into());
+    // The chain's reference hash rate moves by itself, and the operators must sign one proposal on either side of that.
+    let new_values = remove_recorded_values(context, &status, change);
+    let change = match was_recorded {
+        true => change,
+        false => ParameterChange { reference_hash_rate: change.reference_hash_rate, ..new_values },
+    };
     let proposal = ParameterProposal { sequence, change };
     context.send_to_consensus(ConsensusTask::Input(Input::ApproveParameterChange(proposal)));
     let find_approval = |status: &ConsensusStatus| {
