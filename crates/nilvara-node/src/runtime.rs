@@ -285,6 +285,9 @@ fn open_and_run_node(
     let mut engine_tasks = Vec::from_iter(engine_tasks.filter(|_| upgrade.is_none()));
     if sync_setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
         tracing::warn!("syncing until a peer has an epoch whose boundary hash equals consensus.checkpoint");
+        if let Some(ConsensusTask::StartEngine(snapshot)) = engine_tasks.first() {
+            context.send_to_consensus(ConsensusTask::ReadRecoveries(snapshot.clone()));
+        }
     } else {
         engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task));
     }

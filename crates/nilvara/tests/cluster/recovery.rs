@@ -119,18 +119,24 @@ async fn a_pending_payment_settles_and_its_receipt_needs_the_confirmation() {
     create_checkpoint("later.checkpoint", get_epoch(&later)).await;
     run("receipt verify later.json --checkpoint later.checkpoint".into()).await.unwrap();
 
-    // A starting node's first answer already has the assumptions of its chain.
-    devnet.kill_node(0).unwrap();
-    let id = later["id"].as_str().unwrap().parse().unwrap();
-    let look_up_payment = async {
-        loop {
-            match client.get_transaction(&id, Default::default()).await {
-                Ok(status) if status.position.is_some() => break serde_json::to_value(status).unwrap(),
-                _ => tokio::task::yield_now().await,
+    // A starting node's first answer already has the assumptions of its chain, also below its checkpoint.
+    let (id, config_file) =
+        (later["id"].as_str().unwrap().parse().unwrap(), directory.path().join("nodes/0/node.toml"));
+    for checkpoint in [None, Some(Hash([1; 32]))] {
+        devnet.kill_node(0).unwrap();
+        let mut config = NodeConfig::read(&config_file).unwrap();
+        config.consensus.checkpoint = checkpoint;
+        config.write(&config_file).unwrap();
+        let look_up_payment = async {
+            loop {
+                match client.get_transaction(&id, Default::default()).await {
+                    Ok(status) if status.position.is_some() => break serde_json::to_value(status).unwrap(),
+                    _ => tokio::task::yield_now().await,
+                }
             }
-        }
-    };
-    let (restarted, outcome) = tokio::join!(devnet.restart_node(0), tokio::time::timeout(TIMEOUT, look_up_payment));
-    restarted.unwrap();
-    assert_eq!(outcome.unwrap()["assumptions"]["is_after_confirmed_recovery"], true);
+        };
+        let (restarted, outcome) = tokio::join!(devnet.restart_node(0), tokio::time::timeout(TIMEOUT, look_up_payment));
+        restarted.unwrap();
+        assert_eq!(outcome.unwrap()["assumptions"]["is_after_confirmed_recovery"], true);
+    }
 }
