@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use axum::{Json, extract::State};
 use nilvara_api::{Account, Cursor, Freshness, HistoryQuery, Position};
+use nilvara_client::WaitOptions;
 use nilvara_types::{Amount, PublicKey};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -123,6 +124,9 @@ pub async fn list_events(
         if let Some(index) = page.events.iter().position(|event| !event.risk.is_within(max_risk.unwrap_or(1.0))) {
             let Position { height, index: transaction_index, .. } = page.events[index].position;
             (page.next_cursor.height, page.next_cursor.index, page.has_more) = (height, transaction_index, false);
+            // A node that neither signs nor mines lowers the risk only for a request with `max_risk`.
+            let (ids, options) = ([page.events[index].id], WaitOptions { timeout: POLL_INTERVAL, max_risk });
+            client.wait_for_outcomes(&ids, options).await.ok();
             page.events.truncate(index);
         }
         let mut events = list_account_events(&context, &page.events).await?;
