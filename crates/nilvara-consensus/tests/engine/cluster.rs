@@ -16,7 +16,7 @@ const STEP: Duration = Duration::from_millis(125);
 #[derive(Clone, Default)]
 pub struct Disk {
     pub signing_state: Option<Vec<u8>>,
-    tentative_blocks: Vec<Arc<Block>>,
+    pub tentative_blocks: Vec<Arc<Block>>,
     pub stored_blocks: Vec<(Arc<Block>, BlockRisk)>,
     pub certificate: Option<Certificate>,
     pub final_block: Option<(u64, Hash)>,

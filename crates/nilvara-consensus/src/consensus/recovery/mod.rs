@@ -74,6 +74,12 @@ pub(super) struct Recovery {
     change_time: Duration,
     /// When this engine last executed `begin`.
     begin_time: Option<Duration>,
+    /// Whether the pledge replaces one from a copied disk, and the operator has not run `begin` since.
+    is_pledge_restored: bool,
+    /// The excluded keys of a `begin` whose number the chain had used already, until the node has pledged again.
+    outdated_begin: Option<Vec<PublicKey>>,
+    /// The final height at that second pledge. A later final block voids it, since the network then needs no recovery.
+    repeated_begin_height: Option<u64>,
     /// The last [`Input::Syncing`](crate::Input::Syncing).
     pub is_driver_syncing: bool,
     pub later_blocks: LaterBlocks,
@@ -97,6 +103,8 @@ impl Recovery {
         let pending = certificates.filter(|known| known.proposal.number > log.count());
         let candidates = pending.map(|known| (known.proposal.compute_hash(), known.clone()));
         let candidates = candidates.filter(|(hash, _)| !record.abandoned_hashes.contains(hash)).collect();
+        let is_pledge_restored = new_nonce.is_some();
+        let outdated_begin = record.find_unused_begin(log.count()).filter(|_| !is_pledge_restored);
         record.close_recoveries(log.count());
         let proposals = record.followed.values().map(|known| &known.proposal).chain(log.last_confirmed.as_deref());
         let recent = Vec::from_iter(proposals.map(FollowedRecovery::from));
@@ -104,8 +112,16 @@ impl Recovery {
             let known = recent.iter().find(|known| known.hash == hash);
             FollowedRecovery { hash, confirmed_base_height: known.and_then(|known| known.confirmed_base_height) }
         }));
-        let mut recovery =
-            Self { record, count: log.count(), chain, promise: promise.clone(), candidates, ..Self::default() };
+        let mut recovery = Self {
+            record,
+            count: log.count(),
+            chain,
+            promise: promise.clone(),
+            candidates,
+            is_pledge_restored,
+            outdated_begin,
+            ..Self::default()
+        };
         recovery.update_promise();
         recovery
     }
@@ -199,6 +215,11 @@ impl RecoveryRecord {
         self.abandoned_hashes.dedup();
     }
 
+    /// Returns the excluded keys of a pledge without an approval, if it is for a recovery up to number `count`.
+    fn find_unused_begin(&self, count: u32) -> Option<Vec<PublicKey>> {
+        (self.pledge.is_some() && self.approvals.is_empty() && self.number <= count).then(|| self.excluded_keys.clone())
+    }
+
     /// Ends everything that waits for a recovery up to number `count`.
     fn close_recoveries(&mut self, count: u32) {
         self.blocking.take_if(|certificate| certificate.proposal.number <= count);
@@ -274,6 +295,7 @@ impl Consensus {
             self.update_stopped();
             self.persist_state([], Vec::new());
         }
+        self.update_repeated_begin();
         self.store_recovery_promise();
         let (epoch_length, stored_height) = (self.parameters().epoch_length, self.chain.tree.stored().height());
         let min_height = stored_height.saturating_sub(2 * epoch_length);

@@ -39,11 +39,28 @@ impl Consensus {
             }
         };
         if result.is_ok() {
-            self.update_stopped();
-            self.update_syncing();
-            self.persist_own_state();
+            (self.recovery.outdated_begin, self.recovery.repeated_begin_height) = (None, None);
+            self.apply_command();
         }
         self.effects.push(Effect::RecoveryResult { request_id, result });
+    }
+
+    fn apply_command(&mut self) {
+        self.update_stopped();
+        self.update_syncing();
+        self.persist_own_state();
+    }
+
+    /// Repeats a `begin` that has preceded the node's knowledge of the last recovery.
+    pub(super) fn update_repeated_begin(&mut self) {
+        if let Some(excluded_keys) = self.recovery.outdated_begin.take() {
+            self.begin_recovery(false, excluded_keys);
+            self.recovery.repeated_begin_height = Some(self.finality.height);
+            self.apply_command();
+        } else if self.recovery.repeated_begin_height.take_if(|height| *height < self.finality.height).is_some() {
+            self.recovery.record.pledge = None;
+            self.apply_command();
+        }
     }
 
     /// An open approval stays, since the uniqueness of a recovery without a confirmation rests on it.
@@ -55,7 +72,7 @@ impl Consensus {
     /// Rule G1.
     fn begin_recovery(&mut self, is_restart: bool, excluded_keys: Vec<PublicKey>) {
         let (nonce, state) = (self.draw_entropy().get_prefix(), *self.signer.rules.state());
-        self.recovery.begin_time = Some(self.now.monotonic);
+        (self.recovery.begin_time, self.recovery.is_pledge_restored) = (Some(self.now.monotonic), false);
         let record = &mut self.recovery.record;
         record.excluded_keys = excluded_keys;
         if record.pledge.is_none() || is_restart {
