@@ -336,7 +336,10 @@ impl DelayMonitor {
 }
 
 /// Returns the lowest value up to which the weights have a sufficient sum.
-fn find_weighted_quantile<T: Ord>(mut entries: Vec<(T, u128)>, is_sufficient: impl Fn(u128) -> bool) -> Option<T> {
+pub(crate) fn find_weighted_quantile<T: Ord>(
+    mut entries: Vec<(T, u128)>,
+    is_sufficient: impl Fn(u128) -> bool,
+) -> Option<T> {
     entries.sort_unstable();
     let mut weight_sum = 0;
     entries.into_iter().find_map(|(value, weight)| {

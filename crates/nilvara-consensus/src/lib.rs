@@ -8,6 +8,7 @@ mod consensus;
 mod delay_monitor;
 mod engine;
 mod finality;
+mod halt_notices;
 mod inbox;
 mod insecure_keyring;
 mod local_chain;

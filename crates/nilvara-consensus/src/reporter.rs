@@ -9,7 +9,7 @@ use std::{
 use foldhash::HashMap;
 use nilvara_types::{EchoedNonce, MAX_HEARTBEAT_NONCES, Parameters, PeerId, PublicKey, ReportRequest};
 
-use crate::{Now, signing::Position, timing::Timing};
+use crate::{Now, halt_notices::NOTICE_HOLD_MS, signing::Position, timing::Timing};
 
 const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
@@ -252,7 +252,7 @@ impl Reporter {
         requests.sort_by_key(|request| Reverse((request.weight_share.to_bits(), request.is_credited)));
         let echo_nonce = |request: &&OpenRequest| EchoedNonce {
             nonce: request.nonce,
-            hold_ms: (now - request.arrival_time).as_millis().try_into().unwrap_or(u16::MAX),
+            hold_ms: (now - request.arrival_time).as_millis().min((NOTICE_HOLD_MS - 1).into()) as u16,
         };
         Some((self.sequence, requests.iter().take(MAX_HEARTBEAT_NONCES).map(echo_nonce).collect()))
     }

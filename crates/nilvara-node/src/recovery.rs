@@ -33,7 +33,7 @@ pub struct RecoveryState {
     pub key_files: Mutex<KeyRecoveries>,
     /// The connected peers that have proven another history.
     pub rival_peer_count: AtomicUsize,
-    /// The result of `Synchronizer::poll_disputed_height`.
+    /// The lower of `Synchronizer::poll_disputed_height` and `ConsensusStatus::disputed_height`.
     disputed_height: Mutex<Option<u64>>,
 }
 

@@ -160,6 +160,7 @@ impl Consensus {
             let vote_risk = stored.bound.vote_risk.filter(|_| unreported_height > self.finality.height);
             (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());
             (self.finality.last_time, self.finality.lacks_commit_weight) = (Some(self.now.monotonic), false);
+            self.finality.halt_notices = Default::default();
             self.update_vote_basis();
             self.record_final_level(level);
             self.lower_vote_risks(vote_risk.map(|vote_risk| (unreported_height, vote_risk)));

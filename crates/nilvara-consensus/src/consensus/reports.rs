@@ -10,6 +10,7 @@ use nilvara_types::{
 use super::Consensus;
 use crate::{
     LOCAL_PEER, Round,
+    halt_notices::add_notice,
     local_signer::ReportContext,
     restart::{is_reduced_quorum, sum_reporting_weight},
     signing::Term,
@@ -27,13 +28,16 @@ impl Consensus {
         let needs_waiver = self.needs_waiver();
         self.signer.reporter.record_waiver(needs_waiver.then_some(position));
         let is_lagging = self.monitor.is_lagging(self.now.monotonic, &self.key);
-        let Some((sequence, nonces)) =
+        let Some((sequence, mut nonces)) =
             self.signer.reporter.poll_heartbeat(self.now.monotonic, [is_signing, is_lagging])
         else {
             return;
         };
         if self.find_signer_index().is_none() {
             return;
+        }
+        if let Some(conflict) = &self.finality.conflict {
+            add_notice(&mut nonces, conflict.height);
         }
         let (has_waiver, (Term(epoch), height)) = (needs_waiver && self.signer.rules.try_waive(position), position);
         let mut heartbeat = Heartbeat {
@@ -96,6 +100,7 @@ impl Consensus {
             self.signer.record_own_heartbeat(now, &heartbeat, round_trip.is_some());
         }
         self.record_operation_parts(&heartbeat);
+        self.finality.halt_notices.record_heartbeat(self.chain.table(), &heartbeat);
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
         self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));
     }

@@ -16,7 +16,7 @@ use self::{
     thresholds::Thresholds,
     vote_bound::{VoteRequirement, VoteRiskTracker},
 };
-use crate::{BlockTree, CertificatePool, Conflict, TreeBlock, timing::Timing};
+use crate::{BlockTree, CertificatePool, Conflict, TreeBlock, halt_notices::HaltNotices, timing::Timing};
 
 pub(crate) struct Finality {
     timing: Timing,
@@ -31,6 +31,8 @@ pub(crate) struct Finality {
     /// Whether a commit certificate since the final block has had too few signers (rule F1).
     pub lacks_commit_weight: bool,
     pub conflict: Option<Conflict>,
+    /// Those since the final block.
+    pub halt_notices: HaltNotices,
     pub thresholds: Thresholds,
     pub votes: VoteRiskTracker,
     pub basis: VoteBasis,
@@ -106,6 +108,7 @@ impl Finality {
             catch_up_height: None,
             lacks_commit_weight: false,
             conflict: None,
+            halt_notices: HaltNotices::default(),
             thresholds: Thresholds::new(genesis.parameters.epoch_length, ambiguous_boundaries),
             votes,
             basis,

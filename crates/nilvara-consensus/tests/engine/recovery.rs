@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use nilvara_consensus::{
-    Input, LaterBlocks, RecoveryCommand, RecoveryPromise, RecoveryRefusal, RecoveryWait, RivalVerdict,
+    Conflict, Input, LaterBlocks, RecoveryCommand, RecoveryPromise, RecoveryRefusal, RecoveryWait, RivalVerdict,
 };
 use nilvara_types::{
     Checkpoint, ConfirmedRecoveries, ConsensusMessage, FinalityProof, Hash, Parameters, PendingReason, Phase, Pledge,
@@ -676,4 +676,53 @@ fn a_restored_survivor_refuses_the_blocks_that_any_confirmed_recovery_omits() {
     let proof = FinalityProof { headers: Vec::new(), certificate, recoveries: Vec::new() };
     cluster.restore_node(0, backup);
     assert_eq!(cluster.get_status(0).recovery.trust.judge_extension(&proof, 1_024), RivalVerdict::Superseded);
+}
+
+#[test]
+fn a_begin_on_a_disk_from_before_the_last_recovery_counts_for_the_next_one() {
+    for uses_snapshot in [false, true] {
+        let parameters = Parameters { initial_vote_work: 1, snapshot_interval: 16, ..Profile::Fast.to_parameters() };
+        let mut cluster = Cluster::with_parameters(5, parameters);
+        cluster.run_seconds(8.0);
+        cluster.lose_nodes([3, 4]);
+        let backup = cluster.nodes[0].disk.clone();
+        cluster.recover_network(&[0, 1, 2], if uses_snapshot { 24 } else { 2 });
+        cluster.lose_nodes([2]);
+        let disk = Disk { snapshot: cluster.nodes[0].latest_snapshot.clone(), ..cluster.nodes[0].disk.clone() };
+        cluster.nodes[0].side = 1;
+        cluster.restore_node_without_promise(0, backup);
+        cluster.run_command(0, BEGIN).unwrap();
+        cluster.nodes[0].side = 0;
+        if uses_snapshot {
+            cluster.nodes[0].disk = Disk { signing_state: cluster.nodes[0].disk.signing_state.clone(), ..disk };
+            cluster.restart_node(0, None);
+        } else {
+            let blocks = disk.stored_blocks.iter().map(|(block, _)| block.clone()).collect();
+            cluster.nodes[0].inputs.push(Input::CommittedBlocks { blocks, certificate: disk.certificate });
+        }
+        cluster.run_seconds(2.0);
+        let status = cluster.get_status(0).recovery;
+        assert_eq!((status.recovery_count, status.is_reporting), (1, true), "uses_snapshot: {uses_snapshot}");
+        cluster.wait_until(20, |cluster| !cluster.get_status(1).recovery.reporters.is_empty());
+    }
+}
+
+#[test]
+fn a_node_learns_from_a_third_of_the_weight_that_it_has_halted_on_unverifiable_evidence() {
+    let mut cluster = start_cluster(7, 1_024);
+    let mut certificate = cluster.forge_certificate(3, Hash([1; 32]), Phase::Commit);
+    certificate.statement.boundary = Hash([2; 32]);
+    for (index, height, expected) in [(0, 1, None), (1, 3, None), (2, 3, Some(3))] {
+        let evidence = Box::new([certificate.clone(), certificate.clone()]);
+        cluster.nodes[index].inputs.push(Input::Conflict(Conflict { evidence, height }));
+        cluster.run_seconds(10.0);
+        let status = cluster.get_status(6);
+        assert_eq!((status.disputed_height, status.conflict_height), (expected, None), "{index}");
+    }
+    // The halted nodes return without their evidence.
+    (0..3).for_each(|index| cluster.restart_node(index, None));
+    cluster.run_seconds(2.0);
+    assert_eq!(cluster.get_status(6).disputed_height, Some(3));
+    cluster.expect_finality(&[6], 4);
+    assert_eq!(cluster.get_status(6).disputed_height, None);
 }
