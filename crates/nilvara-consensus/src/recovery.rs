@@ -24,7 +24,7 @@ pub enum RecoveryCommand {
         /// Further complete recoveries beside which the operator accepts a second history. A halted node takes only these.
         abandoned_hashes: Vec<Hash>,
     },
-    /// Also forgets the abandoned hashes.
+    /// Also forgets the hashes that the open `Begin` has abandoned.
     Abort,
     Approve {
         hash: Hash,
@@ -49,7 +49,7 @@ pub enum RecoveryRefusal {
     )]
     OtherCertificate(Hash),
     #[error(
-        "the operator of this node has abandoned recovery {0}; `recovery abort` undoes that until another one is approved"
+        "the operator of this node has abandoned recovery {0}; `recovery abort` undoes that only while that `begin` is open"
     )]
     Abandoned(Hash),
     #[error(

@@ -31,12 +31,23 @@ pub struct RecoveryPromise {
     /// The approvals that may still complete a certificate.
     pub approvals: Vec<RecoveryProposal>,
     pub abandoned_hashes: BTreeSet<Hash>,
+    /// Those of `abandoned_hashes` that the open `begin` has added.
+    pub revocable_hashes: BTreeSet<Hash>,
     /// Whether the key may have promised more, because its files were lost or copied. A trusted disk ends that.
     #[borsh(skip)]
     pub is_incomplete: bool,
 }
 
 impl RecoveryPromise {
+    pub fn abandon_recoveries(&mut self, hashes: &[Hash]) {
+        self.revocable_hashes.extend(hashes.iter().filter(|hash| self.abandoned_hashes.insert(**hash)));
+    }
+
+    /// Undoes what the open `begin` has abandoned.
+    pub fn revoke_abandonment(&mut self) {
+        self.abandoned_hashes = &self.abandoned_hashes - &std::mem::take(&mut self.revocable_hashes);
+    }
+
     /// Abandoning a recovery also abandons the later ones of its history.
     fn list_binding_recoveries(&self) -> impl Iterator<Item = &FollowedRecovery> {
         self.recoveries.iter().take_while(|recovery| !self.abandoned_hashes.contains(&recovery.hash))

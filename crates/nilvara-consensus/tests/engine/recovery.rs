@@ -726,3 +726,14 @@ fn a_node_learns_from_a_third_of_the_weight_that_it_has_halted_on_unverifiable_e
     cluster.expect_finality(&[6], 4);
     assert_eq!(cluster.get_status(6).disputed_height, None);
 }
+
+#[test]
+fn an_abort_undoes_only_what_its_own_begin_has_abandoned() {
+    let (mut cluster, [first, second]) = (start_cluster(4, 1_024), [1, 2].map(|id| Hash([id; 32])));
+    cluster.lose_nodes([2, 3]);
+    cluster.run_command(0, build_begin_command(false, vec![first])).unwrap();
+    cluster.recover_network(&[0, 1], 2);
+    cluster.run_command(0, build_begin_command(false, vec![first, second])).unwrap();
+    cluster.run_command(0, RecoveryCommand::Abort).unwrap();
+    assert_eq!(cluster.get_status(0).recovery.trust.abandoned_hashes, [first].into());
+}

@@ -131,6 +131,7 @@ impl Recovery {
         let (record, promise) = (&self.record, &mut self.promise);
         promise.approvals.clone_from(&record.approvals);
         promise.abandoned_hashes = record.abandoned_hashes.iter().copied().collect();
+        promise.revocable_hashes.retain(|_| record.pledge.is_some());
         promise.record_chain(&self.chain, record.pledge.is_some());
         if let Some(certificate) = record.followed.get(&self.count)
             && promise.find_missing_hash(&self.chain).is_none()

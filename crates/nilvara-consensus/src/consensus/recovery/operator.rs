@@ -39,33 +39,17 @@ impl Consensus {
             }
         };
         if result.is_ok() {
-            (self.recovery.outdated_begin, self.recovery.repeated_begin_height) = (None, None);
-            self.apply_command();
+            self.update_stopped();
+            self.update_syncing();
+            self.persist_own_state();
         }
         self.effects.push(Effect::RecoveryResult { request_id, result });
-    }
-
-    fn apply_command(&mut self) {
-        self.update_stopped();
-        self.update_syncing();
-        self.persist_own_state();
-    }
-
-    /// Repeats a `begin` that has preceded the node's knowledge of the last recovery.
-    pub(super) fn update_repeated_begin(&mut self) {
-        if let Some(excluded_keys) = self.recovery.outdated_begin.take() {
-            self.begin_recovery(false, excluded_keys);
-            self.recovery.repeated_begin_height = Some(self.finality.height);
-            self.apply_command();
-        } else if self.recovery.repeated_begin_height.take_if(|height| *height < self.finality.height).is_some() {
-            self.recovery.record.pledge = None;
-            self.apply_command();
-        }
     }
 
     /// An open approval stays, since the uniqueness of a recovery without a confirmation rests on it.
     fn abandon_recoveries(&mut self, hashes: Vec<Hash>) {
         self.recovery.candidates.retain(|hash, _| !hashes.contains(hash));
+        self.recovery.promise.abandon_recoveries(&hashes);
         self.recovery.record.add_abandoned_hashes(hashes);
     }
 
@@ -89,7 +73,8 @@ impl Consensus {
             return Err(RecoveryRefusal::AlreadyApproved(proposal.compute_hash()));
         }
         if record.pledge.take().is_some() {
-            record.abandoned_hashes.clear();
+            self.recovery.promise.revoke_abandonment();
+            record.abandoned_hashes = self.recovery.promise.abandoned_hashes.iter().copied().collect();
         }
         Ok(())
     }
