@@ -223,9 +223,9 @@ impl Consensus {
             Some(false) => Listing::OtherPledge,
             None => Listing::Absent,
         };
-        // A recovery that lists another pledge of this key is older than the operator's command.
-        let is_outdated = listing == Listing::OtherPledge && !self.recovery.is_pledge_restored;
-        let outdated_begin = record.find_unused_begin(proposal.number).filter(|_| is_outdated);
+        // A recovery that this key has joined or followed with another disk is older than the operator's `begin`.
+        let is_promised = self.recovery.find_missing_hash() == Some(proposal.compute_hash());
+        let precedes_begin = listing == Listing::OtherPledge || (listing == Listing::Absent && is_promised);
         let is_new = proposal.number > self.signer.rules.state().term.get_recovery_count();
         let has_approved = record.approvals.contains(proposal);
         if is_new && !has_approved {
@@ -240,10 +240,12 @@ impl Consensus {
         (recovery.count, recovery.change_time) = (proposal.number, self.now.monotonic);
         recovery.chain.push(proposal.into());
         recovery.record.followed.insert(proposal.number, certificate.clone());
+        if precedes_begin && !recovery.is_pledge_restored {
+            recovery.record.renumber_pledge(proposal.number);
+        }
         recovery.record.close_recoveries(proposal.number);
         recovery.candidates.retain(|_, other| other.proposal.number > proposal.number);
         recovery.reports.clear();
-        recovery.outdated_begin = outdated_begin.or(recovery.outdated_begin.take());
 
         if proposal.needs_confirmation {
             // The operator has stated that no rival history exists.

@@ -76,10 +76,6 @@ pub(super) struct Recovery {
     begin_time: Option<Duration>,
     /// Whether the pledge replaces one from a copied disk, and the operator has not run `begin` since.
     is_pledge_restored: bool,
-    /// The excluded keys of a `begin` whose number the chain had used already, until the node has pledged again.
-    outdated_begin: Option<Vec<PublicKey>>,
-    /// The final height at that second pledge. A later final block voids it, since the network then needs no recovery.
-    repeated_begin_height: Option<u64>,
     /// The last [`Input::Syncing`](crate::Input::Syncing).
     pub is_driver_syncing: bool,
     pub later_blocks: LaterBlocks,
@@ -104,7 +100,9 @@ impl Recovery {
         let candidates = pending.map(|known| (known.proposal.compute_hash(), known.clone()));
         let candidates = candidates.filter(|(hash, _)| !record.abandoned_hashes.contains(hash)).collect();
         let is_pledge_restored = new_nonce.is_some();
-        let outdated_begin = record.find_unused_begin(log.count()).filter(|_| !is_pledge_restored);
+        if !is_pledge_restored {
+            record.renumber_pledge(log.count());
+        }
         record.close_recoveries(log.count());
         let proposals = record.followed.values().map(|known| &known.proposal).chain(log.last_confirmed.as_deref());
         let recent = Vec::from_iter(proposals.map(FollowedRecovery::from));
@@ -119,7 +117,6 @@ impl Recovery {
             promise: promise.clone(),
             candidates,
             is_pledge_restored,
-            outdated_begin,
             ..Self::default()
         };
         recovery.update_promise();
@@ -216,9 +213,11 @@ impl RecoveryRecord {
         self.abandoned_hashes.dedup();
     }
 
-    /// Returns the excluded keys of a pledge without an approval, if it is for a recovery up to number `count`.
-    fn find_unused_begin(&self, count: u32) -> Option<Vec<PublicKey>> {
-        (self.pledge.is_some() && self.approvals.is_empty() && self.number <= count).then(|| self.excluded_keys.clone())
+    /// Moves a pledge without an approval to the recovery after number `count`, if the node was behind at `begin`.
+    fn renumber_pledge(&mut self, count: u32) {
+        if let Some(pledge) = self.pledge.as_mut().filter(|_| self.approvals.is_empty() && self.number <= count) {
+            (self.number, pledge.is_binding) = (count + 1, false);
+        }
     }
 
     /// Ends everything that waits for a recovery up to number `count`.
@@ -296,7 +295,6 @@ impl Consensus {
             self.update_stopped();
             self.persist_state([], Vec::new());
         }
-        self.update_repeated_begin();
         self.store_recovery_promise();
         let (epoch_length, stored_height) = (self.parameters().epoch_length, self.chain.tree.stored().height());
         let min_height = stored_height.saturating_sub(2 * epoch_length);
