@@ -29,5 +29,5 @@ Signers activate a version two epochs after they approve it, so a new network wo
 | Nodes approve the version by themselves | Ends the nodes that have not upgraded, without an operator's decision |
 | **The first block selects it** | Chosen. Every existing network has that block already. A node of `1e56fed8` cannot follow a network that a later build has founded |
 
-The version is part of every block hash, so the change altered the simulator's seeded schedules, and one no longer showed its known issue. The simulator therefore stays at version 4, whose consensus rules are the same.
+The version is part of every block hash, so the change altered the simulator's seeded schedules. All passing tests still passed. One expected failure now showed on 2 of 48 seeds, not on its own, and tries a range of them.
 The fuzzer's new inputs found an overflow in the height of a prepare, which now saturates.

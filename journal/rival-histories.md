@@ -57,7 +57,26 @@ A snapshot's statement of a confirmed recovery does not count as the operator's 
 
 Real processes on one loaded machine, development build, one run: after two sides of two nodes had recovered and reconnected, one side had halted within 5 s.
 
+## Halt notices
+
+A halt on fresh work is not transferable, so a node without a link to the rival stalled with its neighbours and kept its outcomes.
+
+| Option | Problem |
+|---|---|
+| Relay the rival's finality proof | A new message, which `1e56fed8` would not relay |
+| Count heartbeats that neither sign nor report | Restored and stopped nodes send the same |
+| **A halted signer adds the conflict's height to its heartbeats** | Chosen. It is an echoed nonce with a reserved hold time, which earlier releases relay and ignore |
+
+Notices of a third include an honest one, and that weight stops finality anyway. The node withholds its outcomes until it finalizes again, and stores nothing, because it has no evidence.
+
+## Why one side may go on
+
+The side that halts first stops growing. The other then sees old keys and no fresh work, which is exactly what a thief of those keys can show it. So it cannot halt on that evidence.
+The first side could keep growing for a while, with its outcomes withheld, until the other has proven it live too. That was designed and not built. A halted node cannot take part in a recovery,
+so it would turn one surviving history into none, and no outcome would be safer: only one side reports final blocks above the fork.
+
 ## Not solved
 
-- A halt on fresh work is not transferable. A node that has no link to the rival stalls with its neighbours, and keeps its outcomes.
+- If under a third of each side has a link to the other, those nodes halt, and both histories go on as in the partition.
+- If halted and silent signers stall a history together, and the halted ones have under a third, the others keep their outcomes.
 - A rival peer that lacks the headers since the fork, or whose history no longer finalizes, does not stop a history that grows.

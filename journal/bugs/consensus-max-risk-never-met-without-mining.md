@@ -1,6 +1,7 @@
 # `max_risk` is never met on a node that neither signs nor mines
 
 - **Found by** an independent, model-run test of consensus. A final payment ended with exit code 3.
-- **Cause.** Such a node mines one anchor for its first final block, and no other.
-- **Open.** No fix was tried. Regular anchors earn weight where epochs are short, which changes section V. Mining only while a request waits needs a new input of the engine.
-- **Test.** `a_node_that_neither_signs_nor_mines_keeps_bounding_the_vote_risk`, which is expected to fail.
+- **Cause.** Such a node mined one anchor for its first final block, and no other.
+- **Fix.** A request with `max_risk` makes it mine one if its last is older than `anchor_interval`. The gateway's events send such a request. Regular anchors were rejected, because they would make every such node a signer.
+- **Cost.** While clients wait, up to 1/2,000 of the network's votes, which can earn the node a weight just above the floor.
+- **Test.** `a_node_that_neither_signs_nor_mines_bounds_the_vote_risk_for_a_waiting_client`.

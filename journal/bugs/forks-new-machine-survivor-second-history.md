@@ -1,8 +1,8 @@
-# A survivor that is restored without `key-state` finalizes a second history (open)
+# A survivor that is restored without `key-state` finalizes a second history
 
 - **Found by** an independent, model-run test of the recovery fixes.
-- **Symptom.** A survivor of a confirmed recovery lost its machine, and started from an older backup or empty, without `key-state`. It signed with the returning signers, and reported two spends of the same funds final.
-- **Cause.** Only `key-state` holds the key's promise.
-- **Not fixed.** The node sees a stalled network whose trusted signers have between 60% and two thirds of the weight. A new machine sees the same while a region is down, and must then resume.
-  So every rule that uses only the node's disk and messages gives up one of the two. Requiring reports of over two thirds would close it at that cost.
-- **Test.** `a_survivor_without_its_promise_signs_nothing_with_the_returning_signers` is expected to fail.
+- **Symptom.** A survivor of a confirmed recovery lost its machine, signed with the returning signers, and reported two spends of the same funds final.
+- **Cause.** Only `key-state` holds the key's promise, and a missing or restored one looked like that of a key without a recovery.
+- **Fix.** A seal file, bound to its inode and to the promise's hash, shows that the promise is complete. Without it, the node resumes only on trusted reports of two thirds. Approvers have over a third and give none. If faulty approvers make up the difference, the reporters are a quorum without this key.
+- **Cost.** If new machines and absent signers together have between a third and 40% of the weight, it takes a recovery. An empty data directory beside its `key-state` still needs 60%.
+- **Tests.** `a_survivor_without_its_promise_signs_nothing_with_the_returning_signers`, `a_missing_or_restored_promise_is_incomplete_until_the_engine_completes_it`, and the model check, whose survivor now returns with and without its promise.

@@ -1,0 +1,7 @@
+# Repeating a proposal of a fee and a rate postpones the fee
+
+- **Found by** a model's reading of `parameters approve`.
+- **Cause.** The reference hash rate moves by itself, so the whole proposal counted as new, and restarted the fee's notice period.
+- **Fix.** A new proposal omits the recorded values, except the rate.
+- **Cost.** Nodes of `1e56fed8` sign the whole text, so in a mixed network operators must name only the new values.
+- **Test.** `test_approval_is_refused_without_a_quorum_and_not_repeated_once_recorded`.
