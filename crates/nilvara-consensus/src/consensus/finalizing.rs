@@ -78,6 +78,10 @@ impl Consensus {
     }
 
     pub(super) fn finalize_blocks(&mut self) {
+        // The driver's sync continues from the stored block, and would download the committed ones again.
+        if self.is_syncing && self.finality.conflict.is_none() {
+            return self.store_committed_blocks();
+        }
         while self.chain.tree.committed().height() > self.chain.tree.stored().height()
             && self.finality.conflict.is_none()
         {

@@ -18,7 +18,8 @@ use super::{
     ancestor_hashes::{AncestorHashes, HeaderPrefetch},
     downloader::Downloader,
     history::{History, read_checkpoint, read_hash},
-    range_download::{RangeDownload, RunBudget},
+    range_download::RangeDownload,
+    run_download::RunBudget,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -194,8 +195,7 @@ impl Backfill {
 
     /// Returns whether a job has delivered blocks.
     fn poll_jobs(&mut self, setup: &SyncSetup, history: &dyn History, downloader: &mut Downloader) -> bool {
-        (self.budget.run_count, self.budget.byte_count) = (0, 0);
-        self.jobs.iter().for_each(|job| job.download.add_usage(&mut self.budget));
+        self.budget.count_usage(self.jobs.iter().map(|job| &job.download.runs));
         let (mut jobs, effect_count) = (std::mem::take(&mut self.jobs), downloader.effects.len());
         while let Some(mut job) = jobs.pop_front() {
             match self.poll_job(setup, history, downloader, &mut job) {

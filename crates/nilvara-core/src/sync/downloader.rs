@@ -1,43 +1,59 @@
-//! Fetches items in pieces from untrusted peers, with failover. See `journal/sync-state-machine.md`.
+//! Fetches items in pieces from untrusted peers: each byte once, at the link's rate, and behind live traffic.
 //!
-//! A caller polls each item that it needs in every pass. A fetch that a pass does not poll is abandoned.
+//! - Every piece waits for the [windows](super::request_window) of the downlink and of its peer.
+//! - One attempt at a time downloads an item. If that takes long, a hedge asks a further peer for one piece, which shows that peer's rate
+//!   and the item's length. It takes over only if it would finish in half of the time.
+//! - An attempt that stays below a minimum rate fails, also if no other peer claims the item.
+//!
+//! A caller polls each item that it needs in every pass, the most urgent first. A fetch that a pass does not poll is abandoned.
+//! See `journal/sync-rate.md`.
 
-use std::{cmp::Reverse, collections::BTreeMap, task::Poll, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    mem::{Discriminant, discriminant},
+    task::Poll,
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use nilvara_types::{PeerId, encode};
 
 use super::{
     SyncEffect,
-    background_window::BackgroundWindow,
+    attempt::Attempt,
     protocol::{Item, MAX_PIECE_BYTES, PeerStatus, Piece, Request},
+    request_window::{DOWNLINK_LIMITS, PEER_LIMITS, RequestWindow},
     verification::RefusedSigners,
 };
 
-/// The number of blocks or snapshot chunks that a download fetches at once.
-pub const MAX_CONCURRENT_FETCHES: usize = 16;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
-/// Leaves space for a status request below the network's limit of 16.
-const MAX_OPEN_REQUESTS_PER_PEER: u32 = 12;
-const MIN_PIECE_BYTES: u32 = 8 << 10;
-/// Each peer's piece size is adjusted until a piece takes this much longer than a round trip. That bounds the queue that
-/// sync builds on a link of any bandwidth.
-const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(500);
-const MAX_PIECE_GROWTH_FACTOR: f64 = 4.0;
-/// An attempt is overdue after this time, plus [`OVERDUE_FACTOR`] typical transfer durations per piece, plus round trips.
+/// Leaves space for status requests below the network's limit of 16.
+const MAX_OPEN_REQUESTS_PER_PEER: usize = 12;
+const MIN_PIECE_BYTES: u64 = 8 << 10;
+/// A request is overdue after this time, plus [`OVERDUE_FACTOR`] times the typical duration of a response.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const OVERDUE_FACTOR: u32 = 3;
-/// After this many pieces an honest peer's piece size has adapted, so round trips no longer dominate.
-const MAX_COUNTED_ROUND_TRIPS: u32 = 8;
-/// A peer can overstate an item's length, so pieces count only for an item up to this length, or up to twice that
-/// of the longest verified item.
-const MIN_PLAUSIBLE_BYTES: usize = 2 << 20;
-/// The limit, over all fetches, on attempts that duplicate an overdue one.
-const MAX_HEDGE_COUNT: usize = 4;
-/// How long a peer that sent invalid data is not queried.
+/// Bounds the memory of one fetch.
+const MAX_ATTEMPT_COUNT: usize = 3;
+/// The minimum rate: an attempt has [`REQUEST_TIMEOUT`], and the time after which a request is overdue for each of these bytes.
+const MIN_BYTES_PER_OVERDUE_DURATION: u64 = 16 << 10;
+/// A longer time between two passes is a pause of this node, which does not count against a peer.
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a peer that sent invalid data is not queried, and how long a peer below the minimum rate is no source of items.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
 /// How long such a peer, or one that a hedge has overtaken, is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(300);
+
+/// An item, and the peer if only that peer's version is of interest.
+type FetchKey = (Item, Option<PeerId>);
+
+struct OpenRequest {
+    key: FetchKey,
+    send_time: Duration,
+    /// What it takes of the windows.
+    byte_count: u64,
+}
 
 /// A connected peer.
 pub struct Source {
@@ -50,95 +66,83 @@ pub struct Source {
     pub is_refuted: bool,
     /// Whether its last block lacked signatures that this node keeps.
     omits_signatures: bool,
-    min_duration: Duration,
+    /// The shortest response since sync last left the link idle.
+    round_trip: Option<Duration>,
     /// Of the last response of any kind.
     last_duration: Option<Duration>,
     /// The duration of the last piece, or the timeout after a failure.
     expected_duration: Duration,
-    piece_bytes: u32,
-    open_request_count: u32,
+    window: RequestWindow,
+    /// By id, and so by age.
+    open_requests: BTreeMap<u64, OpenRequest>,
     excluded_until: Duration,
+    suspended_until: Duration,
     pub demoted_until: Duration,
 }
 
 impl Source {
-    fn record_piece(&mut self, duration: Duration, byte_count: usize) {
-        (self.min_duration, self.expected_duration) = (self.min_duration.min(duration), duration);
-        let factor = TARGET_TRANSFER_DURATION.div_duration_f64(duration - self.min_duration);
-        let estimate = (byte_count as f64 * factor.min(MAX_PIECE_GROWTH_FACTOR)) as u32;
-        // A short item that arrives in time is no evidence against a larger piece.
-        if factor < 1.0 || estimate > self.piece_bytes {
-            self.piece_bytes = estimate.clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
-        }
+    fn count_open_bytes(&self) -> u64 {
+        self.open_requests.values().map(|request| request.byte_count).sum()
     }
-}
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum AttemptState {
-    /// The request for the next piece has not been sent.
-    Idle,
-    Waiting {
-        request_id: u64,
-    },
-    Complete,
-    Failed,
-}
-
-/// The download of one item from one peer, so that invalid data has one sender.
-struct Attempt {
-    peer: PeerId,
-    status: PeerStatus,
-    /// Later by the time that the attempt has waited for the background window.
-    start_time: Duration,
-    wait_start_time: Option<Duration>,
-    /// The pieces that have stated a plausible length.
-    piece_count: u32,
-    /// The item's length according to the first piece.
-    total_length: Option<u64>,
-    bytes: Vec<u8>,
-    state: AttemptState,
+    fn has_space(&self) -> bool {
+        self.open_requests.len() < MAX_OPEN_REQUESTS_PER_PEER && self.window.has_space(self.count_open_bytes())
+    }
 }
 
 #[derive(Default)]
 struct Fetch {
-    /// By start time.
+    /// Only the first requests further pieces.
     attempts: Vec<Attempt>,
     failed_peers: Vec<PeerId>,
+    /// The time for which it has waited for peers since its last attempt started.
+    wait_duration: Duration,
+    hedge_count: u32,
+    poll_time: Option<Duration>,
+    /// Whether only the downlink's window has held it up since then.
+    awaits_downlink: bool,
     is_polled: bool,
 }
 
-/// An item, and the peer if only that peer's version is of interest.
-type FetchKey = (Item, Option<PeerId>);
-
-struct OpenRequest {
-    key: FetchKey,
-    peer: PeerId,
-    send_time: Duration,
-    max_length: u32,
-    is_background: bool,
-}
-
-#[derive(Default)]
 pub struct Downloader {
     pub now: Duration,
     pub sources: BTreeMap<PeerId, Source>,
     pub effects: Vec<SyncEffect>,
-    /// While it is set, the polled items wait for `background_window`.
-    pub is_background: bool,
-    background_window: BackgroundWindow,
+    downlink_window: RequestWindow,
+    /// Whether a fetch without an open request has waited for that window in the last pass. The others then get one piece each.
+    is_contended: bool,
+    /// When the last request for anything but a status was sent or answered.
+    data_time: Duration,
     max_payload_bytes: u64,
     fetches: BTreeMap<FetchKey, Fetch>,
-    open_requests: BTreeMap<u64, OpenRequest>,
     last_request_id: u64,
     /// Both are medians over the peers, which a minority cannot inflate.
     typical_round_trip: Duration,
-    typical_transfer_duration: Duration,
-    max_verified_bytes: usize,
+    typical_duration: Duration,
+    /// By kind of item, the last length that a peer has stated.
+    recent_lengths: HashMap<Discriminant<Item>, u64>,
+}
+
+fn is_status(key: FetchKey) -> bool {
+    matches!(key.0, Item::Status { .. })
 }
 
 impl Downloader {
     pub fn new(max_payload_bytes: u64) -> Self {
-        Self { max_payload_bytes, ..Self::default() }
+        Self {
+            now: Duration::ZERO,
+            sources: BTreeMap::new(),
+            effects: Vec::new(),
+            downlink_window: RequestWindow::new(DOWNLINK_LIMITS),
+            is_contended: false,
+            data_time: Duration::ZERO,
+            max_payload_bytes,
+            fetches: BTreeMap::new(),
+            last_request_id: 0,
+            typical_round_trip: Duration::ZERO,
+            typical_duration: Duration::ZERO,
+            recent_lengths: HashMap::new(),
+        }
     }
 
     pub fn add_source(&mut self, peer: PeerId) {
@@ -148,57 +152,76 @@ impl Downloader {
             is_ahead: false,
             is_refuted: false,
             omits_signatures: false,
-            min_duration: REQUEST_TIMEOUT,
+            round_trip: None,
             last_duration: None,
             expected_duration: REQUEST_TIMEOUT,
-            piece_bytes: MIN_PIECE_BYTES,
-            open_request_count: 0,
+            window: RequestWindow::new(PEER_LIMITS),
+            open_requests: BTreeMap::new(),
             excluded_until: Duration::ZERO,
+            suspended_until: Duration::ZERO,
             demoted_until: Duration::ZERO,
         });
     }
 
     pub fn remove_source(&mut self, peer: PeerId) {
         self.sources.remove(&peer);
-        self.open_requests.retain(|_, request| request.peer != peer);
         self.fetches.values_mut().for_each(|fetch| fetch.attempts.retain(|attempt| attempt.peer != peer));
     }
 
     pub fn handle_response(&mut self, request_id: u64, body: Option<Vec<u8>>) {
-        let Some(request) = self.open_requests.remove(&request_id) else { return };
-        let source = self.sources.get_mut(&request.peer).expect("a request is removed with its source");
-        source.open_request_count -= 1;
-        let duration = self.now - request.send_time;
+        let take_request = |source: &mut Source| Some((source.peer, source.open_requests.remove(&request_id)?));
+        let Some((peer, request)) = self.sources.values_mut().find_map(take_request) else { return };
         let response = body.map_or(Ok(None), |body| borsh::from_slice::<Option<Piece>>(&body));
-        match (&response, request.key.0) {
-            // A quick status must not restore the rank of a peer that stalls on data.
-            (Ok(Some(_)), Item::Status { .. }) if source.min_duration < REQUEST_TIMEOUT => {
-                source.min_duration = source.min_duration.min(duration);
-            }
-            (Ok(Some(_)), Item::Status { .. }) => source.record_piece(duration, 0),
-            (Ok(Some(piece)), _) => source.record_piece(duration, piece.bytes.len()),
-            _ => source.expected_duration = REQUEST_TIMEOUT,
+        let piece = response.as_ref().ok().and_then(Option::as_ref);
+        self.record_duration(peer, &request, piece);
+        if let Some(piece) = piece {
+            self.recent_lengths.insert(discriminant(&request.key.0), piece.total_length);
         }
-        source.last_duration = Some(duration);
-        if request.is_background && matches!(response, Ok(Some(_))) {
-            self.background_window.record_response(self.now, request.send_time, duration - source.min_duration);
-        }
-        self.typical_round_trip = self.compute_median(|source| source.last_duration.map(|_| source.min_duration));
-        self.typical_transfer_duration =
-            self.compute_median(|source| Some(source.last_duration?.saturating_sub(source.min_duration)));
         let mut attempts = self.fetches.get_mut(&request.key).into_iter().flat_map(|fetch| &mut fetch.attempts);
-        let Some(attempt) = attempts.find(|attempt| attempt.state == AttemptState::Waiting { request_id }) else {
+        let Some(attempt) = attempts.find(|attempt| attempt.awaits_response(request_id) && !attempt.has_failed) else {
             return;
         };
-        attempt.state = AttemptState::Failed;
-        let Some(response) = response.transpose() else { return };
-        let plausible_length = MIN_PLAUSIBLE_BYTES.max(2 * self.max_verified_bytes) as u64;
-        attempt.piece_count += u32::from(response.as_ref().is_ok_and(|piece| piece.total_length <= plausible_length));
-        let max_total_length = request.key.0.get_max_length(self.max_payload_bytes);
-        let append_piece = |piece| attempt.append_piece(piece, request.max_length, max_total_length);
-        if let Err(error) = response.map_err(Into::into).and_then(append_piece) {
-            self.exclude_source(request.peer, &error);
+        let (duration, max_length) =
+            (self.now - request.send_time, request.key.0.get_max_length(self.max_payload_bytes));
+        let add_piece = |piece| attempt.add_piece(request_id, piece, duration, max_length);
+        let result = response.transpose().map(|response| response.map_err(Into::into).and_then(add_piece));
+        attempt.has_failed |= !matches!(result, Some(Ok(())));
+        if let Some(Err(error)) = result {
+            self.exclude_source(peer, &error);
         }
+    }
+
+    fn record_duration(&mut self, peer: PeerId, request: &OpenRequest, piece: Option<&Piece>) {
+        let (now, duration) = (self.now, self.now - request.send_time);
+        let is_link_idle =
+            is_status(request.key) && self.data_time < request.send_time && self.count_open_bytes(Duration::ZERO) == 0;
+        let source = self.sources.get_mut(&peer).expect("a request is removed with its source");
+        let previous_duration = source.last_duration.replace(duration);
+        if let Some(piece) = piece {
+            // A quick status must not restore the rank of a peer that stalls on data.
+            if !is_status(request.key) || source.round_trip.is_none() {
+                source.expected_duration = duration;
+            }
+            let bound = if is_link_idle { previous_duration } else { source.round_trip };
+            let round_trip = *source.round_trip.insert(duration.min(bound.unwrap_or(duration)));
+            if !is_status(request.key) {
+                for window in [&mut source.window, &mut self.downlink_window] {
+                    window.record_response(
+                        now,
+                        request.send_time,
+                        round_trip,
+                        request.byte_count.min(piece.bytes.len() as u64),
+                    );
+                }
+                self.data_time = now;
+            }
+            source.window.restart_if_unused(now, round_trip);
+        } else {
+            source.expected_duration = REQUEST_TIMEOUT;
+        }
+        self.typical_round_trip = self.compute_median(|source| source.round_trip);
+        self.typical_duration = self.compute_median(|source| source.last_duration);
+        self.downlink_window.restart_if_unused(now, self.typical_round_trip);
     }
 
     fn compute_median(&self, get_duration: impl Fn(&Source) -> Option<Duration>) -> Duration {
@@ -224,10 +247,8 @@ impl Downloader {
             return self.effects.extend(unconfirmed.clone().map(SyncEffect::UnconfirmedRecovery));
         }
         self.effects.push(SyncEffect::Penalize { peer, reason: format!("invalid sync response: {error}") });
-        self.sources.entry(peer).and_modify(|source| {
-            (source.excluded_until, source.demoted_until) =
-                (self.now + EXCLUSION_DURATION, self.now + DEMOTION_DURATION);
-        });
+        self.sources.entry(peer).and_modify(|source| source.excluded_until = self.now + EXCLUSION_DURATION);
+        self.demote_source(peer);
     }
 
     /// Fetches `item` from one peer after another until `verify_item` accepts it: by descending priority, and then by
@@ -257,7 +278,7 @@ impl Downloader {
         self.poll_fetch((item, None), get_priority, |bytes, _| verify_item(bytes), omits_signatures)
     }
 
-    /// Like [`Self::poll_item`], from `peer` alone.
+    /// Like [`Self::poll_item`], from `peer` alone. The search for other histories uses it, and does not wait for the downlink's window.
     pub fn poll_peer_item<Value>(
         &mut self,
         peer: PeerId,
@@ -280,10 +301,11 @@ impl Downloader {
         omits_signatures: impl Fn(&Value) -> Option<bool>,
     ) -> Poll<Option<Value>> {
         let mut fetch = self.fetches.remove(&key).unwrap_or_default();
-        let has_ended = |attempt: &mut Attempt| matches!(attempt.state, AttemptState::Complete | AttemptState::Failed);
+        self.advance_timers(&mut fetch, key.0);
+        let has_ended = |attempt: &mut Attempt| attempt.is_complete() || attempt.has_failed;
         for attempt in Vec::from_iter(fetch.attempts.extract_if(.., has_ended)) {
             fetch.failed_peers.push(attempt.peer);
-            match (attempt.state == AttemptState::Complete).then(|| verify_item(&attempt.bytes, &attempt.status)) {
+            match attempt.is_complete().then(|| verify_item(&attempt.bytes, &attempt.status)) {
                 Some(Ok(value)) => {
                     if let Some(is_pruned) = omits_signatures(&value) {
                         self.sources.entry(attempt.peer).and_modify(|source| source.omits_signatures = is_pruned);
@@ -291,7 +313,7 @@ impl Downloader {
                             !source.omits_signatures
                                 && source.demoted_until <= self.now
                                 && get_priority(source).is_some()
-                                && self.is_untried(&fetch, source)
+                                && self.is_untried(&fetch, key, source)
                         };
                         if is_pruned && self.sources.values().any(is_better) {
                             // This peer is asked again if the others fail.
@@ -299,8 +321,8 @@ impl Downloader {
                             continue;
                         }
                     }
-                    self.max_verified_bytes = self.max_verified_bytes.max(attempt.bytes.len());
-                    for slower in fetch.attempts.iter().filter(|other| other.start_time < attempt.start_time) {
+                    let min_duration = self.get_overdue_duration().max(attempt.busy_duration);
+                    for slower in fetch.attempts.iter().filter(|other| other.busy_duration > min_duration) {
                         self.demote_source(slower.peer);
                     }
                     return Poll::Ready(Some(value));
@@ -309,126 +331,166 @@ impl Downloader {
                 None => {}
             }
         }
-        match fetch.attempts.iter().position(|attempt| !self.is_overdue(attempt)) {
-            // The link has turned out to be slow for every peer, so the later attempts only add load.
-            Some(index) => fetch.attempts.truncate(index + 1),
-            None if !self.admit_request() => {}
-            None if !self.start_attempt(&mut fetch, key, get_priority) && fetch.attempts.is_empty() => {
-                return Poll::Ready(None);
-            }
-            None => {}
+        self.select_attempt(&mut fetch);
+        fetch.awaits_downlink = false;
+        if self.needs_attempt(&fetch) && !self.start_attempt(&mut fetch, key, get_priority) && fetch.attempts.is_empty()
+        {
+            return Poll::Ready(None);
         }
-        for attempt in fetch.attempts.iter_mut().filter(|attempt| attempt.state == AttemptState::Idle) {
-            let wait_start_time = *attempt.wait_start_time.get_or_insert(self.now);
-            if self.admit_request() {
-                (attempt.start_time, attempt.wait_start_time) =
-                    (attempt.start_time + (self.now - wait_start_time), None);
-                self.request_piece(key, attempt);
+        if let Some(attempt) = fetch.attempts.first_mut() {
+            let is_limited = key.1.is_none() && self.is_contended;
+            while attempt.has_unrequested_piece()
+                && !(is_limited && attempt.has_open_request())
+                && self.sources[&attempt.peer].has_space()
+            {
+                if !self.has_downlink_space(key) {
+                    fetch.awaits_downlink = true;
+                    break;
+                }
+                self.request_piece(key, attempt, self.get_piece_bytes(attempt.peer));
             }
+            fetch.awaits_downlink &= !attempt.has_open_request();
         }
         self.fetches.insert(key, Fetch { is_polled: true, ..fetch });
         Poll::Pending
     }
 
-    /// An overdue request takes no space in the window, so that a silent peer cannot close it.
-    fn admit_request(&mut self) -> bool {
-        let min_send_time = self.now.saturating_sub(HEDGE_DELAY + self.typical_round_trip);
-        let requests =
-            self.open_requests.values().filter(|request| request.is_background && request.send_time >= min_send_time);
-        !self.is_background
-            || self.background_window.admit_request(requests.map(|request| u64::from(request.max_length)).sum())
+    fn get_overdue_duration(&self) -> Duration {
+        HEDGE_DELAY + OVERDUE_FACTOR * self.typical_duration
     }
 
-    fn is_overdue(&self, attempt: &Attempt) -> bool {
-        let allowance = HEDGE_DELAY
-            + self.typical_round_trip * (OVERDUE_FACTOR + attempt.piece_count.min(MAX_COUNTED_ROUND_TRIPS))
-            + self.typical_transfer_duration * OVERDUE_FACTOR * (attempt.piece_count + 1);
-        attempt.wait_start_time.unwrap_or(self.now) >= attempt.start_time + allowance
+    /// Adds the time since the last pass, and fails the attempts that are below the minimum rate.
+    fn advance_timers(&mut self, fetch: &mut Fetch, item: Item) {
+        let elapsed = (self.now - fetch.poll_time.replace(self.now).unwrap_or(self.now)).min(MAX_PASS_INTERVAL);
+        let wait_duration = if fetch.awaits_downlink { Duration::ZERO } else { elapsed };
+        fetch.wait_duration += wait_duration;
+        for (index, attempt) in fetch.attempts.iter_mut().enumerate() {
+            if !attempt.has_open_request() {
+                attempt.silent_duration += if index == 0 { wait_duration } else { Duration::ZERO };
+                continue;
+            }
+            attempt.busy_duration += elapsed;
+            attempt.silent_duration += elapsed;
+            // A peer can overstate an item's length, so only the usual length earns time.
+            let byte_count = (attempt.bytes.len() as u64).min(item.get_usual_length());
+            let earned_duration =
+                self.get_overdue_duration() * (1 + byte_count / MIN_BYTES_PER_OVERDUE_DURATION) as u32;
+            if attempt.busy_duration > REQUEST_TIMEOUT + earned_duration {
+                attempt.has_failed = true;
+                self.sources.entry(attempt.peer).and_modify(|source| {
+                    source.suspended_until = self.now + EXCLUSION_DURATION;
+                });
+                self.demote_source(attempt.peer);
+            }
+        }
     }
 
-    fn is_untried(&self, fetch: &Fetch, source: &Source) -> bool {
+    /// Moves an attempt to the front if it would finish in half of the first one's time. The others are sorted by that time.
+    fn select_attempt(&self, fetch: &mut Fetch) {
+        let estimate_seconds = |attempt: &Attempt| attempt.estimate_remaining_seconds(self.get_overdue_duration());
+        let Some((first, others)) = fetch.attempts.split_first_mut() else { return };
+        others.sort_by(|left, right| estimate_seconds(left).total_cmp(&estimate_seconds(right)));
+        if let Some(best) = others.first_mut().filter(|best| 2.0 * estimate_seconds(best) < estimate_seconds(first)) {
+            std::mem::swap(first, best);
+        }
+    }
+
+    fn needs_attempt(&self, fetch: &Fetch) -> bool {
+        let Some(attempt) = fetch.attempts.first() else { return true };
+        let overdue_duration = self.get_overdue_duration();
+        let remaining_seconds = attempt.estimate_remaining_seconds(overdue_duration);
+        // While other items fill the link, each of them is slow, and a quicker peer would gain nothing.
+        let factor = if self.is_contended && remaining_seconds.is_finite() { 1 + fetch.hedge_count } else { 1 };
+        fetch.wait_duration >= overdue_duration * factor && remaining_seconds > overdue_duration.as_secs_f64()
+    }
+
+    /// Returns the bytes of the requests to all peers from `min_send_time` on.
+    fn count_open_bytes(&self, min_send_time: Duration) -> u64 {
+        let requests = self.sources.values().flat_map(|source| source.open_requests.values());
+        requests.filter(|request| request.send_time >= min_send_time).map(|request| request.byte_count).sum()
+    }
+
+    /// An overdue request takes no space in the downlink's window, so that a silent peer cannot close it.
+    fn has_downlink_space(&self, key: FetchKey) -> bool {
+        let min_send_time = self.now.saturating_sub(self.get_overdue_duration());
+        key.1.is_some() || self.downlink_window.has_space(self.count_open_bytes(min_send_time))
+    }
+
+    fn is_untried(&self, fetch: &Fetch, key: FetchKey, source: &Source) -> bool {
         source.excluded_until <= self.now
+            && (key.1.is_some() || source.suspended_until <= self.now)
             && !fetch.failed_peers.contains(&source.peer)
             && fetch.attempts.iter().all(|attempt| attempt.peer != source.peer)
     }
 
-    /// Starts an attempt if the limits allow it. Returns whether any untried peer is eligible.
+    /// Starts an attempt if the windows allow it. Returns whether any untried peer is eligible.
     fn start_attempt<Priority: Ord>(
-        &self,
+        &mut self,
         fetch: &mut Fetch,
         key: FetchKey,
         get_priority: impl Fn(&Source) -> Option<Priority>,
     ) -> bool {
-        let is_eligible = |source: &&Source| get_priority(source).is_some() && self.is_untried(fetch, source);
+        let overdue_duration = self.get_overdue_duration();
+        let is_eligible = |source: &&Source| get_priority(source).is_some() && self.is_untried(fetch, key, source);
         let get_rank = |source: &&Source| {
+            let mut data_requests = source.open_requests.values().filter(|request| !is_status(request.key));
             (
+                data_requests.next().is_some_and(|request| self.now >= request.send_time + overdue_duration),
                 source.demoted_until > self.now,
+                !source.has_space() && fetch.wait_duration >= overdue_duration,
                 Reverse(get_priority(source)),
-                source.expected_duration * (source.open_request_count + 1),
+                !source.has_space(),
+                source.expected_duration * (source.open_requests.len() as u32 + 1),
             )
         };
-        let eligible: Vec<_> = self.sources.values().filter(is_eligible).collect();
-        let has_capacity = |source: &&Source| key.1.is_some() || source.open_request_count < MAX_OPEN_REQUESTS_PER_PEER;
-        let hedge_count: usize = self.fetches.values().map(|other| other.attempts.len().saturating_sub(1)).sum();
-        let is_at_limit = hedge_count + fetch.attempts.len() > MAX_HEDGE_COUNT;
-        if let Some(&Source { peer, status, .. }) = eligible.iter().copied().filter(has_capacity).min_by_key(get_rank)
-            && (fetch.attempts.len() != 1 || !is_at_limit)
-        {
-            // An overdue hedge is replaced, so that faulty peers cannot hold all of them.
-            fetch.failed_peers.extend(fetch.attempts.pop_if(|_| is_at_limit).map(|attempt| attempt.peer));
-            let (start_time, state) = (self.now, AttemptState::Idle);
-            fetch.attempts.push(Attempt {
-                peer,
-                status,
-                start_time,
-                wait_start_time: None,
-                piece_count: 0,
-                total_length: None,
-                bytes: Vec::new(),
-                state,
-            });
+        let Some(source) = self.sources.values().filter(is_eligible).min_by_key(get_rank) else { return false };
+        if !is_status(key) && !source.has_space() {
+            return true;
         }
-        !eligible.is_empty()
+        if !self.has_downlink_space(key) {
+            fetch.awaits_downlink = fetch.attempts.is_empty();
+            return true;
+        }
+        let (mut attempt, is_hedge) = (Attempt::new(source.peer, source.status), !fetch.attempts.is_empty());
+        let piece_bytes = self.get_piece_bytes(source.peer);
+        let max_length = match self.recent_lengths.get(&discriminant(&key.0)) {
+            _ if is_hedge && self.is_contended => 0,
+            // A short item takes one round trip, and little of the windows.
+            Some(&length) if !is_hedge && length < 3 * piece_bytes => (3 * length / 2).min(3 * piece_bytes),
+            _ => piece_bytes,
+        };
+        self.request_piece(key, &mut attempt, max_length);
+        let is_full = fetch.attempts.len() == MAX_ATTEMPT_COUNT;
+        fetch.failed_peers.extend(fetch.attempts.pop_if(|_| is_full).map(|slowest| slowest.peer));
+        fetch.attempts.push(attempt);
+        (fetch.wait_duration, fetch.hedge_count) = (Duration::ZERO, fetch.hedge_count + u32::from(is_hedge));
+        true
     }
 
-    fn request_piece(&mut self, key: FetchKey, attempt: &mut Attempt) {
-        let run_count = 1 + self.fetches.keys().filter(|(item, _)| matches!(item, Item::Blocks { .. })).count();
-        let source = self.sources.get_mut(&attempt.peer).expect("an attempt is removed with its source");
-        source.open_request_count += 1;
+    fn get_piece_bytes(&self, peer: PeerId) -> u64 {
+        self.sources[&peer].window.get_piece_bytes().min(self.downlink_window.get_piece_bytes())
+    }
+
+    fn request_piece(&mut self, key: FetchKey, attempt: &mut Attempt, max_length: u64) {
         self.last_request_id += 1;
-        let (id, peer, is_background) = (self.last_request_id, attempt.peer, self.is_background);
-        let max_piece_bytes =
-            if is_background { self.background_window.get_piece_bytes(run_count) } else { MAX_PIECE_BYTES };
-        let max_length = source.piece_bytes.min(max_piece_bytes).max(MIN_PIECE_BYTES);
+        let (id, peer) = (self.last_request_id, attempt.peer);
+        let source = self.sources.get_mut(&peer).expect("an attempt is removed with its source");
+        let range = attempt.add_request(id, max_length.clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES.into()));
+        let (offset, length) = (range.start, range.end - range.start);
+        let byte_count = if is_status(key) { 0 } else { length };
+        source.open_requests.insert(id, OpenRequest { key, send_time: self.now, byte_count });
+        if !is_status(key) {
+            self.data_time = self.now;
+        }
         let item = if key.1.is_some() { key.0 } else { key.0.limit_heights(attempt.status.stored_height) };
-        let body = encode(&Request { item, offset: attempt.bytes.len() as u64, max_length });
-        attempt.state = AttemptState::Waiting { request_id: id };
-        self.open_requests.insert(id, OpenRequest { key, peer, send_time: self.now, max_length, is_background });
+        let body = encode(&Request { item, offset, max_length: length as u32 });
         self.effects.push(SyncEffect::Request { id, peer, body, timeout: REQUEST_TIMEOUT });
     }
 
     /// Abandons the fetches that have not been polled since the previous call.
     pub fn end_pass(&mut self) {
         self.fetches.retain(|_, fetch| std::mem::take(&mut fetch.is_polled));
-    }
-}
-
-impl Attempt {
-    fn append_piece(&mut self, piece: Piece, max_length: u32, max_total_length: u64) -> Result<()> {
-        let Piece { total_length, bytes } = piece;
-        ensure!(total_length <= max_total_length, "total_length is {total_length}, the limit is {max_total_length}");
-        // An honest peer's blocks and proofs change when it compacts or repairs them.
-        if *self.total_length.get_or_insert(total_length) != total_length {
-            self.state = AttemptState::Failed;
-            return Ok(());
-        }
-        let remaining_length = total_length.checked_sub(self.bytes.len() as u64);
-        let has_expected_length =
-            remaining_length.is_some_and(|length| length.min(max_length.into()) == bytes.len() as u64);
-        ensure!(has_expected_length, "a piece of {} bytes does not match the requested range", bytes.len());
-        self.bytes.extend(bytes);
-        self.state = if self.bytes.len() as u64 == total_length { AttemptState::Complete } else { AttemptState::Idle };
-        Ok(())
+        self.is_contended = self.fetches.values().any(|fetch| fetch.awaits_downlink);
     }
 }
 
@@ -455,24 +517,5 @@ mod tests {
             });
             assert_eq!(result, Some(Poll::Ready(Some(expected))));
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn pieces_grow_again_after_the_round_trip_has_risen() {
-        let mut downloader = Downloader::new(0);
-        downloader.add_source(PeerId(0));
-        let source = downloader.sources.get_mut(&PeerId(0)).unwrap();
-        // The link carries 25 Mbit/s.
-        let mut fetch_pieces = |round_trip: Duration| {
-            for _ in 0..100 {
-                let byte_count = source.piece_bytes;
-                source.record_piece(round_trip + Duration::from_nanos(320) * byte_count, byte_count as usize);
-            }
-            source.piece_bytes
-        };
-        assert!(fetch_pieces(Duration::from_millis(10)) > 1 << 20);
-        let piece_bytes = fetch_pieces(Duration::from_millis(810));
-        assert!(piece_bytes > 1 << 20, "known issue: pieces have {piece_bytes} bytes");
     }
 }

@@ -5,8 +5,8 @@
 
 mod ancestor_hashes;
 mod ancestry;
+mod attempt;
 mod backfill;
-mod background_window;
 mod client_proofs;
 mod dispute;
 mod downloader;
@@ -19,7 +19,9 @@ mod probe;
 mod protocol;
 mod range_download;
 mod replay;
+mod request_window;
 mod rival_watch;
+mod run_download;
 mod server;
 mod snapshot;
 mod state_fetch;

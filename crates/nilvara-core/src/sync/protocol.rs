@@ -53,6 +53,15 @@ impl Item {
         }
     }
 
+    /// Returns a length that an honest peer's item rarely exceeds.
+    pub(super) fn get_usual_length(self) -> u64 {
+        match self {
+            Self::Status { .. } | Self::Proof { .. } | Self::Headers { .. } | Self::EpochProof { .. } => 256 << 10,
+            Self::Block { .. } | Self::Blocks { .. } | Self::SnapshotMetadata { .. } => 8 << 20,
+            Self::SnapshotChunk { .. } => nilvara_ledger::MAX_CHUNK_BYTES as u64,
+        }
+    }
+
     /// Shortens a proof to the heights that a peer with `stored_height` can prove.
     pub(super) fn limit_heights(self, stored_height: u64) -> Self {
         match self {

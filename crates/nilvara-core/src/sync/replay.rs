@@ -4,30 +4,29 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
     task::{Poll, ready},
+    time::Duration,
 };
 
 use anyhow::ensure;
-use nilvara_types::{
-    BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash, PeerId, SignerTable,
-    Transaction,
-};
+use nilvara_types::{BlockHeader, BlockRisk, Checkpoint, CommittedBatch, FinalityProof, Hash, PeerId, SignerTable};
 
 use super::{
     SyncSetup,
     ancestor_hashes::AncestorHashes,
-    downloader::{Downloader, MAX_CONCURRENT_FETCHES, Source},
+    downloader::{Downloader, Source},
     history::{History, Rival, find_rival, read_checkpoint, read_hash},
     protocol::{Item, MAX_PROOF_HEIGHTS},
-    verification::{verify_block, verify_epoch, verify_proof},
+    run_download::{RunBudget, RunDownload, RunPolicy},
+    survey::MAX_ENGINE_LAG,
+    verification::{verify_epoch, verify_proof},
 };
 
-/// The next range is proven while the blocks of the current one arrive.
-const MAX_RANGE_COUNT: usize = 2;
-/// These two bound the memory of the blocks that are fetched ahead.
-const MAX_PREFETCHED_BLOCKS: usize = 128;
-const MAX_PREFETCHED_BYTES: usize = 96 << 20;
-/// The memory of a decoded transaction that is assumed for a block in flight, unless the last block's were larger.
-const MIN_TRANSACTION_BYTES: usize = 400;
+/// The ranges that are proven, or whose proofs are requested, while the blocks of the first arrive.
+const MAX_RANGE_COUNT: usize = 4;
+/// Short runs spread a range of empty blocks over several peers, and fit into one piece each.
+const MAX_RUN_HEIGHTS: u64 = 32;
+/// How long the first download waits for a syncing engine to store the blocks that it has committed.
+const ENGINE_STORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Consecutive headers that a verified commit certificate commits.
 struct CertifiedRange {
@@ -36,6 +35,7 @@ struct CertifiedRange {
     last_height: u64,
     next_table: Option<SignerTable>,
     signer_risk: f64,
+    runs: RunDownload,
 }
 
 impl CertifiedRange {
@@ -63,18 +63,19 @@ pub struct Replay {
     /// From the engine's committed height to the one that it is about to reach. While `proven_height` is among them, no block is
     /// fetched, because a block from sync pauses finality. The replay ends once the engine has committed all proven blocks.
     pub engine_heights: RangeInclusive<u64>,
+    /// The higher of the stored height and the engine's committed height.
+    pub committed_height: u64,
+    /// Present once blocks could have been fetched.
+    store_deadline: Option<Duration>,
     /// Of the epoch that contains the height after `proven_height`.
     checkpoint: Checkpoint,
-    /// A verified proof of the next range. At an epoch boundary it waits here for the next signer table.
-    next_proof: Option<FinalityProof>,
+    /// By first height, the results of the requests for the next ranges' proofs. At an epoch boundary one waits here for the next
+    /// signer table.
+    next_proofs: BTreeMap<u64, Option<FinalityProof>>,
     /// Whether no peer has proven the range after `ranges`. The request is repeated after each range.
     is_exhausted: bool,
     ranges: VecDeque<CertifiedRange>,
-    next_height: u64,
-    /// Each with its size in memory.
-    blocks: BTreeMap<u64, (ExecutedBlock, usize)>,
-    /// The mean size in memory of the last transactions.
-    transaction_bytes: usize,
+    budget: RunBudget,
 }
 
 impl Replay {
@@ -87,12 +88,12 @@ impl Replay {
             probed_peer: None,
             required_hashes: AncestorHashes::default(),
             engine_heights: 0..=0,
-            next_proof: None,
+            committed_height: 0,
+            store_deadline: None,
+            next_proofs: BTreeMap::new(),
             is_exhausted: false,
             ranges: VecDeque::new(),
-            next_height: height + 1,
-            blocks: BTreeMap::new(),
-            transaction_bytes: MIN_TRANSACTION_BYTES,
+            budget: RunBudget::default(),
         })
     }
 
@@ -105,8 +106,9 @@ impl Replay {
         self.checkpoint.get_end_height().min(max_height.unwrap_or(u64::MAX))
     }
 
-    fn has_block(&self, source: &Source, height: u64) -> bool {
-        source.status.holds_block(height) && self.probed_peer.is_none_or(|peer| peer == source.peer)
+    /// Returns the end of the range that starts at `first_height`.
+    fn compute_last_height(&self, first_height: u64) -> u64 {
+        self.get_end_height().min(first_height + MAX_PROOF_HEIGHTS - 1)
     }
 
     /// Advances the downloads. Yields a batch only if `accepts_batch`.
@@ -117,6 +119,13 @@ impl Replay {
         downloader: &mut Downloader,
         accepts_batch: bool,
     ) -> Poll<ReplayOutput> {
+        // The peers may have pruned the next heights of a replay that the engine has left behind.
+        if history.get_stored_height() > self.proven_height + MAX_ENGINE_LAG {
+            return Poll::Ready(ReplayOutput::End);
+        }
+        if let Some(conflict) = self.skip_stored_blocks(setup, history) {
+            return Poll::Ready(ReplayOutput::Conflict(conflict));
+        }
         while !self.is_exhausted
             && self.proven_height < self.get_end_height()
             && self.ranges.len() < MAX_RANGE_COUNT
@@ -127,7 +136,11 @@ impl Replay {
                 Ok(None) => self.is_exhausted = true,
                 Err(conflict) => return Poll::Ready(ReplayOutput::Conflict(conflict)),
             }
+            if let Some(conflict) = self.skip_stored_blocks(setup, history) {
+                return Poll::Ready(ReplayOutput::Conflict(conflict));
+            }
         }
+        self.prefetch_proofs(setup, downloader);
         if self.ranges.is_empty() {
             return if self.is_exhausted { Poll::Ready(ReplayOutput::End) } else { Poll::Pending };
         }
@@ -135,22 +148,68 @@ impl Replay {
             let is_overtaken = self.proven_height <= *self.engine_heights.start();
             return if is_overtaken { Poll::Ready(ReplayOutput::End) } else { Poll::Pending };
         }
+        let store_deadline = self.store_deadline.get_or_insert(downloader.now + ENGINE_STORE_TIMEOUT);
+        if downloader.now < *store_deadline && history.get_stored_height() < self.committed_height {
+            return Poll::Pending;
+        }
+        *store_deadline = Duration::ZERO;
         let is_available = self.poll_blocks(setup, downloader);
-        match self.blocks.contains_key(&self.next_height) {
-            true if accepts_batch => Poll::Ready(ReplayOutput::Batch(self.take_batch())),
-            _ if is_available => Poll::Pending,
-            _ => Poll::Ready(ReplayOutput::End),
+        match accepts_batch.then(|| self.take_batch()).flatten() {
+            Some(batch) => Poll::Ready(ReplayOutput::Batch(batch)),
+            None if is_available => Poll::Pending,
+            None => Poll::Ready(ReplayOutput::End),
+        }
+    }
+
+    /// Drops the heights that the engine has stored meanwhile, unless its blocks differ from the proven ones.
+    fn skip_stored_blocks(&mut self, setup: &SyncSetup, history: &dyn History) -> Option<Rival> {
+        let stored_height = history.get_stored_height();
+        while let Some(range) = self.ranges.front_mut().filter(|range| range.runs.next_height <= stored_height) {
+            let height = stored_height.min(range.last_height);
+            if read_hash(&setup.genesis, history, height) != Some(range.get_headers_from(height)[0].compute_hash()) {
+                return find_rival(&setup.genesis, history, &range.proof, range.proof.headers.len());
+            }
+            range.runs.skip_blocks(height);
+            self.pop_completed_range();
+        }
+        None
+    }
+
+    fn pop_completed_range(&mut self) -> Option<CertifiedRange> {
+        let range = self.ranges.pop_front_if(|range| range.last_height < range.runs.next_height)?;
+        self.is_exhausted = false;
+        Some(range)
+    }
+
+    /// Requests the proofs of the epoch's later ranges beside that of the next one, so that they share its round trips.
+    fn prefetch_proofs(&mut self, setup: &SyncSetup, downloader: &mut Downloader) {
+        if self.is_exhausted || self.probed_peer.is_some() || self.find_required_block().is_some() {
+            return;
+        }
+        let max_height = self.get_end_height().min(downloader.compute_network_height());
+        let first_heights = (self.proven_height + 1..=max_height).step_by(MAX_PROOF_HEIGHTS as usize);
+        for first_height in first_heights.take(MAX_RANGE_COUNT - self.ranges.len()).skip(1) {
+            if !self.next_proofs.contains_key(&first_height)
+                && let Poll::Ready(proof) = self.poll_proof(setup, downloader, first_height)
+            {
+                self.next_proofs.insert(first_height, proof);
+            }
         }
     }
 
     /// Prefers the highest claim, and requires the proof to back it.
-    fn poll_proof(&self, setup: &SyncSetup, downloader: &mut Downloader) -> Poll<Option<FinalityProof>> {
-        let first_height = self.proven_height + 1;
-        let last_height = self.get_end_height().min(self.proven_height + MAX_PROOF_HEIGHTS);
-        let get_priority = |source @ Source { status, is_ahead, .. }: &Source| {
+    fn poll_proof(
+        &self,
+        setup: &SyncSetup,
+        downloader: &mut Downloader,
+        first_height: u64,
+    ) -> Poll<Option<FinalityProof>> {
+        let last_height = self.compute_last_height(first_height);
+        let get_priority = |Source { peer, status, is_ahead, .. }: &Source| {
             (*is_ahead
                 && self.find_required_block().is_none_or(|(height, _)| status.stored_height >= height)
-                && self.has_block(source, first_height))
+                && status.holds_block(first_height)
+                && self.probed_peer.is_none_or(|probed_peer| probed_peer == *peer))
             .then_some(status.stored_height.min(last_height))
         };
         downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, status| {
@@ -174,19 +233,22 @@ impl Replay {
         history: &dyn History,
         downloader: &mut Downloader,
     ) -> Poll<Result<Option<CertifiedRange>, Rival>> {
-        if self.next_proof.is_none() {
-            self.next_proof = ready!(self.poll_proof(setup, downloader));
-        }
-        let Some(proof) = self.next_proof.take() else { return Poll::Ready(Ok(None)) };
+        let first_height = self.proven_height + 1;
+        self.next_proofs = self.next_proofs.split_off(&first_height);
+        let proof = match self.next_proofs.remove(&first_height).flatten() {
+            Some(proof) => Some(proof),
+            None => ready!(self.poll_proof(setup, downloader, first_height)),
+        };
+        let Some(proof) = proof else { return Poll::Ready(Ok(None)) };
         if self.proven_hash.is_some_and(|hash| hash != proof.headers[0].parent) {
             // If the rival of the parent is not stored yet, the repeated request finds the conflict.
             let conflict = find_rival(&setup.genesis, history, &proof, 1);
             return Poll::Ready(conflict.map_or(Ok(None), Err));
         }
         let (epoch, end_height) = (self.checkpoint.epoch, self.checkpoint.get_end_height());
-        let last_height = proof.certificate.statement.height.min(self.get_end_height());
-        let signer_risk = self.checkpoint.table.signer_risk;
-        let mut range = CertifiedRange { proof, last_height, next_table: None, signer_risk };
+        let last_height = proof.certificate.statement.height.min(self.compute_last_height(first_height));
+        let (signer_risk, runs) = (self.checkpoint.table.signer_risk, RunDownload::new(first_height));
+        let mut range = CertifiedRange { proof, last_height, next_table: None, signer_risk, runs };
         let last_hash = range.get_headers_from(last_height)[0].compute_hash();
         if last_height == end_height {
             let get_priority = |source: &Source| (source.status.stored_height >= end_height).then_some(());
@@ -199,7 +261,7 @@ impl Replay {
                 Poll::Ready(Some(checkpoint)) => self.checkpoint = checkpoint,
                 Poll::Ready(None) => return Poll::Ready(Ok(None)),
                 Poll::Pending => {
-                    self.next_proof = Some(range.proof);
+                    self.next_proofs.insert(first_height, Some(range.proof));
                     return Poll::Pending;
                 }
             }
@@ -209,65 +271,40 @@ impl Replay {
         Poll::Ready(Ok(Some(range)))
     }
 
-    /// Fetches the next blocks, also beyond one that is late. Returns `false` if no peer delivers the block at `next_height`.
+    /// Fetches the next blocks, also beyond one that is late. Returns `false` if no peer delivers the first.
     fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
-        let (mut pending_count, mut byte_count) = (0, 0);
-        let mut held_bytes: usize = self.blocks.values().map(|(_, byte_count)| byte_count).sum();
-        let last_old_height = downloader.compute_network_height().saturating_sub(setup.certificate_heights);
-        let fetch_count = if self.probed_peer.is_some() { 1 } else { MAX_CONCURRENT_FETCHES };
-        let headers = self.ranges.iter().flat_map(|range| {
-            range.proof.headers.iter().filter(|header| (self.next_height..=range.last_height).contains(&header.height))
-        });
-        for header in headers.take(MAX_PREFETCHED_BLOCKS) {
-            let height = header.height;
-            if pending_count == fetch_count || byte_count >= MAX_PREFETCHED_BYTES {
+        let (network_height, probed_peer) = (downloader.compute_network_height(), self.probed_peer);
+        let policy = RunPolicy {
+            // Few peers hold the blocks above the network's height.
+            may_extend_run: &|first_height, height| {
+                probed_peer.is_none() && height < first_height + MAX_RUN_HEIGHTS && height - 1 != network_height
+            },
+            is_allowed_source: &|source| probed_peer.is_none_or(|peer| peer == source.peer),
+            last_old_height: network_height.saturating_sub(setup.certificate_heights),
+            prunes_signatures: false,
+            splits_runs: true,
+        };
+        self.budget.count_usage(self.ranges.iter().map(|range| &range.runs));
+        for (index, CertifiedRange { proof, last_height, runs, .. }) in self.ranges.iter_mut().enumerate() {
+            let last_height = if probed_peer.is_some() { runs.next_height } else { *last_height };
+            let headers = &proof.headers[..=(last_height - proof.headers[0].height) as usize];
+            if let Some(height) = runs.poll_runs(setup, downloader, &mut self.budget, &policy, headers, index == 0) {
+                return index > 0 || height > runs.next_height;
+            }
+            if probed_peer.is_some() {
                 break;
-            }
-            if let Some((_, block_bytes)) = self.blocks.get(&height) {
-                byte_count += block_bytes;
-                continue;
-            }
-            // Blocks above a late one may have turned out larger than expected.
-            if held_bytes >= MAX_PREFETCHED_BYTES && height > self.next_height {
-                break;
-            }
-            match downloader.poll_blocks(
-                Item::Block { height },
-                height > last_old_height,
-                |source| self.has_block(source, height),
-                |bytes| verify_block(&*setup.keyring, header, bytes),
-                |executed| executed.block.has_pruned_signatures(),
-            ) {
-                Poll::Ready(Some(block)) => {
-                    let block_bytes = block.payload.iter().map(Transaction::estimate_memory_bytes).sum();
-                    if let Some(mean_bytes) = usize::checked_div(block_bytes, block.payload.len()) {
-                        self.transaction_bytes = mean_bytes.max(MIN_TRANSACTION_BYTES);
-                    }
-                    (byte_count, held_bytes) = (byte_count + block_bytes, held_bytes + block_bytes);
-                    self.blocks.insert(height, (block, block_bytes));
-                }
-                Poll::Ready(None) => return height > self.next_height,
-                Poll::Pending => {
-                    pending_count += 1;
-                    byte_count += header.payload.transaction_count as usize * self.transaction_bytes;
-                }
             }
         }
         true
     }
 
-    fn take_batch(&mut self) -> CommittedBatch {
-        let (range, mut blocks) = (&self.ranges[0], Vec::new());
-        while self.next_height <= range.last_height
-            && let Some((block, _)) = self.blocks.remove(&self.next_height)
-        {
-            blocks.push((block, BlockRisk { vote_risk: None, signer_risk: range.signer_risk }));
-            self.next_height += 1;
-        }
-        let headers = range.get_headers_from(self.next_height - 1).to_vec();
-        let proof = range.proof.replace_headers(headers);
-        let completed_range = self.ranges.pop_front_if(|range| range.last_height < self.next_height);
-        self.is_exhausted &= completed_range.is_none();
-        CommittedBatch { blocks, proof, next_table: completed_range.and_then(|range| range.next_table) }
+    fn take_batch(&mut self) -> Option<CommittedBatch> {
+        let range = &mut self.ranges[0];
+        let risk = BlockRisk { vote_risk: None, signer_risk: range.signer_risk };
+        let runs = std::iter::from_fn(|| range.runs.take_blocks());
+        let blocks = Vec::from_iter(runs.flatten().map(|executed| (executed, risk)));
+        let proof = range.proof.replace_headers(range.get_headers_from(blocks.last()?.0.block.height()).to_vec());
+        let next_table = self.pop_completed_range().and_then(|range| range.next_table);
+        Some(CommittedBatch { blocks, proof, next_table })
     }
 }

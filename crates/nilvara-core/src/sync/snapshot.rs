@@ -13,7 +13,7 @@ use nilvara_types::{
 
 use super::{
     SyncSetup,
-    downloader::{Downloader, MAX_CONCURRENT_FETCHES, Source},
+    downloader::{Downloader, Source},
     protocol::Item,
     verification::{verify_epoch, verify_proof, verify_snapshot_metadata},
 };
@@ -25,6 +25,7 @@ const METADATA_TIMEOUT: Duration = Duration::from_secs(300);
 const NEWER_CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for the statuses of the other peers to arrive, so that the fastest peer cannot impose an old snapshot.
 const STATUS_WAIT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_CHUNKS: usize = 16;
 const CHUNK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A download that no peer serves is abandoned after this many retries.
 const MAX_CHUNK_RETRY_COUNT: u32 = 20;
@@ -242,7 +243,7 @@ impl SnapshotDownload {
                 }
                 Poll::Pending => pending_count += 1,
             }
-            if pending_count == MAX_CONCURRENT_FETCHES || (pending_count > 0 && importer.awaits_first_chunk()) {
+            if pending_count == MAX_CONCURRENT_CHUNKS || (pending_count > 0 && importer.awaits_first_chunk()) {
                 break;
             }
         }

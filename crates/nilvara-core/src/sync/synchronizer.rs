@@ -246,20 +246,18 @@ impl Synchronizer {
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) || has_new_proof {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
         }
+        if let Some(proof) = self.epoch_repair.poll_proof(&self.setup, history, &mut self.downloader) {
+            // The proof may be that of `required_boundary`.
+            self.unsearched_epoch = 0;
+            self.downloader.effects.push(SyncEffect::RepairEpochProof(proof.into()));
+        }
         if is_syncing {
             self.backfill.state = BackfillState::Fetching;
         } else {
             if self.has_pending_backfill {
                 self.backfill.postpone_search(now);
             }
-            self.downloader.is_background = true;
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
-            self.downloader.is_background = false;
-        }
-        if let Some(proof) = self.epoch_repair.poll_proof(&self.setup, history, &mut self.downloader) {
-            // The proof may be that of `required_boundary`.
-            self.unsearched_epoch = 0;
-            self.downloader.effects.push(SyncEffect::RepairEpochProof(proof.into()));
         }
         self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);
@@ -465,6 +463,7 @@ impl Synchronizer {
             },
             Job::Replay(replay) => {
                 replay.engine_heights = self.own_height.min(engine_height)..=engine_height;
+                replay.committed_height = self.own_height;
                 let polled = replay.poll_output(setup, history, downloader, self.unapplied_count < MAX_UNAPPLIED_COUNT);
                 self.proven_height = self.proven_height.max(replay.proven_height);
                 match ready!(polled) {

@@ -26,6 +26,8 @@ pub fn create_honest_peer(history: &TestHistory) -> Peer<'_> {
 pub struct Driver<'a> {
     pub history: TestHistory,
     pub committed_height: u64,
+    /// Replaces `history` once the node is syncing, as when the engine stores its committed blocks.
+    pub engine_history: Option<TestHistory>,
     pub bytes_per_second: f64,
     pub now: Duration,
     pub received_bytes: usize,
@@ -63,6 +65,7 @@ impl<'a> Driver<'a> {
         Self {
             history,
             committed_height: 0,
+            engine_history: None,
             bytes_per_second: f64::INFINITY,
             now,
             received_bytes: 0,
@@ -182,7 +185,10 @@ impl<'a> Driver<'a> {
             SyncEffect::SendVote { vote, .. } => self.sent_votes.push(vote),
             SyncEffect::StoreRequiredProof(_) => {}
             SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
-            SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),
+            SyncEffect::Engine(Input::Syncing(is_syncing)) => {
+                self.syncing_changes.push(is_syncing);
+                self.engine_history.take_if(|_| is_syncing).into_iter().for_each(|stored| *history = stored);
+            }
             SyncEffect::Engine(Input::Message { .. }) => self.message_count += 1,
             SyncEffect::Engine(Input::Conflict(conflict)) => {
                 self.unresolved_conflict_heights.push(conflict.height);

@@ -154,7 +154,6 @@ fn each_faulty_peer_delays_an_empty_node_by_seconds_if_no_snapshot_exists() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_slow_proof_of_pruned_heights_does_not_prevent_a_later_replay() {
     let [start, own, mut later] =
         [10, 100, 200].map(|height| TestHistory::new(1_000, 1_000, 1).with_blocks(height, None));
@@ -173,11 +172,10 @@ fn a_slow_proof_of_pruned_heights_does_not_prevent_a_later_replay() {
         driver.history.get_stored_height()
     });
     assert_eq!(with_refusal, 200);
-    assert_eq!(with_slow_proof, 200, "known issue: the replay still waits for the proof of height 11");
+    assert_eq!(with_slow_proof, 200, "the replay still waits for the proof of height 11");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_slow_proof_of_falsely_claimed_heights_does_not_stop_the_backfill() {
     let mut source = TestHistory::new(1_000, 16, 1).with_blocks(80, None);
     source.prune_below(40);
@@ -192,5 +190,5 @@ fn a_slow_proof_of_falsely_claimed_heights_does_not_stop_the_backfill() {
         driver.history.get_first_height()
     });
     assert_eq!(with_refusal, 40);
-    assert_eq!(with_slow_proof, 40, "known issue: the backfill still waits for the proof of height 1");
+    assert_eq!(with_slow_proof, 40, "the backfill still waits for the proof of height 1");
 }

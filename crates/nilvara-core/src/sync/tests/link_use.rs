@@ -1,6 +1,9 @@
 //! The bytes, round trips and queueing delay that a replay from honest peers costs.
 
-use std::{cell::RefCell, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use nilvara_types::encode;
 
@@ -13,7 +16,6 @@ fn create_empty_history(transactions_per_block: u64) -> TestHistory {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_large_block_is_downloaded_once() {
     let measure_download_ratio = |block_count| {
         let empty = create_empty_history(24_000 / block_count);
@@ -25,11 +27,10 @@ fn a_large_block_is_downloaded_once() {
     };
     let [small_ratio, large_ratio] = [100, 1].map(measure_download_ratio);
     assert!(small_ratio < 1.2, "the node has received {small_ratio} times the bytes of the small blocks");
-    assert!(large_ratio < 1.2, "known issue: the node has received {large_ratio} times the bytes of the large block");
+    assert!(large_ratio < 1.2, "the node has received {large_ratio} times the bytes of the large block");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_replay_skips_the_blocks_that_the_engine_has_committed() {
     let (source, requested_heights) = (create_empty_history(1).with_blocks(80, None), RefCell::new(Vec::new()));
     let peer: Peer = Box::new(|request| {
@@ -43,14 +44,13 @@ fn a_replay_skips_the_blocks_that_the_engine_has_committed() {
         (ROUND_TRIP, read_response(&source, request))
     });
     let mut driver = Driver::new(create_empty_history(1).with_blocks(10, None), vec![peer], |_| ());
-    driver.committed_height = 30;
+    (driver.committed_height, driver.engine_history) = (30, Some(create_empty_history(1).with_blocks(30, None)));
     assert!(driver.run_until(10, |_| requested_heights.borrow().contains(&31)));
     let repeated_count = requested_heights.borrow().iter().filter(|height| **height <= 30).count();
-    assert_eq!(repeated_count, 0, "known issue: the replay has requested committed blocks");
+    assert_eq!(repeated_count, 0, "the replay has requested committed blocks");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_replay_is_twice_as_fast_as_the_chain_at_the_delay_bound() {
     let source = create_empty_history(0).with_blocks(1_000, None);
     let chain_duration = 1_000 * Duration::from_millis(source.genesis.parameters.block_interval_ms);
@@ -63,12 +63,11 @@ fn a_replay_is_twice_as_fast_as_the_chain_at_the_delay_bound() {
     };
     assert!(measure_duration(200) < chain_duration / 2);
     let duration = measure_duration(source.genesis.parameters.delay_bound_ms - 100);
-    assert!(duration < chain_duration / 2, "known issue: the blocks of {chain_duration:?} have taken {duration:?}");
+    assert!(duration < chain_duration / 2, "the blocks of {chain_duration:?} have taken {duration:?}");
 }
 
 /// The payments on a link yield from a queueing delay of 100 ms.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_replay_fills_the_link_but_not_its_queue() {
     let empty = create_empty_history(200);
     let source = empty.clone().with_blocks(100, None);
@@ -80,5 +79,26 @@ fn a_replay_fills_the_link_but_not_its_queue() {
     let link_share = driver.received_bytes as f64 / driver.bytes_per_second / driver.now.as_secs_f64();
     assert!(link_share > 0.7, "the replay has used {link_share} of the link");
     let delay = driver.max_queueing_delay;
-    assert!(delay < Duration::from_millis(300), "known issue: the queueing delay has reached {delay:?}");
+    assert!(delay < Duration::from_millis(300), "the queueing delay has reached {delay:?}");
+}
+
+#[test]
+fn a_replay_regains_its_rate_after_the_round_trip_has_risen() {
+    let empty = create_empty_history(1_000);
+    let (source, cache) = (empty.clone().with_blocks(200, None), RunCache::default());
+    let [constant_duration, rising_duration] = [810, 10].map(|first_round_trip_ms| {
+        let round_trip = Cell::new(Duration::from_millis(first_round_trip_ms));
+        let create_peer = |_| -> Peer {
+            Box::new(|request| {
+                (round_trip.get(), answer_with_cache(&source.genesis, &source, &cache, &encode(&request)).unwrap())
+            })
+        };
+        let mut driver = Driver::new(empty.clone(), (0..3).map(create_peer).collect(), |_| ());
+        driver.bytes_per_second = 1e6;
+        assert!(driver.run_until(100, |driver| driver.history.get_stored_height() > 10));
+        round_trip.set(Duration::from_millis(810));
+        driver.reach_height(200, 1_000);
+        driver.now
+    });
+    assert!(rising_duration < constant_duration * 3 / 2, "{rising_duration:?}, against {constant_duration:?}");
 }

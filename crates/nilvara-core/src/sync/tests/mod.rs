@@ -53,8 +53,11 @@ fn check_every_fault(source: &TestHistory, items: &[Item], check_result: impl Fn
 #[test]
 fn replay_survives_any_altered_byte_or_timeout() {
     let source = build_history(4);
-    let items =
-        [Item::Proof { first_height: 1, last_height: 3 }, Item::EpochProof { epoch: 0 }, Item::Block { height: 3 }];
+    let items = [
+        Item::Proof { first_height: 1, last_height: 3 },
+        Item::EpochProof { epoch: 0 },
+        Item::Blocks { first_height: 1, last_height: 3, prunes_signatures: false },
+    ];
     check_every_fault(&source, &items, |history| assert_eq!(history.blocks, source.blocks));
 }
 
@@ -209,7 +212,7 @@ fn clients_whose_proofs_are_always_a_message_delay_ahead_do_not_stop_the_node() 
 fn a_node_with_proof_of_its_lag_stays_syncing_while_no_peer_delivers() {
     let source = build_history(40);
     let peer: Peer = Box::new(|request| {
-        let is_withheld = matches!(request.item, Item::Block { .. } | Item::SnapshotChunk { .. });
+        let is_withheld = matches!(request.item, Item::Blocks { .. } | Item::SnapshotChunk { .. });
         (ROUND_TRIP, if is_withheld { vec![0] } else { read_response(&source, request) })
     });
     let mut driver = Driver::new(build_history(2), vec![peer], |_| ());
@@ -221,7 +224,7 @@ fn a_node_with_proof_of_its_lag_stays_syncing_while_no_peer_delivers() {
 fn syncing_ends_once_the_only_source_has_disconnected() {
     let (own, source) = (build_history(3), build_history(5));
     let peer: Peer = Box::new(|request| {
-        (if matches!(request.item, Item::Block { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
+        (if matches!(request.item, Item::Blocks { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
     });
     let mut driver = Driver::new(own.clone(), vec![peer, create_honest_peer(&own)], |_| ());
     assert!(driver.run_until(10, |driver| driver.syncing_changes == [true]));
@@ -233,7 +236,7 @@ fn syncing_ends_once_the_only_source_has_disconnected() {
 fn a_minority_that_withholds_proven_blocks_does_not_keep_the_node_syncing() {
     let (own, source) = (build_history(4), build_history(6));
     let peer: Peer = Box::new(|request| {
-        (if matches!(request.item, Item::Block { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
+        (if matches!(request.item, Item::Blocks { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
     });
     let mut driver = Driver::new(own.clone(), vec![peer, create_honest_peer(&own), create_honest_peer(&own)], |_| ());
     driver.run_until(120, |_| false);
@@ -295,8 +298,8 @@ fn the_download_waits_for_a_blocked_disk_once_its_blocks_fill_the_memory_limit()
     let empty = TestHistory { block_shape: (200, 256), ..TestHistory::new(1_000, 1_000, 1) };
     let (source, max_height) = (empty.clone().with_blocks(100, None), std::cell::Cell::new(0));
     let peer: Peer = Box::new(|request| {
-        if let Item::Block { height } = request.item {
-            max_height.set(height.max(max_height.get()));
+        if let Item::Blocks { last_height, .. } = request.item {
+            max_height.set(last_height.max(max_height.get()));
         }
         (ROUND_TRIP, read_response(&source, request))
     });
@@ -403,7 +406,7 @@ fn a_node_replays_from_the_only_peer_that_holds_its_next_block_unless_that_stall
     let complete = TestHistory::new(300, 16, 1).with_blocks(400, None);
     for (served_height, expected_first_height) in [(400, 1), (60, 401)] {
         let peer: Peer = Box::new(|request| {
-            let is_stalled = matches!(request.item, Item::Block { height } if height > served_height);
+            let is_stalled = matches!(request.item, Item::Blocks { last_height, .. } if last_height > served_height);
             (if is_stalled { NEVER } else { ROUND_TRIP }, read_response(&complete, request))
         });
         let peers = vec![create_honest_peer(&pruned), create_honest_peer(&pruned), peer];

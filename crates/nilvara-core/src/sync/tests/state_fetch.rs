@@ -105,7 +105,7 @@ fn a_peer_that_sends_an_endless_item_slowly_delays_the_fetch_by_one_timeout() {
             }
         });
         let (height, duration) = fetch_state(&build_history(17), &[slow_peer, create_honest_peer(&newer)], |_| ());
-        assert_eq!((height, duration / 10), (Some(40), 12), "{slow_item:?}");
+        assert!(height == Some(40) && duration < 60, "{slow_item:?}: {height:?} after {duration} s");
     }
 }
 
