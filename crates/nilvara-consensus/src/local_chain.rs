@@ -146,7 +146,9 @@ impl LocalChain {
     }
 
     pub fn prune_state(&mut self, now: Duration, request_timeout: Duration) {
-        let (committed_height, skipped_heights) = (self.tree.committed().height(), self.get_skipped_heights());
+        let (committed_height, mut skipped_heights) = (self.tree.committed().height(), self.get_skipped_heights());
+        // Sync ends several round trips behind the network, and the newest blocks of the gossip continue from there.
+        skipped_heights.end = skipped_heights.end.saturating_sub(MAX_UNSTORED_HEIGHTS);
         self.pool.prune_heights(self.tree.get_lowest_height(), &skipped_heights);
         self.orphans.retain_heights(|height| height > committed_height && !skipped_heights.contains(&(height - 1)));
         self.block_requests.retain(|_, time| now < *time + request_timeout);

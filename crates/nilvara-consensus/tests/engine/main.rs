@@ -20,6 +20,7 @@ mod request_flood;
 mod restarts;
 mod signer_bound;
 mod stolen_keys;
+mod syncing;
 mod upgrade;
 mod view_timeouts;
 mod vote_expiry;
