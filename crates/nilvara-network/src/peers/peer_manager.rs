@@ -6,8 +6,8 @@
 //! - A peer drawn from a much smaller book is drawn again, which removes the bias towards the first nodes to start.
 //! - A peer is drawn again after about an hour, or after a minute without gossip.
 //! - A few further addresses are tried until `nearby_peer_count` peers have about the shortest round trip.
-//! - The addresses that failed most recently are probed, and displace another peer once they answer, which rejoins the
-//!   sides of a partition.
+//! - The addresses that failed most recently are probed, which rejoins the sides of a partition. One that answers may be
+//!   far behind, so it gets a further link, and displaces another peer only a minute or two later.
 //!
 //! A small network is a full mesh, because one further hop can exceed the delay bound. See `journal/message-delay.md`.
 //!
@@ -54,6 +54,9 @@ const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the most recently failed addresses are probed.
 const PROBED_ADDRESS_COUNT: usize = 12;
+/// The links to recovered addresses beyond the outbound limit, and the shortest time until one displaces another peer.
+const MAX_SURPLUS_LINKS: usize = 2;
+const MIN_SURPLUS_DURATION: Duration = Duration::from_secs(60);
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer with a shorter dial is always nearby.
 const NEARBY_DIAL_DURATION: Duration = Duration::from_millis(100);
@@ -79,8 +82,10 @@ struct OutboundPeer {
     dial_duration: Duration,
     /// The size of the address book when the peer was drawn.
     book_size: usize,
-    /// Whether the address had failed before.
-    is_recovered: bool,
+    /// Since when the address had failed before this link.
+    failure_time: Option<Duration>,
+    /// Present while the link exceeds the outbound limit.
+    surplus_end_time: Option<Duration>,
     /// If so, the end of the link is no failure, which would have the address probed at once.
     is_evicted: bool,
 }
@@ -320,14 +325,20 @@ impl PeerManager {
             || self.needs_peer(now, dial_duration))
             && self.resolve_identity(context, &link)
         {
-            self.free_outbound_slot(context, failure_time);
+            let is_surplus = failure_time.is_some() && self.free_surplus_slot(context);
+            if !is_surplus {
+                self.free_outbound_slot(context, failure_time);
+            }
             let slot = self.activate_link(context, link);
             let outbound_peer = OutboundPeer {
                 connection_time: now,
                 rotation_time: now + LINK_LIFETIME.mul_f64(context.rng.random_range(0.5..1.5)),
                 dial_duration,
                 book_size: self.book.records.len(),
-                is_recovered: failure_time.is_some(),
+                failure_time,
+                // Many nodes that return together must not change all links at once.
+                surplus_end_time: is_surplus
+                    .then(|| now + MIN_SURPLUS_DURATION.mul_f64(context.rng.random_range(1.0..2.0))),
                 is_evicted: false,
             };
             self.outbound_peers.insert(slot, outbound_peer);
@@ -385,10 +396,40 @@ impl PeerManager {
         evicted_slot.map(|slot| self.close_link(context, slot)).is_some()
     }
 
+    /// Returns the outbound peers that count toward the outbound limit.
+    fn list_regular_peers(&self) -> impl Iterator<Item = (&Slot, &OutboundPeer)> {
+        self.outbound_peers.iter().filter(|(_, peer)| peer.surplus_end_time.is_none())
+    }
+
+    /// Returns whether a recovered address gets a surplus link. At their limit, the oldest one closes.
+    fn free_surplus_slot(&mut self, context: &mut Context) -> bool {
+        let max_count = MAX_SURPLUS_LINKS.min(MAX_PEERS - self.get_inbound_limit() - self.get_outbound_limit());
+        if max_count == 0 || self.list_regular_peers().count() < self.get_outbound_limit() {
+            return false;
+        }
+        let surplus_peers = self.outbound_peers.iter().filter(|(_, peer)| peer.surplus_end_time.is_some());
+        if surplus_peers.clone().count() >= max_count
+            && let Some((&slot, _)) = surplus_peers.min_by_key(|(_, peer)| peer.connection_time)
+        {
+            self.close_link(context, slot);
+        }
+        true
+    }
+
+    fn end_surplus_links(&mut self, context: &mut Context) {
+        let now = context.now;
+        let is_due = |peer: &OutboundPeer| peer.surplus_end_time.is_some_and(|time| now >= time);
+        while let Some((&slot, peer)) = self.outbound_peers.iter().find(|(_, peer)| is_due(peer)) {
+            self.free_outbound_slot(context, peer.failure_time);
+            self.outbound_peers.entry(slot).and_modify(|peer| peer.surplus_end_time = None);
+        }
+    }
+
     /// Makes space for an address that has been unreachable since `failure_time`, or for a newly drawn one.
     fn free_outbound_slot(&mut self, context: &mut Context, failure_time: Option<Duration>) {
-        let evicted = self.outbound_peers.iter().max_by_key(|(_, peer)| {
-            let is_substitute = !peer.is_recovered && failure_time.is_some_and(|time| peer.connection_time >= time);
+        let evicted = self.list_regular_peers().max_by_key(|(_, peer)| {
+            let is_substitute =
+                peer.failure_time.is_none() && failure_time.is_some_and(|time| peer.connection_time >= time);
             (
                 self.needs_redraw(context.now, peer),
                 is_substitute,
@@ -396,15 +437,15 @@ impl PeerManager {
                 peer.connection_time,
             )
         });
-        if let Some((&slot, _)) = evicted.filter(|_| self.outbound_peers.len() >= self.get_outbound_limit()) {
+        if let Some((&slot, _)) = evicted.filter(|_| self.list_regular_peers().count() >= self.get_outbound_limit()) {
             self.close_link(context, slot);
         }
     }
 
     /// Returns whether a newly drawn peer has a use.
     fn needs_peer(&self, now: Duration, dial_duration: Duration) -> bool {
-        self.outbound_peers.len() < self.get_outbound_limit()
-            || self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer))
+        self.list_regular_peers().count() < self.get_outbound_limit()
+            || self.list_regular_peers().any(|(_, peer)| self.needs_redraw(now, peer))
             || self.lacks_nearby_peers() && self.is_nearby(dial_duration)
     }
 
@@ -478,7 +519,8 @@ impl PeerManager {
         }
         self.close_faulty_links(context);
         self.end_trials(context);
-        if self.outbound_peers.len() > self.get_outbound_limit() {
+        self.end_surplus_links(context);
+        if self.list_regular_peers().count() > self.get_outbound_limit() {
             self.free_outbound_slot(context, None);
         }
         if restart_if_due(&mut self.bootstrap_time, now, (now / 8).clamp(RETRY_INTERVAL, MAX_BOOTSTRAP_INTERVAL)) {
@@ -497,9 +539,9 @@ impl PeerManager {
             now < **start_time + DIAL_RESERVATION
                 && self.book.records.get(*address).is_some_and(|record| record.failure_time.is_none())
         };
-        let used_count = self.outbound_peers.len() + self.dials.iter().filter(is_reserving).count();
+        let used_count = self.list_regular_peers().count() + self.dials.iter().filter(is_reserving).count();
         let is_redrawing = restart_if_due(&mut self.redraw_time, now, REDRAW_INTERVAL)
-            && (self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer)) || self.advance_search());
+            && (self.list_regular_peers().any(|(_, peer)| self.needs_redraw(now, peer)) || self.advance_search());
         for _ in used_count..self.get_outbound_limit() + usize::from(is_redrawing) {
             if !self.dial_random_address(context) {
                 break;

@@ -65,6 +65,33 @@ fn a_long_partition_heals_within_ten_seconds() {
 }
 
 #[test]
+fn returning_nodes_displace_the_links_of_the_others_only_after_a_minute() {
+    let running_count = NETWORK_SIZE * 3 / 4;
+    let count_mutual_links = |simulation: &Simulation| {
+        let neighbors = (0..running_count).flat_map(|index| list_neighbors(simulation, index));
+        neighbors.filter(|neighbor| *neighbor < running_count).count()
+    };
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    (running_count..NETWORK_SIZE).for_each(|index| simulation.nodes[index].side = index);
+    trace_run(&mut simulation, 40 * SECOND);
+    let initial_count = count_mutual_links(&simulation);
+    for index in running_count..NETWORK_SIZE {
+        simulation.nodes[index].side = 0;
+        simulation.start_node(index);
+    }
+    trace_run(&mut simulation, 50 * SECOND);
+    let count = count_mutual_links(&simulation);
+    assert!(count >= initial_count * 95 / 100, "{count} of {initial_count} links remain");
+    assert_eq!(count_reached_nodes(&mut simulation), NETWORK_SIZE);
+
+    trace_run(&mut simulation, 80 * SECOND);
+    for node in &simulation.nodes {
+        let outbound_count = node.protocol.list_peers().iter().filter(|peer| peer.is_outbound).count();
+        assert!(outbound_count <= NetworkConfig::default().outbound_peer_count, "{outbound_count} outbound links");
+    }
+}
+
+#[test]
 fn restarted_nodes_reconnect_without_the_bootstrap_node() {
     let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
     simulation.nodes[0].side = 1;
