@@ -248,6 +248,9 @@ fn a_probe_of_a_bootstrap_address_joins_two_groups_although_the_outbound_slots_a
     protocol.poll();
     assert!(protocol.take_actions().iter().any(|action| matches!(action, Action::Dial(to, _) if to == other_address)));
     connect_outbound_peer(&mut protocol, 2, other_address, Vec::new());
+    assert_eq!(Vec::from_iter(protocol.list_peers().iter().map(|peer| peer.id.0)), [1, 2]);
+    protocol.set_time(Duration::from_secs(124));
+    protocol.poll();
     assert_eq!(Vec::from_iter(protocol.list_peers().iter().map(|peer| peer.id.0)), [2]);
 }
 

@@ -84,7 +84,7 @@ fn returning_nodes_displace_the_links_of_the_others_only_after_a_minute() {
     assert!(count >= initial_count * 95 / 100, "{count} of {initial_count} links remain");
     assert_eq!(count_reached_nodes(&mut simulation), NETWORK_SIZE);
 
-    trace_run(&mut simulation, 80 * SECOND);
+    trace_run(&mut simulation, 120 * SECOND);
     for node in &simulation.nodes {
         let outbound_count = node.protocol.list_peers().iter().filter(|peer| peer.is_outbound).count();
         assert!(outbound_count <= NetworkConfig::default().outbound_peer_count, "{outbound_count} outbound links");
