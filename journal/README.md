@@ -79,6 +79,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Receipts and offers](receipts-and-offers.md)
 - [The identity of a row of `pay`](row-identity.md)
 - [Unread columns of a payment file](ignored-columns.md)
+- [Locks on invoices](invoice-locks.md)
 - [ISO 20022 files and returns](iso-20022.md)
 - [Approving a payment file with several keys](file-approval.md)
 - [Rows with a future value date](scheduled-rows.md)

@@ -15,7 +15,7 @@ A cut-off node thus made an ended hold read as locked, and a paid key as a confl
 | **Both, and a final block above the nodes' tips** | Chosen. It was [the rule for absent keys](absent-keys.md) already, and needs no clock |
 
 The rule is in `freshness.rs` and `_freshness.py`. It applies to reports and refusals, but not to signatures, because an outcome above the signed height voids an attempt.
-The check for [a paid row](bugs/leads-x19-transfer-repeats-paid-row.md) is the exception, since no ledger rule backs it. It needs only the first two conditions: the third would double every payment's latency.
+The check for [a paid row](bugs/leads-x19-transfer-repeats-paid-row.md) is the exception where no [lock](invoice-locks.md) backs it. It needs only the first two conditions: the third would double every payment's latency.
 
 A block with a transaction that the call has signed is new by itself, so a first call waits no longer than before. A draft or an acceptance may be older than its call, which therefore asks for the tips in the background while it submits.
 A repeated call on an id that is not final or cancelled takes one round of finality.

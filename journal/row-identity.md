@@ -93,7 +93,7 @@ With the amount in the secondary id, an export and its correction both paid, alt
 
 The lock id also ignores the non-ASCII characters of Latin text, so `Gebühr 7` excludes `Geb?hr 7`. In other scripts that would give most rows to one recipient one id, and a round each.
 
-Two cases remain. Concurrent files that share a key for one row of a reference can pay another row of it with two amounts. And a draft cannot wait between its rows, so only its first row of a reference excludes another run's first.
+That left files with a common key, drafts, and the rows of `1e56fed8` unprotected, so [locks](invoice-locks.md) have replaced it.
 
 ## Truncation
 

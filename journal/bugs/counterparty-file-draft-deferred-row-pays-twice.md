@@ -6,6 +6,6 @@
 
 **Cause.** Only the first row with a reference takes its lock id. A run with a key defers the others, but a draft contained them all.
 
-**Fix.** Preparing and checking a draft refuse a deferred row. Cost: such rows need a later draft, or `--allow-repeated-references`.
+**Fix.** All rows of a reference take [its lock](../invoice-locks.md), in one batch. Cost: beyond 256 such rows, the others need a later draft, or `--allow-repeated-references`.
 
-**Test.** `draft_cannot_have_a_row_that_waits_for_another_with_its_reference`.
+**Test.** `rows_of_one_reference_share_a_batch_and_all_conflict_with_another_run`.

@@ -6,7 +6,7 @@
 
 **Cause.** The check was removed with the guards.
 
-**Fix.** The command and both SDKs add the row's id to their first look-up. They refuse if it is final or queued, and wait while it is pending. Rows of earlier releases have no id, so an account that has used the row's retired lane also searches by reference. The gateway never had the check, and a row that settles after the transfer's signature is not seen. Excluding that needs a secondary id on each transfer, which would also make equal transfers with different keys conflict. It has an expected failure.
+**Fix.** The command and both SDKs add the row's id to their first look-up. They refuse if it is final or queued, and wait while it is pending. Rows of earlier releases have no id, so an account that has used the row's retired lane also searches by reference. A row that settles later [needs a lock](invoices-cut-off-node-hides-paid-row.md).
 
 **Cost.** One more id in the first look-up, and one request per wallet. A keyed transfer with a reference is signed only while finality advances. Python's `send_transfers` of 50,000 such transfers took 6.2, 6.4 and 6.0 s of CPU time, against 6.3, 4.7 and 4.5 s for the SDK of `1e56fed8` (alternating, four real nodes, a 32-core VM at a load average of about 70).
 

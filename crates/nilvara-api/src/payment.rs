@@ -185,6 +185,9 @@ pub struct PaymentList {
     /// The node's clock minus `ledger_time_ms`. Nodes of earlier releases omit it.
     #[serde(default)]
     pub age_seconds: Option<f64>,
+    /// That of the node's final block. Nodes of earlier releases omit it.
+    #[serde(default)]
+    pub block_version: Option<u8>,
     /// Null while finality advances. Otherwise other nodes may have later outcomes.
     pub withheld_reason: Option<Reason>,
     /// Present in the answer for one id in the path.
@@ -192,6 +195,13 @@ pub struct PaymentList {
     pub retention: Option<IdRetention>,
     /// One result per id, in the order of the request.
     pub results: Vec<PaymentStatus>,
+}
+
+impl PaymentList {
+    /// Returns whether a [`nilvara_types::PaymentLock`] has its effect.
+    pub fn has_locks(&self) -> bool {
+        self.block_version >= Some(nilvara_types::LOCK_BLOCK_VERSION)
+    }
 }
 
 #[serde_as]

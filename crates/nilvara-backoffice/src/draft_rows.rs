@@ -3,21 +3,52 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use nilvara_api::{Account, MAX_BATCH_LENGTH, PaymentState};
 use nilvara_client::{AccountKey, Client, PaymentOptions, WaitOptions, Wallet};
-use nilvara_types::{Action, Asset, Batch, MAX_OPERATIONS, Payment, PaymentId, PublicKey, Retention};
+use nilvara_types::{
+    Action, Asset, Batch, MAX_OPERATIONS, Payment, PaymentId, PaymentLock, PublicKey, Retention, get_retained_id,
+};
 
-use crate::{FileDraft, PaymentFile, RowErrors, RowStatus};
+use crate::{FileDraft, PaymentFile, PaymentRow, RowErrors, RowStatus};
 
 /// Blocks create about 4,000 retention records per second. A longer backlog would only delay everyone's payments to new accounts.
 const MAX_PENDING_CHUNK_COUNT: usize = 4;
 
 impl PaymentFile {
-    /// Yields the id and any secondary id of each unpaid row.
+    /// Yields each id that a long-lived draft of the unpaid rows must retain, once.
     pub(crate) fn list_unpaid_ids(&self) -> impl Iterator<Item = PaymentId> {
-        self.list_rows(RowStatus::Unpaid).flat_map(|row| std::iter::once(row.id).chain(row.secondary_id))
+        let mut secondary_ids = HashSet::default();
+        self.list_rows(RowStatus::Unpaid).flat_map(move |row| {
+            std::iter::once(row.id).chain(row.secondary_id.map(get_retained_id).filter(|&id| secondary_ids.insert(id)))
+        })
+    }
+
+    /// Returns the unpaid rows of each batch of a draft. Rows with one lock share a batch, or they would reject each other.
+    pub(crate) fn pack_draft_rows(&self) -> Result<Vec<Vec<&PaymentRow>>> {
+        let (mut groups, mut group_indexes) = (Vec::<Vec<_>>::new(), HashMap::default());
+        for row in self.list_rows(RowStatus::Unpaid) {
+            let lock = row.secondary_id.and_then(PaymentLock::from_secondary_id);
+            let index = lock.map_or(groups.len(), |lock| *group_indexes.entry(lock.name).or_insert(groups.len()));
+            groups.resize_with(groups.len().max(index + 1), Vec::new);
+            groups[index].push(row);
+        }
+        let cause = format!(
+            "{MAX_OPERATIONS} earlier unpaid rows have its recipient, asset and reference, so a draft cannot keep another run \
+             from paying it too; move it to a later draft, or pass --allow-repeated-references"
+        );
+        let excess_rows = groups.iter().flat_map(|rows| rows.iter().skip(MAX_OPERATIONS));
+        let errors = RowErrors(excess_rows.map(|row| (row.number, cause.clone())).collect());
+        ensure!(errors.0.is_empty(), self.label_errors(errors));
+        let mut batches = Vec::<Vec<_>>::new();
+        for rows in groups {
+            match batches.last_mut().filter(|batch| batch.len() + rows.len() <= MAX_OPERATIONS) {
+                Some(batch) => batch.extend(rows),
+                None => batches.push(rows),
+            }
+        }
+        Ok(batches)
     }
 
     /// Makes the ledger remember the ids of each unpaid row of `sender` for `validity`, at the cost of `payer`. The timeout
@@ -78,10 +109,10 @@ impl PaymentFile {
         deadline_ms: u64,
         is_long_lived: bool,
         has_acceptance_deadlines: bool,
-    ) -> FileDraft {
-        let (policy, rows) = (&sender.signing_policy, Vec::from_iter(self.list_rows(RowStatus::Unpaid)));
+    ) -> Result<FileDraft> {
+        let policy = &sender.signing_policy;
         let operation_fee = sender.operation_fee.unwrap_or(client.genesis().operation_fee);
-        let batches = rows.chunks(MAX_OPERATIONS).map(|rows| {
+        let batches = self.pack_draft_rows()?.into_iter().map(|rows| {
             let payments = rows.iter().map(|row| Payment {
                 deadline_ms: row.queue_deadline_ms.or(Some(deadline_ms)),
                 acceptance_deadline_ms: row.queue_deadline_ms.min(has_acceptance_deadlines.then_some(deadline_ms)),
@@ -103,7 +134,7 @@ impl PaymentFile {
                 ..batch
             }
         });
-        FileDraft::new(client.genesis().clone(), policy.clone(), batches)
+        Ok(FileDraft::new(client.genesis().clone(), policy.clone(), batches))
     }
 
     /// Fails unless `draft` pays exactly the unpaid rows. The ledger skips its other payments, whose ids have an outcome.

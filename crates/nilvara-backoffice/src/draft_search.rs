@@ -3,15 +3,12 @@
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use nilvara_client::Client;
+use nilvara_types::PaymentLock;
 
 use crate::{
     FileDraft, PaymentFile, PaymentRow, RowStatus, RunOptions, UncertainRows, compute_row_id, csv_file::KEY_COLUMN,
-    find_draft_transfer,
+    find_draft_transfer, secondary_ids::Exclusion,
 };
-
-/// A run sends such a row only after the other has settled. A draft cannot wait, so no secondary id would protect the row.
-pub(crate) const DEFERRAL_CAUSE: &str = "an earlier unpaid row has its recipient, asset and reference, so a draft cannot keep \
-    another run from paying it too; move it to a later draft, or pass --allow-repeated-references";
 
 impl FileDraft {
     /// Fails if another payment may pay a row, or if a row lacks the secondary id that would exclude a later one. Uses
@@ -19,7 +16,10 @@ impl FileDraft {
     pub async fn check_references(&self, client: &Client, options: &RunOptions) -> Result<()> {
         let (sender, mut file) = (self.get_first_batch()?.sender, self.to_payment_file()?);
         let open_rows = file.look_up_ids(client, &sender, options, false).await?;
-        let reconciliation = file.look_up_references(client, &sender, options, open_rows).await?;
+        let has_lock =
+            self.list_payments().any(|payment| payment.secondary_id.and_then(PaymentLock::from_secondary_id).is_some());
+        let exclusion = if has_lock { Exclusion::BatchLocks } else { Exclusion::Ordinals };
+        let reconciliation = file.look_up_references(client, &sender, options, exclusion, open_rows).await?;
         let mut errors = reconciliation.errors;
         for (row, payment) in file.rows.iter().zip(self.list_payments()) {
             let has_other_secondary_id = row.secondary_id.is_some_and(|id| payment.secondary_id != Some(id));
@@ -29,7 +29,6 @@ impl FileDraft {
                     "it lacks the secondary id that keeps another run from paying it too; prepare a new draft, or pass \
                      --allow-repeated-references if this one was prepared with that"
                 }
-                RowStatus::Unpaid if row.is_deferred => DEFERRAL_CAUSE,
                 _ => continue,
             };
             errors.0.entry(row.number).or_insert(cause.into());

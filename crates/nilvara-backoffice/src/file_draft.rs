@@ -3,14 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{Encoded, PaymentState};
-use nilvara_client::{AccountKey, Client, DraftError, VersionedFile};
+use nilvara_client::{AccountKey, Client, DraftError, VersionedFile, compute_lock_name};
 use nilvara_types::{
-    Action, Approval, ApprovalList, Batch, Domain, Genesis, Hash, Instruction, Payment, PublicKey, Role, SignedBatch,
-    SigningPolicy, Terms, Transaction, Transfer,
+    Action, Approval, ApprovalList, Batch, Domain, Genesis, Hash, Instruction, LockMode, Payment, PaymentLock,
+    PublicKey, Role, SignedBatch, SigningPolicy, Terms, Transaction, Transfer,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{compute_row_id, row_identity::list_secondary_ids, secondary_ids::compute_lock_id};
+use crate::{compute_row_id, row_identity::list_secondary_ids};
 
 /// The equal transfers that may have settled before a row, each of which has used one secondary id.
 const MAX_EARLIER_TRANSFER_COUNT: usize = 1 << 20;
@@ -131,7 +131,8 @@ impl FileDraft {
         for payment in self.list_payments() {
             if let Some((id, (transfer, _))) = payment.secondary_id.zip(find_draft_transfer(payment)) {
                 let row_id = compute_row_id(transfer);
-                if id != compute_lock_id(transfer, row_id) {
+                let lock = PaymentLock { name: compute_lock_name(transfer, row_id), mode: LockMode::Exclusive };
+                if id != lock.to_secondary_id(payment.id) {
                     groups.entry((row_id, transfer.amount)).or_default().insert(id);
                 }
             }

@@ -54,8 +54,10 @@ pub struct PaymentRow {
     pub(crate) keyless_id: PaymentId,
     /// Set by the look-up by reference.
     pub(crate) secondary_id: Option<PaymentId>,
-    /// Whether a run with a key sends the row only after the row with its lock id, and another look-up.
+    /// Whether the run sends the row only after another has taken its lock, and another look-up.
     pub(crate) is_deferred: bool,
+    /// The height at which an attempt of this run with the lock has settled or queued the row.
+    pub(crate) lock_height: Option<u64>,
     /// The start of the row's latest value date.
     pub(crate) value_time: Option<Timestamp>,
     /// The time of the block that has paid the row, if a look-up has reported it.
@@ -82,11 +84,16 @@ impl PaymentRow {
             keyless_id,
             secondary_id,
             is_deferred: false,
+            lock_height: None,
             value_time,
             settlement_time_ms: None,
             queue_deadline_ms,
             defect,
         }
+    }
+
+    pub(crate) fn compute_lock_name(&self) -> nilvara_types::LockName {
+        nilvara_client::compute_lock_name(&self.transfer, self.keyless_id)
     }
 
     /// Returns 0 for a row without a value date.

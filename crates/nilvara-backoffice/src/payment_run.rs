@@ -14,8 +14,8 @@ use nilvara_types::{Payment, PublicKey, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    FileDraft, PaymentFile, PaymentRow, RowErrors, RowResult, RowStatus, draft_search::DEFERRAL_CAUSE,
-    funds_check::check_funds, reconciliation::Reconciliation, row_identity::list_retired_lanes,
+    FileDraft, PaymentFile, PaymentRow, RowResult, RowStatus, funds_check::check_funds, reconciliation::Reconciliation,
+    row_identity::list_retired_lanes, secondary_ids::Exclusion,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -131,9 +131,7 @@ impl PaymentRun {
         validity: Duration,
         report_progress: impl FnMut(usize),
     ) -> Result<FileDraft> {
-        let deferred_rows = self.file.list_rows(RowStatus::Unpaid).filter(|row| row.is_deferred);
-        let errors = RowErrors(deferred_rows.map(|row| (row.number, DEFERRAL_CAUSE.into())).collect());
-        ensure!(errors.0.is_empty(), self.file.label_errors(errors));
+        self.file.pack_draft_rows()?;
         // The retentions start later, so they outlast the deadline.
         let (deadline_ms, is_long_lived) = (add_duration(self.ledger_time_ms, validity), retention_payer.is_some());
         if let Some(payer) = retention_payer.filter(|_| self.file.count_rows(RowStatus::Unpaid) > 0) {
@@ -151,14 +149,14 @@ impl PaymentRun {
         }
         ensure!(self.file.count_rows(RowStatus::Unpaid) > 0, "no row is unpaid, so there is nothing to approve");
         let has_acceptance_deadlines = self.client.get_height_rate().await?.tip_time_ms.is_some();
-        Ok(self.file.to_draft(
+        self.file.to_draft(
             &self.client,
             &self.account,
             self.checked_height,
             deadline_ms,
             is_long_lived,
             has_acceptance_deadlines,
-        ))
+        )
     }
 
     /// Fails if the payer is an expired draft, and a row is unpaid.
@@ -239,6 +237,7 @@ impl PaymentRun {
     /// A positive `min_height` replaces the wait for other transfers.
     async fn check_rows_at(&mut self, mut min_height: u64) -> Result<()> {
         let (sender, mut is_confirmed) = (self.account.address, false);
+        let exclusion = if matches!(self.payer, Payer::Key(_)) { Exclusion::Locks } else { Exclusion::BatchLocks };
         loop {
             let queued_count = self.file.count_rows(RowStatus::Queued);
             let ends_expired_rows = self.find_cancelling_key().is_some();
@@ -271,7 +270,7 @@ impl PaymentRun {
                 min_height = self.wait_for_propagation().await?;
             }
             let mut reconciliation =
-                self.file.look_up_references(&self.client, &sender, &self.options, open_rows).await?;
+                self.file.look_up_references(&self.client, &sender, &self.options, exclusion, open_rows).await?;
             let mut errors = std::mem::take(&mut reconciliation.errors);
             let lag = (reconciliation.reference_height < min_height).then(|| describe_lag(min_height));
             if let Some(cause) = reconciliation.uncertainty.take().or(lag)
@@ -302,7 +301,7 @@ impl PaymentRun {
         }
     }
 
-    /// Only a run of `pay` has the secondary ids, so they do not exclude other transfers. So this waits for the delay bound, after which a connected node holds
+    /// Secondary ids do not exclude plain transactions, or the transfers of earlier releases. So this waits for the delay bound, after which a connected node holds
     /// every earlier transfer, and then until a block above its tip is final, which shows that it is connected. A partitioned node can still
     /// finalize the lower ones. Returns that block's height.
     async fn wait_for_propagation(&self) -> Result<u64> {
@@ -381,6 +380,9 @@ impl PaymentRun {
                 Ok(outcome) if outcome.reason == Some(Reason::Conflict) && matches!(self.payer, Payer::Key(_)) => {}
                 Ok(outcome) => {
                     (row.result, outcome_count) = (convert_outcome(&outcome), outcome_count + 1);
+                    let has_taken_effect = matches!(row.result.status, RowStatus::Paid | RowStatus::Queued);
+                    let has_lock = has_taken_effect && !outcome.is_repeated && row.secondary_id.is_some();
+                    row.lock_height = row.result.height.filter(|_| has_lock);
                     report_progress(outcome_count);
                 }
                 Err(PaymentError { cause: PaymentFailure::Signer(error), .. }) => signer_error = Some(error),

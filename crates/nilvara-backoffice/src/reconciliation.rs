@@ -13,7 +13,10 @@ use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_spreadsheet::may_rewrite;
 use nilvara_types::{Amount, Asset, PaymentId, PublicKey, TransactionId, Transfer};
 
-use crate::{PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions, compute_row_id, secondary_ids::SecondaryIds};
+use crate::{
+    PaymentFile, PaymentRow, RowResult, RowStatus, RunOptions, compute_row_id,
+    secondary_ids::{Exclusion, SecondaryIds},
+};
 
 /// By recipient, asset and amount.
 type UnstableTransfers = HashMap<(PublicKey, Asset, Amount), Vec<UnstableTransfer>>;
@@ -129,6 +132,7 @@ impl PaymentFile {
         client: &Client,
         sender: &PublicKey,
         options: &RunOptions,
+        exclusion: Exclusion,
         OpenRows { rows: open_rows, keyed_transaction_ids, payments, .. }: OpenRows,
     ) -> Result<Reconciliation> {
         let (queries, query_indexes) = self.list_queries(client, open_rows.iter().map(|(index, _)| *index));
@@ -158,21 +162,20 @@ impl PaymentFile {
             cancelled_lanes: references.cancelled_lanes.into_iter().collect(),
         };
         let unstable_transfers = self.group_unstable_transfers(client, references.unstable_transfers)?;
-        let (mut secondary_ids, mut settled_ids) = (SecondaryIds::new(&self.rows), HashSet::default());
+        let exclusion = if payments.has_locks() { exclusion } else { Exclusion::Ordinals };
+        let (mut secondary_ids, mut settled_ids) = (SecondaryIds::new(exclusion, &self.rows), HashSet::default());
         let mut results = Vec::with_capacity(queries.len());
         let is_foreign = |transfer: &ReferenceMatch| !self.contains_transfer(transfer, &keyed_transaction_ids);
         for (all, mut lossy) in references.results.into_iter().zip(references.lossy_results) {
             let settled = all.iter().filter(|transfer| transfer.position.is_some());
             settled_ids.extend(settled.filter_map(|transfer| transfer.payment_id));
+            secondary_ids.add_matches(&all);
             lossy.retain(is_foreign);
             results.push(Matches {
                 foreign: all.iter().filter(|transfer| is_foreign(transfer)).cloned().collect(),
                 all,
                 lossy,
             });
-        }
-        for &(row_index, query_index) in query_indexes.values() {
-            secondary_ids.add_matches(&self.rows[row_index], &results[query_index].all);
         }
         for (index, status) in open_rows {
             let row = &mut self.rows[index];

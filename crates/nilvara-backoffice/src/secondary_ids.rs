@@ -1,78 +1,78 @@
-//! Gives the unpaid rows the secondary ids by which concurrent runs with other keys conflict. See `journal/row-identity.md`.
+//! Gives the unpaid rows the secondary ids by which concurrent payments with other ids conflict. See `journal/invoice-locks.md`.
 
 use foldhash::{HashMap, HashSet};
-use nilvara_api::{ReferenceMatch, unquote_reference};
-use nilvara_types::{Amount, Domain, Hash, PaymentId, Transfer};
+use nilvara_api::ReferenceMatch;
+use nilvara_types::{Amount, LockMode, LockName, PaymentId, PaymentLock};
 
-use crate::{PaymentRow, RowStatus, compute_row_id, row_identity::list_secondary_ids};
+use crate::{PaymentRow, RowStatus, row_identity::list_secondary_ids};
 
-/// Returns the secondary id of the first payment with the recipient, asset and reference of `transfer`, whose
-/// [`compute_row_id`] is `row_id`. It covers every amount, and the ASCII copies of a reference in Latin script. Other scripts
-/// lose their words in ASCII, so most rows to one recipient would wait for each other.
-pub(crate) fn compute_lock_id(transfer: &Transfer, mut row_id: PaymentId) -> PaymentId {
-    let is_kept = |character: char| character.is_ascii() && character != '?';
-    if !transfer.reference.chars().all(is_kept) {
-        let mut reference = unquote_reference(&transfer.reference);
-        let is_latin = |letter: char| matches!(letter, 'a'..='\u{24f}' | '\u{1e00}'..='\u{1eff}');
-        if reference.chars().filter(|character| character.is_alphabetic()).all(is_latin) {
-            reference.retain(is_kept);
-            row_id = compute_row_id(&Transfer { reference, ..transfer.clone() });
-        }
-    }
-    Hash::compute(Domain::SecondaryRowId, &row_id).into()
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Exclusion {
+    /// Before block version 5, and as in `1e56fed8`: equal rows take numbered ids.
+    Ordinals,
+    /// One row of a reference takes its lock, and the others follow with a shared one.
+    Locks,
+    /// All rows of a reference take its lock in one batch, because a draft cannot wait between them.
+    BatchLocks,
 }
 
-/// A keyless id and an amount.
-type Content = (PaymentId, Amount);
-
 #[derive(Default)]
+struct LockState {
+    /// The last height at which a row has taken the lock for this run, and for another.
+    own_height: Option<u64>,
+    other_height: Option<u64>,
+    has_rejected_row: bool,
+    has_leader: bool,
+}
+
 pub(crate) struct SecondaryIds {
+    exclusion: Exclusion,
+    locks: HashMap<LockName, LockState>,
     /// Those of the settled transfers.
     used_ids: HashSet<PaymentId>,
-    /// The keyless ids whose lock id is used, each with the amount of the transfer that has settled with it.
-    used_locks: HashMap<PaymentId, Option<Amount>>,
-    /// The row that takes each lock id now.
-    lock_owners: HashMap<PaymentId, Content>,
-    unused_ids: HashMap<Content, Box<dyn Iterator<Item = PaymentId> + Send>>,
+    /// By keyless id and amount.
+    unused_ids: HashMap<(PaymentId, Amount), Box<dyn Iterator<Item = PaymentId> + Send>>,
 }
 
 impl SecondaryIds {
-    /// No look-up shows the lock id of a queued row. After a rejection, each further row would take a round of its own.
-    pub fn new(rows: &[PaymentRow]) -> Self {
-        let sent_rows = rows.iter().filter(|row| matches!(row.result.status, RowStatus::Queued | RowStatus::Rejected));
-        Self { used_locks: sent_rows.map(|row| (row.keyless_id, None)).collect(), ..Self::default() }
-    }
-
-    /// `matches` have the recipient, asset and reference of `row`.
-    pub fn add_matches(&mut self, row: &PaymentRow, matches: &[ReferenceMatch]) {
-        let mut lock_id = None;
-        for transfer in matches.iter().filter(|transfer| transfer.position.is_some()) {
-            let Some(id) = transfer.secondary_id else { continue };
-            self.used_ids.insert(id);
-            if id == *lock_id.get_or_insert_with(|| compute_lock_id(&row.transfer, row.keyless_id)) {
-                self.used_locks.insert(row.keyless_id, Some(transfer.amount));
+    pub fn new(exclusion: Exclusion, rows: &[PaymentRow]) -> Self {
+        let mut locks = HashMap::<_, LockState>::default();
+        for row in rows.iter().filter(|row| exclusion == Exclusion::Locks && row.result.status != RowStatus::Unpaid) {
+            let state = locks.entry(row.compute_lock_name()).or_default();
+            match (row.lock_height, row.result.status) {
+                (Some(height), _) => state.own_height = state.own_height.max(Some(height)),
+                (None, RowStatus::Rejected) => state.has_rejected_row = true,
+                (None, RowStatus::Cancelled) => {}
+                (None, _) => state.other_height = state.other_height.max(row.result.height),
             }
         }
+        Self { exclusion, locks, used_ids: HashSet::default(), unused_ids: HashMap::default() }
     }
 
-    /// Gives `row` the lock id if it is free, and otherwise the first unused id of its amount, where the lock id counts as the
-    /// first. A row that differs from the lock's new owner is deferred, because a concurrent run may give its copy the lock id.
+    pub fn add_matches(&mut self, matches: &[ReferenceMatch]) {
+        let settled = matches.iter().filter(|transfer| transfer.position.is_some());
+        self.used_ids.extend(settled.filter_map(|transfer| transfer.secondary_id));
+    }
+
     pub fn assign_id(&mut self, row: &mut PaymentRow) {
-        let content = (row.keyless_id, row.transfer.amount);
-        let has_locked_amount = if let Some(&amount) = self.used_locks.get(&row.keyless_id) {
-            amount == Some(row.transfer.amount)
-        } else {
-            let lock_id = compute_lock_id(&row.transfer, row.keyless_id);
-            let Some(&owner) = self.lock_owners.get(&lock_id) else {
-                self.lock_owners.insert(lock_id, content);
-                row.secondary_id = Some(lock_id);
-                return;
-            };
-            row.is_deferred = owner != content;
-            owner == content
-        };
-        let list_ids = || Box::new(list_secondary_ids(content.0, content.1).skip(has_locked_amount.into())) as Box<_>;
-        row.secondary_id =
-            self.unused_ids.entry(content).or_insert_with(list_ids).find(|id| !self.used_ids.contains(id));
+        if self.exclusion == Exclusion::Ordinals {
+            let (row_id, amount) = (row.keyless_id, row.transfer.amount);
+            let ids = self.unused_ids.entry((row_id, amount));
+            let ids = ids.or_insert_with(|| Box::new(list_secondary_ids(row_id, amount)));
+            row.secondary_id = ids.find(|id| !self.used_ids.contains(id));
+            return;
+        }
+        let (name, mut mode) = (row.compute_lock_name(), LockMode::Exclusive);
+        if self.exclusion == Exclusion::Locks {
+            let state = self.locks.entry(name).or_default();
+            // Any other run must take the lock before it pays, which rejects the shared rows that are still pending.
+            if state.own_height > state.other_height {
+                mode = LockMode::Shared;
+            } else {
+                // After a rejection, each further row would otherwise take a round of its own.
+                row.is_deferred = std::mem::replace(&mut state.has_leader, true) && !state.has_rejected_row;
+            }
+        }
+        row.secondary_id = Some(PaymentLock { name, mode }.to_secondary_id(row.id));
     }
 }

@@ -242,8 +242,9 @@ impl Draft {
                     && batch.find_trade().is_some() == batch.fee_payer.is_some() =>
             {
                 batch.check_format()?;
-                if batch.payments[0].secondary_id.is_some() {
-                    return Err(DraftError::Edited("it has a secondary id").into());
+                let lock_id = crate::paid_rows::compute_invoice_ids(&batch.payments[0]).map(|ids| ids.1);
+                if batch.payments[0].secondary_id.is_some_and(|id| Some(id) != lock_id) {
+                    return Err(DraftError::Edited("its secondary id does not derive from its payment").into());
                 }
                 let role = if kind == DraftKind::Acceptance { Role::Taker } else { Role::Sender };
                 Ok(role.compute_signing_hash(network_id, id))

@@ -39,7 +39,7 @@ impl Wallet {
         options: WaitOptions,
     ) -> Result<PaymentOutcome, Error> {
         let id = PaymentId::from_idempotency_key(idempotency_key)?;
-        let options = PaymentOptions { validity: Some(duration), ..options.into() };
+        let options = PaymentOptions { refuses_paid_rows: true, validity: Some(duration), ..options.into() };
         Ok(self.send_payment(create_instruction(id, Terms::Hold(transfer), 0, duration), options).await?)
     }
 }

@@ -70,7 +70,7 @@ pub use last_final_block::*;
 pub use nilvara_api as api;
 pub use nilvara_types as types;
 pub use node_client::*;
-pub use paid_rows::{compute_row_id, list_retired_lanes};
+pub use paid_rows::{compute_lock_name, compute_row_id, list_retired_lanes};
 pub use payment_outcome::*;
 pub use payment_queue::*;
 pub use plain_offer::*;

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use nilvara_api::{ActionKind, MAX_BATCH_LENGTH, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, list_legs};
 use nilvara_types::{
     Action, ApprovalList, Asset, Batch, Decision, MAX_OPERATIONS, MAX_RETENTION_SECONDS, PAYMENT_WINDOW_HEIGHTS,
-    Payment, PaymentId, PublicKey, Retention, Transaction,
+    Payment, PaymentId, PublicKey, Retention, Transaction, get_retained_id,
 };
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ use crate::{
     Client, DecisionError, DecisionTarget, Draft, DraftBody, DraftError, DraftKind, Error, HeightAnswer, NodeClient,
     PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, PaymentResult, PaymentStream, RequestError,
     SettlementFailure, WaitOptions, Wallet, add_duration, get_clock_ms, lookup::check_completeness,
-    payment_group::Group, payment_queue::create_entries, signer::create_batch,
+    paid_rows::compute_invoice_ids, payment_group::Group, payment_queue::create_entries, signer::create_batch,
 };
 
 /// Each has one connection.
@@ -78,21 +78,20 @@ impl Client {
         if list.can_be_outdated() && check_open(&list.results[0], &action).is_err() {
             list = self.look_up_current_payments(&sender, &[id], from_height).await?;
         }
-        // The node of `list` may lag behind the one that has shown a decision's instruction.
         let checked_height = decision_height.unwrap_or(list.checked_height);
+        check_open(&list.results[0], &action)?;
+        let client = from_height.into_iter().fold(self.clone(), Self::with_from_height);
+        // The node of `list` may lag behind the one that has shown a decision's instruction.
         if checked_height > list.checked_height {
-            let client = from_height.into_iter().fold(self.clone(), Self::with_from_height);
             check_open(&client.look_up_at_height(&sender, &[id], checked_height).await?[0], &action)?;
         }
-        check_open(&list.results[0], &action)?;
-        if from_height.is_none() {
-            self.check_unpaid_row(&sender, id, &action).await?;
-        }
+        client.check_unpaid_row(&sender, id, &action).await?;
         let (taker, start_ms) = (action.find_trade().map(|trade| trade.taker), get_not_before_ms(&action));
         let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms.max(start_ms), validity));
         let acceptance_deadline_ms =
             acceptance_period.map(|period| add_duration(list.ledger_time_ms, period)).min(deadline_ms);
-        let payment = Payment { acceptance_deadline_ms, ..Payment::new(id, deadline_ms, action) };
+        let mut payment = Payment { acceptance_deadline_ms, ..Payment::new(id, deadline_ms, action) };
+        payment.secondary_id = compute_invoice_ids(&payment).filter(|_| list.has_locks()).map(|ids| ids.1);
         let batch = create_batch(sender, taker, checked_height, vec![payment]);
         list_legs(&batch).try_for_each(|leg| leg.recipient.check_validity())?;
         let kind = if taker.is_some() { DraftKind::Offer } else { DraftKind::Transaction };
@@ -116,7 +115,7 @@ impl Client {
         let mut entries = statuses.iter().zip(&batch.payments).filter(|(status, _)| is_checked(status));
         entries.try_for_each(|(status, payment)| check_open(status, &payment.action))?;
         match (batch.payments.as_slice(), statuses.as_slice()) {
-            ([payment], [status]) if payment.secondary_id.is_none() && status.status != PaymentState::Final => {
+            ([payment], [status]) if status.status != PaymentState::Final => {
                 self.check_unpaid_row(&batch.sender, payment.id, &payment.action).await
             }
             _ => Ok(()),
@@ -241,7 +240,7 @@ fn get_not_before_ms(action: &Action) -> u64 {
 }
 
 impl Wallet {
-    /// Makes the ledger remember the id of `draft` for `validity`, if [`Client::needs_retention`]. Any account can pay for that,
+    /// Makes the ledger remember the id and the lock of `draft` for `validity`, if [`Client::needs_retention`]. Any account can pay for that,
     /// within 256 heights of the draft's preparation.
     pub async fn retain_draft(&self, draft: &Draft, validity: Duration, options: WaitOptions) -> Result<(), Error> {
         let DraftBody::Batch(batch) = draft.body() else { return Ok(()) };
@@ -254,21 +253,26 @@ impl Wallet {
             return Ok(());
         }
         let duration_seconds = validity.as_millis().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
-        let retention = Retention { account: batch.0.sender, id: batch.0.payments[0].id, duration_seconds };
-        let payment = Payment::new(PaymentId(rand::random()), None, Action::Retain(retention));
-        payment.action.check_format()?;
+        let payments = Vec::from_iter(batch.0.payments[0].list_ids().map(|id| {
+            let retention = Retention { account: batch.0.sender, id: get_retained_id(id), duration_seconds };
+            Payment::new(PaymentId(rand::random()), None, Action::Retain(retention))
+        }));
+        payments[0].action.check_format()?;
         let from_height = Some(self.client.get_next_height(&self.address()).await?);
-        let outcome = self.send_payment(payment, PaymentOptions { from_height, ..options.into() }).await;
-        let cause = match outcome {
-            Err(error) => error.cause.to_string(),
-            Ok(outcome) if outcome.status != PaymentState::Final => format!("it is {}", outcome.describe_state()),
-            Ok(outcome)
-                if outcome.position.is_some_and(|position| position.height > batch.0.get_last_window_height()) =>
-            {
-                format!("it has settled over {PAYMENT_WINDOW_HEIGHTS} heights after the preparation")
-            }
-            Ok(_) => return Ok(()),
-        };
-        Err(DraftError::Retention(cause).into())
+        let mut results = self.send_payments(payments, PaymentOptions { from_height, ..options.into() });
+        while let Some((_, result)) = results.next().await {
+            let cause = match result {
+                Err(error) => error.cause.to_string(),
+                Ok(outcome) if outcome.status != PaymentState::Final => format!("it is {}", outcome.describe_state()),
+                Ok(outcome)
+                    if outcome.position.is_some_and(|position| position.height > batch.0.get_last_window_height()) =>
+                {
+                    format!("it has settled over {PAYMENT_WINDOW_HEIGHTS} heights after the preparation")
+                }
+                Ok(_) => continue,
+            };
+            return Err(DraftError::Retention(cause).into());
+        }
+        Ok(())
     }
 }

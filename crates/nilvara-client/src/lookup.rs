@@ -38,6 +38,7 @@ impl Client {
         let lists = stream::iter(split_request(ids)).map(look_up_chunk).buffered(CONCURRENT_REQUEST_COUNT);
         let merged = lists.try_collect::<Vec<_>>().await?.into_iter().reduce(|mut merged, list| {
             merged.checked_height = merged.checked_height.min(list.checked_height);
+            merged.block_version = merged.block_version.max(list.block_version);
             merged.ledger_time_ms = merged.ledger_time_ms.min(list.ledger_time_ms);
             merged.withheld_reason = merged.withheld_reason.or(list.withheld_reason);
             merged.results.extend(list.results);

@@ -1,4 +1,5 @@
-//! Keeps a transfer with an idempotency key from paying an invoice that a row of `nilvara pay` without one has paid.
+//! Keeps a transfer and a row of `nilvara pay` from paying one invoice. Each transfer looks up the row without a key, and shares
+//! the invoice's lock, which every row takes exclusively. See `journal/invoice-locks.md`.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +8,8 @@ use nilvara_api::{
     is_number, normalize_reference, unquote_reference,
 };
 use nilvara_types::{
-    Action, Domain, Hash, LaneKey, PaymentId, PublicKey, RETIRED_LANES, Terms, TransactionId, Transfer,
+    Action, Domain, Hash, LaneKey, LockMode, LockName, Payment, PaymentId, PaymentLock, PublicKey, RETIRED_LANES,
+    Terms, TransactionId, Transfer,
 };
 use tokio::{
     sync::OnceCell,
@@ -28,6 +30,29 @@ pub fn compute_row_id(transfer: &Transfer) -> PaymentId {
     Hash::compute(Domain::PaymentRow, &(recipient, asset, unquote_reference(reference))).into()
 }
 
+/// Returns the name of the lock on the recipient, asset and reference of `transfer`, whose [`compute_row_id`] is `row_id`. It covers
+/// the ASCII copies of a reference in Latin script. Other scripts lose their words in ASCII, so unrelated rows would conflict.
+pub fn compute_lock_name(transfer: &Transfer, mut row_id: PaymentId) -> LockName {
+    let is_kept = |character: char| character.is_ascii() && character != '?';
+    if !transfer.reference.chars().all(is_kept) {
+        let mut reference = unquote_reference(&transfer.reference);
+        let is_latin_or_symbol = |character| matches!(character, '\0'..='\u{36f}' | '\u{1e00}'..='\u{1eff}' | '\u{2000}'..='\u{2bff}' | '\u{fffd}');
+        if reference.chars().all(is_latin_or_symbol) {
+            reference.retain(is_kept);
+            row_id = compute_row_id(&Transfer { reference, ..transfer.clone() });
+        }
+    }
+    *row_id.0.first_chunk().expect("an id is longer than a name")
+}
+
+/// Returns the id of the row without a key that would pay the same invoice as `payment`, and the secondary id that shares its lock.
+pub(crate) fn compute_invoice_ids(payment: &Payment) -> Option<(PaymentId, PaymentId)> {
+    let transfer = find_invoice_transfer(&payment.action)?;
+    let row_id = compute_row_id(transfer);
+    let lock = PaymentLock { name: compute_lock_name(transfer, row_id), mode: LockMode::Shared };
+    (row_id != payment.id).then(|| (row_id, lock.to_secondary_id(payment.id)))
+}
+
 /// Yields the lanes in which the releases `c5a38ba` and `9d47542` signed the row, with or without the key of `key_id`. Their
 /// cancellations name only a lane.
 pub fn list_retired_lanes(transfer: &Transfer, key_id: Option<PaymentId>) -> impl Iterator<Item = u16> {
@@ -46,7 +71,7 @@ pub fn list_retired_lanes(transfer: &Transfer, key_id: Option<PaymentId>) -> imp
 /// Returns the transfer of `action`, if a row can be the same payment.
 pub(crate) fn find_invoice_transfer(action: &Action) -> Option<&Transfer> {
     let transfer = match (action, action.find_instruction().map(|instruction| &instruction.terms)) {
-        (Action::Transfer(transfer), _) | (_, Some(Terms::Transfer(transfer))) => transfer,
+        (Action::Transfer(transfer), _) | (_, Some(Terms::Transfer(transfer) | Terms::Hold(transfer))) => transfer,
         _ => return None,
     };
     (!transfer.reference.is_empty()).then_some(transfer)

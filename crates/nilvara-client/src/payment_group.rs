@@ -27,7 +27,7 @@ use crate::{
     freshness::{CONFIRMATION_POLL_INTERVAL, Confirmation, can_be_outdated, check_advancing},
     get_clock_ms,
     lookup::check_completeness,
-    paid_rows::{RowState, compute_row_id, find_invoice_transfer},
+    paid_rows::{RowState, compute_invoice_ids, find_invoice_transfer},
     settlement::check_max_risk,
     signer::Signer,
 };
@@ -81,8 +81,12 @@ pub(crate) struct Entry {
     /// See [`PaymentOptions::validity`].
     pub validity: Option<Duration>,
     content_hash: ContentHash,
-    /// The id of the row that must be unpaid, until the first attempt is signed.
+    /// The id of the row that must be unpaid at the checked height of each attempt.
     row_id: Option<PaymentId>,
+    /// The secondary id that excludes a row above that height.
+    lock_id: Option<PaymentId>,
+    /// Whether the look-ups include `row_id`. Those that only await an attempt do not.
+    needs_row: bool,
     /// The payment's index in its call.
     index: usize,
     /// `None` once the result is sent.
@@ -111,6 +115,8 @@ impl Entry {
             validity: None,
             content_hash,
             row_id: None,
+            lock_id: None,
+            needs_row: false,
             index,
             observer,
             attempt_indexes: Vec::new(),
@@ -239,7 +245,8 @@ pub(crate) struct Group {
 impl Group {
     pub fn new(client: Client, signer: Arc<Signer>, options: GroupOptions, mut entries: Vec<Entry>) -> Self {
         for entry in entries.iter_mut().filter(|_| options.refuses_paid_rows) {
-            entry.row_id = find_invoice_transfer(&entry.payment.action).map(compute_row_id);
+            (entry.row_id, entry.lock_id) = compute_invoice_ids(&entry.payment).unzip();
+            entry.needs_row = entry.row_id.is_some();
         }
         let (sender, failover) = (signer.key.address(), Failover::new(client.clone()));
         Self {
@@ -336,7 +343,7 @@ impl Group {
                 Step::Finish(outcome) => entry.finish(Ok(*outcome)),
                 Step::Fail(cause) => entry.fail(cause),
                 Step::AwaitResolution { queued_height, is_own } => {
-                    entry.row_id = None;
+                    (entry.row_id, entry.needs_row) = (None, false);
                     (entry.queued_height, entry.has_queued) = (entry.queued_height.max(Some(queued_height)), is_own)
                 }
                 Step::Resend(attempt_index) if entry.is_open() => drop(resent_indexes.insert(attempt_index)),
@@ -371,21 +378,37 @@ impl Group {
         if needs_other_node { advancement } else { Ok(()) }
     }
 
-    /// Withholds the first signature of each entry whose row is not known to be unpaid. `list` ends in the statuses of the rows.
+    /// Withholds the signature of each entry whose row is not known to be unpaid, and names the row that has caused a conflict.
+    /// `list` ends in the statuses of the rows.
     async fn check_rows(
-        &self,
+        &mut self,
         node: &NodeClient,
         list: &mut PaymentList,
         steps: &mut [Step],
         advancement: &Result<(), RequestError>,
     ) -> Result<(), RequestError> {
-        let indexes = (0..self.entries.len()).filter(|&index| self.entries[index].row_id.is_some());
-        let mut rows = Vec::new();
-        for (index, row) in indexes.zip(list.results.split_off(self.entries.len())) {
-            if matches!(steps[index], Step::Sign { is_close: false, .. }) {
-                rows.push((index, RowState::from(&row)));
-                if row.status == PaymentState::Unknown {
-                    list.results[index] = PaymentStatus { payment_id: self.entries[index].payment.id, ..row };
+        let (mut statuses, mut rows) = (list.results.split_off(self.entries.len()).into_iter(), Vec::new());
+        for (index, entry) in self.entries.iter_mut().enumerate().filter(|(_, entry)| entry.row_id.is_some()) {
+            let row = entry.needs_row.then(|| statuses.next()).flatten();
+            let is_conflict =
+                matches!(&steps[index], Step::Finish(outcome) if outcome.reason == Some(Reason::Conflict));
+            if !is_conflict && !matches!(steps[index], Step::Sign { is_close: false, .. }) {
+                continue;
+            }
+            let Some(row) = row else {
+                (entry.needs_row, steps[index]) = (true, Step::Wait);
+                continue;
+            };
+            match RowState::from(&row) {
+                RowState::Paid(id) if is_conflict => steps[index] = Step::Fail(PaymentFailure::PaidRow(id)),
+                _ if is_conflict => {}
+                state => {
+                    entry.payment.secondary_id =
+                        entry.payment.secondary_id.or(entry.lock_id.filter(|_| list.has_locks()));
+                    rows.push((index, state));
+                    if row.status == PaymentState::Unknown {
+                        list.results[index] = PaymentStatus { payment_id: entry.payment.id, ..row };
+                    }
                 }
             }
         }
@@ -400,12 +423,13 @@ impl Group {
         }
         .await;
         for (row_index, (index, state)) in rows.into_iter().enumerate() {
+            let status = &list.results[index];
+            let may_settle = |&index: &usize| is_open_at(self.attempts[index].get_batch().checked_height, status, list);
+            let is_idle = can_be_outdated(status.status) && !self.entries[index].attempt_indexes.iter().any(may_settle);
             steps[index] = match (state, legacy_rows.as_ref().map(|ids| ids[row_index])) {
                 (RowState::Unpaid, Ok(None)) => continue,
-                // An earlier call's pending attempt decides this one.
-                (RowState::Paid(id), _) | (_, Ok(Some(id))) if can_be_outdated(list.results[index].status) => {
-                    Step::Fail(PaymentFailure::PaidRow(id))
-                }
+                // An attempt that may still settle decides the call.
+                (RowState::Paid(id), _) | (_, Ok(Some(id))) if is_idle => Step::Fail(PaymentFailure::PaidRow(id)),
                 _ => Step::Wait,
             };
         }
@@ -447,7 +471,7 @@ impl Group {
 
     async fn look_up_entries(&mut self, may_wait: bool) -> Result<(NodeClient, PaymentList), RequestError> {
         let after_height = self.entries.iter().filter_map(|entry| self.find_awaited_height(entry)).min();
-        let row_ids = self.entries.iter().filter_map(|entry| entry.row_id);
+        let row_ids = self.entries.iter().filter_map(|entry| entry.row_id.filter(|_| entry.needs_row));
         let request = PaymentLookupRequest {
             ids: self.entries.iter().map(|entry| entry.payment.id).chain(row_ids).collect(),
             // A pending attempt hides the outcomes up to `after_height`.
@@ -542,10 +566,7 @@ impl Group {
         if self.signer.is_none() {
             return self.select_resending_step(entry, status, list);
         }
-        let is_valid_from = |checked_height: u64| {
-            status.position.is_none_or(|position| position.height <= checked_height)
-                && list.checked_height < checked_height.saturating_add(PAYMENT_WINDOW_HEIGHTS)
-        };
+        let is_valid_from = |checked_height: u64| is_open_at(checked_height, status, list);
         // The local clock is ahead of the last final block, so a close takes one round of finality instead of two.
         let is_close = entry.is_closing
             || entry.get_close_time_ms().is_some_and(|time_ms| time_ms < list.ledger_time_ms.max(self.get_time_ms()));
@@ -629,7 +650,7 @@ impl Group {
                         Ok(_) => {
                             entry.attempt_indexes.push(self.attempts.len());
                             entry.shares_attempt = rank > 0;
-                            (entry.is_closing, entry.row_id) = (close_flags[index], None);
+                            (entry.is_closing, entry.needs_row) = (close_flags[index], false);
                         }
                         // An attempt that a node may hold still decides the outcome. The next round signs again.
                         Err(_) if entry.may_be_pending() => {}
@@ -715,6 +736,12 @@ impl Group {
             }
         }
     }
+}
+
+/// Returns whether a block after `list` can contain an attempt with `checked_height` for the id of `status`.
+fn is_open_at(checked_height: u64, status: &PaymentStatus, list: &PaymentList) -> bool {
+    status.position.is_none_or(|position| position.height <= checked_height)
+        && list.checked_height < checked_height.saturating_add(PAYMENT_WINDOW_HEIGHTS)
 }
 
 /// Returns whether neither time nor a new attempt cures `error`.

@@ -142,7 +142,8 @@ impl Wallet {
             }
         };
         let payment = Payment::new(id, deadline_ms, stored.action.clone());
-        Ok(self.send_payment(payment, PaymentOptions { from_height: Some(from_height), ..options }).await?)
+        let options = PaymentOptions { from_height: Some(from_height), refuses_paid_rows: true, ..options };
+        Ok(self.send_payment(payment, options).await?)
     }
 
     /// Returns the `from_height` of `id`, if a call without a key has stored it.

@@ -28,6 +28,7 @@ pub enum ErrorCode {
     KeyReuse,
     KeyInUse,
     KeyClosed,
+    PaidRow,
     NotCancellable,
     HistoryUnavailable,
     RequestTooLarge,
@@ -44,7 +45,9 @@ impl ErrorCode {
             Self::NotFound | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::KeyReuse | Self::KeyInUse | Self::KeyClosed | Self::NotCancellable => StatusCode::CONFLICT,
+            Self::KeyReuse | Self::KeyInUse | Self::KeyClosed | Self::PaidRow | Self::NotCancellable => {
+                StatusCode::CONFLICT
+            }
             Self::HistoryUnavailable => StatusCode::GONE,
             Self::RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,

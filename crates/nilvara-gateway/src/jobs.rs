@@ -132,7 +132,9 @@ pub fn start_job(
     let job = Job { context: context.clone(), id, key, start_time: Instant::now(), _permit, answers: sender };
     // A cancellation must also claim an id whose attempt was rejected, since other clients of the account may retry that.
     let wait = WaitOptions { timeout: JOB_TIMEOUT, max_risk };
-    let options = PaymentOptions { keeps_first_outcome: !is_cancellation, max_checked_height, validity, ..wait.into() };
+    let (keeps_first_outcome, refuses_paid_rows) = (!is_cancellation, true);
+    let options =
+        PaymentOptions { keeps_first_outcome, refuses_paid_rows, max_checked_height, validity, ..wait.into() };
     context.wallet.start_payment(payment, options, Arc::new(job));
     Ok(JobHandle { id, answers, _permit: None })
 }
@@ -188,6 +190,7 @@ fn convert_error(error: PaymentError, content_hash: ContentHash) -> Result<Payme
             let message = format!("the idempotency key belongs to a different payment, in transaction {id}");
             return Err(ErrorCode::KeyReuse.with_message(message));
         }
+        cause @ PaymentFailure::PaidRow(_) => return Err(ErrorCode::PaidRow.with_message(cause)),
         // The payment has passed the wallet's check, so only its target can be the cause.
         PaymentFailure::Invalid(cause) => return Err(ErrorCode::NotCancellable.with_message(cause)),
         PaymentFailure::Unresolved(SettlementFailure::Timeout { last_error }) => {

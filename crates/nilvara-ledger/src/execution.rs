@@ -3,6 +3,7 @@
 mod batches;
 mod instructions;
 mod resolutions;
+mod secondary_ids;
 
 use std::{borrow::Borrow, ops::RangeInclusive};
 
@@ -12,7 +13,7 @@ use nilvara_types::{
     TransactionId, compute_max_use_units, split_payload,
 };
 
-pub use self::batches::count_ids;
+pub use self::secondary_ids::count_ids;
 use crate::{
     BlockContext, InclusionError, PayloadError,
     account::Field,

@@ -1,6 +1,6 @@
 //! The rule that lets each payment id settle at most once.
 
-use nilvara_types::{Batch, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId};
+use nilvara_types::{Batch, LOCK_BLOCK_VERSION, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, get_retained_id};
 use smallvec::SmallVec;
 
 use crate::{
@@ -31,6 +31,7 @@ struct PaymentMemory<'a, R> {
     globals: &'a Globals,
     height: u64,
     max_outcome_height: u64,
+    version: u8,
 }
 
 impl<R: StateReader> PaymentMemory<'_, R> {
@@ -59,7 +60,8 @@ impl<R: StateReader> PaymentMemory<'_, R> {
                 self.window.find_last_height(&self.window.compute_key(&batch.sender, id), max_outcome_height);
             if needs_retention {
                 let record = find_record(*id)?;
-                payment.secondary_id.map(&mut find_record).transpose()?;
+                let select_id = |id| if self.version >= LOCK_BLOCK_VERSION { get_retained_id(id) } else { id };
+                payment.secondary_id.map(select_id).map(&mut find_record).transpose()?;
                 last_height =
                     last_height.max(Some(record.last_outcome_height).filter(|&height| height <= max_outcome_height));
             }
@@ -88,8 +90,8 @@ impl Tip {
         let open_count = tip.map_or(&tables.globals, |_| globals).instructions.open_count;
         let instruction_state = &tables.view_state(tip);
         let instruction_state = (open_count > 0).then_some(instruction_state);
-        let memory =
-            PaymentMemory { state, instruction_state, window: &self.window, globals, height, max_outcome_height };
+        let (window, version) = (&self.window, tables.final_version);
+        let memory = PaymentMemory { state, instruction_state, window, globals, height, max_outcome_height, version };
         memory.list_skips(batch, |expiry_ms| expiry_ms < tables.final_time_ms).map(drop)
     }
 }
@@ -106,16 +108,16 @@ impl DeltaWriter<'_> {
             .for_each(|(key, record)| self.remove_known_record(key, record));
     }
 
-    /// The executing block has `height`, and `is_past` compares a time with its ledger time.
+    /// The executing block has `height` and `version`, and `is_past` compares a time with its ledger time.
     pub fn list_skips(
         &self,
         batch: &Batch,
-        height: u64,
+        (height, version): (u64, u8),
         is_past: impl FnMut(u64) -> bool,
     ) -> Result<Skips, WindowError> {
         let (window, globals) = (&self.tip.window, &self.globals);
         let instruction_state = (globals.instructions.open_count > 0).then_some(self);
-        PaymentMemory { state: self, instruction_state, window, globals, height, max_outcome_height: height }
+        PaymentMemory { state: self, instruction_state, window, globals, height, max_outcome_height: height, version }
             .list_skips(batch, is_past)
     }
 

@@ -68,7 +68,8 @@ pub fn append_other_keys(transaction: &Transaction, keys: &mut Vec<Key>) {
                     ]);
                 }
                 if signed.batch.is_long_lived {
-                    keys.extend(payment.list_ids().map(|id| create_retention_key(&(signed.batch.sender, id))));
+                    let ids = payment.list_ids().map(nilvara_types::get_retained_id);
+                    keys.extend(ids.map(|id| create_retention_key(&(signed.batch.sender, id))));
                 }
             }
         }

@@ -121,6 +121,10 @@ impl LedgerReader {
         self.tables.read().records.count_memory_bytes()
     }
 
+    pub fn get_final_version(&self) -> u8 {
+        self.tables.read().final_version
+    }
+
     /// Returns the height of the last block before version 4, or `None` until a block of that version is final.
     pub fn get_last_legacy_height(&self) -> Option<u64> {
         self.tables.read().globals.last_legacy_height

@@ -91,7 +91,7 @@ impl PaymentId {
 pub struct Payment {
     pub id: PaymentId,
     /// Excludes concurrent payments with other ids: a payment that takes effect records an outcome of it, and the payment is
-    /// rejected as a conflict if it has one above the batch's `checked_height`.
+    /// rejected as a conflict if it has one above the batch's `checked_height`. It can also be a [`PaymentLock`](crate::PaymentLock).
     pub secondary_id: Option<PaymentId>,
     /// A block with a later ledger time records `expired`, unless the action is [`Action::Cancel`].
     pub deadline_ms: Option<u64>,

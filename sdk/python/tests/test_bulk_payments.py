@@ -3,13 +3,16 @@
 import csv
 import json
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
+from threading import Event
 
 import pytest
 
 from devnet import Devnet, create_address, run_command, start_command, wait_until
-from nilvara import Account, PaidRowError, Transfer, Wallet
+from nilvara import Account, Client, Draft, PaidRowError, RejectedError, Transfer, Wallet
+from servers import Request, create_refusal, run_server
 
 
 def test_killed_and_concurrent_runs_pay_each_row_once(devnet: Devnet, tmp_path: Path) -> None:
@@ -71,3 +74,44 @@ def test_keyed_transfer_refuses_an_invoice_that_a_keyless_row_has_paid(devnet: D
     run_command("transfer", "--key", devnet.key_files[2], *terms, "--idempotency-key", recipient, expected_exit_code=1)
     wallet.send_transfer(Transfer(recipient, "USD", 5, "INV-2"), idempotency_key=recipient)
     assert devnet.client.get_balances(recipient)["USD"] == 15
+
+
+def test_every_kind_of_transfer_yields_to_a_row_that_settles_after_its_look_up(devnet: Devnet, tmp_path: Path) -> None:
+    recipient, path, key = create_address(), tmp_path / "payments.csv", devnet.keys[2]
+    # Rust and Python must derive one lock from each of these, also for the row's copy in ASCII.
+    references = {"INV-1": "", "INV-2": "", "INV-3": "", "INV-4": "", "Geb\xfchr \u20ac 7": "a", "\u0421\u0447 7": "b"}
+    rows = [f"{recipient},USD,5.00,{text},{suffix and recipient + suffix}\n" for text, suffix in references.items()]
+    path.write_text("recipient,asset,amount,reference,idempotency_key\n" + "".join(rows), "utf-8")
+    transfers = [Transfer(recipient, "USD", 5, text.replace("\xfc", "?")) for text in references]
+    account = Account(devnet.client, key.address, retention_key=key)
+    draft = account.prepare_transfers([transfers[3]], idempotency_key=f"{recipient}-3").add_signature(
+        key, devnet.client
+    )
+    submitted_ids, is_released = set[str](), Event()
+
+    def hold_submissions(request: Request) -> None:
+        if request.path.startswith("/v1/transactions") and not is_released.is_set():
+            submitted_ids.update(text for _, _, _, text in transfers if text.encode() in request.body)
+            return request.send_json(create_refusal("overloaded", is_retryable=True), 429)
+        response = request.forward_to(devnet.urls[0])
+        request.send_content(response.data, response.status)
+
+    with run_server(hold_submissions) as url, ThreadPoolExecutor(5) as executor:
+        wallet = Wallet(Client(url, devnet.client.genesis), key)
+        calls = [
+            executor.submit(wallet.send_transfer, transfers[0], idempotency_key=f"{recipient}-0"),
+            executor.submit(wallet.send_transfer, transfers[1]),
+            executor.submit(wallet.create_hold, transfers[2], 3600, idempotency_key=f"{recipient}-2"),
+            *(wallet.start_transfer(transfers[index], idempotency_key=f"{recipient}-{index}") for index in (4, 5)),
+        ]
+        try:
+            wait_until(lambda: len(submitted_ids) == len(calls))
+            run_command("pay", path, "--key", devnet.key_files[2], "--node", devnet.urls[0])
+        finally:
+            is_released.set()
+        assert [type(call.exception()) for call in calls] == [PaidRowError] * 3 + [RejectedError] * 2
+    with pytest.raises(PaidRowError):
+        Draft.from_json(draft.to_json()).add_signature(key, devnet.client)
+    with pytest.raises(RejectedError, match="conflict"):
+        account.submit_draft(draft)
+    assert devnet.client.get_balances(recipient)["USD"] == 30

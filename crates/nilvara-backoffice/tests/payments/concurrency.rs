@@ -211,9 +211,9 @@ async fn row_that_settles_between_the_two_look_ups_takes_no_further_secondary_id
 
 /// Each payment of the killed runs arrives alone, at any later time.
 #[tokio::test]
-async fn runs_with_changing_keys_pay_no_more_equal_rows_than_one_file_has() {
+async fn runs_with_changing_keys_pay_no_more_equal_rows_than_one_file_has_without_locks() {
     for seed in 0..12 {
-        let (node, mut random, mut signed) = (start_node(), ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        let (node, mut random, mut signed) = (start_node_at_version(4), ChaCha8Rng::seed_from_u64(seed), Vec::new());
         let mut keys = ["a", "b", "c", "d"];
         for _ in 0..12 {
             keys.shuffle(&mut random);
@@ -372,4 +372,76 @@ async fn dry_run_waits_for_a_new_block_only_if_a_row_is_unpaid() {
         node.update_consensus(|status| status.withheld_reason = None);
     }
     assert_eq!(node.finalize_until(preparation).await.unwrap().file().count_rows(RowStatus::Unpaid), 1);
+}
+
+#[tokio::test]
+async fn run_and_a_row_of_the_previous_release_with_another_key_pay_an_invoice_once() {
+    for (block_version, is_release_first) in [(4, true), (4, false), (5, true), (5, false)] {
+        let (node, transfer) = (start_node_at_version(block_version), create_row_transfer(0));
+        let secondary_id = Some(compute_ordinal_id(&transfer));
+        let payment = Payment { secondary_id, ..Payment::new(PaymentId([1; 16]), None, Action::Transfer(transfer)) };
+        let transactions = [node.sign_batch(0, 1, vec![payment])];
+        let mut run = prepare_run(&node, "@,USD,1,INV-0,a\n").await.unwrap();
+        if is_release_first {
+            node.finalize_transactions(&transactions);
+        }
+        assert_eq!(node.finalize_until(run.settle_rows(|_| {})).await.is_err(), is_release_first);
+        node.finalize_transactions(&transactions);
+        assert_paid_once(&node, 1).await;
+    }
+}
+
+/// Each run sends its next rows, and any pending payment settles alone, in a random order.
+#[tokio::test]
+async fn concurrent_files_that_share_keys_settle_only_rows_of_one_file() {
+    const FILES: [[(&str, u64); 3]; 3] =
+        [[("a", 1), ("b", 2), ("c", 4)], [("a", 1), ("b", 2), ("d", 8)], [("b", 2), ("a", 1), ("e", 16)]];
+    for seed in 0..6 {
+        let (node, mut random, mut runs) = (start_node(), ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        for file in FILES {
+            let rows = String::from_iter(file.map(|(key, amount)| format!("@,USD,{amount},rent,{key}\n")));
+            runs.push(prepare_run(&node, &rows).await.unwrap());
+        }
+        let (sender, receiver) = std::sync::mpsc::channel();
+        node.set_submit_hook(move |transaction| sender.send(transaction.clone()).is_ok().then_some(Ok(())));
+        let mut signed = Vec::new();
+        let deliver_transactions = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(150)).await;
+                signed.extend(receiver.try_iter());
+                signed.shuffle(&mut random);
+                node.finalize_transactions(&signed);
+            }
+        };
+        let results = tokio::select! {
+            results = futures::future::join_all(runs.iter_mut().map(|run| run.settle_rows(|_| {}))) => results,
+            () = deliver_transactions => unreachable!(),
+        };
+        assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1, "seed {seed}: {results:?}");
+        assert!([700, 1_100, 1_900].contains(&get_dollar_balance(&node, RECIPIENT).await), "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn files_that_share_a_paid_row_do_not_both_pay_another_amount() {
+    let (node, format_file) = (start_node(), |row| format!("@,USD,1,rent,a\n@,USD,{row}\n"));
+    pay_rows(&node, "@,USD,1,rent,a\n").await;
+    let mut run = prepare_run(&node, &format_file("2,rent,b")).await.unwrap();
+    assert_eq!(pay_rows(&node, &format_file("3,rent,c")).await, [1, 1, 0]);
+    assert!(node.finalize_until(run.settle_rows(|_| {})).await.is_err_and(|error| error.is::<RowErrors>()));
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 400);
+}
+
+#[tokio::test]
+async fn row_yields_to_a_transfer_that_settles_after_its_search() {
+    for (key, expected_error) in [("", false), ("a", true)] {
+        let node = start_node();
+        let mut run = prepare_run(&node, &format!("@,USD,1,INV-0,{key}\n")).await.unwrap();
+        let wallet = nilvara_client::Wallet::new(create_client(&[&node]), derive_account_key(0));
+        node.finalize_until(wallet.send_transfer_once(create_row_transfer(0), "b", WaitOptions::default()))
+            .await
+            .unwrap();
+        assert_eq!(node.finalize_until(run.settle_rows(|_| {})).await.is_err(), expected_error);
+        assert_paid_once(&node, 1).await;
+    }
 }

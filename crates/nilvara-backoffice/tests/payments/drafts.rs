@@ -215,23 +215,33 @@ async fn expired_draft_does_not_queue_a_scheduled_row() {
 }
 
 #[tokio::test]
-async fn draft_cannot_have_a_row_that_waits_for_another_with_its_reference() {
-    let (node, rows) = (start_node_with_policy().await, "@,USD,0.50,INV-1,order-1\n@,USD,9.00,INV-1,order-2\n");
-    let mut run = prepare_with_payer(&node, rows, Payer::Account(derive_address(0))).await.unwrap();
+async fn rows_of_one_reference_share_a_batch_and_all_conflict_with_another_run() {
+    let format_deals =
+        |count| String::from_iter((0..count).map(|index| format!("@,USD,{}.00,FX,deal-{index}\n", index + 1)));
+    for has_other_payment in [false, true] {
+        let (node, rows) = (start_node_with_policy().await, format_rows(1..256) + &format_deals(2));
+        let draft = create_signed_draft(&node, &rows, true).await;
+        draft.check_references(&create_client(&[&node]), &create_options()).await.unwrap();
+        let mut run = prepare_submission(&node, &rows, &draft).await.unwrap();
+        if has_other_payment {
+            let other_row = "@,USD,2.00,FX,other\n";
+            submit_draft(&node, other_row, &create_signed_draft(&node, other_row, false).await).await;
+        }
+        let expected = if has_other_payment { ([255, 0, 2], 200) } else { ([257, 0, 0], 300) };
+        assert_eq!((settle_run(&node, &mut run).await, get_dollar_balance(&node, RECIPIENT).await), expected);
+    }
+    let node = start_node_with_policy().await;
+    let mut run = prepare_with_payer(&node, &format_deals(257), Payer::Account(derive_address(0))).await.unwrap();
     let error = run.create_draft(None, DAY, |_| {}).await.unwrap_err();
-    assert!(error.to_string().contains("row 3: an earlier unpaid row"), "{error}");
+    assert!(error.to_string().contains("row 258: 256 earlier unpaid rows"), "{error}");
+}
 
-    // The author of a draft can use a release without that refusal.
-    let draft = edit_first_batch(&create_draft(&node, "@,USD,0.50,INV-1,order-1\n", false).await, |batch| {
-        let mut payment = Payment { id: PaymentId([1; 16]), ..batch.payments[0].clone() };
-        let Action::Transfer(transfer) = &mut payment.action else { panic!("the row is a transfer") };
-        transfer.amount = 900;
-        let content = (nilvara_backoffice::compute_row_id(transfer), transfer.amount, 0_u32);
-        payment.secondary_id =
-            Some(nilvara_types::Hash::compute(nilvara_types::Domain::SecondaryRowId, &content).into());
-        batch.payments.push(payment);
+#[tokio::test]
+async fn draft_of_the_previous_release_is_signed_and_paid() {
+    let (node, rows) = (start_node_with_policy().await, format_rows(0..1));
+    let draft = edit_first_batch(&create_draft(&node, &rows, false).await, |batch| {
+        batch.payments[0].secondary_id = Some(compute_ordinal_id(&create_row_transfer(0)));
     });
-    let error =
-        node.finalize_until(draft.check_references(&create_client(&[&node]), &create_options())).await.unwrap_err();
-    assert!(error.to_string().contains("an earlier unpaid row"), "{error}");
+    draft.check_references(&create_client(&[&node]), &create_options()).await.unwrap();
+    assert_eq!(submit_draft(&node, &rows, &sign_draft(draft, &[0, 1]).await).await, [1, 0, 0]);
 }

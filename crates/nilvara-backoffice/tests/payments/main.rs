@@ -25,9 +25,20 @@ const HEADER: &str = "recipient,asset,amount,reference,idempotency_key\n";
 
 /// A look-up needs a final block.
 fn start_node() -> TestNode {
+    start_node_at_version(nilvara_types::BLOCK_VERSION)
+}
+
+fn start_node_at_version(block_version: u8) -> TestNode {
     let node = TestNode::start();
+    node.set_block_version(block_version);
     node.finalize_mempool();
     node
+}
+
+/// Returns the secondary id that `pay` of `1e56fed8` gives the first row with `transfer`.
+fn compute_ordinal_id(transfer: &Transfer) -> PaymentId {
+    let content = (nilvara_backoffice::compute_row_id(transfer), transfer.amount, 0_u32);
+    nilvara_types::Hash::compute(nilvara_types::Domain::SecondaryRowId, &content).into()
 }
 
 fn create_client(nodes: &[&TestNode]) -> Client {

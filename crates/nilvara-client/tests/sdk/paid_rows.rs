@@ -1,10 +1,15 @@
-//! A keyed transfer beside the rows of `nilvara pay` that have no key.
+//! A transfer beside the rows of `nilvara pay`.
+
+use std::time::Duration;
 
 use nilvara_client::{
-    Error, PaymentFailure,
-    api::PaymentState,
-    compute_row_id, list_retired_lanes,
-    types::{Action, BLOCK_VERSION, Payment, TransactionBody, Transfer},
+    Error, PaymentFailure, PaymentOutcome,
+    api::{PaymentState, Reason},
+    compute_lock_name, compute_row_id, list_retired_lanes,
+    types::{
+        Action, BLOCK_VERSION, LockMode, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentLock, Transaction, TransactionBody,
+        Transfer,
+    },
 };
 use nilvara_http::test_node::*;
 
@@ -53,31 +58,120 @@ async fn keyed_transfer_waits_for_a_pending_row_and_refuses_a_paid_one_of_any_re
     assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 20);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn keyed_transfer_yields_to_a_row_that_settles_after_its_signature() {
-    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
-    let (wallet, mut submissions) = (create_wallet(&[&node]), crate::record_submissions(&node, false));
-    let row = Payment::new(compute_row_id(&transfer), None, Action::Transfer(transfer.clone()));
-    let settle_row_first = async {
-        let attempt = submissions.recv().await.unwrap();
-        node.finalize_transactions(&[node.sign_batch(0, 1, vec![row])]);
-        node.finalize_transactions(&[attempt]);
-    };
-    let _ = tokio::join!(wallet.send_transfer_once(transfer, "a", WAIT), settle_row_first);
-    assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 5, "known issue: no ledger rule excludes the two");
+/// Returns the batch in which `pay` sends `transfer`, with `key` or without one.
+fn sign_row(node: &TestNode, transfer: &Transfer, key: Option<&str>) -> Transaction {
+    let row_id = compute_row_id(transfer);
+    let id = key.map_or(row_id, |key| crate::create_payment(key, 1).id);
+    let lock = PaymentLock { name: compute_lock_name(transfer, row_id), mode: LockMode::Exclusive };
+    let payment = Payment::new(id, None, Action::Transfer(transfer.clone()));
+    node.sign_batch(0, 1, vec![Payment { secondary_id: Some(lock.to_secondary_id(id)), ..payment }])
+}
+
+#[track_caller]
+fn assert_paid_row(result: Result<PaymentOutcome, Error>, row: &Transaction) {
+    let expected = PaymentFailure::PaidRow(*row.id());
+    assert!(matches!(&result, Err(Error::Payment(error)) if error.cause == expected), "{result:?}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
+async fn transfer_and_hold_yield_to_a_row_that_settles_after_their_signature() {
+    for (kind, row_key) in [("keyed", None), ("keyless", None), ("hold", None), ("keyed", Some("row"))] {
+        let (node, transfer, directory) =
+            (crate::start_node(), create_invoice_transfer("INV-1"), tempfile::tempdir().unwrap());
+        let wallet = create_wallet(&[&node]).with_state_directory(directory.path());
+        let (row, mut submissions) = (sign_row(&node, &transfer, row_key), crate::record_submissions(&node, false));
+        let settle_row_first = async {
+            let attempt = submissions.recv().await.unwrap();
+            node.finalize_transactions(std::slice::from_ref(&row));
+            node.finalize_transactions(&[attempt]);
+        };
+        let send_payment = async {
+            match kind {
+                "keyed" => wallet.send_transfer_once(transfer, "a", WAIT).await,
+                "keyless" => wallet.send_transfer(transfer, WAIT).await,
+                _ => wallet.create_hold(transfer, "a", Duration::from_secs(3_600), WAIT).await,
+            }
+        };
+        match (tokio::join!(send_payment, settle_row_first).0, row_key) {
+            (result, None) => assert_paid_row(result, &row),
+            (result, Some(_)) => assert_eq!(result.unwrap().reason, Some(Reason::Conflict)),
+        }
+        assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 5, "{kind}");
+    }
+}
+
+#[tokio::test]
 async fn keyed_transfer_refuses_a_row_that_only_its_second_node_has() {
     let ([cut_off, healthy], transfer) = ([(); 2].map(|()| crate::start_node()), create_invoice_transfer("INV-1"));
-    let row = Payment::new(compute_row_id(&transfer), None, Action::Transfer(transfer.clone()));
-    healthy.finalize_transactions(&[healthy.sign_batch(0, 1, vec![row])]);
+    let row = sign_row(&healthy, &transfer, None);
+    healthy.finalize_transactions(std::slice::from_ref(&row));
     let client = crate::create_client(&[&cut_off, &healthy])
         .with_extra_hedge_delay(WAIT.timeout)
         .with_failover_timeout(SHORT_WAIT.timeout);
     let wallet = nilvara_client::Wallet::new(client, derive_account_key(0));
-    let result = healthy.finalize_until(wallet.send_transfer_once(transfer, "a", WAIT)).await;
-    assert!(result.is_err(), "known issue: a node that was just cut off hides the row");
+    assert_paid_row(healthy.finalize_until(wallet.send_transfer_once(transfer, "a", WAIT)).await, &row);
+}
+
+#[tokio::test]
+async fn second_attempt_checks_the_row_again() {
+    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
+    let (wallet, mut submissions) = (create_wallet(&[&node]), crate::record_submissions(&node, false));
+    let row = sign_row(&node, &transfer, None);
+    let void_attempt = async {
+        submissions.recv().await.unwrap();
+        let close = Payment::new(crate::create_payment("a", 5).id, None, Action::Close);
+        node.finalize_transactions(&[row.clone(), node.sign_batch(0, 1, vec![close])]);
+    };
+    let mut call = std::pin::pin!(wallet.send_transfer_once(transfer, "a", WAIT));
+    tokio::select! {
+        result = &mut call => panic!("the call has ended before a block: {result:?}"),
+        () = void_attempt => node.set_submit_hook(|_| None),
+    }
+    assert_paid_row(node.finalize_until(call).await, &row);
+}
+
+#[tokio::test]
+async fn concurrent_transfers_with_one_reference_settle_in_one_block() {
+    for block_version in [4, 5] {
+        let node = TestNode::start();
+        node.set_block_version(block_version);
+        node.finalize_mempool();
+        let (wallets, mut submissions) =
+            ([(); 2].map(|()| create_wallet(&[&node])), crate::record_submissions(&node, false));
+        let calls = [(0, "a"), (0, "b"), (1, "c")]
+            .map(|(index, key)| wallets[index].send_transfer_once(create_invoice_transfer("FX"), key, WAIT));
+        let settle_attempts = async {
+            let mut attempts = Vec::new();
+            while attempts.iter().map(Transaction::count_operations).sum::<usize>() < 3 {
+                attempts.extend(submissions.recv().await.filter(|attempt| !attempts.contains(attempt)));
+            }
+            node.finalize_transactions(&attempts);
+        };
+        let results = tokio::join!(futures::future::join_all(calls), settle_attempts).0;
+        assert_eq!(Vec::from_iter(results.into_iter().map(|result| result.unwrap().status)), [PaymentState::Final; 3]);
+    }
+}
+
+#[tokio::test]
+async fn retained_draft_yields_to_a_row_that_has_left_the_window() {
+    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
+    let (wallet, validity) = (create_wallet(&[&node]), Duration::from_secs(86_400));
+    let (client, id) = (wallet.client(), Some(crate::create_payment("a", 5).id));
+    let action = Action::Transfer(transfer.clone());
+    let mut draft = client.prepare_payment(derive_address(0), id, action, Some(validity)).await.unwrap();
+    node.finalize_until(wallet.retain_draft(&draft, validity, WAIT)).await.unwrap();
+    draft.collect_signature(wallet.key()).await.unwrap();
+    node.finalize_transactions(&[sign_row(&node, &transfer, None)]);
+    (0..=PAYMENT_WINDOW_HEIGHTS).for_each(|_| drop(node.finalize_transactions(&[])));
+    let outcome = node.finalize_until(client.settle_transaction(&draft.to_transaction().unwrap(), WAIT)).await.unwrap();
+    assert_eq!(outcome.reason, Some(Reason::Conflict));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn plain_transaction_yields_to_a_row() {
+    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
+    node.finalize_transactions(&[sign_row(&node, &transfer, None), node.sign_transfer(0, 0, transfer)]);
+    let change = get_balance_change(&crate::create_client(&[&node]), 1, "USD").await;
+    assert_eq!(change, 5, "known issue: a plain transaction has no secondary id");
 }

@@ -55,6 +55,18 @@ async fn a_delayed_duplicate_does_not_pay_after_a_rejection() {
 }
 
 #[tokio::test]
+async fn an_invoice_that_a_row_has_paid_is_refused() {
+    let (node, transfer) = (start_node(), Transfer { reference: "Invoice 7".into(), ..create_transfer(1, 5) });
+    let row = Payment::new(nilvara_client::compute_row_id(&transfer), None, Action::Transfer(transfer));
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![row])]);
+    let (gateway, mut body) = (TestGateway::start(&node).await, create_body(5));
+    assert_eq!(describe_response(gateway.settle_payment(&node, "order", &body).await), "409 paid_row");
+    body["hold"] = "1h".into();
+    assert_eq!(describe_response(gateway.settle_payment(&node, "hold", &body).await), "409 paid_row");
+    assert_eq!(gateway.get_usd_change().await, -5);
+}
+
+#[tokio::test]
 async fn a_payment_continues_after_its_request() {
     let node = start_node();
     let (gateway, other_gateway) = (TestGateway::start(&node).await, TestGateway::start(&node).await);

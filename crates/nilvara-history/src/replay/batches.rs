@@ -6,6 +6,37 @@ use super::execution::{InclusionError, Replay};
 use crate::history::{Action, Batch, ExecutionResult, Payment, PaymentKey, Transaction};
 
 const WINDOW_HEIGHTS: u64 = 256;
+const SHARED_PREFIX: u128 = u32::from_be_bytes(*b"SHRD") as u128;
+const EXCLUSIVE_PREFIX: u128 = u32::from_be_bytes(*b"EXCL") as u128;
+const ANY_EXCLUSIVE_ID: u128 = u128::from_be_bytes(*b"ANY EXCLUSIVE ID");
+const ANY_SECONDARY_ID: u128 = u128::from_be_bytes(*b"ANY SECONDARY ID");
+
+/// The ids that a secondary id stands for.
+struct Claim {
+    retained_id: u128,
+    /// Those that it conflicts with, but only inside the window.
+    window_ids: [Option<u128>; 2],
+    recorded_ids: [Option<u128>; 2],
+}
+
+impl Claim {
+    fn new(id: u128, version: u8, is_long_lived: bool) -> Self {
+        let [shared_id, exclusive_id] =
+            [SHARED_PREFIX, EXCLUSIVE_PREFIX].map(|prefix| prefix << 96 | id << 32 >> 72 << 40);
+        let select_id = |id| (!is_long_lived).then_some(id);
+        let (retained_id, window_ids, recorded_ids) = match id >> 96 {
+            _ if version < 5 => (id, [None, None], [Some(id), None]),
+            SHARED_PREFIX => (exclusive_id, [None, None], [Some(shared_id), None]),
+            EXCLUSIVE_PREFIX => (
+                exclusive_id,
+                [Some(shared_id), select_id(ANY_SECONDARY_ID)],
+                [Some(exclusive_id), Some(ANY_EXCLUSIVE_ID)],
+            ),
+            _ => (id, [None, select_id(ANY_EXCLUSIVE_ID)], [Some(id), Some(ANY_SECONDARY_ID)]),
+        };
+        Self { retained_id, window_ids, recorded_ids }
+    }
+}
 
 /// Unlike the ledger, it keeps every outcome, and derives from the rules which of them a ledger can know.
 #[derive(Default)]
@@ -40,7 +71,8 @@ impl<'a> Replay<'a> {
         batch: &'a Batch,
     ) -> Result<Vec<ExecutionResult>, InclusionError> {
         let (sender, payer) = (transaction.sender, batch.fee_payer.unwrap_or(transaction.sender));
-        let mut ids = batch.payments.iter().flat_map(|payment| payment.secondary_id.into_iter().chain([payment.id]));
+        let retained_ids = self.list_claims(batch, &batch.payments).into_iter().map(|claim| claim.retained_id);
+        let mut ids = retained_ids.chain(batch.payments.iter().map(|payment| payment.id));
         if !ids.all(|id| self.remembers_payment(batch, (sender, id))) {
             return Err(InclusionError::OutsideWindow);
         }
@@ -53,7 +85,7 @@ impl<'a> Replay<'a> {
             return Err(InclusionError::DuplicatePayments);
         }
         self.charge_fee(transaction, payer, count_fee_units(transaction, batch))?;
-        let mut results = Vec::new();
+        let (mut results, mut claims) = (Vec::new(), Vec::new());
         let group_length = if batch.is_atomic { batch.payments.len() } else { 1 };
         for (group, duplicates) in batch.payments.chunks(group_length).zip(duplicates.chunks(group_length)) {
             let result = if duplicates[0] {
@@ -62,8 +94,19 @@ impl<'a> Replay<'a> {
                 self.execute_payments(transaction, batch, group)
             };
             results.extend(group.iter().map(|_| result));
+            if result == ExecutionResult::Settled {
+                claims.extend(self.list_claims(batch, group));
+            }
+        }
+        for id in claims.into_iter().flat_map(|claim| claim.recorded_ids).flatten() {
+            self.payments.record_outcome((sender, id), self.height);
         }
         Ok(results)
+    }
+
+    fn list_claims(&self, batch: &Batch, payments: &[Payment]) -> Vec<Claim> {
+        let ids = payments.iter().filter_map(|payment| payment.secondary_id);
+        ids.map(|id| Claim::new(id, self.version, batch.is_long_lived)).collect()
     }
 
     fn remembers_payment(&self, batch: &Batch, key: PaymentKey) -> bool {
@@ -85,7 +128,12 @@ impl<'a> Replay<'a> {
         group: &'a [Payment],
     ) -> ExecutionResult {
         group.iter().for_each(|payment| self.payments.record_outcome((transaction.sender, payment.id), self.height));
-        let secondary_keys = || group.iter().filter_map(|payment| Some((transaction.sender, payment.secondary_id?)));
+        let has_outcome_above = |id, height| self.payments.has_outcome_above((transaction.sender, id), height);
+        let window_height = batch.checked_height.max(self.height.saturating_sub(WINDOW_HEIGHTS));
+        let has_conflict = |claim: &Claim| {
+            has_outcome_above(claim.retained_id, batch.checked_height)
+                || claim.window_ids.into_iter().flatten().any(|id| has_outcome_above(id, window_height))
+        };
         let is_expired = |payment: &Payment| {
             !matches!(payment.action, Action::Cancel)
                 && payment
@@ -96,15 +144,12 @@ impl<'a> Replay<'a> {
         };
         let result = if group.iter().any(is_expired) {
             Err(ExecutionResult::Expired)
-        } else if secondary_keys().any(|key| self.payments.has_outcome_above(key, batch.checked_height)) {
+        } else if self.list_claims(batch, group).iter().any(has_conflict) {
             Err(ExecutionResult::Conflict)
         } else {
             group.iter().try_for_each(|payment| self.execute_action(transaction, batch, payment))
         };
         let result = self.conclude_operations(result, batch.fee_payer.unwrap_or(transaction.sender));
-        if result == ExecutionResult::Settled {
-            secondary_keys().for_each(|key| self.payments.record_outcome(key, self.height));
-        }
         if let (ExecutionResult::Settled, Action::SetPolicy(policy)) = (result, &group[0].action) {
             self.replace_policy(transaction.sender, policy);
         }

@@ -342,6 +342,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
         operation_fee: context.backend.ledger().get_fee_schedule().get_fee(answer.checked_height + 1),
         age_seconds: Some(crate::visibility::compute_age_seconds(answer.ledger_time_ms)),
         withheld_reason: context.get_answer_reason(answer.checked_height),
+        block_version: Some(context.backend.ledger().get_final_version()),
         retention: None,
         results: answer.records.into_iter().zip(ids).map(build_status).collect(),
     }

@@ -1,9 +1,12 @@
 //! The rules that execute a transaction of version 4.
 
-use nilvara_types::{Action, Batch, Payment, Rejection, RejectionReason, Transaction};
+use nilvara_types::{Action, Batch, Payment, PaymentId, Rejection, RejectionReason, Transaction};
 use smallvec::SmallVec;
 
-use super::{Execution, Executor, Overdraft};
+use super::{
+    Execution, Executor, Overdraft,
+    secondary_ids::{count_ids, find_lock},
+};
 use crate::{
     InclusionError,
     delta_writer::{AccountIndex, Savepoint},
@@ -11,11 +14,6 @@ use crate::{
     pricing::compute_byte_reserve,
     records::StateReader,
 };
-
-/// Returns how many ids `batch` can add to the window.
-pub fn count_ids(batch: &Batch) -> u64 {
-    batch.payments.iter().map(|payment| 1 + u64::from(payment.secondary_id.is_some())).sum()
-}
 
 /// A batch, with the indexes of its sender and of its paying account.
 #[derive(Clone, Copy)]
@@ -37,11 +35,13 @@ impl Executor<'_> {
         if batch.checked_height >= self.height {
             return Err(InclusionError::CheckedHeightAhead(batch.checked_height));
         }
-        if count_ids(batch) > self.free_payment_count {
+        let id_count = count_ids(self.version, batch);
+        if id_count > self.free_payment_count {
             return Err(InclusionError::OperationLimit);
         }
         let sender = self.writer.find_account(&batch.sender);
-        let skips = self.writer.list_skips(batch, self.height, |expiry_ms| self.clock.is_past(expiry_ms))?;
+        let skips =
+            self.writer.list_skips(batch, (self.height, self.version), |expiry_ms| self.clock.is_past(expiry_ms))?;
         let open = self.charge_batch(transaction, batch, sender, before_fee)?;
         let mut reasons: SmallVec<[_; 16]> =
             skips.iter().map(|&is_skipped| is_skipped.then_some(RejectionReason::Duplicate)).collect();
@@ -60,7 +60,7 @@ impl Executor<'_> {
             }
         }
         self.record_outcomes(transaction, open, &reasons);
-        self.free_payment_count -= count_ids(batch);
+        self.free_payment_count -= id_count;
         Ok(Execution::Included { is_settled: reasons.contains(&None) })
     }
 
@@ -99,8 +99,7 @@ impl Executor<'_> {
         if payments.iter().any(is_expired) {
             return Ok(Some((RejectionReason::Expired, &open.batch.sender)));
         }
-        let mut secondary_ids = payments.iter().filter_map(|payment| payment.secondary_id.as_ref());
-        if secondary_ids.any(|id| self.writer.has_outcome_above(open.batch, id)) {
+        if payments.iter().filter_map(|payment| payment.secondary_id).any(|id| self.has_conflict(open.batch, id)) {
             return Ok(Some((RejectionReason::Conflict, &open.batch.sender)));
         }
         let start = self.writer.create_savepoint();
@@ -152,10 +151,15 @@ impl Executor<'_> {
     ) {
         let (OpenBatch { batch, sender, .. }, height, transaction_index) = (open, self.height, self.transaction_count);
         let results = batch.payments.iter().zip(reasons).filter(|result| *result.1 != Some(RejectionReason::Duplicate));
-        let ids = results.flat_map(|(payment, reason)| {
-            std::iter::once(&payment.id).chain(payment.secondary_id.as_ref().filter(|_| reason.is_none()))
+        let version = self.version;
+        let ids = results.clone().flat_map(|(payment, reason)| {
+            let is_recorded = |id: &&PaymentId| reason.is_none() && find_lock(version, **id).is_none();
+            std::iter::once(&payment.id).chain(payment.secondary_id.as_ref().filter(is_recorded))
         });
         self.writer.record_outcomes(sender, ids, height);
+        for id in results.filter_map(|(payment, reason)| payment.secondary_id.filter(|_| reason.is_none())) {
+            self.record_lock(open, id);
+        }
         let create_rejection = |(reason, payment_index): (&Option<_>, u8)| {
             Some(Rejection { transaction_index, payment_index, reason: (*reason)? })
         };

@@ -33,7 +33,9 @@ fn compute_cost(transaction: &Transaction, id_count: u64, growth_unit_count: u64
 }
 
 fn compute_exact_cost(transaction: &Transaction, growth_unit_count: u64) -> Resources {
-    compute_cost(transaction, transaction.as_batch().map_or(0, count_ids), growth_unit_count)
+    // No client signs a lock for an earlier version, and the executor enforces the limit.
+    let id_count = transaction.as_batch().map_or(0, |batch| count_ids(nilvara_types::LOCK_BLOCK_VERSION, batch));
+    compute_cost(transaction, id_count, growth_unit_count)
 }
 
 fn add_resources(left: Resources, right: Resources) -> Resources {

@@ -236,3 +236,64 @@ fn a_block_has_a_limit_on_payments() {
     let result = setup.create_chain().check_settlement(4, &[cancel(0..256), cancel(256..512), cancel(512..513)]);
     assert_eq!(result, Err(PayloadError::Transaction { index: 2, cause: InclusionError::OperationLimit }));
 }
+
+/// `mode` selects a lock with the name 7, or without one a secondary id that is no lock.
+fn create_locking_payment(id: u64, mode: Option<LockMode>) -> Payment {
+    let payment = add_deadline(create_transfer_payment(id as _, 1, USD, 1), u64::MAX);
+    let own_id = PaymentId([id as u8; 16]);
+    let secondary_id = mode.map_or(own_id, |mode| PaymentLock { name: [7; 7], mode }.to_secondary_id(own_id));
+    Payment { secondary_id: Some(secondary_id), ..payment }
+}
+
+#[test]
+fn a_lock_conflicts_with_other_batches_unless_both_share_it_from_version_5() {
+    let (shared, exclusive) = (Some(LockMode::Shared), Some(LockMode::Exclusive));
+    for (first, second, is_conflict) in [
+        (shared, shared, false),
+        (shared, exclusive, true),
+        (exclusive, shared, true),
+        (exclusive, exclusive, true),
+        (exclusive, None, true),
+        (None, exclusive, true),
+        (shared, None, false),
+        (None, shared, false),
+        (None, None, false),
+    ] {
+        for version in [4, 5] {
+            let mut chain = Chain { version, ..Setup::with_two_accounts().create_chain() };
+            let payments = [1, 2].map(|id| create_locking_payment(id, first));
+            assert_eq!(settle_batch(&mut chain, &create_batch(0, 0, &payments)), [Some(Settled); 2]);
+            let expected = if is_conflict && version == 5 { Rejected(Conflict) } else { Settled };
+            for (id, checked_height, expected) in [(3, 0, expected), (4, 2, Settled)] {
+                let batch = create_batch(0, checked_height, &[create_locking_payment(id, second)]);
+                assert_eq!(settle_batch(&mut chain, &batch), [Some(expected)], "{first:?} {second:?} {version}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_long_lived_lock_sees_an_exclusive_one_through_its_retention_and_a_shared_one_inside_the_window() {
+    let (shared, exclusive) = (LockMode::Shared, LockMode::Exclusive);
+    for (first, second, height, expected) in [
+        (exclusive, shared, W + 8, Rejected(Conflict)),
+        (exclusive, exclusive, W + 8, Rejected(Conflict)),
+        (shared, shared, W + 8, Settled),
+        (shared, exclusive, W - 1, Rejected(Conflict)),
+        (shared, exclusive, W, Settled),
+    ] {
+        let mut chain = Chain { version: 5, ..Setup::with_two_accounts().create_chain() };
+        let payment = create_locking_payment(2, Some(second));
+        let retentions =
+            [(100, payment.id), (101, get_retained_id(payment.secondary_id.unwrap()))].map(|(index, id)| {
+                create_payment(index, Action::Retain(Retention { account: derive_key(0), id, duration_seconds: 1_000 }))
+            });
+        chain.settle_all(&[
+            create_batch(1, 0, &retentions),
+            create_batch(0, 0, &[create_locking_payment(1, Some(first))]),
+        ]);
+        chain.advance_to(height);
+        let draft = approve_batch(Batch { is_long_lived: true, ..draft_batch(0, 0, &[payment]) }, &[0], &[]);
+        assert_eq!(settle_batch(&mut chain, &draft), [Some(expected)], "{first:?} {second:?} {height}");
+    }
+}

@@ -20,6 +20,7 @@ QUEUE_TAG, DECIDE_TAG, RESOLVE_TAG = b"\6", b"\7", b"\x08"
 TERMS_OFFSET, HOLD_TAG = 9, b"\2"
 SETTLED_RESULT, POSTED_RESULT, LAST_RESULT = 0, 1, 4
 PAYMENT_ID_LENGTH = 16
+LOCK_BLOCK_VERSION, LOCK_NAME_LENGTH, SHARED_LOCK_PREFIX, EXCLUSIVE_LOCK_PREFIX = 5, 7, b"SHRD", b"EXCL"
 DEADLINE_FLAG, SECONDARY_ID_FLAG, ACCEPTANCE_FLAG = 1, 2, 4
 # A batch that is not long-lived is valid for this many heights after its `checked_height`.
 WINDOW_HEIGHTS = 256
@@ -64,6 +65,17 @@ def compute_content_hash(action: bytes) -> str:
 
 def encode_retention(account: bytes, payment_id: bytes, duration_seconds: int) -> bytes:
     return RETAIN_TAG + account + payment_id + duration_seconds.to_bytes(4, "little")
+
+
+def encode_shared_lock(name: bytes, payment_id: bytes) -> bytes:
+    """Returns the secondary id with which the payment shares the lock `name`."""
+    prefix = SHARED_LOCK_PREFIX + name
+    return prefix + payment_id[len(prefix) :]
+
+
+def encode_retained_lock(name: bytes) -> bytes:
+    """Returns the id that a long-lived batch with the lock `name` must retain."""
+    return (EXCLUSIVE_LOCK_PREFIX + name).ljust(PAYMENT_ID_LENGTH, b"\0")
 
 
 def encode_instruction(terms: bytes, not_before_ms: int) -> bytes:

@@ -31,6 +31,8 @@ class LedgerHead(NamedTuple):
     withheld_reason: str | None = None
     # What the node has shown a wrong local clock to lack.
     clock_offset_ms: int = 0
+    # Whether the block version gives a lock among the secondary ids its effect.
+    has_locks: bool = False
 
     def get_time_ms(self) -> int:
         return max(self.ledger_time_ms, time.time_ns() // 1_000_000 + self.clock_offset_ms)

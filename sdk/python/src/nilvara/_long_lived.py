@@ -11,7 +11,9 @@ from ._batch import (
     Payment,
     compute_content_hash,
     create_batch,
+    encode_retained_lock,
     encode_retention,
+    encode_shared_lock,
     generate_payment_id,
     get_not_before_ms,
 )
@@ -29,10 +31,9 @@ from .errors import (
     PaymentConflictError,
     RejectedError,
     RequestError,
-    UnresolvedError,
 )
 from .status import PaymentStatus, PaymentStatusCallback
-from .transaction import Transaction, Transfer
+from .transaction import Transaction
 
 
 def check_open_payment(
@@ -59,11 +60,12 @@ def check_open_payment(
     return head
 
 
-def check_unpaid_row(pool: NodePool, address: str, transfer: Transfer, from_height: int | None) -> None:
-    """Raises `PaidRowError` if a row of `nilvara pay` has paid the invoice of `transfer`."""
-    if not (row := Row.from_transfer(transfer, pool.genesis)):
+def check_unpaid_row(pool: NodePool, sender: bytes, row: Row | None, from_height: int | None, min_height: int) -> None:
+    """Raises `PaidRowError` if `nilvara pay` has paid `row`, by a look-up at `min_height` or later."""
+    if not row:
         return
-    head, [status] = look_up_payments(pool, address, [bytes.fromhex(row.payment_id)], from_height)
+    address = format_address(sender)
+    head, [status] = look_up_payments(pool, address, [bytes.fromhex(row.payment_id)], from_height, min_height)
     if status.is_final or status.is_queued:
         raise PaidRowError(status.id)
     check_withheld_reason(head.withheld_reason)
@@ -84,28 +86,39 @@ def retain_payment(
     validity: float,
     payer: PaymentEngine,
     acceptance_period: float | None,
+    row: Row | None,
 ) -> tuple[int, Payment]:
-    """Retains the id while a block can include it. Returns the height to sign, and `payment` with its deadlines."""
+    """Retains the ids while a block can include them. Returns the height to sign, and the complete `payment`."""
     for name, seconds in (("validity", validity), ("acceptance_period", acceptance_period)):
         if seconds is not None and not 0 < seconds <= MAX_RETENTION_SECONDS:
             raise InvalidInputError(f"{name} is {seconds}, expected a positive number of seconds up to 366 days")
     head = check_open_payment(pool, sender, payment, from_height)
-    now_ms = head.get_time_ms()
+    check_unpaid_row(pool, sender, row, from_height, head.checked_height)
+    now_ms, ids = head.get_time_ms(), [payment.id]
+    if row and head.has_locks:
+        payment = payment._replace(secondary_id=encode_shared_lock(row.lock_name, payment.id))
+        ids.append(encode_retained_lock(row.lock_name))
     deadline_ms = max(now_ms, get_not_before_ms(payment.action) or 0) + math.ceil(validity * 1000)
     payment = payment._replace(deadline_ms=deadline_ms)
     if acceptance_period is not None:
         deadline_ms = min(deadline_ms, now_ms + math.ceil(acceptance_period * 1000))
         payment = payment._replace(acceptance_deadline_ms=deadline_ms)
     duration_seconds = min(math.ceil((deadline_ms - head.ledger_time_ms) / 1000), MAX_RETENTION_SECONDS)
-    call = PaymentCall(generate_payment_id(), encode_retention(sender, payment.id, duration_seconds), DEFAULT_TIMEOUT)
-    call.from_height = head.checked_height
-    try:
-        retention = payer.run_call(call)
-    except UnresolvedError as error:
-        raise RequestError(f"cannot extend the ledger's memory of the payment id: {error}") from error
-    if not (retention.is_final and retention.position):
-        raise RequestError(f"cannot extend the ledger's memory of the payment id: the retention is {retention}")
-    head = check_open_payment(pool, sender, payment, from_height, retention.position.height)
+    calls = [
+        PaymentCall(generate_payment_id(), encode_retention(sender, id, duration_seconds), DEFAULT_TIMEOUT)
+        for id in ids
+    ]
+    for call in calls:
+        call.from_height = head.checked_height
+    min_height = 0
+    for retention in payer.run_calls(calls):
+        if isinstance(retention, Exception):
+            raise RequestError(f"cannot extend the ledger's memory of the payment id: {retention}") from retention
+        if not (retention.is_final and retention.position):
+            raise RequestError(f"cannot extend the ledger's memory of the payment id: the retention is {retention}")
+        min_height = max(min_height, retention.position.height)
+    head = check_open_payment(pool, sender, payment, from_height, min_height)
+    check_unpaid_row(pool, sender, row, from_height, head.checked_height)
     return head.checked_height, payment
 
 

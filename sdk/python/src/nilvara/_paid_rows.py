@@ -1,4 +1,4 @@
-"""Keeps a transfer with an idempotency key from paying an invoice that a row of `nilvara pay` without one has paid.
+"""Keeps a transfer and a row of `nilvara pay` from paying one invoice.
 
 The derivations are stored formats, which `paid_rows.rs` and `reference.rs` of the Rust crates define.
 """
@@ -9,13 +9,13 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from ._address import parse_address
-from ._batch import PAYMENT_ID_LENGTH
+from ._batch import LOCK_NAME_LENGTH, PAYMENT_ID_LENGTH, Payment
 from ._encoding import Domain, compute_hash, encode_string
 from ._http import Node
 from ._lanes import RETIRED_LANES
 from .errors import RequestError
 from .genesis import Genesis
-from .transaction import Transfer, compute_lane_key
+from .transaction import Leg, Transfer, compute_lane_key
 
 # Earlier releases replaced the later digits of a number with zeros before they selected its lane.
 LANE_DIGIT_COUNT = 15
@@ -29,6 +29,7 @@ TYPOGRAPHIC_CHARACTERS = str.maketrans(
     "\u2010\u2011\u2012\u2013\u2014\u2015\u2212\u2018\u2019\u201a\u201b\u201c\u201d\u201e\u201f\u2800",
     "-" * 7 + "'" * 4 + '"' * 4 + " ",
 )
+LATIN_TEXT_PATTERN = re.compile("[\x00-\u036f\u1e00-\u1eff\u2000-\u2bff\ufffd]*")
 QUOTED_PATTERN = re.compile(r'=? ?"((?:[^"]|"")*)"')
 
 
@@ -56,14 +57,29 @@ class Row(NamedTuple):
 
     payment_id: str
     transfer: Transfer
+    # Every row of the invoice takes this lock exclusively. It covers the ASCII copies of a reference in Latin script.
+    lock_name: bytes
 
     @classmethod
     def from_transfer(cls, transfer: Transfer, genesis: Genesis) -> "Row | None":
         if not transfer.reference:
             return None
-        asset, reference = genesis.get_currency(transfer.asset).to_bytes(), _unquote_reference(transfer.reference)
-        digest = compute_hash(Domain.PAYMENT_ROW, parse_address(transfer.recipient) + asset + encode_string(reference))
-        return cls(digest[:PAYMENT_ID_LENGTH].hex(), transfer)
+        prefix = parse_address(transfer.recipient) + genesis.get_currency(transfer.asset).to_bytes()
+        reference = _unquote_reference(transfer.reference)
+        digest = lock_digest = compute_hash(Domain.PAYMENT_ROW, prefix + encode_string(reference))
+        if ("?" in reference or not reference.isascii()) and LATIN_TEXT_PATTERN.fullmatch(reference):
+            text = _unquote_reference(reference.encode("ascii", "ignore").decode().replace("?", ""))
+            lock_digest = compute_hash(Domain.PAYMENT_ROW, prefix + encode_string(text))
+        return cls(digest[:PAYMENT_ID_LENGTH].hex(), transfer, lock_digest[:LOCK_NAME_LENGTH])
+
+    @classmethod
+    def from_payment(cls, payment: Payment, genesis: Genesis) -> "Row | None":
+        """`payment` is decoded, so it has its legs."""
+        if len(payment.legs) != 1:
+            return None
+        leg = Leg.from_json(payment.legs[0], genesis)
+        row = cls.from_transfer(Transfer(leg.recipient, leg.asset, leg.amount, leg.reference), genesis)
+        return row if row and row.payment_id != payment.id.hex() else None
 
     def list_retired_lanes(self) -> set[int]:
         """Returns the lanes in which the releases `c5a38ba` and `9d47542` signed the row."""
@@ -99,7 +115,7 @@ class LegacyRows:
             return {}
         queries = [
             {"recipient": recipient, "asset": self._genesis.get_currency(asset).code, "reference": reference}
-            for _, (recipient, asset, _, reference) in rows
+            for _, (recipient, asset, _, reference), _ in rows
         ]
         path, body = f"accounts/{self._address}/references/lookup", {"queries": queries, "from_height": from_height}
         sender, transaction_ids = parse_address(self._address), {}

@@ -4,7 +4,16 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from ._batch import CANCEL, CLOSE, QUEUE_TAG, WINDOW_HEIGHTS, Payment, compute_content_hash, get_not_before_ms
+from ._batch import (
+    CANCEL,
+    CLOSE,
+    QUEUE_TAG,
+    WINDOW_HEIGHTS,
+    Payment,
+    compute_content_hash,
+    encode_shared_lock,
+    get_not_before_ms,
+)
 from ._encoding import Json
 from ._freshness import UNCONFIRMED_MESSAGE, LedgerHead, can_be_outdated
 from ._http import MIN_CALL_DURATION, Node, check_timeout
@@ -48,8 +57,10 @@ class PaymentCall:
         self.deadline_ms: int | None = None
         self.validity: float | None = None
         self.from_height: int | None = None
-        # The row that must be unpaid, until the first attempt is signed.
+        # The row that must be unpaid at the checked height of each attempt.
         self.row: Row | None = None
+        # Whether the look-ups include it. Those that only await an attempt do not.
+        self.needs_row = True
         # Each container of a waiting call makes the garbage collector's pauses longer, so empty ones are shared.
         self.on_result: Callable[[Result], object] | None = None
         self.on_status: PaymentStatusCallback | None = None
@@ -83,9 +94,12 @@ class PaymentCall:
         """Returns the height above which the call awaits an outcome."""
         return self.attempt.checked_height if self.attempt else None
 
-    def handle_lookup(self, view: Json, head: LedgerHead, is_current: Callable[[], bool]) -> Payment | None:
+    def handle_lookup(
+        self, view: Json, row: Json | None, head: LedgerHead, is_current: Callable[[], bool]
+    ) -> Payment | None:
         """Returns the payment to sign at `head`, if the call needs a new attempt. `view` must not be `unknown`.
 
+        `row` is the status of `self.row`, if the look-up had it.
         A signature needs no current answer, because an outcome above the signed height voids the attempt.
         """
         status, is_late = PaymentStatus.from_json(view), time.monotonic() > self.get_end_time()
@@ -97,6 +111,13 @@ class PaymentCall:
         if self.is_unconfirmed:
             return None
         if self._is_result(status):
+            if self.row and status.reason == "conflict":
+                if not row:
+                    self.needs_row = True
+                    return None
+                if row["status"] in ("final", "queued"):
+                    self.finish(PaidRowError(row["transaction_id"]))
+                    return None
             self._report_outcome(status, bool(view.get("meets_max_risk")))
             return None
         # The node can lag behind one that has answered before.
@@ -110,7 +131,11 @@ class PaymentCall:
             self.update_status(status if status.status == "pending" else self._create_unknown_status())
             if head.checked_height < self.attempt.checked_height:
                 return None
-        return None if is_late else self._select_payment(status, head)
+        payment = None if is_late else self._select_payment(status, head)
+        if payment and self.row and not (row or self._is_closing):
+            self.needs_row = True
+            return None
+        return payment
 
     def has_signed(self, transaction_id: str | None) -> bool:
         return transaction_id in self._own_ids
@@ -152,14 +177,14 @@ class PaymentCall:
         elif status.risk and status.risk.signer_risk > self.max_risk:
             self.fail(f"waiting cannot lower signer_risk to max_risk {self.max_risk}")
 
+    def _may_settle(self, status: PaymentStatus, head: LedgerHead) -> bool:
+        """Returns whether a block after `head` can contain the last attempt."""
+        is_in_window = self.attempt and head.checked_height < self.attempt.checked_height + WINDOW_HEIGHTS
+        return bool(is_in_window) and not self._is_above_attempt(status)
+
     def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> Payment | None:
         attempt, now_ms = self.attempt, head.get_time_ms()
-        is_attempt_valid = (
-            attempt is not None
-            and not self._is_above_attempt(status)
-            and head.checked_height < attempt.checked_height + WINDOW_HEIGHTS
-            and head.operation_fee <= attempt.operation_fee
-        )
+        is_attempt_valid = attempt and self._may_settle(status, head) and head.operation_fee <= attempt.operation_fee
         if self.deadline_ms is None and self.validity is not None:
             self.deadline_ms = max(now_ms, get_not_before_ms(self.action) or 0) + round(self.validity * 1000)
         is_overdue = self.deadline_ms is not None and now_ms > self.deadline_ms
@@ -170,13 +195,18 @@ class PaymentCall:
         if not self._is_closing and status.status == "pending" and self._has_other_content(status):
             self._wait_cause = f"; an attempt with other content is pending in transaction {status.id}"
             return None
-        return Payment(self.id, None, CLOSE) if self._is_closing else Payment(self.id, self.deadline_ms, self.action)
+        if self._is_closing:
+            return Payment(self.id, None, CLOSE)
+        lock = encode_shared_lock(self.row.lock_name, self.id) if self.row and head.has_locks else b""
+        return Payment(self.id, self.deadline_ms, self.action, secondary_id=lock)
 
-    def check_row(self, view: Json, row: Json, legacy_id: str | None, is_current: Callable[[], bool]) -> bool:
+    def check_row(
+        self, view: Json, row: Json, legacy_id: str | None, head: LedgerHead, is_current: Callable[[], bool]
+    ) -> bool:
         """Returns whether the row is unpaid. `legacy_id` is the transaction in which an earlier release has paid it."""
         paying_id = row["transaction_id"] if row["status"] in ("final", "queued") else legacy_id
-        # An earlier call's pending attempt decides this one.
-        if paying_id and view["status"] != "pending":
+        # An attempt that may still settle decides the call.
+        if paying_id and view["status"] != "pending" and not self._may_settle(PaymentStatus.from_json(view), head):
             self.is_unconfirmed = not is_current()
             if not self.is_unconfirmed:
                 self.finish(PaidRowError(paying_id))
@@ -186,7 +216,7 @@ class PaymentCall:
         return not paying_id
 
     def record_attempt(self, attempt: Attempt) -> None:
-        self.attempt, self._wait_cause, self.row = attempt, "", None
+        self.attempt, self._wait_cause, self.needs_row = attempt, "", False
         self._own_ids += (attempt.transaction_id,)
         self.status = self._create_unknown_status()
 

@@ -11,7 +11,7 @@ from queue import SimpleQueue
 from typing import cast
 
 from ._address import format_address
-from ._batch import CLOSE, Payment, create_batch, pack_payments
+from ._batch import CLOSE, LOCK_BLOCK_VERSION, Payment, create_batch, pack_payments
 from ._encoding import Json
 from ._fork import register_fork_handler
 from ._freshness import (
@@ -60,9 +60,9 @@ def _read_head(pool: NodePool, node: Node, answer: Json, ids: list[str]) -> Ledg
     if age is not None and age <= get_confirmation_timeout(pool) and not answer["withheld_reason"]:
         offset = answer["ledger_time_ms"] / 1000 + age - time.time()
         pool.clock_offset_ms = round(offset * 1000) if abs(offset) >= MIN_CLOCK_ERROR else 0
-    return LedgerHead(
-        answer["checked_height"], answer["ledger_time_ms"], fee, answer["withheld_reason"], pool.clock_offset_ms
-    )
+    height, time_ms, reason = answer["checked_height"], answer["ledger_time_ms"], answer["withheld_reason"]
+    has_locks = (answer.get("block_version") or 0) >= LOCK_BLOCK_VERSION
+    return LedgerHead(height, time_ms, fee, reason, pool.clock_offset_ms, has_locks)
 
 
 def _is_permanent(statuses: list[PaymentStatus]) -> bool:
@@ -193,7 +193,7 @@ class PaymentRun:
 
     def _look_up_and_sign(self) -> bool:
         """Returns whether the node is unfit, because it withholds finality or cannot answer for an id."""
-        calls, row_ids = self._calls, [call.row.payment_id for call in self._calls if call.row]
+        calls, row_ids = self._calls, [call.row.payment_id for call in self._calls if call.row and call.needs_row]
         ids = list(dict.fromkeys([*(call.id.hex() for call in calls), *row_ids]))
         remaining_time = min(call.get_end_time() for call in calls) - time.monotonic()
         wait = 0.0
@@ -230,13 +230,13 @@ class PaymentRun:
         unsigned: dict[Payment, list[PaymentCall]] = defaultdict(list)
         row_calls: list[tuple[PaymentCall, Payment]] = []
         for call in calls:
-            view = views[call.id.hex()]
-            if call.row and view["status"] in ("not_found", "rejected", "expired"):
-                view = row if (row := views[call.row.payment_id])["status"] == "unknown" else view
+            view, row = views[call.id.hex()], views[call.row.payment_id] if call.row and call.needs_row else None
+            if row and row["status"] == "unknown" and view["status"] in ("not_found", "rejected", "expired"):
+                view = row
             if view["status"] == "unknown":
                 if view["reason"] == "history_unavailable":
                     call.failed_nodes |= {node}
-            elif not call.is_done and (payment := call.handle_lookup(view, head, is_current)):
+            elif not call.is_done and (payment := call.handle_lookup(view, row, head, is_current)):
                 if call.row and payment.action != CLOSE:
                     row_calls.append((call, payment))
                 else:
@@ -247,7 +247,7 @@ class PaymentRun:
             self._row_error, row_calls = error, []
         for call, payment in row_calls:
             row = views[call.row.payment_id if call.row else ""]
-            is_unpaid = call.check_row(views[call.id.hex()], row, legacy_ids.get(row["payment_id"]), is_current)
+            is_unpaid = call.check_row(views[call.id.hex()], row, legacy_ids.get(row["payment_id"]), head, is_current)
             if is_unpaid and row["status"] != "unknown":
                 unsigned[payment].append(call)
         payments = list(unsigned)

@@ -33,12 +33,12 @@ from ._lanes import (
 )
 from ._long_lived import (
     check_open_payment,
-    check_unpaid_row,
     create_long_lived_batch,
     retain_payment,
     settle_long_lived_batch,
 )
 from ._operations import NOOP_TAG, SET_POLICY_TAG
+from ._paid_rows import Row
 from ._payment_call import PaymentCall
 from ._payment_engine import PaymentEngine
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
@@ -114,8 +114,8 @@ class Account:
         if idempotency_key is not None:
             if len(operations) != 1:
                 raise InvalidInputError(f"transfers has {len(operations)} entries, expected 1 with an idempotency_key")
-            check_unpaid_row(self._pool, self.address, transfers[0], self._from_height)
-            return self._prepare_payment(derive_payment_id(idempotency_key), operations[0], validity)
+            row = Row.from_transfer(transfers[0], self._genesis)
+            return self._prepare_payment(derive_payment_id(idempotency_key), operations[0], validity, row=row)
         lane = select_draft_lane()
         expiry_height = compute_expiry_height(self._pool, validity)
         sequence, _ = get_lane_state(self._pool, self.address, lane)
@@ -283,6 +283,7 @@ class Account:
         validity: float,
         taker: bytes | None = None,
         acceptance_period: float | None = None,
+        row: Row | None = None,
     ) -> Draft:
         if not (payer := self._retention_payer):
             raise InvalidInputError("an offer or a keyed draft needs Account(..., retention_key=A_FUNDED_KEY)")
@@ -290,7 +291,7 @@ class Account:
         from_height = self._from_height if payment_id else self._pool.get_recent_height()
         payment = Payment(payment_id or generate_payment_id(), None, action)
         checked_height, payment = retain_payment(
-            self._pool, self._sender, payment, from_height, validity, payer, acceptance_period
+            self._pool, self._sender, payment, from_height, validity, payer, acceptance_period, row
         )
         return self._create_batch_draft(checked_height, payment, taker)
 

@@ -16,6 +16,7 @@ from ._batch import (
     TERMS_OFFSET,
     Batch,
     convert_to_datetime,
+    encode_shared_lock,
     get_not_before_ms,
 )
 from ._encoding import (
@@ -29,8 +30,9 @@ from ._encoding import (
     parse_versioned_json,
 )
 from ._lanes import EXPIRY_TIME_FLAG, POLICY_LANE, compute_expiry_height, fetch_account, select_policy_slot
-from ._long_lived import check_open_payment
+from ._long_lived import check_open_payment, check_unpaid_row
 from ._operations import TRANSFER_TAG
+from ._paid_rows import Row
 from .client import Client
 from .errors import InvalidInputError, VerificationError, verify_condition
 from .exchange import Offer, OfferLeg
@@ -96,7 +98,9 @@ class Draft:
             genesis, kind = Genesis(document["genesis"]), document["kind"]
             body_type = Body if document["version"] == FORMAT_VERSION else Batch
             body: Body | Batch = decode_hex(document["body"], lambda reader: body_type.from_reader(reader, genesis))
-            verify_condition(kind in _list_kinds(body), f"kind {kind!r} does not match the body; prepare a new draft")
+            verify_condition(
+                kind in _list_kinds(body, genesis), f"kind {kind!r} does not match the body; prepare a new draft"
+            )
             approvals = decode_hex(document["approvals"], lambda reader: [read_approvals(reader) for _ in range(2)])
             draft = cls(genesis, kind, SigningPolicy.from_json(document["policy"]), body, *approvals)
             if signatures := draft._get_signatures():
@@ -194,6 +198,8 @@ class Draft:
             client.genesis.verify_network_id(self.genesis.network_id.hex())
             if batch:
                 check_open_payment(client.pool, batch.sender, batch.payments[0], from_height, batch.checked_height)
+                row = Row.from_payment(batch.payments[0], self.genesis)
+                check_unpaid_row(client.pool, batch.sender, row, from_height, batch.checked_height)
             account = fetch_account(client.pool, self.account)
             is_current = SigningPolicy.from_json(account["signing_policy"]) == self.policy
             verify_condition(is_current, "the draft's signing policy is not the account's current one")
@@ -271,14 +277,17 @@ class Draft:
         }
 
 
-def _list_kinds(body: Body | Batch) -> list[DraftKind]:
+def _list_kinds(body: Body | Batch, genesis: Genesis) -> list[DraftKind]:
     """Returns none for a body whose properties would not show a signer everything that it does."""
     if isinstance(body, Body):
         is_policy_change = body.operations[0].new_policy is not None
         is_in_wrong_lane = bool(body.list_legs()) if body.lane == POLICY_LANE else is_policy_change
         return [] if is_in_wrong_lane else ["transaction"]
     payment = body.payments[0]
-    if len(body.payments) > 1 or body.is_atomic or payment.secondary_id or payment.action[:1] not in ACTION_NAMES:
+    if len(body.payments) > 1 or body.is_atomic or payment.action[:1] not in ACTION_NAMES:
+        return []
+    row = Row.from_payment(payment, genesis)
+    if payment.secondary_id not in (b"", row and encode_shared_lock(row.lock_name, payment.id)):
         return []
     if payment.deadline_ms is None and (body.is_long_lived or payment.action.startswith(QUEUE_TAG)):
         return []

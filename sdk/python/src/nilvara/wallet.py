@@ -38,6 +38,7 @@ from .errors import (
     AlreadyPaidError,
     AmbiguousRetryError,
     InvalidInputError,
+    PaidRowError,
     PermanentRefusalError,
     RejectedError,
     RequestError,
@@ -105,8 +106,8 @@ class Wallet:
         """
         payment_id = b"" if idempotency_key is None else derive_payment_id(idempotency_key)
         call = self._create_call(payment_id, transfer.to_operation(self._genesis), deadline, timeout, max_risk)
+        call.row = Row.from_transfer(transfer, self._genesis)
         if payment_id:
-            call.row = Row.from_transfer(transfer, self._genesis)
             return _require_success(self._engine.run_call(call, on_status))
         with ExitStack() as locks:
             with limit_call(timeout):
@@ -183,8 +184,7 @@ class Wallet:
         not_before_ms = convert_time("not_before", not_before) if not_before else 0
         action = encode_instruction(transfer.to_operation(self._genesis), not_before_ms)
         call = PaymentCall(derive_payment_id(idempotency_key), action, timeout, max_risk)
-        call.row = Row.from_transfer(transfer, self._genesis)
-        return self._queue_instruction(call, duration)
+        return self._queue_instruction(call, transfer, duration)
 
     def create_hold(
         self,
@@ -202,9 +202,8 @@ class Wallet:
             raise InvalidInputError(
                 f"asset is {currency.code}, but a hold excludes the native and the sender's own currency"
             )
-        return self._queue_instruction(
-            PaymentCall(derive_payment_id(idempotency_key), action, timeout, max_risk), duration
-        )
+        call = PaymentCall(derive_payment_id(idempotency_key), action, timeout, max_risk)
+        return self._queue_instruction(call, transfer, duration)
 
     def post_hold(
         self,
@@ -371,8 +370,9 @@ class Wallet:
             call.deadline_ms = convert_time("deadline", deadline)
         return call
 
-    def _queue_instruction(self, call: PaymentCall, duration: float) -> PaymentStatus:
+    def _queue_instruction(self, call: PaymentCall, transfer: Transfer, duration: float) -> PaymentStatus:
         check_validity(duration)
+        call.row = Row.from_transfer(transfer, self._genesis)
         call.validity, call.from_height = duration, self._from_height
         return _require_success(self._engine.run_call(call))
 
@@ -403,6 +403,9 @@ class Wallet:
         call.from_height = entry.from_height
         try:
             return self._engine.run_call(call, on_status)
+        except PaidRowError:
+            _remove_entry(entry.path)
+            raise
         except UnresolvedError as error:
             if is_retry or call.attempt:
                 raise

@@ -6,6 +6,15 @@ use super::state::ModelState;
 use crate::fixture::*;
 
 impl ModelState {
+    fn find_lock(&self, id: PaymentId) -> Option<PaymentLock> {
+        PaymentLock::from_secondary_id(id).filter(|_| self.policy_height > 0)
+    }
+
+    /// Returns the id that stands for a lock in `mode` or its own, and any other `id` unchanged.
+    fn convert_lock(&self, id: PaymentId, mode: Option<LockMode>) -> PaymentId {
+        self.find_lock(id).map_or(id, |lock| lock.to_outcome_id(mode.unwrap_or(lock.mode)))
+    }
+
     pub fn begin_block(&mut self, header: &BlockHeader) {
         self.policy_height = if header.version >= 5 { header.height } else { 0 };
         if header.version >= 4 {
@@ -20,7 +29,8 @@ impl ModelState {
 
     /// Returns whether the ids and the checked height of `batch` keep it out of the block at `height`, and of later ones.
     pub fn is_obsolete(&self, batch: &Batch, height: u64) -> bool {
-        let mut ids = batch.payments.iter().flat_map(|payment| [Some(payment.id), payment.secondary_id]).flatten();
+        let ids = batch.payments.iter().flat_map(|payment| [Some(payment.id), payment.secondary_id]).flatten();
+        let mut ids = ids.map(|id| self.convert_lock(id, Some(LockMode::Exclusive)));
         let is_retained = |id| {
             let retention = self.retentions.get(&(batch.sender, id));
             retention.is_some_and(|&(retained_height, _)| retained_height <= batch.get_last_window_height())
@@ -60,7 +70,7 @@ impl ModelState {
                 Err(reason) => Outcome::Rejected(reason),
             };
             for id in [payment.id].into_iter().chain(payment.secondary_id.filter(|_| result.is_ok())) {
-                self.outcome_heights.insert((batch.sender, id), header.height);
+                self.outcome_heights.insert((batch.sender, self.convert_lock(id, None)), header.height);
             }
             Some(outcome)
         };
@@ -81,7 +91,14 @@ impl ModelState {
             return Err(RejectionReason::Expired);
         }
         let mut secondary_ids = payments.iter().filter_map(|payment| payment.secondary_id);
-        if secondary_ids.any(|id| self.outcome_heights.get(&(batch.sender, id)) > Some(&batch.checked_height)) {
+        let get_height =
+            |id, mode| self.outcome_heights.get(&(batch.sender, self.convert_lock(id, Some(mode)))).copied();
+        let window_height = batch.checked_height.max(header.height.saturating_sub(PAYMENT_WINDOW_HEIGHTS));
+        let is_exclusive = |id| self.find_lock(id).is_some_and(|lock| lock.mode == LockMode::Exclusive);
+        if secondary_ids.any(|id| {
+            get_height(id, LockMode::Exclusive) > Some(batch.checked_height)
+                || (is_exclusive(id) && get_height(id, LockMode::Shared) > Some(window_height))
+        }) {
             return Err(RejectionReason::Conflict);
         }
         for payment in payments {

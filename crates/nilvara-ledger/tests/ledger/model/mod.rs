@@ -31,6 +31,8 @@ struct Workload {
     /// The block version above height 20.
     last_version: u8,
     has_long_lived_secondary_ids: bool,
+    /// Whether every secondary id is a lock.
+    has_locks: bool,
 }
 
 struct Simulation {
@@ -115,6 +117,9 @@ impl Simulation {
             }
             (false, 1..5, _) => {
                 let (account, id) = (derive_key(rng.random_range(0..3)), batch.payments[0].id);
+                let lock_id =
+                    PaymentLock { name: [0; 7], mode: LockMode::Exclusive }.to_outcome_id(LockMode::Exclusive);
+                let id = if self.workload.has_locks && rng.random_bool(0.2) { lock_id } else { id };
                 let retention = Retention { account, id, duration_seconds: rng.random_range(1..3 * W as u32) };
                 batch.payments[0] =
                     create_payment(rng.random_range(PAYMENT_ID_COUNT..u32::MAX), Action::Retain(retention));
@@ -147,6 +152,11 @@ impl Simulation {
         // Secondary ids are also the ids of other batches.
         if (!batch.is_long_lived || self.workload.has_long_lived_secondary_ids) && rng.random_bool(0.3) {
             batch.payments[0].secondary_id = Some(create_payment((first_id + 3) % PAYMENT_ID_COUNT, Action::Cancel).id);
+            if self.workload.has_locks {
+                let mode = if rng.random() { LockMode::Shared } else { LockMode::Exclusive };
+                let lock = PaymentLock { name: [rng.random_range(0..2); 7], mode };
+                batch.payments[0].secondary_id = Some(lock.to_secondary_id(PaymentId([1; 16])));
+            }
         }
         let fee_payer_signers = Vec::from_iter(fee_payer.map(|account| state.find_signer_index(account)));
         approve_batch(batch, &[state.find_signer_index(sender)], &fee_payer_signers)
@@ -349,14 +359,17 @@ impl Simulation {
 #[test]
 fn ledger_matches_the_model_on_random_block_trees() {
     for last_version in [4, 5] {
-        let removal_count = compare_with_model(Workload { last_version, has_long_lived_secondary_ids: false });
+        let removal_count =
+            compare_with_model(Workload { last_version, has_long_lived_secondary_ids: false, has_locks: false });
         assert!(removal_count > 0, "last_version {last_version}");
     }
 }
 
 #[test]
 fn ledger_matches_the_model_with_secondary_ids_in_long_lived_batches() {
-    compare_with_model(Workload { last_version: 5, has_long_lived_secondary_ids: true });
+    for has_locks in [false, true] {
+        compare_with_model(Workload { last_version: 5, has_long_lived_secondary_ids: true, has_locks });
+    }
 }
 
 /// Returns the number of removed balance cells.

@@ -1,0 +1,54 @@
+//! Secondary ids that work as reader-writer locks from [`LOCK_BLOCK_VERSION`] on. `docs/ledger.md` states the rules.
+
+use crate::PaymentId;
+
+pub const LOCK_BLOCK_VERSION: u8 = 5;
+
+const NAME_START: usize = 4;
+const NAME_END: usize = NAME_START + size_of::<LockName>();
+
+pub type LockName = [u8; 7];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockMode {
+    /// Conflicts only with an exclusive lock.
+    Shared,
+    Exclusive,
+}
+
+impl LockMode {
+    fn get_prefix(self) -> &'static [u8; NAME_START] {
+        if self == Self::Shared { b"SHRD" } else { b"EXCL" }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaymentLock {
+    pub name: LockName,
+    pub mode: LockMode,
+}
+
+impl PaymentLock {
+    pub fn from_secondary_id(id: PaymentId) -> Option<Self> {
+        let mode =
+            [LockMode::Shared, LockMode::Exclusive].into_iter().find(|mode| id.0.starts_with(mode.get_prefix()))?;
+        Some(Self { name: *id.0[NAME_START..].first_chunk()?, mode })
+    }
+
+    /// The last bytes of `payment_id` keep the ids of a batch distinct.
+    pub fn to_secondary_id(self, mut payment_id: PaymentId) -> PaymentId {
+        payment_id.0[..NAME_START].copy_from_slice(self.mode.get_prefix());
+        payment_id.0[NAME_START..NAME_END].copy_from_slice(&self.name);
+        payment_id
+    }
+
+    /// Returns the id under which the ledger records the payments that have taken this lock in `mode`.
+    pub fn to_outcome_id(self, mode: LockMode) -> PaymentId {
+        Self { mode, ..self }.to_secondary_id(PaymentId([0; 16]))
+    }
+}
+
+/// Returns the id whose retention record a long-lived batch needs for `secondary_id`, from [`LOCK_BLOCK_VERSION`] on.
+pub fn get_retained_id(secondary_id: PaymentId) -> PaymentId {
+    PaymentLock::from_secondary_id(secondary_id).map_or(secondary_id, |lock| lock.to_outcome_id(LockMode::Exclusive))
+}

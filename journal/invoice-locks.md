@@ -1,0 +1,43 @@
+# Locks on invoices
+
+## Problem
+
+A transfer looked up the row of `pay` with its recipient, asset and reference before it signed. A row that settled afterwards, or that a cut-off node lacked, was paid twice.
+Only the ledger can close that gap. But two transfers with one reference and different keys are two payments, so they must not exclude each other, while each must exclude a row.
+Two more double payments came from the [lock id of rows](row-identity.md#corrected-amounts): it excluded no row of `1e56fed8`, and it protected only a reference's first row.
+
+## Options
+
+Only the chosen ones were built. The others were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| A new final block before each signature | Doubles the latency, and leaves the race |
+| The row's id as the transfer's secondary id | A row that comes second is skipped, and waits 256 blocks for an outcome. Keyed rows are not covered |
+| The row's lock id, and a retry after a conflict | Equal references reject each other. With `--no-wait` or a draft nobody retries, and a gateway of `1e56fed8` reports the rejection as the key's outcome while another retries it |
+| A flag or a second field | Earlier clients could not verify the receipt of an ordinary transfer |
+| The ledger derives the invoice from the reference | Puts Unicode tables into consensus, and charges every payment |
+| **Secondary ids with a prefix are shared or exclusive locks** | Chosen. It needs block version 5, and no format change |
+
+Symmetric ids cannot do it: two transfers need disjoint ids, and a row with only two ids must meet those of every transfer.
+
+A conflict now always means that a row of the invoice has settled, so no client retries. It names a keyless row, and otherwise reports `conflict`.
+A client looks the row up again before any later signature, because the lock covers only the heights above the signed one.
+
+## Rows with one reference
+
+A run takes the lock exclusively with one row. The others follow with a shared lock, but only while the last row of that reference was paid by this run. Any other run must take the lock before it pays, which rejects
+the pending followers, and their run then searches again. So files that share a paid row exclude each other too, and 600 rows of `FX settlement` still take two rounds.
+
+A draft cannot wait. The ledger compares a batch with the state before it, so a draft puts up to 256 rows of one lock into one batch.
+
+## Rows of `1e56fed8`
+
+Their secondary id is a hash of the invoice, the amount and an ordinal, from which the ledger cannot derive the lock. Before version 5, `pay` therefore uses exactly those ids.
+From version 5 on, every such id conflicts with every exclusive lock of its account, and the loser searches again. Runs of the two releases thus alternate, and pay the fees of their rejected rows.
+Long-lived drafts are exempt, since any unrelated run would end them. So are shared locks, since a gateway cannot retry.
+
+## Cost
+
+A transfer with a reference has 16 more bytes and one more entry in the window. If that entry counted toward a block's 98,304 ids, the profile `k51` would carry only 3,277 such transfers per second, so it does not.
+The bound on the window's memory therefore doubles, to 1.9 GB (computed). A block records each lock once, because repeated keys would make the window's look-ups linear.
