@@ -1,4 +1,4 @@
-"""Upgrades a loaded network of block version 4 node by node, while that release's clients pay, and activates version 5."""
+"""Upgrades a loaded network node by node while the clients of the release pay, and activates block version 5."""
 
 import json
 import os

@@ -1,29 +1,14 @@
-//! An account's state at the reported final height.
+//! An account's balances in a response.
 
 use std::collections::BTreeMap;
 
 use nilvara_ledger::AccountState;
-use nilvara_types::{Amount, PublicKey};
+use nilvara_types::Amount;
 
-use crate::{context::Context, error::Result};
+use crate::context::Context;
 
 /// An upper bound on the memory of one issued currency in an [`AccountState`], with its name in a response.
 pub const CURRENCY_ENTRY_BYTES: usize = 320;
-
-/// Returns what `convert` derives from the state. It runs before any wait, and must drop or charge what can be large.
-///
-/// Fails while the ledger is ahead of the reported final height, and if a halt has withdrawn its last block.
-pub async fn read_reported_state<T>(
-    context: &Context,
-    account: &PublicKey,
-    convert: impl FnOnce(AccountState) -> Result<T>,
-) -> Result<T> {
-    let state = context.backend.ledger().get_account(account);
-    let (final_height, value) = (state.final_height, convert(state)?);
-    context.wait_until_reported(final_height).await?;
-    context.check_not_withdrawn(final_height)?;
-    Ok(value)
-}
 
 pub fn estimate_state_memory(state: &AccountState) -> usize {
     size_of_val(&state.next_sequences[..]) + (state.issued_balances.len() + state.supplies.len()) * CURRENCY_ENTRY_BYTES

@@ -1,7 +1,8 @@
 //! The state that all requests share, and the limits on their resources.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Instant};
 
+use axum::response::Response;
 use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
 use nilvara_config::ApiConfig;
@@ -18,7 +19,7 @@ use crate::{
     past_balances::{OpeningState, RecentSamples},
     payload_reader::{CACHED_DIGEST_COUNT, ChunkCache, PayloadDigest},
     risk::EpochFiguresCache,
-    worker_pool::WorkerPool,
+    worker_pool::{STEP_DURATION, WorkerPool},
 };
 
 /// The limit on the request bodies that are being received or processed.
@@ -33,6 +34,8 @@ pub const MAX_UNCOUNTED_BYTES: usize = 8 << 10;
 const MAX_BLOCK_READER_COUNT: usize = 4;
 /// The matches of one search by reference take up to about 25 MB.
 const MAX_SEARCH_COUNT: usize = 16;
+/// Encoding this many payments or lanes takes a few milliseconds.
+pub const MAX_INLINE_ITEM_COUNT: usize = 8_192;
 /// The limit on the ids of all batch look-ups in progress.
 const MAX_LOOKUP_ID_COUNT: usize = 1 << 18;
 
@@ -86,7 +89,7 @@ impl Context {
             epoch_figures: EpochFiguresCache::default(),
             recent_samples: Mutex::default(),
             opening_state: OpeningState::default(),
-            pools: [("api-reads", 2), ("api-scans", 2), ("api-archive", 4)]
+            pools: [("api-reads", 3), ("api-scans", 3), ("api-archive", 4)]
                 .map(|(name, thread_count)| WorkerPool::start(name, thread_count, connection_count)),
             chunk_cache: Mutex::default(),
             digest_cache: Mutex::new(LruCache::new(CACHED_DIGEST_COUNT)),
@@ -140,6 +143,44 @@ impl Context {
         let (context, connection) = (self.clone(), CONNECTION.get());
         let _permit = connection.client.job_permits[pool as usize].acquire().await;
         self.pools[pool as usize].run_job(connection.client.address, move || work(&context)).await
+    }
+
+    /// Calls `step` in [`Pool::Scans`] until it returns `true`. It must read no old block.
+    pub async fn run_steps<State: Send + 'static>(
+        self: &Arc<Self>,
+        mut state: State,
+        step: fn(&Self, &mut State) -> Result<bool>,
+    ) -> Result<State> {
+        let mut permits = None;
+        loop {
+            let run_steps = move |context: &Self| {
+                let (start_time, mut is_finished) = (Instant::now(), false);
+                while !is_finished && start_time.elapsed() < STEP_DURATION {
+                    is_finished = step(context, &mut state)?;
+                }
+                Ok((state, is_finished))
+            };
+            let is_finished;
+            (state, is_finished) = self.run_job(Pool::Scans, run_steps).await?;
+            if is_finished {
+                return Ok(state);
+            }
+            if permits.is_none() {
+                permits = Some(self.acquire_search_permits().await);
+            }
+        }
+    }
+
+    /// Runs `encode` in a pool if its response has many items. The caller must charge what it holds.
+    pub async fn encode_response(
+        self: &Arc<Self>,
+        item_count: usize,
+        encode: impl FnOnce(&Self) -> Response + Send + 'static,
+    ) -> Result<Response> {
+        if item_count <= MAX_INLINE_ITEM_COUNT {
+            return Ok(encode(self));
+        }
+        self.run_job(Pool::Scans, move |context| Ok(encode(context))).await
     }
 
     /// Returns what `read` finds in the store for `height`, or an error that says why there is nothing.

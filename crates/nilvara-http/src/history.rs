@@ -1,6 +1,6 @@
 //! Reads the final history as bounded pages of events. Streams, statements and block listings all use it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant, vec::IntoIter};
 
 use foldhash::HashSet;
 use nilvara_api::{
@@ -13,6 +13,7 @@ use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
     payload_reader::PayloadReader,
+    worker_pool::STEP_DURATION,
 };
 
 const DEFAULT_PAGE_LENGTH: usize = 1_000;
@@ -129,14 +130,9 @@ pub async fn read_page(
     };
     let ((heights, covered_height), timestamp_ms) = context.run_blocking(Pool::Scans, find_heights).await?;
     let _permits = context.acquire_reader_permits(cursor.height).await;
-    for height in heights {
-        page = page
-            .run_step(context, move |context, page| page.add_block(context, height).map(|page| (page, ())))
-            .await?
-            .0;
-        if page.is_full() {
-            break;
-        }
+    let mut heights = heights.into_iter();
+    while !page.is_full() && heights.len() > 0 {
+        (page, heights) = page.run_step(context, move |context, page| page.add_blocks(context, heights)).await?;
     }
     if !page.is_full() {
         page.cursor = Cursor::from_height(covered_height + 1);
@@ -230,6 +226,19 @@ impl PageBuilder {
         self.transfer_count += (event.transfers.len() + event.rejected_transfers.len()).max(event.payments.len());
         self.event_count += 1;
         self.events.push(event);
+    }
+
+    /// Adds the first of `heights` for one step, and returns the others. A job per block could not keep up with the chain while
+    /// each waits behind the client's other scans.
+    fn add_blocks(mut self, context: &Context, mut heights: IntoIter<u64>) -> Result<(Self, IntoIter<u64>)> {
+        let start_time = Instant::now();
+        for height in heights.by_ref() {
+            self = self.add_block(context, height)?;
+            if self.is_full() || start_time.elapsed() >= STEP_DURATION {
+                break;
+            }
+        }
+        Ok((self, heights))
     }
 
     fn add_block(mut self, context: &Context, height: u64) -> Result<Self> {

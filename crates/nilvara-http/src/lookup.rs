@@ -14,16 +14,15 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     FinalityState,
-    context::{Context, Pool},
+    context::{Context, MAX_INLINE_ITEM_COUNT, Pool},
     error::{HttpError, Result},
     limits::CONNECTION,
     mistyped_id::{SLOT_BUDGET, create_mistyped_error, find_similar_id, is_damaged_batch_id},
+    worker_pool::STEP_DURATION,
 };
 
 /// A larger request is searched for mistyped ids only among its conflicts. Its other mistyped ids are `not_seen`.
 const MAX_SEARCHED_UNKNOWN_COUNT: usize = 16;
-/// One job reads about this many payments, and a larger response is encoded outside the server's threads.
-pub const PAYMENTS_PER_STEP: usize = 8_192;
 
 /// An id whose outcome the store may have.
 struct ConsumedId {
@@ -213,14 +212,14 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
     Ok(records.into_iter().map(|record| record.hide_unreportable(context)).collect())
 }
 
-/// Reads the first of `ids`, until they have [`PAYMENTS_PER_STEP`] payments.
+/// Reads the first of `ids`, for one step.
 fn read_outcomes(context: &Context, ids: &[ConsumedId]) -> Result<Vec<Option<Record>>> {
-    let (mut records, mut payment_count) = (Vec::new(), 0);
+    let (mut records, mut payment_count, start_time) = (Vec::new(), 0, std::time::Instant::now());
     for ConsumedId { id, was_pending, .. } in ids {
         let record = read_outcome(context, id, *was_pending || context.backend.ledger().is_dropped(id))?;
         payment_count += record.as_ref().map_or(0, Record::count_payments);
         records.push(record);
-        if payment_count > PAYMENTS_PER_STEP {
+        if payment_count > MAX_INLINE_ITEM_COUNT || start_time.elapsed() >= STEP_DURATION {
             break;
         }
     }

@@ -88,8 +88,10 @@ async fn find_next_sample(context: &Arc<Context>, account: PublicKey, height: u6
         };
         (sample, next_height) = context.run_blocking(Pool::Scans, search_span).await?;
     }
-    Ok(Some(sample.unwrap_or_else(|| Sample::read_ledger(context, account)))
-        .filter(|sample| sample.height <= last_height))
+    if sample.is_none() {
+        sample = Some(context.run_job(Pool::Scans, move |context| Ok(Sample::read_ledger(context, account))).await?);
+    }
+    Ok(sample.filter(|sample| sample.height <= last_height))
 }
 
 type Changes = BTreeMap<Asset, i128>;

@@ -5,7 +5,7 @@ mod ids;
 mod references;
 mod truncations;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 pub use ids::wait_for_payments;
 use nilvara_api::{ErrorCode, Position};
@@ -14,10 +14,7 @@ use nilvara_storage::BlockSummary;
 use nilvara_types::PublicKey;
 pub use references::find_references;
 
-use crate::{context::Context, error::HttpError};
-
-/// A longer look-up continues in another job, behind those of other clients.
-const STEP_DURATION: Duration = Duration::from_millis(20);
+use crate::{context::Context, error::HttpError, worker_pool::STEP_DURATION};
 
 /// Lets the index follow the reported final height, so that it never holds a block that the node has not reported.
 pub async fn forward_final_heights(context: Arc<Context>) {

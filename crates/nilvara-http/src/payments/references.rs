@@ -9,7 +9,7 @@ use nilvara_api::{
 };
 use nilvara_index::{AccountCounts, AccountReader, TransferEntry, TransferKey, TransferSearch, has_reference_key};
 use nilvara_ledger::PendingTransaction;
-use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey};
+use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey, Transaction};
 use parking_lot::Mutex;
 
 use super::{
@@ -40,6 +40,9 @@ type PendingMatches = HashMap<TransferKey, Vec<PendingTransfer>>;
 #[derive(Default)]
 struct QueryKeys {
     keys: Vec<TransferKey>,
+    /// The inverse of `keys`. Emptied once the mempool is searched.
+    indexes: HashMap<TransferKey, usize>,
+    recipients: HashSet<PublicKey>,
     /// The key of the reference, and that of the reference without its placeholders.
     reference_indexes: Vec<[usize; 2]>,
     /// Each distinct key of an amount, and a query with it.
@@ -47,34 +50,55 @@ struct QueryKeys {
 }
 
 impl QueryKeys {
-    fn new(context: &Context, queries: &[ReferenceQuery]) -> Result<Self> {
-        let (mut result, mut indexes) = (Self::default(), HashMap::default());
-        for (index, query) in queries.iter().enumerate() {
-            let create_error = |cause: String| HttpError::from_malformed(format!("queries[{index}]: {cause}"));
-            if query.reference.len() > MAX_QUERY_REFERENCE_BYTES {
-                return Err(create_error(format!("reference has over {MAX_QUERY_REFERENCE_BYTES} bytes")));
-            }
-            let asset = context.backend.genesis().parse_asset(&query.asset);
-            let (recipient, asset) = (query.recipient, asset.map_err(|error| create_error(error.to_string()))?);
-            let mut add_key = |key: TransferKey| {
-                let next_index = result.keys.len();
-                let index = *indexes.entry(key.clone()).or_insert(next_index);
-                result.keys.extend((index == next_index).then_some(key));
-                (index, index == next_index)
-            };
-            let mut add_reference =
-                |reference: &str| add_key(TransferKey::from_reference(recipient, &asset, reference)).0;
-            let exact_index = add_reference(&query.reference);
-            let lossy_index = strip_placeholders(&query.reference).map_or(exact_index, |text| add_reference(&text));
-            result.reference_indexes.push([exact_index, lossy_index]);
-            if let Some((index, true)) =
-                query.amount.map(|amount| add_key(TransferKey::Amount { recipient, asset, amount }))
-            {
-                result.amount_indexes.push((index, query.clone()));
-            }
+    fn add_query(&mut self, context: &Context, query: &ReferenceQuery) -> Result<()> {
+        let index = self.reference_indexes.len();
+        let create_error = |cause: String| HttpError::from_malformed(format!("queries[{index}]: {cause}"));
+        if query.reference.len() > MAX_QUERY_REFERENCE_BYTES {
+            return Err(create_error(format!("reference has over {MAX_QUERY_REFERENCE_BYTES} bytes")));
         }
-        Ok(result)
+        let asset = context.backend.genesis().parse_asset(&query.asset);
+        let (recipient, asset) = (query.recipient, asset.map_err(|error| create_error(error.to_string()))?);
+        self.recipients.insert(recipient);
+        let mut add_key = |key: TransferKey| {
+            let next_index = self.keys.len();
+            let index = *self.indexes.entry(key.clone()).or_insert(next_index);
+            self.keys.extend((index == next_index).then_some(key));
+            (index, index == next_index)
+        };
+        let mut add_reference = |reference: &str| add_key(TransferKey::from_reference(recipient, &asset, reference)).0;
+        let exact_index = add_reference(&query.reference);
+        let lossy_index = strip_placeholders(&query.reference).map_or(exact_index, |text| add_reference(&text));
+        self.reference_indexes.push([exact_index, lossy_index]);
+        if let Some((index, true)) =
+            query.amount.map(|amount| add_key(TransferKey::Amount { recipient, asset, amount }))
+        {
+            self.amount_indexes.push((index, query.clone()));
+        }
+        Ok(())
     }
+}
+
+/// Normalizes the queries, and then the account's pending transfers.
+#[derive(Default)]
+struct MempoolSearch {
+    account: PublicKey,
+    queries: Vec<ReferenceQuery>,
+    keys: QueryKeys,
+    /// The unread transactions, and the account's counts after they were listed.
+    snapshot: Option<(std::vec::IntoIter<PendingTransaction>, AccountCounts)>,
+    pending: PendingMatches,
+}
+
+/// Returns whether `search` is finished.
+fn advance_mempool_search(context: &Context, search: &mut MempoolSearch) -> Result<bool> {
+    let MempoolSearch { account, queries, keys, snapshot, pending } = search;
+    if let Some(query) = queries.get(keys.reference_indexes.len()) {
+        return keys.add_query(context, query).map(|()| false);
+    }
+    let ledger = context.backend.ledger();
+    let read_snapshot = || (ledger.list_pending_of_sender(account).into_iter(), AccountCounts::read(ledger, account));
+    let next = snapshot.get_or_insert_with(read_snapshot).0.next();
+    Ok(next.map(|next| add_pending(pending, &next.transaction, keys)).is_none())
 }
 
 pub async fn find_references(
@@ -83,13 +107,11 @@ pub async fn find_references(
     request: ReferenceLookupRequest,
 ) -> Result<ReferenceList> {
     let ReferenceLookupRequest { queries, from_height } = request;
-    let read_mempool = move |context: &Context| {
-        let (ledger, keys) = (context.backend.ledger(), QueryKeys::new(context, &queries)?);
-        let pending = collect_pending(&ledger.list_pending_of_sender(&account), &keys.keys);
-        Ok((queries, Arc::new((keys, pending)), AccountCounts::read(ledger, &account)))
-    };
-    let (mut queries, inputs, AccountCounts { outcomes, plain_count }) =
-        context.run_job(Pool::Scans, read_mempool).await?;
+    let search = MempoolSearch { account, queries, ..MempoolSearch::default() };
+    let MempoolSearch { mut queries, keys, snapshot, pending, .. } =
+        context.run_steps(search, advance_mempool_search).await?;
+    let AccountCounts { outcomes, plain_count } = snapshot.expect("the search is finished").1;
+    let inputs = Arc::new((QueryKeys { indexes: HashMap::default(), ..keys }, pending));
     let _input_permit = context.reserve_response(estimate_input_memory(&inputs.0.keys, &inputs.1))?;
     let mut index = AccountIndex::open(context, account, outcomes, from_height).await;
     index.complete_account(context, |index| !index.has_plain_transactions(plain_count)).await;
@@ -146,7 +168,7 @@ pub async fn find_references(
 /// `entries` has the settled transfers of each key. Returns `None` if there are too many matches.
 fn build_list(
     reader: &mut AccountReader,
-    QueryKeys { keys, reference_indexes, amount_indexes }: &QueryKeys,
+    QueryKeys { keys, reference_indexes, amount_indexes, .. }: &QueryKeys,
     entries: &[Vec<TransferEntry>],
     pending: &PendingMatches,
     first_height: u64,
@@ -197,37 +219,24 @@ fn estimate_input_memory(keys: &[TransferKey], pending: &PendingMatches) -> usiz
     keys.iter().map(estimate_key).chain(pending_bytes).sum()
 }
 
-/// Returns the transfers of `transactions` that have one of `keys`.
-fn collect_pending(transactions: &[PendingTransaction], keys: &[TransferKey]) -> PendingMatches {
-    let (recipients, keys) =
-        (HashSet::from_iter(keys.iter().map(TransferKey::get_recipient)), HashSet::from_iter(keys));
-    let mut matches = PendingMatches::default();
-    for PendingTransaction { transaction, .. } in transactions {
-        let batch = transaction.as_batch();
-        let transfers = list_legs(transaction).filter(|leg| has_reference_key(transaction, leg));
-        for leg in transfers.filter(|leg| recipients.contains(&leg.recipient)) {
-            let create_key = |reference: &str| TransferKey::from_reference(leg.recipient, leg.asset, reference);
-            let exact_key = create_key(leg.reference);
-            let lossy_key =
-                strip_non_ascii(leg.reference).map(|text| create_key(&text)).filter(|key| *key != exact_key);
-            let (payment_id, transaction_id) = (leg.payment_id, *transaction.id());
-            let secondary_id = batch.and_then(|batch| batch.payments[leg.operation_index].secondary_id);
-            let (amount, checked_height) = (leg.amount, batch.map_or(0, |batch| batch.checked_height));
-            let leg_keys = [(exact_key, false)].into_iter().chain(lossy_key.map(|key| (key, true)));
-            for (key, is_lossy) in leg_keys.filter(|entry| keys.contains(&entry.0)) {
-                let found = ReferenceMatch {
-                    payment_id,
-                    secondary_id,
-                    transaction_id,
-                    amount,
-                    position: None,
-                    timestamp_ms: None,
-                };
-                matches.entry(key).or_default().push(PendingTransfer { found, checked_height, is_lossy });
-            }
+/// Adds the transfers of `transaction` that have one of `keys`.
+fn add_pending(matches: &mut PendingMatches, transaction: &Transaction, keys: &QueryKeys) {
+    let batch = transaction.as_batch();
+    let transfers = list_legs(transaction).filter(|leg| has_reference_key(transaction, leg));
+    for leg in transfers.filter(|leg| keys.recipients.contains(&leg.recipient)) {
+        let create_key = |reference: &str| TransferKey::from_reference(leg.recipient, leg.asset, reference);
+        let exact_key = create_key(leg.reference);
+        let lossy_key = strip_non_ascii(leg.reference).map(|text| create_key(&text)).filter(|key| *key != exact_key);
+        let (payment_id, transaction_id) = (leg.payment_id, *transaction.id());
+        let secondary_id = batch.and_then(|batch| batch.payments[leg.operation_index].secondary_id);
+        let (amount, checked_height) = (leg.amount, batch.map_or(0, |batch| batch.checked_height));
+        let leg_keys = [(exact_key, false)].into_iter().chain(lossy_key.map(|key| (key, true)));
+        for (key, is_lossy) in leg_keys.filter(|entry| keys.indexes.contains_key(&entry.0)) {
+            let found =
+                ReferenceMatch { payment_id, secondary_id, transaction_id, amount, position: None, timestamp_ms: None };
+            matches.entry(key).or_default().push(PendingTransfer { found, checked_height, is_lossy });
         }
     }
-    matches
 }
 
 /// Returns the pending matches of each of `keys`, without the transfers that have settled since the mempool was read, and

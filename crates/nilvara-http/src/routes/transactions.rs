@@ -18,12 +18,12 @@ use nilvara_types::{Batch, Payment, Transaction, TransactionId, verify_transacti
 use super::SharedContext;
 use crate::{
     SubmitError, compute_backlog_charge,
-    context::{Context, Pool},
+    context::{Context, MAX_INLINE_ITEM_COUNT, Pool},
     error::{HttpError, Result, build_error_response},
     extract::{Path, Query, RequestBody, check_batch_length},
     history::convert_legs,
     limits::{CONNECTION, Permit},
-    lookup::{Outcome, PAYMENTS_PER_STEP, Record, find_records, find_typed_records, wait_for_statuses},
+    lookup::{Outcome, Record, find_records, find_typed_records, wait_for_statuses},
     submission_body::decode_submission,
 };
 
@@ -223,11 +223,10 @@ pub async fn get_transactions(
     drop(body);
     let list = StatusList { results: wait_for_statuses(&context, &ids, are_computed, query).await?, error: None };
     let payment_count: usize = list.results.iter().map(|status| status.payments.len()).sum();
-    if payment_count <= PAYMENTS_PER_STEP {
-        return Ok(Json(list).into_response());
-    }
-    let permit = context.reserve_response(estimate_list_bytes(ids.len(), payment_count))?;
-    context.run_job(Pool::Scans, move |_| Ok((Extension(permit), Json(list)).into_response())).await
+    let is_large = payment_count > MAX_INLINE_ITEM_COUNT;
+    let permit =
+        is_large.then(|| context.reserve_response(estimate_list_bytes(ids.len(), payment_count))).transpose()?;
+    context.encode_response(payment_count, |_| (permit.map(Extension), Json(list)).into_response()).await
 }
 
 fn estimate_list_bytes(status_count: usize, payment_count: usize) -> usize {
@@ -235,22 +234,21 @@ fn estimate_list_bytes(status_count: usize, payment_count: usize) -> usize {
 }
 
 /// The backend skips the signature of a known id or a consumed sequence number. A bad one must still be refused.
-async fn verify_remaining_signatures(
-    context: &Arc<Context>,
-    mut submissions: Vec<Submission>,
-) -> Result<Vec<Submission>> {
+async fn verify_remaining_signatures(context: &Arc<Context>, submissions: Vec<Submission>) -> Result<Vec<Submission>> {
     if !submissions.iter().any(|submission| submission.needs_verification(context)) {
         return Ok(submissions);
     }
-    let verify_signatures = move |context: &Context| {
-        for submission in submissions.iter_mut().filter(|submission| submission.needs_verification(context)) {
-            if !verify_transactions(&context.network_id, std::slice::from_ref(&submission.transaction)) {
-                submission.error = Some(SubmitError::InvalidSignature);
-            }
+    let verify_next = |context: &Context, (submissions, index): &mut (Vec<Submission>, usize)| {
+        let submission = &mut submissions[*index];
+        if submission.needs_verification(context)
+            && !verify_transactions(&context.network_id, std::slice::from_ref(&submission.transaction))
+        {
+            submission.error = Some(SubmitError::InvalidSignature);
         }
-        Ok(submissions)
+        *index += 1;
+        Ok(*index == submissions.len())
     };
-    context.run_job(Pool::Scans, verify_signatures).await
+    Ok(context.run_steps((submissions, 0), verify_next).await?.0)
 }
 
 /// Makes later look-ups of the verified transactions that have lost a conflict report it.
