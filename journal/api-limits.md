@@ -15,6 +15,7 @@ Users behind one proxy still compete with each other. A client at its limit ther
 stalled for 2 s, and never evicts another client's. Forwarded-address headers are not read, because any client can forge them.
 
 Nothing limits a request rate. A client has at most 32 point reads and 4 scans in the worker pools, and its others wait.
+That alone let one client's long jobs delay all others, so a pool serves the clients in rotation, and keeps one of its threads from each.
 
 ## Legitimate users
 
@@ -53,7 +54,7 @@ One client sends it 96 times at once, and reads no response. One run in one proc
 | `references/lookup` | 194 | 1.4 | 50 |
 | `instructions` | 161 | 0.3 | 7 |
 | `payments/lookup` | 159 | 0.5 | 239 |
-| `transactions/lookup` | 152 | 8.4 | 24, [from 6,000](bugs/limits-large-lookups-delay-other-clients.md) |
+| `transactions/lookup` | 152 | 8.4 | 24, [from 6,000](bugs/core-transaction-lookups-delay-all-payments.md) |
 | `settlement-sets` | 110 | 0.4 | 82 |
 | `POST transactions` | 73 | 0.3 | 77 |
 | The 25 others | At most 10 | | |
