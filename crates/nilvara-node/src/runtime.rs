@@ -36,7 +36,7 @@ use crate::{
     pinned_directory::pin_directory,
     run_token::{RunToken, TOKEN_DIRECTORY},
     solver::run_solver,
-    state_fetching::{fetch_state, should_fetch_state},
+    state_fetching::{fetch_state, find_tip_loss, should_fetch_state},
     state_loading::{UnreadableBlock, open_latest_snapshot, recover_state},
     state_store::StateStore,
     storage_worker::{StorageTask, StorageWorker},
@@ -205,6 +205,12 @@ fn open_and_run_node(
     let (base_state, stored_states) = open_latest_snapshot(&store.create_reader(), &state_store)?;
     // A rollback needs peers too, and would discard blocks that they may lack. A retired node follows no newer snapshot.
     let can_wait = base_state.is_none() && !recovered.is_retired;
+    if can_wait && let Some(cause) = find_tip_loss(&store.create_reader())? {
+        tracing::warn!(cause, "no snapshot is intact, and the last stored block is unreadable");
+        store.roll_back_log(&genesis, recovered.stored_height)?;
+        drop((stored_states, state_store, recovered, sync_setup));
+        return open_and_run_node(config, create_engine, action_hook, FetchMode::Optional);
+    }
     let lacks_blocks = store.create_reader().get_first_contiguous_height() > 1;
     let must_fetch = can_wait && (lacks_blocks || fetch_mode == FetchMode::Required);
     if must_fetch

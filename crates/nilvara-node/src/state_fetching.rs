@@ -11,7 +11,7 @@ use crossbeam_channel::{Receiver, Sender};
 use nilvara_config::{BalancesFile, NodeConfig};
 use nilvara_core::sync::{StateFetch, SyncEffect, SyncInput, SyncSetup, VerifiedSnapshot, answer_request};
 use nilvara_network::{Event, Network, RequestId};
-use nilvara_storage::{Recovered, StoreReader};
+use nilvara_storage::{Lookup, Recovered, StorageError, StoreReader};
 use nilvara_types::{Genesis, OpeningBalances, PeerId};
 
 use crate::{runtime::start_network, stored_history::StoredHistory, sync_worker::PROGRESS_LOG_INTERVAL};
@@ -33,6 +33,16 @@ pub fn should_fetch_state(config: &NodeConfig, genesis: &Genesis, recovered: &Re
     let entry_count = BalancesFile::new(&config.genesis_file).count_entries().unwrap_or(0);
     let has_long_history = recovered.stored_height / genesis.parameters.snapshot_interval >= 2;
     !is_upgrading && !recovered.is_retired && (has_long_history || entry_count >= MIN_FETCHED_ENTRY_COUNT)
+}
+
+/// Returns why the last stored block is lost, if it is. No peer can prove that a newer snapshot extends that block.
+pub fn find_tip_loss(store: &StoreReader) -> anyhow::Result<Option<String>> {
+    let height = store.get_stored_height();
+    match store.read_header(height).and_then(|_| store.read_finality_proof(height)) {
+        Ok(Lookup::NotHeld) if height > 0 => Ok(Some(format!("the log lacks its last block at height {height}"))),
+        Err(error) if error.is_damage() || matches!(error, StorageError::Archived) => Ok(Some(error.to_string())),
+        result => Ok(result.map(|_| None)?),
+    }
 }
 
 /// Returns `None` if no peer delivers a snapshot. The listen address is free again afterwards.
@@ -98,6 +108,7 @@ fn run_fetch(
                     });
                 }
                 SyncEffect::Penalize { peer, reason } => network.penalize_peer(peer, reason),
+                SyncEffect::RepairEpochProof(proof) => history.0.repair_epoch_proof(&proof)?,
                 // The running node finds an unconfirmed recovery again.
                 _ => {}
             }

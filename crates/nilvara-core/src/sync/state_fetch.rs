@@ -11,6 +11,7 @@ use super::{
     SyncEffect, SyncInput, SyncSetup, VerifiedSnapshot,
     ancestry::{Ancestry, AncestryCheck},
     downloader::{Downloader, Source},
+    epoch_repair::EpochRepair,
     history::{History, read_checkpoint, read_proof},
     protocol::Item,
     snapshot::{SnapshotDownload, SnapshotSelection, get_snapshot_priority},
@@ -46,6 +47,8 @@ pub struct StateFetch {
     setup: SyncSetup,
     downloader: Downloader,
     survey: Survey,
+    /// A newer snapshot needs the signer table of the stored height.
+    epoch_repair: EpochRepair,
     step: Step,
     step_start_time: Duration,
     /// The missing chunks at `step_start_time`.
@@ -66,6 +69,7 @@ impl StateFetch {
             downloader: Downloader::new(setup.genesis.parameters.max_payload_bytes),
             setup,
             survey: Survey::default(),
+            epoch_repair: EpochRepair::default(),
             step: Step::AwaitOffer,
             step_start_time: Duration::ZERO,
             initial_chunk_count: 0,
@@ -99,7 +103,8 @@ impl StateFetch {
         Some(download.snapshot.importer.list_missing_chunks().len())
     }
 
-    /// Yields a complete snapshot, or `None` if the node must rebuild its state from the genesis. `history` must not change.
+    /// Yields a complete snapshot, or `None` if the node must rebuild its state from the genesis. `history` may only gain the
+    /// epoch proofs of the effects.
     pub fn poll_snapshot(
         &mut self,
         now: Duration,
@@ -116,6 +121,10 @@ impl StateFetch {
         self.setup.is_halted |= !self.survey.poll_queries(&self.setup, history, &mut self.downloader).is_empty();
         for source in self.downloader.sources.values_mut() {
             source.is_ahead = source.status.stored_height > stored_height;
+        }
+        if let Some(proof) = self.epoch_repair.poll_proof(&self.setup, history, &mut self.downloader) {
+            self.downloader.effects.push(SyncEffect::RepairEpochProof(proof.into()));
+            self.attempt_count = 0;
         }
         let result = self.poll_steps(history);
         self.downloader.end_pass();

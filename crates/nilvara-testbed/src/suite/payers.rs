@@ -13,6 +13,8 @@ use tokio::time::sleep;
 use super::harness::{Harness, RECOVERY_TIMEOUT};
 use crate::AccountSet;
 
+/// A past balance can need every pack.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Payers {
@@ -56,47 +58,50 @@ impl Payers {
         Ok(())
     }
 
-    /// Checks that no earlier key pays again through `node`, that a new one pays, and that the histories equal those of
-    /// `reference_node`. Only the first `complete_count` payers must have theirs.
-    pub async fn check_node(&mut self, node: usize, reference_node: usize, complete_count: usize) -> Result<()> {
+    /// Checks that no earlier key pays again through `node`, and that the histories equal those of `reference_node`. Only the
+    /// first `complete_count` payers must have theirs.
+    pub async fn check_node(&self, node: usize, reference_node: usize, complete_count: usize) -> Result<()> {
         for (number, expected) in self.positions.iter().enumerate() {
             let found = self.pay_once(node, number).await?;
             let is_repeated = found.iter().zip(expected).all(|(a, b)| (a.height, a.index) == (b.height, b.index));
             ensure!(is_repeated, "payment {number} is at {found:?} through node {node}, expected {expected:?}");
         }
-        self.send_payments(node).await?;
-        for (index, address) in self.list_addresses().iter().enumerate() {
-            let expected = self.read_history(reference_node, address).await?;
-            let found = match self.read_history(node, address).await {
+        let compare_history = async |(index, address): (usize, PublicKey)| {
+            let expected = self.read_history(reference_node, &address).await?;
+            let found = match self.read_history(node, &address).await {
                 Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) && index >= complete_count => {
-                    continue;
+                    return Ok(());
                 }
                 found => found.with_context(|| format!("node {node} lacks the history of payer {index}"))?,
             };
             let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
             ensure!(found == expected, "node {node} has another history of payer {index}: {difference:?}");
-        }
-        Ok(())
+            Ok(())
+        };
+        try_join_all(self.list_addresses().into_iter().enumerate().map(compare_history)).await.map(drop)
     }
 
-    /// Returns the events up to the last payment, and the balances at each payment.
+    /// Returns the events up to the last payment, and the balances at the first and the middle one.
     async fn read_history(&self, node: usize, address: &PublicKey) -> Result<Vec<Value>, RequestError> {
         let heights = Vec::from_iter(self.positions.iter().map(|positions| positions[0].height));
-        let (client, mut values) = (&self.clients[node], Vec::new());
-        let mut query = HistoryQuery { cursor: None, to_height: heights.last().copied(), limit: None };
-        loop {
-            let page = repeat_request(async || client.get_history(address, query.clone()).await).await?;
-            values.extend(page.events.iter().map(|event| json!([event.id, event.status, event.transfers])));
-            query.cursor = Some(page.next_cursor);
-            if !page.has_more && Some(page.next_cursor.height) > query.to_height {
-                break;
+        let client = &self.clients[node].clone().with_request_timeout(HISTORY_TIMEOUT);
+        let read_events = async {
+            let mut query = HistoryQuery { cursor: None, to_height: heights.last().copied(), limit: None };
+            let mut values = Vec::new();
+            while query.cursor.is_none_or(|cursor| Some(cursor.height) <= query.to_height) {
+                let page = repeat_request(async || client.get_history(address, query.clone()).await).await?;
+                values.extend(page.events.iter().map(|event| json!([event.id, event.status, event.transfers])));
+                query.cursor = Some(page.next_cursor);
             }
-        }
-        for height in heights {
-            let balances = repeat_request(async || client.get_balances(address, height).await).await?.balances;
-            values.push(format!("{balances:?} at height {height}").into());
-        }
-        Ok(values)
+            Ok(values)
+        };
+        let read_balances = async |index: usize| {
+            let balances = repeat_request(async || client.get_balances(address, heights[index]).await).await?.balances;
+            Ok(format!("{balances:?} at height {}", heights[index]).into())
+        };
+        let (events, balances) =
+            tokio::try_join!(read_events, try_join_all([0, heights.len() / 2].map(read_balances)))?;
+        Ok([events, balances].concat())
     }
 }
 

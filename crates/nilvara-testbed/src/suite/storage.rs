@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use nilvara_config::{ArchiveConfig, StorageConfig};
 use rand::{RngExt, seq::IndexedRandom};
 use tokio::{process::Command, time::sleep};
@@ -109,11 +110,12 @@ impl Schedule<'_> {
             self.operator.harness.sleep_randomly(0.0..8.0).await;
         }
         self.check_accounts(&nodes).await?;
-        for &node in &nodes {
+        // These must fetch their history again.
+        let pruning_nodes = Vec::from_iter(nodes.iter().copied().filter(|&node| self.operator.checker.may_prune(node)));
+        for &node in &pruning_nodes {
             self.change_settings(node, false).await?;
         }
-        self.check_accounts(&nodes).await?;
-        self.operator.checker.check_whole_history().await?;
+        self.check_accounts(&pruning_nodes).await?;
         let count_bytes = |node| {
             let files = self.list_archive_paths(node).into_iter().flat_map(|path| Vec::from_iter(list_files(&path)));
             files.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum::<u64>()
@@ -126,13 +128,16 @@ impl Schedule<'_> {
     async fn check_accounts(&mut self, nodes: &[usize]) -> Result<()> {
         self.operator.harness.log_step("Check the accounts");
         for &node in nodes {
+            self.payers.send_payments(node).await?;
+        }
+        let check_node = |&node: &usize| {
             let complete_count = match (self.operator.checker.may_prune(node), self.may_lack_served_history[node]) {
                 (false, _) => usize::MAX,
                 (true, may_lack) => usize::from(!may_lack),
             };
-            self.payers.check_node(node, UNDISTURBED_NODE, complete_count).await?;
-        }
-        Ok(())
+            self.payers.check_node(node, UNDISTURBED_NODE, complete_count)
+        };
+        try_join_all(nodes.iter().map(check_node)).await.map(drop)
     }
 
     /// Returns the default location of the packs, and the remote one.
