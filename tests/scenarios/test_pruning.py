@@ -1,6 +1,9 @@
 """What a node that lacks the oldest blocks must keep, on real processes."""
 
+import math
+import os
 import shutil
+import struct
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -197,3 +200,51 @@ def test_account_can_pay_although_no_node_has_its_history(tmp_path: Path) -> Non
         path = f"accounts/{SecretKey.from_file(tmp_path / 'payer.key').address}/payments/{'0' * 32}"
         wait_until(lambda: "syncing" not in str(fetch_json(node.url, path)["results"]))
         assert fetch_json(node.url, path)["results"][0]["status"] == "not_found"
+
+
+def test_new_disk_uses_its_packs_up_to_the_blocks_that_no_peer_has(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        [founder] = found_network(stack, tmp_path, [1], "--parameter=snapshot_interval=16")
+        founder.settings |= PRUNING
+        node = create_follower(stack, tmp_path, founder)
+        node.settings |= {"storage.segment_bytes": 32_768, "storage.certificate_heights": 0}
+        node.settings |= {"storage.archive": {"directory": "packs"}, "storage.replay_history": True}
+        start_and_wait(founder)
+        start_and_wait(node)
+        wait_until(lambda: any(node.directory.glob("packs/**/*.index")))
+        node.stop()
+        last_height = max(int(path.name.split("-")[1]) for path in node.directory.glob("packs/**/*.blocks"))
+        shutil.rmtree(node.directory / "data")
+        wait_until(lambda: fetch_json(founder.url, "status")["first_stored_height"] > last_height + 2)
+        del node.settings["storage.replay_history"]
+        node.start()
+        wait_until(lambda: fetch_json(node.url, f"blocks/{last_height}").get("height") == last_height)
+
+
+def test_node_without_a_snapshot_fetches_its_truncated_epoch_proofs_and_last_block(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        [founder] = found_network(stack, tmp_path, [1], *OPTIONS)
+        node = create_follower(stack, tmp_path, founder)
+        node.settings |= PRUNING
+        start_and_wait(founder)
+        start_and_wait(node)
+        for truncates_log in [False, True]:
+            wait_until(lambda: fetch_json(node.url, "status")["first_stored_height"] > 1)
+            height = fetch_json(node.url, "status")["final_height"]
+            node.stop()
+            paths = [*node.directory.glob("data/snapshots/*"), *node.directory.glob("data/epochs/*.proof")]
+            for path in paths:
+                os.truncate(path, 0)
+            # Only the first group of each segment stays.
+            for path in sorted(node.directory.glob("data/log/*.log")) if truncates_log else []:
+                os.truncate(path, find_first_commit_end(path.read_bytes()))
+            wait_until(lambda height=height: fetch_json(founder.url, "status")["final_height"] > height + 40)
+            start_and_wait(node)
+
+
+def find_first_commit_end(segment: bytes) -> int:
+    offset, kind = 8192, None
+    while kind != 5:
+        kind, length = struct.unpack_from("<BQ", segment, offset)
+        offset += 13 + length + 4 * math.ceil(length / 1024)
+    return offset

@@ -78,6 +78,14 @@ impl History for StoredHistory<'_> {
         self.0.is_importing()
     }
 
+    fn find_unlinked_pack(&self) -> Option<(u64, (u64, Hash))> {
+        self.0.find_unlinked_pack()
+    }
+
+    fn link_pack(&self, height: u64, hash: Hash) {
+        self.0.link_pack(height, hash)
+    }
+
     fn list_damaged_epochs(&self) -> Vec<u64> {
         self.0.list_damaged_epochs()
     }

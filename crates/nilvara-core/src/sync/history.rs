@@ -69,6 +69,14 @@ pub trait History {
         false
     }
 
+    /// Returns the last height of a pack whose hash is unknown, and the height and hash of a descendant in the same epoch.
+    fn find_unlinked_pack(&self) -> Option<(u64, (u64, Hash))> {
+        None
+    }
+
+    /// Passes the hash at the height of [`Self::find_unlinked_pack`].
+    fn link_pack(&self, _height: u64, _hash: Hash) {}
+
     /// Returns the closed epochs whose proof a read has found missing or damaged.
     fn list_damaged_epochs(&self) -> Vec<u64> {
         Vec::new()

@@ -15,6 +15,7 @@ mod epoch_repair;
 mod fork;
 mod fresh_work;
 mod history;
+mod pack_link;
 mod probe;
 mod protocol;
 mod range_download;

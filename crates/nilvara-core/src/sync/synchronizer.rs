@@ -21,6 +21,7 @@ use super::{
     fork::{GapCheck, check_old_certificate},
     fresh_work::compute_stall_timeout,
     history::{History, Rival, read_checkpoint, read_hash},
+    pack_link::PackLink,
     probe::ReplayProbe,
     protocol::PeerStatus,
     replay::{Replay, ReplayOutput},
@@ -64,6 +65,7 @@ pub struct Synchronizer {
     probe: ReplayProbe,
     backfill: Backfill,
     epoch_repair: EpochRepair,
+    pack_link: PackLink,
     tick_time: Duration,
     retry_time: Duration,
     old_certificates: Vec<Certificate>,
@@ -123,6 +125,7 @@ impl Synchronizer {
             probe: ReplayProbe::default(),
             backfill: Backfill::default(),
             epoch_repair: EpochRepair::default(),
+            pack_link: PackLink::default(),
             tick_time: Duration::ZERO,
             retry_time: Duration::ZERO,
             old_certificates: Vec::new(),
@@ -258,6 +261,7 @@ impl Synchronizer {
                 self.backfill.postpone_search(now);
             }
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
+            self.pack_link.poll_hash(&self.setup, history, &mut self.downloader);
         }
         self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);

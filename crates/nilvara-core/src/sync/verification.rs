@@ -113,7 +113,9 @@ pub fn verify_snapshot_metadata(
 ) -> Result<(SnapshotMetadata, SnapshotImporter)> {
     let metadata: SnapshotMetadata = borsh::from_slice(bytes)?;
     let is_valid = matches_header(keyring, &metadata.block, header)
-        && header.chain_state_hash == Some(Hash::compute_raw(Domain::ChainState, &metadata.chain_state));
+        && header.chain_state_hash == Some(Hash::compute_raw(Domain::ChainState, &metadata.chain_state))
+        // A decoded manifest takes several times its length.
+        && header.payload.state_root == Some(Hash::compute_raw(Domain::LedgerState, &metadata.ledger_manifest));
     ensure!(is_valid, "the snapshot at height {} does not match its certified header", header.height);
     let importer = SnapshotImporter::new(header, borsh::from_slice(&metadata.ledger_manifest)?)?;
     Ok((metadata, importer))
@@ -124,6 +126,18 @@ mod tests {
     use nilvara_types::*;
 
     use super::*;
+
+    #[test]
+    fn a_manifest_is_decoded_only_if_it_has_the_certified_hash() {
+        use crate::sync::test_history::{TestHistory, create_key};
+        let (mut metadata, _) = TestHistory::new(3, 4, 1).with_blocks(4, None).snapshot.unwrap();
+        let verify_metadata = |metadata: &SnapshotMetadata| {
+            verify_snapshot_metadata(&create_key(), metadata.block.header(), &encode(metadata)).map(drop)
+        };
+        verify_metadata(&metadata).unwrap();
+        metadata.ledger_manifest.pop();
+        assert!(verify_metadata(&metadata).unwrap_err().to_string().contains("does not match its certified header"));
+    }
 
     #[test]
     fn a_block_with_the_outline_of_a_resolution_is_refused() {

@@ -6,7 +6,10 @@
 //! complete, so a node reads only those that it has built itself: its catalog has the hash of the head, and the head those of
 //! all frames of both objects.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    io,
+    ops::{Range, RangeInclusive},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{Hash, LaneKey, PublicKey, Rejection, Transaction, TransactionId};
@@ -19,6 +22,8 @@ pub const BLOCKS_EXTENSION: &str = "blocks";
 const INDEX_EXTENSION: &str = "index";
 /// The limit on the records of one frame.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// Per list of a pack, which has at most a chunk per 512 KiB and a group per block.
+const MAX_FRAME_COUNT: u32 = 1 << 20;
 /// The id of a batch names its checked height. The catalog marks the packs with a batch that lies further above that.
 pub const MAX_HINTED_HEIGHTS: u64 = 1_024;
 
@@ -31,10 +36,20 @@ pub fn compute_digest(bytes: &[u8]) -> Hash {
 pub struct BlocksObject {
     pub group_keys: Vec<u8>,
     /// Each has consecutive blocks without their payloads, and then the finality proof of its last block.
+    #[borsh(deserialize_with = "decode_frames")]
     pub groups: Vec<Vec<u8>>,
     pub chunk_keys: Vec<u8>,
     /// Each has consecutive values of [`PackedTransaction`].
+    #[borsh(deserialize_with = "decode_frames")]
     pub chunks: Vec<Vec<u8>>,
+}
+
+/// An empty frame takes six times its encoding in memory, so their number needs a limit.
+fn decode_frames<R: io::Read>(reader: &mut R) -> io::Result<Vec<Vec<u8>>> {
+    match u32::deserialize_reader(reader)? {
+        count @ ..=MAX_FRAME_COUNT => (0..count).map(|_| Vec::deserialize_reader(reader)).collect(),
+        count => Err(io::Error::other(format!("the object has {count} frames, expected at most {MAX_FRAME_COUNT}"))),
+    }
 }
 
 #[derive(Clone, BorshDeserialize)]
@@ -174,5 +189,21 @@ impl PackEntry {
             Some(false) => self.has_plain_transactions,
             None => has_batch || self.has_plain_transactions,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_object_of_empty_frames_is_refused() {
+        let decode_object = |group_count: u32, chunk_count: u32| {
+            let create_list = |count| (Vec::<u8>::new(), vec![Vec::<u8>::new(); count as usize]);
+            let bytes = nilvara_types::encode(&[group_count, chunk_count].map(create_list));
+            BlocksObject::try_from_slice(&bytes).is_ok()
+        };
+        assert!(decode_object(2, 2));
+        assert!(!decode_object(MAX_FRAME_COUNT + 1, 0) && !decode_object(0, MAX_FRAME_COUNT + 1));
     }
 }

@@ -28,7 +28,7 @@ use super::{
     pack_reader::build_group_proof,
     packing::BlockSource,
 };
-use crate::{Result, StorageError};
+use crate::{Result, StorageError, StoreReader};
 
 const MAX_OBJECT_BYTES: u64 = 256 << 20;
 /// A chunk ends at 512 KiB, after a whole transaction.
@@ -63,6 +63,49 @@ pub struct ImportState {
     search_height: u64,
     /// When that search has started, and the first contiguous height since then.
     search_start: Option<(Instant, u64)>,
+}
+
+/// The hashes of packs that end inside a gap, which sync proves from the peers' headers.
+#[derive(Default)]
+pub struct PackLinks {
+    /// A pack's last height, and the height and hash of a descendant.
+    requests: VecDeque<(u64, (u64, Hash))>,
+    hashes: BTreeMap<u64, Hash>,
+    has_new_hash: bool,
+}
+
+impl StoreReader {
+    /// Returns the requests for [`Self::link_pack`] in turn. Reads no file.
+    pub fn find_unlinked_pack(&self) -> Option<(u64, (u64, Hash))> {
+        let first_height = self.get_first_contiguous_height();
+        let requests = &mut self.archive.as_ref()?.links.lock().requests;
+        requests.retain(|request| request.0 < first_height);
+        let request = requests.pop_front()?;
+        requests.push_back(request);
+        Some(request)
+    }
+
+    /// `hash` must be that of the final block at `height`.
+    pub fn link_pack(&self, height: u64, hash: Hash) {
+        let Some(mut links) = self.archive.as_ref().map(|archive| archive.links.lock()) else { return };
+        links.requests.retain(|request| request.0 != height);
+        links.hashes.insert(height, hash);
+        links.has_new_hash = true;
+    }
+
+    /// Returns the hash of the final block at `height` if a header above it, an epoch proof or a link names that.
+    fn find_trusted_hash(&self, height: u64) -> Option<Hash> {
+        let read_header = || match height.is_multiple_of(self.epoch_length) {
+            true => self.read_epoch_proof(height / self.epoch_length - 1).ok()??.finality.headers.into_iter().next(),
+            false => self.read_pruned_headers(height).ok()?.into_iter().next(),
+        };
+        let read_parent = || Some(self.read_header(height + 1).ok()?.into_option()?.parent);
+        let linked_hash = self.archive.as_ref()?.links.lock().hashes.get(&height).copied();
+        linked_hash
+            .or_else(|| self.find_cataloged_hash(height))
+            .or_else(read_parent)
+            .or_else(|| Some(read_header()?.compute_hash()))
+    }
 }
 
 fn require_valid(is_valid: bool, describe_cause: impl FnOnce() -> String) -> io::Result<()> {
@@ -247,9 +290,8 @@ impl Archiver {
         (end_height > min_height && max_height > 0).then_some(())?;
         let gaps = Vec::from_iter(reader.list_held_heights().gaps(&(min_height..end_height)));
         for gap in gaps.iter().rev().filter(|gap| gap.end - 1 <= max_height) {
-            let read_parent = || Some(reader.read_header(gap.end).ok()?.into_option()?.parent);
             if self.find_offer(gap.end - 1, |_| true).is_some()
-                && let Some(hash) = reader.find_cataloged_hash(gap.end - 1).or_else(read_parent)
+                && let Some(hash) = reader.find_trusted_hash(gap.end - 1)
             {
                 return Some((gap.clone(), hash));
             }
@@ -257,14 +299,16 @@ impl Archiver {
         self.search_gaps(&gaps, max_height)
     }
 
-    /// Like [`Self::find_gap`], below blocks that no source has. An epoch proof or a pruned header then names the hash.
+    /// Like [`Self::find_gap`], below blocks that no source has.
     fn search_gaps(&mut self, gaps: &[Range<u64>], max_height: u64) -> Option<(Range<u64>, Hash)> {
         let (reader, state, end_height) = (self.reader.clone(), &mut self.import, gaps.last()?.end);
         let interval = if state.has_failed_listing { 2 * RETRY_INTERVAL } else { SEARCH_INTERVAL };
         let is_due = |(time, height): (Instant, u64)| {
             end_height > height || state.search_height == 0 && time.elapsed() >= interval
         };
-        if state.search_start.is_none_or(is_due) {
+        let has_new_hash = std::mem::take(&mut self.archive.links.lock().has_new_hash);
+        if has_new_hash || state.search_start.is_none_or(is_due) {
+            self.archive.links.lock().requests.clear();
             (state.search_start, state.search_height) = (Some((Instant::now(), end_height)), end_height);
             state.has_failed_listing = false;
         }
@@ -278,16 +322,20 @@ impl Archiver {
             self.find_offer(last_height, |_| false);
             let offers = self.import.listings.range((epoch, 0)..(epoch + 1, 0)).flat_map(|(_, offers)| offers);
             let heights = BTreeSet::from_iter(offers.map(|offer| last_height.min(*offer.heights.end())));
+            let mut descendant_height = Some((gap.end - 1).min((epoch + 1) * reader.epoch_length));
             for &height in heights.range(first_height..).rev() {
-                let header = match height.is_multiple_of(reader.epoch_length) {
-                    true => reader.read_epoch_proof(epoch).ok().flatten().map(|proof| proof.finality.headers),
-                    false => reader.read_pruned_headers(height).ok(),
-                };
-                if let Some(header) = header.iter().flatten().next()
-                    && self.find_offer(height, |_| true).is_some()
-                {
+                if self.find_offer(height, |_| true).is_none() {
+                    continue;
+                }
+                if let Some(hash) = reader.find_trusted_hash(height) {
                     self.import.search_height = height + 1;
-                    return Some((gap.start..height + 1, header.compute_hash()));
+                    return Some((gap.start..height + 1, hash));
+                }
+                // The highest pack of the epoch links the lower ones.
+                if let Some(descendant_height) = descendant_height.take()
+                    && let Some(hash) = reader.find_trusted_hash(descendant_height)
+                {
+                    self.archive.links.lock().requests.push_back((height, (descendant_height, hash)));
                 }
             }
             self.import.search_height = first_height;

@@ -97,6 +97,7 @@ pub struct Archive {
     pub released_height: AtomicU64,
     /// Whether pruning for space waits for the next pack.
     pub is_space_short: AtomicBool,
+    links: Mutex<import::PackLinks>,
     is_importing: AtomicBool,
     is_failing: AtomicBool,
     /// Whether the last check has found no marker.
@@ -170,6 +171,7 @@ impl Archive {
             suspect_extracts: Mutex::default(),
             max_height: AtomicU64::default(),
             released_height: AtomicU64::default(),
+            links: Mutex::default(),
             is_importing: AtomicBool::default(),
             is_failing: AtomicBool::default(),
             is_missing: AtomicBool::default(),

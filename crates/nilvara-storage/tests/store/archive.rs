@@ -682,6 +682,27 @@ fn a_new_disk_adopts_the_packs_below_blocks_that_no_source_has() {
 }
 
 #[test]
+fn a_new_disk_asks_for_the_hash_of_a_pack_that_ends_between_a_boundary_and_missing_blocks() {
+    let (old_fixture, mut fixture) = (create_fixture(HEIGHT, None), create_fixture(HEIGHT, None));
+    let mut old_store = old_fixture.open_store().unwrap().0;
+    finalize_heights(&old_fixture, &mut old_store, 1..=75);
+    prune_until(&mut old_store, |reader| reader.get_archived_height() > 60);
+    let old_reader = old_store.create_reader();
+    drop(old_store);
+    let last_height = old_reader.get_archived_height();
+    configure_archive(&mut fixture, |options| {
+        options.location = BucketLocation::Directory(get_archive_path(&old_fixture))
+    });
+    let mut store = open_joiner(&fixture, 90);
+    prune_until(&mut store, |reader| reader.list_held_ranges()[0] == (1..=60));
+    let get_hash = |height| fixture.get_block(height).block.hash();
+    assert_eq!(store.create_reader().find_unlinked_pack(), Some((last_height, (80, get_hash(80)))));
+    store.create_reader().link_pack(last_height, get_hash(last_height));
+    prune_until(&mut store, |reader| reader.list_held_ranges()[0] == (1..=last_height));
+    allow_archive_reads(|| fixture.assert_indexed(&store.create_reader(), last_height));
+}
+
+#[test]
 fn lost_extracts_are_rebuilt_without_a_read() {
     let mut fixture = create_fixture(HEIGHT, None);
     serve_accounts(&mut fixture, &[RECIPIENT]);
