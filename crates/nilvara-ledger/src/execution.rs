@@ -318,6 +318,14 @@ impl<'a> Executor<'a> {
         self.height
     }
 
+    /// Lowers the limit on use to the [budget of a leader](nilvara_types::Demand::compute_use_budget). Call it before the first
+    /// transaction.
+    pub fn apply_use_budget(&mut self) {
+        let target_rate = self.parent_globals.get_target_rate(self.genesis);
+        let budget = self.parent_globals.demand.compute_use_budget(target_rate, self.time_ms);
+        self.max_use_units = self.max_use_units.min(budget);
+    }
+
     /// Returns what the transactions of the block may use. Call it before the first.
     pub fn list_capacity(&self, max_bytes: u64) -> Resources {
         let growth_unit_count = self.max_growth_units - self.reward_growth_units;

@@ -1,8 +1,8 @@
 //! Shares the links and full blocks among paying accounts. See `journal/fair-sharing.md`.
 //!
 //! Equal shares would reward a spammer with many accounts. So an account's recent bytes are compared with its native balance, and
-//! with its usual bytes without congestion. It has priority if either ratio is lower than that of half of the traffic, or if it is
-//! within a burst of its usual bytes.
+//! with its usual bytes without congestion. It has priority if either ratio is lower than that of half of the traffic, if it is
+//! within a burst of its usual bytes, or if half of the traffic comes from accounts that each send several times as much.
 
 use std::{hash::BuildHasher, time::Duration};
 
@@ -29,6 +29,8 @@ const MIN_USUAL_BYTES: f32 = 1_250.0;
 const COUNTER_COUNT: usize = 1 << 17;
 /// A bucket is the exponent of a positive `f32` and the first bit of its mantissa.
 const BUCKET_SHIFT: u32 = 22;
+/// The measure without a weight needs a factor of 4 below its median, which a flood of equal accounts never has.
+const EQUAL_MEASURE_MARGIN: usize = 4;
 const BUCKET_COUNT: usize = 1 << (31 - BUCKET_SHIFT);
 
 /// The recent bytes of each paying account, and how all recent traffic is distributed over those figures.
@@ -44,9 +46,9 @@ pub struct TrafficMeter {
     sampled_bytes: Vec<f32>,
     next_history_time: Duration,
     /// For each measure, the recent bytes of the transactions in each bucket.
-    histograms: [Vec<f32>; 2],
+    histograms: [Vec<f32>; 3],
     /// For each measure, the first bucket without priority.
-    thresholds: [usize; 2],
+    thresholds: [usize; 3],
     /// The thresholds are updated once this many more bytes have arrived.
     free_bytes: f32,
     decay_time: Duration,
@@ -95,9 +97,9 @@ impl TrafficMeter {
         transaction: &Transaction,
         indexes: [usize; 2],
         balance: Amount,
-    ) -> (f32, [usize; 2], Priority) {
+    ) -> (f32, [usize; 3], Priority) {
         let (bytes, usual_bytes) = self.read_counters(transaction, indexes);
-        let weights = [balance.max(1) as f32, usual_bytes + MIN_USUAL_BYTES];
+        let weights = [balance.max(1) as f32, usual_bytes + MIN_USUAL_BYTES, 1.0];
         let buckets = weights.map(|weight| ((bytes / weight).to_bits() >> BUCKET_SHIFT) as usize);
         let is_favoured = bytes <= BURST_FACTOR * usual_bytes
             || buckets.into_iter().zip(self.thresholds).any(|(bucket, threshold)| bucket < threshold);
@@ -115,7 +117,7 @@ impl TrafficMeter {
         if self.counters.is_empty() {
             (self.counters, self.usual_bytes, self.decay_time) =
                 (vec![0.0; COUNTER_COUNT], vec![0.0; COUNTER_COUNT], now);
-            self.histograms = [(); 2].map(|()| vec![0.0; BUCKET_COUNT]);
+            self.histograms = [(); 3].map(|()| vec![0.0; BUCKET_COUNT]);
         }
         let (indexes, length) =
             (self.list_counter_indexes(transaction.get_paying_account()), transaction.encoded_length() as f32);
@@ -174,6 +176,7 @@ impl TrafficMeter {
             };
             histogram.iter().position(exceeds_share).unwrap_or(0)
         });
+        self.thresholds[2] = self.thresholds[2].saturating_sub(EQUAL_MEASURE_MARGIN);
     }
 }
 
@@ -273,9 +276,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_new_broker_has_priority_over_a_richer_spammer_with_a_history() {
         let [broker, _] = measure_priority_shares([(1, 250, 100_000, 22), (1, 5_000, 1 << 50, 0)]);
+        assert!(broker > 0.99, "a share of {broker} has priority");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_new_broker_has_priority_over_many_richer_spammers_with_a_history() {
+        let [broker, _] = measure_priority_shares([(1, 250, 100_000, 22), (20, 250, 1 << 50, 0)]);
         assert!(broker > 0.99, "known issue: a share of {broker} has priority");
     }
 

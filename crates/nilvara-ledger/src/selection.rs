@@ -105,6 +105,7 @@ struct Progress {
     has_deadline: bool,
     is_timed_out: bool,
     is_selected: bool,
+    is_prefetched: bool,
     /// Whether a limit of the block has excluded it, or a candidate on which it may depend.
     is_excluded: bool,
 }
@@ -145,6 +146,9 @@ pub fn select_transactions(
     candidates: &Candidates,
     limits: SelectionLimits,
 ) -> Vec<Transaction> {
+    if limits.is_shared {
+        executor.apply_use_budget();
+    }
     let capacity = executor.list_capacity(limits.max_bytes);
     let shares = limits.is_shared.then(|| BlockShares::new(candidates, capacity, executor.get_height()));
     if shares.is_some() {
@@ -178,10 +182,15 @@ impl Selector<'_, '_> {
     fn replay_arrivals(&mut self) {
         let mut first_index = 0;
         for batch in split_batches(&self.candidates.transactions) {
-            if batch.iter().any(|transaction| self.has_space(transaction)) {
+            let indexes = first_index..first_index + batch.len();
+            let is_over_share = |index| self.shares.as_ref().is_some_and(|shares| shares.is_over_share(index));
+            let is_prefetched =
+                indexes.clone().any(|index| self.has_space(batch[index - first_index]) && !is_over_share(index));
+            if is_prefetched {
                 self.executor.prefetch_batch(batch);
             }
-            for index in first_index..first_index + batch.len() {
+            for index in indexes {
+                self.progress[index].is_prefetched = is_prefetched;
                 self.expire_deadlines(self.candidates.arrival_times[index]);
                 self.execute_with_dependents(index);
             }
@@ -193,6 +202,9 @@ impl Selector<'_, '_> {
     fn run_second_pass(&mut self) {
         self.shares.iter_mut().for_each(BlockShares::start_second_pass);
         while let Some(index) = self.shares.as_mut().and_then(BlockShares::take_next) {
+            if !self.progress[index].is_prefetched {
+                self.executor.prefetch_batch(&self.candidates.transactions[index..=index]);
+            }
             self.execute_candidate(index);
             if let Some(shares) = &mut self.shares {
                 shares.end_turn(index);

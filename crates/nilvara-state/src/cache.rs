@@ -172,6 +172,14 @@ impl RecordCache {
         key.select_members(self.require(self.scan_records(key.compute_group_positions())))
     }
 
+    /// Yields all present records without caching them. `record_count` is an estimate, which bounds how many are in memory at once.
+    pub fn scan_all(&self, record_count: u64) -> impl Iterator<Item = Record> {
+        let depth = (record_count >> 14).max(256).ilog2();
+        let nodes =
+            (0..1 << depth).map(move |index| Node::from_position(index << (Position::BITS - depth), depth as u8));
+        nodes.flat_map(|node| self.require(self.scan_records(node.get_positions()))).map(|(_, record)| record)
+    }
+
     /// Returns the present records at `positions` in ascending order.
     pub(crate) fn scan_records(&self, positions: RangeInclusive<Position>) -> Result<Vec<PositionedRecord>> {
         let unwritten = self.unwritten.read();

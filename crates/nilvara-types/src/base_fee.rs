@@ -19,6 +19,11 @@ const MAX_DOUBLING_COUNT: u64 = 16;
 /// The first such excess is free, and each further one doubles the base fee. It exceeds the time by which leaders can hold the
 /// ledger time back.
 const DOUBLING_NS: u64 = 20_000_000_000;
+/// Leaders keep the excess at this, where the base fee is 371 times its floor. After one more block of [`MIN_BLOCK_USE_UNITS`], the
+/// default maximum still covers twice the fee, which is the mempool's largest margin.
+const LEADER_EXCESS_NS: u64 = 189_000_000_000;
+/// Any transaction fits.
+const MIN_BLOCK_USE_UNITS: u64 = 1_024;
 /// A transaction counts as one use unit per this many bytes, if that exceeds its operations.
 const BYTES_PER_USE_UNIT: usize = 256;
 
@@ -41,6 +46,17 @@ impl Demand {
         Self { excess_ns: excess_ns.min((MAX_DOUBLING_COUNT + 1) * DOUBLING_NS), time_ms }
     }
 
+    /// Returns how many use units a leader gives a block at `time_ms`. At a fee that would price out clients with the default
+    /// maximum, payers share the target rate instead. This is local policy.
+    pub fn compute_use_budget(self, target_rate: NonZeroU32, time_ms: u64) -> u64 {
+        let elapsed_ns = time_ms.saturating_sub(self.time_ms).saturating_mul(1_000_000);
+        let count_units = |duration_ns: u64| (duration_ns / 1_000).saturating_mul(target_rate.get().into()) / 1_000_000;
+        match LEADER_EXCESS_NS.saturating_add(elapsed_ns).checked_sub(self.excess_ns) {
+            Some(free_ns) => count_units(free_ns).max(MIN_BLOCK_USE_UNITS),
+            None => count_units(elapsed_ns / 2),
+        }
+    }
+
     /// Returns the price of one fee unit in the next block. It is linear within a doubling.
     pub fn compute_base_fee(self, operation_fee: Amount) -> Amount {
         let priced_ns = self.excess_ns.saturating_sub(DOUBLING_NS);
@@ -51,10 +67,10 @@ impl Demand {
 }
 
 /// Returns the limit on the use units of one block. The parent fixes a block's price, so a larger block would buy too much at the
-/// old one. Any transaction fits.
+/// old one.
 pub fn compute_max_use_units(target_rate: NonZeroU32, block_interval_ms: u64) -> u64 {
     let duration_ms = block_interval_ms.saturating_mul(2).max(DOUBLING_NS / 2_000_000);
-    (duration_ms.saturating_mul(target_rate.get().into()) / 1_000).max(1_024)
+    (duration_ms.saturating_mul(target_rate.get().into()) / 1_000).max(MIN_BLOCK_USE_UNITS)
 }
 
 impl Batch {

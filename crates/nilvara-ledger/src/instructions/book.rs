@@ -18,10 +18,15 @@ use crate::{
         decode_instruction_number, decode_value,
     },
     state::Delta,
+    tables::Tables,
 };
 
 /// Beyond this, the next reader scans the state instead.
 const MAX_CHANGE_COUNT: usize = 1 << 21;
+/// A scan of the whole state is assumed to read this many records in the time of a look-up of one group.
+const RECORDS_PER_LOOKUP: u64 = 32;
+/// Such a scan also reads the window of payment ids, which no counter covers.
+const MIN_RECENT_GROUP_COUNT: u64 = 65_536;
 
 /// The final records that have changed since the book's last update.
 #[derive(Default)]
@@ -150,6 +155,32 @@ impl InstructionBook {
     }
 }
 
+/// Reads the groups of numbers from the latest down to the oldest open instruction. If a very old one makes that slower than a scan of
+/// the whole state, that finds the other groups.
+fn list_open_records(tables: &Tables) -> impl Iterator<Item = Record> {
+    let counts = tables.globals.instructions;
+    let record_count = tables.globals.counts.estimate_cell_count() as u64 + 2 * counts.open_count;
+    let group_count = counts.next_number.div_ceil(INSTRUCTION_GROUP_LENGTH);
+    let first_recent_group = group_count.saturating_sub(MIN_RECENT_GROUP_COUNT + record_count / RECORDS_PER_LOOKUP);
+    let scan_earlier_groups = move || {
+        let records = tables.records.scan_all(record_count).filter(|record| record.kind() == INSTRUCTION);
+        let groups = records.map(|record| decode_instruction_number(&record) / INSTRUCTION_GROUP_LENGTH);
+        BTreeSet::from_iter(groups.filter(|&group| group < first_recent_group))
+    };
+    let earlier_groups = std::iter::once_with(scan_earlier_groups).take(usize::from(first_recent_group > 0)).flatten();
+    let (mut groups, mut found_count) = ((first_recent_group..group_count).rev().chain(earlier_groups), 0);
+    let read_next_group = move || {
+        let first_number = (found_count < counts.open_count).then(|| groups.next())?? * INSTRUCTION_GROUP_LENGTH;
+        let resolved = tables.read_resolved_group(first_number);
+        let mut records = tables.records.scan_group(&create_instruction_key(first_number));
+        records.retain(|record| !resolved.contains(decode_instruction_number(record)));
+        found_count +=
+            records.iter().filter(|record| decode_instruction_number(record) < counts.next_number).count() as u64;
+        Some(records)
+    };
+    std::iter::from_fn(read_next_group).flatten()
+}
+
 fn list_parties(open: &OpenInstruction) -> [PublicKey; 2] {
     [open.sender, *open.instruction.get_counterparty()]
 }
@@ -213,22 +244,7 @@ impl LedgerReader {
             *changes = Some(Changes { height: tables.final_height, ..Changes::default() });
             drop(changes);
             *book = InstructionBook::default();
-            let counts = tables.globals.instructions;
-            let mut found_count = 0;
-            for group in (0..counts.next_number.div_ceil(INSTRUCTION_GROUP_LENGTH)).rev() {
-                if found_count == counts.open_count {
-                    break;
-                }
-                let first_number = group * INSTRUCTION_GROUP_LENGTH;
-                let resolved = tables.read_resolved_group(first_number);
-                for record in tables.records.scan_group(&create_instruction_key(first_number)) {
-                    let number = decode_instruction_number(&record);
-                    if !resolved.contains(number) {
-                        found_count += u64::from(number < counts.next_number);
-                        book.apply_record(&record);
-                    }
-                }
-            }
+            list_open_records(&tables).for_each(|record| book.apply_record(&record));
         }
     }
 
@@ -325,5 +341,48 @@ fn compute_unreserved_amount(account: &PublicKey, state: &AccountState, asset: &
         Asset::Genesis(id) => find_amount(&state.balances, id),
         Asset::Issued(currency) if asset.is_issued_by(account) => Amount::MAX - find_amount(&state.supplies, currency),
         Asset::Issued(currency) => find_amount(&state.issued_balances, currency),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_state::{Change, MemoryBackend};
+    use nilvara_types::*;
+
+    use super::*;
+    use crate::{
+        instructions::{InstructionCounts, Mark},
+        state::{InitialState, State},
+    };
+
+    #[test]
+    fn a_very_old_instruction_is_found_without_a_lookup_of_every_later_group() {
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+        let initial = InitialState::from_genesis(&genesis, Arc::new(Vec::new()), &MemoryBackend::default()).unwrap();
+        let mut state = State::new(initial, genesis.build_block().header()).unwrap();
+        let (numbers, sender) = ([5, 1 << 30, 1 << 50], PublicKey([1; 32]));
+        let changes = numbers.map(|number| {
+            let transfer = Transfer { recipient: sender, asset: Asset::NATIVE, amount: 1, reference: String::new() };
+            let open = OpenInstruction {
+                number,
+                sender,
+                payment_id: PaymentId([0; 16]),
+                height: 0,
+                deadline_ms: u64::MAX,
+                instruction: Instruction { not_before_ms: 0, terms: Terms::Transfer(transfer) },
+                depositor: sender,
+                deposit: 0,
+                mark: Mark::None,
+            };
+            let key = create_instruction_key(number);
+            Change { old: Record::new(&key, &[]), new: Record::new(&key, &encode(&open)) }
+        });
+        state.records.apply_changes(&[ChangeList::new(changes.into())], |publish| publish());
+        let counts = InstructionCounts { next_number: numbers[2] + 1, open_count: 3, first_resolved_group: None };
+        state.tables.write().globals.instructions = counts;
+        let found = BTreeSet::from_iter(
+            list_open_records(&state.tables.read()).map(|record| decode_instruction_number(&record)),
+        );
+        assert_eq!(found, numbers.into());
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! An instruction that a search has left out can settle only after one of its paying positions has gained: from a higher balance,
 //! or from another instruction that can now settle. The solver is a heuristic, so the end of a competing instruction counts as a
-//! gain too. A search needs only what such gains reach, from payer to payee.
+//! gain too. A search needs only what such gains reach, from payer to payee, and no debit that exceeds its position's
+//! balance and credits together.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,7 +37,7 @@ struct Entry {
 
 struct PayingPosition {
     available_amount: Amount,
-    due_debits: BTreeMap<InstructionNumber, Arc<OpenInstruction>>,
+    due_debits: BTreeMap<(Amount, InstructionNumber), Arc<OpenInstruction>>,
 }
 
 #[derive(Default)]
@@ -44,6 +45,8 @@ pub struct Candidates {
     entries: HashMap<InstructionNumber, Entry>,
     timers: BTreeSet<(u64, InstructionNumber)>,
     positions: BTreeMap<PositionKey, PayingPosition>,
+    /// The sum of the due credits of each position that has one.
+    credit_totals: HashMap<PositionKey, u128>,
     ended_keys: BTreeSet<EndedKey>,
     ended_counts: HashMap<EndedQueue, u64>,
     future_windows: BTreeSet<SettlementWindow>,
@@ -101,8 +104,13 @@ impl Candidates {
                 break;
             }
             let keys = stack.drain(..).filter(|&key| visited.insert(key));
-            let positions = keys.filter_map(|(account, asset)| self.positions.get(&(*account, asset.clone())));
-            affected.extend(positions.flat_map(|position| &position.due_debits).map(|(&number, open)| (number, open)));
+            for key in keys.map(|(account, asset)| (*account, asset.clone())) {
+                let Some(position) = self.positions.get(&key) else { continue };
+                let funds = u128::from(position.available_amount) + self.credit_totals.get(&key).unwrap_or(&0);
+                let debits =
+                    position.due_debits.range(..=(funds.try_into().unwrap_or(Amount::MAX), InstructionNumber::MAX));
+                affected.extend(debits.map(|(&(_, number), open)| (number, open)));
+            }
         }
         affected.sort_unstable_by_key(|entry| entry.0);
         affected.dedup_by_key(|entry| entry.0);
@@ -142,7 +150,8 @@ impl Candidates {
                 available_amount: tables.get_available_amount(leg.payer, leg.asset),
                 due_debits: BTreeMap::new(),
             });
-            position.due_debits.insert(number, open.clone());
+            position.due_debits.insert((leg.amount, number), open.clone());
+            *self.credit_totals.entry((*leg.payee, leg.asset.clone())).or_default() += u128::from(leg.amount);
         }
         self.new_numbers.extend(is_due.then_some(number));
         self.is_changed |= is_due;
@@ -159,14 +168,19 @@ impl Candidates {
         let Entry { open, timer_ms, is_due, ended_key } = self.entries.remove(&number)?;
         timer_ms.map(|time_ms| self.timers.remove(&(time_ms, number)));
         SettlementWindow::from_instruction(&open).map(|window| self.future_windows.remove(&window));
-        for key in open.list_legs().filter(|_| is_due).map(|leg| (*leg.payer, leg.asset.clone())) {
-            let debits = &mut self.positions.get_mut(&key).expect("a due instruction has its positions").due_debits;
-            if debits.remove(&number).is_some() && debits.is_empty() {
-                self.positions.remove(&key);
-            }
-        }
         for leg in open.list_legs().filter(|_| is_due) {
-            self.raised_positions.extend([leg.payer, leg.payee].map(|account| (*account, leg.asset.clone())));
+            let [payer_key, payee_key] = [leg.payer, leg.payee].map(|account| (*account, leg.asset.clone()));
+            let debits =
+                &mut self.positions.get_mut(&payer_key).expect("a due instruction has its positions").due_debits;
+            if debits.remove(&(leg.amount, number)).is_some() && debits.is_empty() {
+                self.positions.remove(&payer_key);
+            }
+            let credit_total = self.credit_totals.get_mut(&payee_key).expect("a due instruction has its credits");
+            *credit_total -= u128::from(leg.amount);
+            if *credit_total == 0 {
+                self.credit_totals.remove(&payee_key);
+            }
+            self.raised_positions.extend([payer_key, payee_key]);
         }
         self.is_changed |= is_due;
         if ended_key.is_some_and(|key| self.ended_keys.remove(&key))

@@ -28,9 +28,11 @@ const CONGESTED_SHARE_DIVISOR: usize = 4096;
 const NORMAL_SHARE_DIVISOR: usize = 256;
 /// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
 const GOSSIP_RESERVE_DIVISOR: usize = 3;
-/// Excess traffic also leaves 1/24 to the senders within their fair share. Part of a flood has that priority, so both leave another
-/// 1/24 to the senders within their usual traffic.
+/// Each of these classes also leaves 1/24 to the next: excess traffic, that within its fair share, small transactions of senders with
+/// no other, and senders within their usual traffic. Part of a flood has the second class. Fair blocks drain the third at once.
 const CLIENT_RESERVE_DIVISOR: usize = 24;
+/// The limit on the estimated memory of such a small transaction.
+const MAX_SMALL_BYTES: usize = 2_048;
 /// A client's transaction may follow a gap only while unexecutable ones fill at most 1/8 of the mempool. They would
 /// otherwise take the space in which reordered gossip waits. See `journal/overload.md`.
 const CLIENT_GAP_DIVISOR: usize = 8;
@@ -91,10 +93,12 @@ impl Mempool {
         }
         let sender = self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender);
         if self.is_congested() && !sender.has_successors(transaction) {
+            let is_only_small = sender.get_waiting_bytes() == 0 && estimate_memory(transaction) <= MAX_SMALL_BYTES;
             let (share_divisor, reserve_count) = match priority {
                 Priority::Normal if self.traffic.is_usual_traffic(transaction) => (NORMAL_SHARE_DIVISOR, 0),
-                Priority::Normal => (NORMAL_SHARE_DIVISOR, 1),
-                Priority::Excess => (CONGESTED_SHARE_DIVISOR, 2),
+                _ if is_only_small => (NORMAL_SHARE_DIVISOR, 1),
+                Priority::Normal => (NORMAL_SHARE_DIVISOR, 2),
+                Priority::Excess => (CONGESTED_SHARE_DIVISOR, 3),
             };
             let reserved_bytes = max_bytes / CLIENT_RESERVE_DIVISOR * reserve_count;
             if sender.get_waiting_bytes() > max_bytes / share_divisor {

@@ -38,6 +38,11 @@ fn compute_exact_cost(transaction: &Transaction, growth_unit_count: u64) -> Reso
     compute_cost(transaction, id_count, growth_unit_count)
 }
 
+/// Does not read the payments, which is slow for a long backlog.
+fn estimate_cost(transaction: &Transaction, growth_unit_count: u64) -> Resources {
+    compute_cost(transaction, transaction.as_batch().map_or(0, |batch| batch.payments.len() as u64), growth_unit_count)
+}
+
 fn add_resources(left: Resources, right: Resources) -> Resources {
     array::from_fn(|index| left[index] + right[index])
 }
@@ -117,11 +122,17 @@ impl<'a> BlockShares<'a> {
         if !self.has_shares || self.is_second_pass {
             return false;
         }
-        let cost = compute_exact_cost(self.candidates.transactions[index], 0);
+        let transaction = self.candidates.transactions[index];
         let payer = self.payers.entry(self.candidates.payer_indexes[index]).or_default();
-        payer.is_over_share |= !is_within(add_resources(payer.used, cost), payer.share);
-        payer.queue.extend(payer.is_over_share.then_some((index, cost)));
+        payer.is_over_share = payer.is_over_share
+            || !is_within(add_resources(payer.used, compute_exact_cost(transaction, 0)), payer.share);
+        payer.queue.extend(payer.is_over_share.then(|| (index, estimate_cost(transaction, 0))));
         payer.is_over_share
+    }
+
+    /// Returns whether the payer of the candidate at `index` has already exceeded its share.
+    pub fn is_over_share(&self, index: CandidateIndex) -> bool {
+        self.has_shares && self.payers[&self.candidates.payer_indexes[index]].is_over_share
     }
 
     /// Records that the candidate at `index` has exceeded the current pass's limit on growth.
@@ -130,7 +141,7 @@ impl<'a> BlockShares<'a> {
             self.used[GROWTH_INDEX] = self.capacity[GROWTH_INDEX];
         } else {
             let transaction = self.candidates.transactions[index];
-            let cost = compute_exact_cost(transaction, ACCOUNT_UNITS * transaction.count_operations() as u64);
+            let cost = estimate_cost(transaction, ACCOUNT_UNITS * transaction.count_operations() as u64);
             self.payers.entry(self.candidates.payer_indexes[index]).or_default().queue.push_back((index, cost));
         }
     }
@@ -156,7 +167,7 @@ impl<'a> BlockShares<'a> {
     pub fn add_dependent(&mut self, index: CandidateIndex) {
         let payer = self.candidates.payer_indexes[index];
         let queue = &mut self.payers.entry(payer).or_default().queue;
-        queue.push_front((index, compute_exact_cost(self.candidates.transactions[index], 0)));
+        queue.push_front((index, estimate_cost(self.candidates.transactions[index], 0)));
         if queue.len() == 1 {
             self.schedule_payer(payer);
         }

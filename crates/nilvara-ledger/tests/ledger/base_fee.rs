@@ -130,7 +130,6 @@ fn a_block_at_its_limit_on_use_is_shared_among_payers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_flood_with_the_default_maximum_leaves_the_base_fee_below_that_maximum() {
     const MAX_FEE: Amount = 1_024 * FEE;
     let mut setup = Setup::new(&[0, 1].map(|account| (account, NATIVE_ASSET, 1 << 50)));
@@ -146,5 +145,23 @@ fn a_flood_with_the_default_maximum_leaves_the_base_fee_below_that_maximum() {
         chain.append_final(&[], WHOLE_MEMPOOL);
         max_base_fee = max_base_fee.max(chain.ledger.reader().get_fees().base_fee);
     }
-    assert!(max_base_fee <= MAX_FEE, "known issue: the base fee has reached {max_base_fee}");
+    assert!(max_base_fee <= MAX_FEE, "the base fee has reached {max_base_fee}");
+}
+
+#[test]
+fn a_lasting_flood_shares_the_target_rate_with_any_sender_that_signs_the_default_maximum() {
+    const MAX_FEE: Amount = DEFAULT_MAX_FEE_FACTOR * FEE;
+    let mut setup = Setup::new(&[0, 1].map(|account| (account, NATIVE_ASSET, 1 << 50)));
+    setup.genesis.target_rate = NonZeroU32::new(1_000);
+    let (mut chain, mut flood_ids, mut use_counts) = (setup.create_chain(), (0..).step_by(250), Vec::new());
+    for second in 0..40 {
+        let flood = flood_ids.by_ref().take(40).map(|id| create_batch_with_fee(0, id..id + 250, 64 * MAX_FEE));
+        chain.admit_at(1_000 * u64::from(second), &Vec::from_iter(flood));
+        let batch = create_batch_with_fee(1, 100 * second..100 * (second + 1), MAX_FEE);
+        assert_eq!(chain.admit_one(&batch), Ok(Admission::Admitted), "second {second}");
+        let executed = chain.append_final(&[], WHOLE_MEMPOOL);
+        assert!(executed.transactions.contains(&batch), "second {second}");
+        use_counts.push(executed.transactions.iter().map(Transaction::count_use_units).sum::<u64>());
+    }
+    assert!((9_500..=10_500).contains(&use_counts[30..].iter().sum::<u64>()), "{use_counts:?}");
 }

@@ -551,14 +551,52 @@ fn a_search_examines_only_the_instructions_that_a_change_reaches() {
     assert_eq!(search_after(3, create_transfer_payment(2, 0, USD, 60)), Some((1_001, 1)));
 }
 
+/// Returns how many instructions a search examines after a credit of 1 to an account with 1,000 debits of 60, and with an unfunded
+/// credit of `queued_amount`.
+fn count_candidates_after_small_credit(queued_amount: Amount) -> usize {
+    let mut network = Network::new(3, &[(1, USD, 1)]);
+    network.queue_payments(0, (0..1_000).map(|id| queue_transfer(id, 1, 60)));
+    network.queue_payments(2, [queue_transfer(0, 0, queued_amount)].into_iter());
+    network.send_payments([(1, create_transfer_payment(0, 0, USD, 1))]);
+    network.finder.update_proposal().map_or(0, |report| report.candidate_count)
+}
+
+#[test]
+fn a_small_credit_does_not_make_a_search_examine_all_debits() {
+    assert_eq!(count_candidates_after_small_credit(58), 0);
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_small_credit_does_not_make_a_search_examine_all_debits() {
-    let mut network = Network::new(2, &[(1, USD, 1)]);
-    network.queue_payments(0, (0..1_000).map(|id| queue_transfer(id, 1, 60)));
-    network.send_payments([(1, create_transfer_payment(0, 0, USD, 1))]);
-    let candidate_count = network.finder.update_proposal().map_or(0, |report| report.candidate_count);
+fn an_unfunded_credit_does_not_make_a_search_examine_all_debits() {
+    let candidate_count = count_candidates_after_small_credit(1_000);
     assert!(candidate_count < 1_000, "known issue: the search has examined {candidate_count} instructions");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_balances_that_resolutions_create_count_toward_the_limit_on_new_state() {
+    const RECIPIENT_COUNT: u32 = 5_000;
+    // Each recipient has its eight prepaid cells.
+    let mut network = Network::new(1, &[(0, USD, RECIPIENT_COUNT.into())]);
+    let create_opening = |id: u32| {
+        create_transfer_payment(
+            id,
+            1 + id / 8,
+            IssuedCurrency::new(&format!("CU{}", id % 8), derive_key(0)).unwrap(),
+            1,
+        )
+    };
+    for payments in Vec::from_iter((0..8 * RECIPIENT_COUNT).map(create_opening)).chunks(4_096) {
+        let batches = payments.chunks(MAX_OPERATIONS).map(|chunk| create_batch(0, network.get_height(), chunk));
+        network.append_block(&Vec::from_iter(batches));
+    }
+    let create_scheduled = |index| set_times(queue_transfer(100_000 + index, 1 + index, 1), 20_000, FAR_DEADLINE_MS);
+    network.queue_payments(0, (0..RECIPIENT_COUNT).map(create_scheduled));
+    network.advance_to_height(20);
+    network.append_block(&[]);
+    let cell_count = network.leader.ledger.reader().get_state_prices().balances.row_count;
+    assert!(cell_count <= 4_096, "known issue: one block has created {cell_count} cells");
 }
 
 #[test]

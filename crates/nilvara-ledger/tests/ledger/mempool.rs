@@ -106,24 +106,35 @@ fn busy_sender_leaves_room_for_others_and_for_its_own_gap() {
     assert_eq!(chain.admit_one(&create_noop(99, 0)), Ok(Admitted));
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_flood_from_3_000_accounts_leaves_space_for_a_new_broker() {
-    const SPAMMER_COUNT: u32 = 3_000;
-    let mut setup = Setup::new(&Vec::from_iter((0..=SPAMMER_COUNT).map(|account| (account, NATIVE_ASSET, 1_000_000))));
+fn precheck_new_broker_after_flood(spammer_count: u32) -> Result<Admission, AdmissionError> {
+    let mut setup = Setup::new(&Vec::from_iter((0..=spammer_count).map(|account| (account, NATIVE_ASSET, 1_000_000))));
     // A sender's share of the congested mempool is two transactions.
     setup.limits.max_bytes = 2 * 4_096 * estimate_memory(&create_noop(0, 0));
     let mut ledger = setup.create_ledger().unwrap();
     for sequence in 0..6 {
-        for sender in 1..=SPAMMER_COUNT {
+        for sender in 1..=spammer_count {
             let transactions = [create_noop(sender, sequence)];
             if ledger.reader().precheck_transactions(&transactions)[0].is_ok() {
                 ledger.admit_transactions(&transactions, Origin::Local, START);
             }
         }
     }
-    let result = ledger.reader().precheck_transactions(&[create_noop(0, 0)])[0];
-    assert_ne!(result.err(), Some(AdmissionError::Full), "known issue: each account has its own share");
+    ledger.reader().precheck_transactions(&[create_noop(0, 0)])[0]
+}
+
+#[test]
+fn a_flood_from_3_000_accounts_leaves_space_for_a_new_broker() {
+    assert_eq!(precheck_new_broker_after_flood(3_000), Ok(Admitted));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_flood_from_any_number_of_accounts_leaves_space_for_a_new_broker() {
+    assert_eq!(
+        precheck_new_broker_after_flood(6_000),
+        Ok(Admitted),
+        "known issue: each account gets one transaction in"
+    );
 }
 
 #[test]
