@@ -4,6 +4,7 @@
 //! every set. `journal/settlement-solver.md` compares it with other algorithms and with an upper bound.
 
 mod bit_set;
+mod exact_groups;
 mod leg_index;
 mod offsets;
 mod price;
@@ -12,11 +13,13 @@ mod solver;
 
 use std::cmp::Reverse;
 use std::hash::Hash;
+use std::ops::Range;
 
 use foldhash::HashMap;
 
 pub use crate::set_limits::{SetLimits, arrange_set};
 use crate::{
+    exact_groups::select_with_groups,
     leg_index::LegIndex,
     offsets::find_offsetting_pairs,
     solver::{PositionLeg, Solver},
@@ -34,11 +37,20 @@ struct Effort {
     full_move_count: usize,
     /// Whether a position with a search budget still compares all neighbors then.
     uses_position_budgets: bool,
+    /// Changes the weight of [prices](price).
+    price_exponent: Option<f32>,
 }
 
-const SEARCH_EFFORT: Effort = Effort { round_count: 4, full_move_count: 50_000, uses_position_budgets: true };
+const SEARCH_EFFORT: Effort =
+    Effort { round_count: 4, full_move_count: 50_000, uses_position_budgets: true, price_exponent: None };
 /// A poor repair only delays the rest of a set, whereas a slow one delays a block.
-const REPAIR_EFFORT: Effort = Effort { round_count: 1, full_move_count: 2_000, uses_position_budgets: false };
+const REPAIR_EFFORT: Effort =
+    Effort { round_count: 1, full_move_count: 2_000, uses_position_budgets: false, ..SEARCH_EFFORT };
+/// A short book has few trades per position, so one search can lose many by chance. If it selects this percentage of them, it runs
+/// again with each of these exponents.
+const MAX_RESTART_LENGTH: usize = 20_000;
+const RESTART_PERCENTAGES: Range<usize> = 75..95;
+const RESTART_PRICE_EXPONENTS: [f32; 2] = [0.67, 0.4];
 
 /// A movement of `amount` minor units of `asset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +84,8 @@ impl<Account, Asset> Instruction<Account, Asset> {
 ///   is all of `instructions` if they are feasible together.
 /// - The result is empty only if no instruction is feasible alone.
 ///
-/// Known limit: an account without any funds whose prices are identical settles only its back-to-back trades. Each of its
-/// positions would have to net to exactly 0, which is a subset-sum problem.
+/// Known limit: an account without any funds whose prices are identical settles only back-to-back trades, and pairs of assets with
+/// many trades in both directions. Each of its positions must net to exactly 0, which is a subset-sum problem.
 ///
 /// With `max_count`, larger instructions have priority. Apply the result, and call again with the rest.
 pub fn find_settlement_set<Account: Hash + Eq, Asset: Hash + Eq>(
@@ -83,9 +95,28 @@ pub fn find_settlement_set<Account: Hash + Eq, Asset: Hash + Eq>(
 ) -> Vec<usize> {
     let (graph, payers) = Graph::new(instructions);
     let balances = list_balances(&payers, get_balance);
-    let mut selected =
-        Solver::new(&graph, &balances, SEARCH_EFFORT).select_all((0..).take(instructions.len()).collect());
-    selected.extend(graph.select_pairs(&selected, &balances));
+    let search_all = |effort| {
+        let mut selected = Solver::new(&graph, &balances, effort).select_all((0..).take(instructions.len()).collect());
+        selected.extend(graph.select_pairs(&selected, &balances));
+        selected
+    };
+    let mut selected = search_all(SEARCH_EFFORT);
+    let mut others = Vec::from_iter(select_with_groups(&graph, &selected, &balances));
+    if instructions.len() <= MAX_RESTART_LENGTH
+        && RESTART_PERCENTAGES.contains(&(100 * selected.len() / instructions.len().max(1)))
+    {
+        others.extend(
+            RESTART_PRICE_EXPONENTS
+                .map(|exponent| search_all(Effort { price_exponent: Some(exponent), ..SEARCH_EFFORT })),
+        );
+    }
+    for other in others {
+        let compute_size = create_size_function(instructions, &[&selected[..], &other].concat());
+        let sum_sizes = |indexes: &[u32]| indexes.iter().map(|&index| compute_size(index)).sum::<f64>();
+        if sum_sizes(&other) > sum_sizes(&selected) {
+            selected = other;
+        }
+    }
     if let Some(max_count) = max_count.filter(|&max_count| selected.len() > max_count) {
         sort_by_descending_size(instructions, &mut selected);
         selected = Solver::new(&graph, &balances, SEARCH_EFFORT).select_limited(&selected, max_count);
@@ -143,6 +174,10 @@ impl Graph {
         Self { index: LegIndex::new(&legs, position_count), legs }
     }
 
+    fn iter_payers(&self, index: u32) -> impl Iterator<Item = usize> + use<> {
+        self.legs[index as usize].into_iter().filter(|leg| leg.amount > 0).map(|leg| leg.payer as usize)
+    }
+
     /// Returns what can settle with `selected`, which is feasible with `balances`, if back-to-back trades move only in pairs.
     fn select_pairs(&self, selected: &[u32], balances: &[u64]) -> Vec<u32> {
         let mut is_used = vec![false; self.legs.len()];
@@ -185,22 +220,30 @@ impl Graph {
     }
 }
 
-/// Sorts `indexes` by the first leg's amount relative to the mean of its asset, which stands in for an exchange rate.
+/// Returns each first leg's amount relative to the mean of its asset in `indexes`, which stands in for an exchange rate.
 /// An issuer therefore gains no priority from a currency with large amounts.
-fn sort_by_descending_size<Account, Asset: Hash + Eq>(
-    instructions: &[Instruction<Account, Asset>],
-    indexes: &mut [u32],
-) {
+fn create_size_function<'a, Account, Asset: Hash + Eq>(
+    instructions: &'a [Instruction<Account, Asset>],
+    indexes: &[u32],
+) -> impl Fn(u32) -> f64 + use<'a, Account, Asset> {
     let mut totals: HashMap<&Asset, (f64, f64)> = HashMap::default();
     for leg in indexes.iter().flat_map(|&index| instructions[index as usize].iter_legs()) {
         let (total_amount, leg_count) = totals.entry(&leg.asset).or_default();
         *total_amount += leg.amount as f64;
         *leg_count += 1.0;
     }
-    indexes.sort_by_cached_key(|&index| {
+    move |index| {
         let leg = &instructions[index as usize].first_leg;
         let (total_amount, leg_count) = totals[&leg.asset];
-        // The bits of non-negative floats have the order of their values.
-        (Reverse((leg.amount as f64 * leg_count / total_amount.max(1.0)).to_bits()), index)
-    });
+        leg.amount as f64 * leg_count / total_amount.max(1.0)
+    }
+}
+
+fn sort_by_descending_size<Account, Asset: Hash + Eq>(
+    instructions: &[Instruction<Account, Asset>],
+    indexes: &mut [u32],
+) {
+    let compute_size = create_size_function(instructions, indexes);
+    // The bits of non-negative floats have the order of their values.
+    indexes.sort_by_cached_key(|&index| (Reverse(compute_size(index).to_bits()), index));
 }

@@ -82,7 +82,7 @@ fn list_components(legs: &[[PositionLeg; 2]], position_count: usize, indexes: &[
 /// none of the limits, and the rounds end once half of one is used.
 fn select_within_limits(graph: &Graph, balances: &[u64], mut components: Vec<Vec<u32>>, limits: SetLimits) -> Vec<u32> {
     let (mut solver, mut selected) = (Solver::new(graph, balances, SEARCH_EFFORT), Vec::new());
-    let list_payers = |index| iter_legs(&graph.legs, index).map(|leg| leg.payer);
+    let list_payers = |index| graph.iter_payers(index);
     loop {
         let mut payers = HashSet::from_iter(selected.iter().flat_map(|&index| list_payers(index)));
         if components.is_empty() || 2 * selected.len() > limits.max_count || 2 * payers.len() > limits.max_payer_count {

@@ -75,8 +75,13 @@ impl<'a> Solver<'a> {
     }
 
     /// Returns a feasible subset of `candidates`.
-    pub fn select_all(mut self, mut candidates: Vec<u32>) -> Vec<u32> {
-        let mut selected = Vec::new();
+    pub fn select_all(self, candidates: Vec<u32>) -> Vec<u32> {
+        self.select_with(Vec::new(), candidates).0
+    }
+
+    /// Returns all of `selected` and a subset of `candidates`, and for each position whether it remains negative.
+    pub fn select_with(mut self, mut selected: Vec<u32>, mut candidates: Vec<u32>) -> (Vec<u32>, Vec<bool>) {
+        selected.iter().for_each(|&index| self.apply_legs(index, 1));
         for _ in 0..self.effort.round_count {
             let previous_count = selected.len();
             self.add_feasible_subset(&mut candidates, &mut selected);
@@ -84,7 +89,7 @@ impl<'a> Solver<'a> {
                 break;
             }
         }
-        selected
+        (selected, self.positions.iter().map(|position| position.net_balance < 0).collect())
     }
 
     /// Returns a feasible subset of at most `max_count` of `candidates`, and prefers those at the start.
@@ -217,6 +222,7 @@ impl<'a> Solver<'a> {
             true => price_factors[usize::from(first_leg.payer != payer)],
             false => price_factors[usize::from(first_leg.payee == payer)].recip(),
         };
+        let price_factor = self.effort.price_exponent.map_or(price_factor, |exponent| price_factor.powf(exponent));
         let repetition_factor = 1.0 + REPETITION_WEIGHT * f64::from(self.move_counts[index as usize]);
         (1.0 + DEFICIT_WEIGHT * added_deficit) * f64::from(price_factor) * repetition_factor / (1.0 + removed_deficit)
     }

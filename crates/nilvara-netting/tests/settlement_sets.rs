@@ -172,6 +172,15 @@ fn default_of_largest_broker_leaves_most_value_of_a_small_book_settled() {
     assert!(shares.iter().all(|&share| share > 0.8), "the shares are {shares:?}");
 }
 
+#[test]
+fn a_small_book_is_searched_again_with_other_weights() {
+    // A single search settles shares of 0.87 and 0.84.
+    for seed in [1, 18] {
+        let share = compute_share_without_funds(&generate_trades(&mut ChaCha8Rng::seed_from_u64(seed), 1_000));
+        assert!(share > 0.93, "seed {seed} settled a share of {share}");
+    }
+}
+
 /// Broker 0 passes each trade on at the same price, apart from 20.
 #[test]
 fn account_without_funds_settles_back_to_back_trades_at_identical_prices() {
@@ -271,8 +280,20 @@ fn payers_take_turns_in_a_set() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn account_without_funds_settles_trades_at_identical_prices() {
-    let share = compute_share_without_funds(&generate_trades_at_identical_prices(0, 20_000));
-    assert!(share > 0.95, "known issue: the set has a share of only {share} of the value");
+    for seed in 0..4 {
+        let share = compute_share_without_funds(&generate_trades_at_identical_prices(seed, 20_000));
+        assert!(share > 0.95, "seed {seed} settled a share of only {share} of the value");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn account_without_funds_settles_a_few_trades_that_offset_exactly() {
+    let make_trade = |(asset, amount)| Instruction {
+        first_leg: Leg { payer: 0, payee: 1, asset, amount },
+        second_leg: Some(Leg { payer: 1, payee: 0, asset: 1 - asset, amount }),
+    };
+    let trades = [(0, 553), (0, 943), (0, 790), (0, 205), (1, 995)].map(make_trade);
+    assert_eq!(find_set(&trades, &Balances::new(), None), [2, 3, 4], "known issue: the search misses the subset");
 }
