@@ -1,6 +1,6 @@
 //! When a block may carry the key handover of another signer. See `journal/key-handover.md`.
 
-use nilvara_types::{Genesis, SignedHandover};
+use nilvara_types::{BlockBody, ChainOperation, Genesis, KeyHandover, SignedHandover};
 
 use super::{
     ChainState,
@@ -12,6 +12,15 @@ const LIFETIME_DELAY_BOUNDS: u64 = 6;
 const EXTRA_HEIGHT_COUNT: u64 = 2;
 
 impl ChainState {
+    /// Returns the handovers of the current epoch, with those of a child that has `body`.
+    pub(crate) fn list_child_handovers(&self, body: &BlockBody) -> Vec<KeyHandover> {
+        let signed = body.operations.iter().filter_map(|operation| match operation {
+            ChainOperation::Handover(signed) => Some(signed.handover),
+            _ => None,
+        });
+        self.weights.list_handovers().chain(signed).chain(body.handover).collect()
+    }
+
     /// Checks all of a child's `signed` handover but its signature. The short lifetime limits a replay after a revocation.
     pub fn check_handover(&self, genesis: &Genesis, signed: &SignedHandover) -> Result<(), BlockError> {
         let parameters = self.get_latest_parameters(genesis);

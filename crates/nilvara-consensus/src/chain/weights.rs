@@ -173,6 +173,10 @@ impl WeightWindow {
         Arc::make_mut(&mut self.next_keys).insert(handover.previous_key, handover.next_key);
     }
 
+    pub fn list_handovers(&self) -> impl Iterator<Item = KeyHandover> {
+        self.next_keys.iter().map(|(&previous_key, &next_key)| KeyHandover { previous_key, next_key })
+    }
+
     pub fn get_next_key(&self, key: PublicKey) -> PublicKey {
         *self.next_keys.get(&key).unwrap_or(&key)
     }

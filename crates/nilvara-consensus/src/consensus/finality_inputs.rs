@@ -14,7 +14,11 @@ impl Consensus {
     /// Ends the epoch of the committed block, which `certificate` commits.
     pub(super) fn close_signer_epoch(&mut self, certificate: Option<&Certificate>) {
         self.finality.close_epoch(&self.genesis.parameters, &self.chain.pool, certificate);
-        self.boundary_log.add_boundary(&self.genesis.parameters, self.chain.tree.committed().block.header());
+        let block = &self.chain.tree.committed().block;
+        let parent = self.chain.tree.find_block(&block.parent());
+        let handovers = parent.map(|parent| parent.state.list_child_handovers(block.body())).unwrap_or_default();
+        self.finality.thresholds.ambiguous_boundaries.record_handovers(&handovers);
+        self.boundary_log.add_boundary(&self.genesis.parameters, block.header());
     }
 
     /// Returns `state`, of a block of the current epoch, with what it lacks about lost work before block version 4.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nilvara_risk::VoteBound;
-use nilvara_types::{PendingReason, PublicKey, Signer, TableBounds, is_quorum};
+use nilvara_types::{PendingReason, Signer, TableBounds, is_quorum};
 
 use super::Consensus;
 use crate::{
@@ -90,12 +90,10 @@ impl Consensus {
         };
         // The bound ignores this node's votes.
         let other_hash_rate = self.finality.votes.hash_rate() - self.finality.votes.own_hash_rate();
-        let is_unattainable = |keys: &[PublicKey]| self.finality.get_required_commit_share(self.epoch(), keys) >= 1.0;
+        let list_keys = || Vec::from_iter(self.table().signers.iter().map(|signer| signer.key));
         // A joiner stays behind while each boundary waits for commits that cannot exist.
-        let is_blocked_joiner = self.finality.height == 0
-            && is_unattainable(&Vec::from_iter(self.table().signers.iter().map(|signer| signer.key)));
-        let is_commit_share_unattainable = (is_blocked_joiner
-            || (self.finality.lacks_commit_weight && is_unattainable(&[])))
+        let is_commit_share_unattainable = (self.finality.height == 0 || self.finality.lacks_commit_weight)
+            && self.finality.get_required_commit_share(self.epoch(), &list_keys()) >= 1.0
             && self.table().compute_largest_share() < 2.0 / 3.0;
         let is_measured = now >= self.out_of_sync_time + self.timing.withheld_timeout;
         (is_measured && other_hash_rate < min_rate_share * self.finality.basis.hash_rate.to_attempts_per_second())

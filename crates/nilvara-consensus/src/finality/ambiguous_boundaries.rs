@@ -3,10 +3,12 @@
 //! An honest signer enters the next epoch on one history only. So once enough of such an epoch's signers have signed a
 //! later block of this history, no rival has a quorum left.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use nilvara_risk::{FIRST_BOUNDED_VERSION, ProofHistory, compute_ambiguous_rate, compute_signed_share};
-use nilvara_types::{Certificate, Checkpoint, EpochProof, Parameters, PublicKey, SignerTable};
+use nilvara_types::{
+    Certificate, Checkpoint, EpochProof, KeyHandover, Parameters, PublicKey, SignerIndex, SignerTable,
+};
 
 use crate::EngineSetup;
 
@@ -25,12 +27,20 @@ struct Boundary {
     /// Of the epoch that ends at `height`.
     table: SignerTable,
     required_share: f64,
+    /// The index in `table` of each later key of its signers. One signing state covers both keys of an honest handover.
+    next_keys: BTreeSet<(PublicKey, SignerIndex)>,
 }
 
 impl Boundary {
+    /// Returns the signers that have `key`, or have handed their weight over to it.
+    fn list_indexes(&self, key: PublicKey) -> impl Iterator<Item = SignerIndex> {
+        let previous = self.next_keys.range((key, 0)..=(key, SignerIndex::MAX)).map(|entry| entry.1);
+        previous.chain(self.table.find_index(&key))
+    }
+
     /// Returns whether `keys`, which have signed a later block, leave no quorum for a rival.
     fn is_settled_by(&self, keys: &[PublicKey]) -> bool {
-        let indexes = keys.iter().filter_map(|key| self.table.find_index(key));
+        let indexes = BTreeSet::from_iter(keys.iter().flat_map(|key| self.list_indexes(*key))).into_iter();
         let weight: f64 = indexes.map(|index| self.table.signers[usize::from(index)].weight as f64).sum();
         weight > self.required_share * self.table.compute_total_weight() as f64
     }
@@ -132,7 +142,20 @@ impl AmbiguousBoundaries {
             height: checkpoint.get_end_height(),
             table: checkpoint.table.clone(),
             required_share,
+            next_keys: BTreeSet::new(),
         });
+    }
+
+    /// Records the `handovers` of the epoch that has just ended.
+    pub(crate) fn record_handovers(&mut self, handovers: &[KeyHandover]) {
+        for boundary in &mut self.boundaries {
+            let list_entries = |handover: &KeyHandover| {
+                let next_key = handover.next_key;
+                boundary.list_indexes(handover.previous_key).map(move |index| (next_key, index))
+            };
+            let entries = Vec::from_iter(handovers.iter().flat_map(list_entries));
+            boundary.next_keys.extend(entries);
+        }
     }
 
     pub(crate) fn prune_boundaries(&mut self, final_height: u64) {

@@ -548,3 +548,43 @@ fn an_attacker_only_pauses_finality_while_a_third_of_the_honest_miners_is_down()
     cluster.run_seconds(20.0);
     assert!(is_finalizing(&mut cluster, 2) && is_finalizing(&mut cluster, 3));
 }
+
+/// Node 1 replaces its key at a boundary that node 3 misses. Returns whether all nodes finalize after the return of node 3.
+fn settles_boundary_after_handover(is_restarted: bool) -> bool {
+    let mut cluster = start_small_cluster();
+    let previous_key = std::mem::replace(&mut cluster.nodes[1].key, SecretKey::derive_insecure("handover", 0));
+    cluster.nodes[1].disk.previous_key = Some(previous_key.clone());
+    cluster.restart_node(1, None);
+    cluster.nodes[1].votes_per_step = 9;
+    let epoch = cluster.get_status(0).signing.epoch;
+    cluster.wait_until(20, |cluster| cluster.get_status(1).signing.is_signing);
+    cluster.nodes[3].side = 1;
+    run_epochs(&mut cluster, 1);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 12);
+    cluster.run_seconds(12.0);
+    let status = cluster.get_status(0);
+    assert_eq!(cluster.nodes[0].engine.pool().checkpoint().table.find_index(&previous_key.public_key()), None);
+    assert!(status.final_height < (epoch + 1) * 40 && !status.is_hash_rate_low, "{status:?}");
+    cluster.nodes[3].side = 0;
+    cluster.nodes[3].disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    cluster.nodes[3].disk.certificate = None;
+    cluster.restart_node(3, None);
+    if is_restarted {
+        cluster.nodes[0].disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+        cluster.restart_node(0, None);
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 9);
+    cluster.run_seconds(25.0);
+    (0..4).all(|index| is_finalizing(&mut cluster, index))
+}
+
+#[test]
+fn a_signer_that_has_replaced_its_key_still_settles_a_boundary_with_too_few_commits() {
+    assert!(settles_boundary_after_handover(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_that_starts_from_a_later_snapshot_counts_a_replaced_key_for_such_a_boundary() {
+    assert!(settles_boundary_after_handover(true), "known issue: epoch proofs lack the handovers");
+}
