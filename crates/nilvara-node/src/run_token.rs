@@ -107,4 +107,12 @@ mod tests {
         token.close();
         assert!(!open_token(&memory).is_unconfirmed(), "after a clean stop and a reboot");
     }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_node_serves_its_outcomes_at_once_after_a_power_loss() {
+        let [log, memory, new_memory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [_, token] = [memory, new_memory].map(|memory| RunToken::open(log.path(), memory.path()).unwrap());
+        assert!(!token.is_unconfirmed(), "known issue: the disk looks like one that could not store a conflict");
+    }
 }

@@ -300,3 +300,16 @@ fn an_incumbent_gains_no_weight_and_censors_only_briefly() {
         assert!(report.longest_censorship_seconds <= 10.0, "{attack:?}: {report:?}");
     }
 }
+
+/// Each late block of the attacker splits the prepares of its height, which then gets no commit.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_attacker_that_proposes_late_on_slow_links_stalls_for_at_most_15_seconds() {
+    for seed in 1..=24 {
+        let mut options = SimulationOptions { seed, ..create_honest_options(13, 150, &["10s delay 1700ms"]) };
+        (options.parameters.epoch_length, options.transfer_rate) = (3_600, 100);
+        options.attacker = Some(AttackerOptions::new(AttackKind::Withhold, 0.25));
+        let seconds = run_simulation(&options).unwrap().longest_stall_seconds;
+        assert!(seconds <= 15.0, "known issue: a stall of {seconds} s with seed {seed}");
+    }
+}

@@ -205,3 +205,18 @@ fn the_claim_of_a_peer_is_awaited_until_it_is_reached_or_refuted_or_overdue() {
     driver.run_until(2, |_| false);
     assert_eq!(driver.synchronizer.get_later_blocks(), LaterBlocks::default());
 }
+
+#[test]
+fn an_empty_node_replays_its_blocks_once_both_recoveries_of_their_epoch_are_confirmed() {
+    let mut recovered = build_history(40, None);
+    let [first, second] = [10, 20].map(|base_height| add_recovery(&mut recovered, base_height).confirmed_hashes);
+    let mut trust = RecoveryTrust { confirmed_hashes: first, ..RecoveryTrust::default() };
+    let peers = vec![create_honest_peer(&recovered)];
+    let mut driver = Driver::new(build_history(0, None), peers, |setup| setup.recovery_trust = trust.clone());
+    driver.run_until(20, |_| false);
+    assert_eq!(driver.unconfirmed_recoveries.first(), recovered.proofs[&40].recoveries.last());
+    assert_eq!(driver.history.get_stored_height(), 0, "one proof covers both bases");
+    trust.confirmed_hashes.extend(second);
+    driver.synchronizer.set_recovery_trust(&trust);
+    assert!(driver.run_until(60, |driver| driver.history.get_stored_height() == 40));
+}
