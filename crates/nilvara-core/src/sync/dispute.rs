@@ -1,4 +1,4 @@
-//! Decides which final blocks a node withholds beside a superseded history (section H).
+//! Decides which final blocks a node withholds beside a superseded or unconfirmed history (section H).
 //!
 //! A halt on fresh work ends the growth of a history, and with it the proof for the nodes that come later. So only its own
 //! progress shows a node that its history has not halted. Old keys cannot prevent that progress.
@@ -10,7 +10,7 @@ pub struct Dispute {
     final_height: Option<u64>,
     /// When `final_height` last advanced, if it has since the start.
     progress_time: Option<Duration>,
-    /// The lowest fork of the superseded histories that have been proven since then.
+    /// The lowest fork of such histories that have been proven since then.
     pub fork_height: Option<u64>,
 }
 

@@ -281,7 +281,7 @@ impl Synchronizer {
     }
 
     /// Takes the height that clients see. Returns the height from which the node must not report its blocks final, because a
-    /// superseded history forks there and its own has stalled.
+    /// superseded or unconfirmed history forks there and its own has stalled.
     pub fn poll_disputed_height(&mut self, final_height: u64) -> Option<u64> {
         let (now, stall_timeout) = (self.downloader.now, compute_stall_timeout(&self.setup.genesis.parameters));
         self.dispute.record_final_height(now, final_height);
@@ -385,6 +385,7 @@ impl Synchronizer {
         match self.judge_rival(&rival) {
             RivalVerdict::Binding => self.halt_node(rival),
             RivalVerdict::Unconfirmed => {
+                self.dispute.record_fork(rival.conflict.height);
                 let certificate = self.setup.recovery_trust.find_unconfirmed(&rival.recoveries).cloned();
                 self.downloader.effects.extend(certificate.map(|found| SyncEffect::UnconfirmedRecovery(found.into())));
             }

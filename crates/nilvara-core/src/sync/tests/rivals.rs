@@ -165,6 +165,8 @@ fn a_node_without_the_confirmation_stops_at_a_recovery_and_does_not_halt() {
         driver.run_until(10, |_| false);
         assert_eq!(driver.unconfirmed_recoveries.first(), recovered.proofs[&5].recoveries.first());
         assert_eq!((driver.conflicts.len(), driver.history.get_stored_height()), (0, own_height));
+        // The recovery has discarded the node's blocks above height 4.
+        assert_eq!(driver.synchronizer.poll_disputed_height(own_height), (own_height > 4).then_some(5));
     }
 }
 
