@@ -55,7 +55,7 @@ pub enum RecoveryRefusal {
     #[error(
         "the node knows no proposal {0} now; compare the proposal_hash of `recovery status` on all nodes, and repeat the \
          command if the node has just started; a node that has followed a rival recovery needs `recovery begin --abandon` \
-         with the hash of that, and then an empty data directory"
+         with the hash of that, and an empty data directory if it has committed a block since"
     )]
     UnknownProposal(Hash),
     #[error(

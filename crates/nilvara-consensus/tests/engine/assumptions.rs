@@ -1,5 +1,9 @@
 //! What no node can prevent. Each test violates an assumption of `docs/security.md`, and fails at the assertion that needs it.
 
+use std::time::Duration;
+
+use nilvara_consensus::VoteRequirement;
+
 use crate::{
     cluster::Cluster,
     finality::run_without_last_founder,
@@ -109,4 +113,22 @@ fn one_key_below_a_third_hides_no_final_block_of_the_same_epoch_from_a_restored_
     cluster.run_seconds(10.0);
     let is_signing = cluster.get_status(0).signing.is_signing;
     assert!(!(has_hidden_blocks && is_signing), "assumption: the honest reporter has under a third of the weight");
+}
+
+#[test]
+#[should_panic(expected = "assumption")]
+fn a_one_way_delay_that_predates_the_start_withholds_finality() {
+    let mut cluster = Cluster::new(7);
+    cluster.nodes[0].receive_delay = Duration::from_secs(3);
+    cluster.run_seconds(40.0);
+    assert_eq!(cluster.get_status(0).final_height, 0, "assumption: the delay looks like a wrong clock");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nodes_without_weight_or_with_over_a_tenth_wait_for_the_full_vote_bound() {
+    let mut cluster = Cluster::with_weights(&[0, 1, 1, 1, 1], create_parameters());
+    cluster.wait_until(20, |cluster| cluster.get_status(0).final_height > 0);
+    let requirements = [0, 1].map(|index| cluster.get_status(index).vote_requirement);
+    assert_eq!(requirements, [VoteRequirement::HiddenAttacker; 2], "known issue: only `max_risk` waits for it");
 }

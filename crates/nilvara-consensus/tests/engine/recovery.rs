@@ -737,3 +737,76 @@ fn an_abort_undoes_only_what_its_own_begin_has_abandoned() {
     cluster.run_command(0, RecoveryCommand::Abort).unwrap();
     assert_eq!(cluster.get_status(0).recovery.trust.abandoned_hashes, [first].into());
 }
+
+#[test]
+fn the_only_follower_of_a_confirmed_recovery_joins_its_replacement_without_a_halt() {
+    let mut cluster = start_cluster(5, 1_024);
+    cluster.lose_nodes([3, 4]);
+    let first_hash = cluster.begin_recovery(&[0, 1, 2]).compute_hash();
+    (0..2).for_each(|index| cluster.approve_proposal(index, first_hash, true).unwrap());
+    cluster.run_seconds(2.0);
+    cluster.nodes[2].side = 1;
+    cluster.approve_proposal(2, first_hash, true).unwrap();
+    cluster.run_seconds(12.0);
+    assert_eq!([0, 2].map(|index| cluster.get_status(index).recovery.recovery_count), [0, 1]);
+    (0..2).for_each(|index| cluster.run_command(index, build_begin_command(true, Vec::new())).unwrap());
+    cluster.run_seconds(4.0);
+    let second = cluster.recover_network(&[0, 1], 2);
+    cluster.nodes[2].side = 0;
+    cluster.connect_nodes();
+    cluster.run_seconds(4.0);
+    assert_eq!(cluster.get_status(2).conflict_height, None);
+    cluster.run_command(2, build_begin_command(false, vec![first_hash])).unwrap();
+    cluster.run_seconds(6.0);
+    cluster.approve_proposal(2, second.compute_hash(), true).unwrap();
+    cluster.expect_finality(&[0, 1, 2], 2);
+    let status = cluster.get_status(2).recovery;
+    assert_eq!((status.followed_proposals, status.is_reporting), (vec![second], false));
+    assert_eq!(status.trust.abandoned_hashes, [first_hash].into());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_nodes_of_one_side_recover_after_a_halt() {
+    let mut cluster = start_cluster(4, 1_024);
+    let certificate = cluster.forge_certificate(cluster.get_status(0).committed_height, Hash([1; 32]), Phase::Commit);
+    cluster.inject_message(0, ConsensusMessage::Certificate(certificate));
+    cluster.wait_until(10, |cluster| (0..4).all(|index| cluster.get_status(index).conflict_height.is_some()));
+    assert_eq!(cluster.run_command(0, BEGIN), Ok(()), "known issue: a halted node takes no part in a recovery");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_recovery_completes_beside_a_reporter_that_never_approves() {
+    let mut cluster = start_cluster(5, 1_024);
+    cluster.lose_nodes([3, 4]);
+    let hash = cluster.begin_recovery(&[0, 1, 2]).compute_hash();
+    (0..2).for_each(|index| cluster.approve_proposal(index, hash, true).unwrap());
+    cluster.run_seconds(60.0);
+    assert_eq!(cluster.get_status(0).recovery.recovery_count, 1, "known issue: the operators must exclude its key");
+}
+
+#[test]
+#[should_panic(expected = "assumption")]
+fn both_sides_of_a_partition_that_confirm_a_recovery_finalize_no_second_history() {
+    let mut cluster = start_cluster(4, 1_024);
+    (cluster.nodes[2].side, cluster.nodes[3].side) = (1, 1);
+    let proposals = [[0, 1], [2, 3]].map(|indexes| cluster.begin_recovery(&indexes));
+    (0..4).for_each(|index| cluster.approve_proposal(index, proposals[index / 2].compute_hash(), true).unwrap());
+    cluster.run_steps(8 * 20);
+    let is_finalizing = |index: usize| cluster.get_status(index).final_height > proposals[index / 2].base_height;
+    assert!(!is_finalizing(0) || !is_finalizing(2), "assumption: the other signers are lost, not cut off");
+}
+
+#[test]
+#[should_panic(expected = "assumption")]
+fn a_confirmed_recovery_from_backups_keeps_every_final_block() {
+    let mut cluster = start_cluster(4, 1_024);
+    let backups = [0, 1].map(|index| cluster.nodes[index].disk.clone());
+    cluster.run_seconds(8.0);
+    let final_height = cluster.get_status(0).final_height;
+    cluster.lose_nodes([2, 3]);
+    backups.into_iter().enumerate().for_each(|(index, backup)| cluster.restart_node(index, Some(backup)));
+    let base_height = cluster.begin_recovery(&[0, 1]).base_height;
+    assert!(base_height >= final_height, "assumption: a reporter has the last final block");
+}

@@ -141,6 +141,7 @@ impl Consensus {
         let base_height = followed.base_height;
         self.store_committed_blocks();
         self.recovery.record.followed.remove(&self.recovery.count);
+        self.recovery.record.lower_pledge(self.recovery.count);
         self.recovery.count -= 1;
         self.recovery.chain.pop();
         self.chain.pool.restore_checkpoint(base_height);

@@ -220,6 +220,13 @@ impl RecoveryRecord {
         }
     }
 
+    /// Moves a pledge without an approval to recovery `number`, which the node leaves. It then ends with the rival of that.
+    fn lower_pledge(&mut self, number: u32) {
+        if let Some(pledge) = self.pledge.as_mut().filter(|_| self.approvals.is_empty()) {
+            (self.number, pledge.is_binding) = (number, false);
+        }
+    }
+
     /// Ends everything that waits for a recovery up to number `count`.
     fn close_recoveries(&mut self, count: u32) {
         self.blocking.take_if(|certificate| certificate.proposal.number <= count);
