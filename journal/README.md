@@ -47,6 +47,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Building during the prepare quorum](early-payloads.md)
 - [Retargeting against false timestamps](retargeting.md)
 - [Evidence of other histories](rival-histories.md)
+- [Cases that no node can prevent](unpreventable-cases.md)
 - [Rollbacks, unstored conflicts and old keys](rollbacks.md)
 - [Signing without the vote margin](sign-without-margin.md)
 - [The signer bound in integers](signer-bound.md)

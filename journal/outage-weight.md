@@ -46,3 +46,34 @@ Rule W stays. The attacker can pause finality, and with control of the network h
 
 Recovery in place could replace that rule. But three empty disks among eight signers would then need every operator, and a region that is down plus 4% of restored disks too. The rule
 does not make `signer_risk` too low: R2 also demands over `1/3 + f`, and the attacker exceeds `f` with a probability of at most `signer_risk`. It only narrows the margin above the assumed share.
+
+## A frozen table, built and removed
+
+The last candidate against the halt keeps the previous table whenever the next one would have `f` of a third or more. It took three lines in `close_epoch`, and ran against the tests of the engine and the simulator.
+
+| Tests | Result |
+|---|---|
+| The expected failure for an outage | The attacker stays under a third |
+| 15 that need it above a third, or need a raised threshold | No longer reach their case |
+| 3 of the engine and 1 of the simulator | Fail for real: a lost key and an idle founder never leave the table, a new miner gains too little weight, and a restored node does not resume after an approved rate |
+
+With a window of 16,000 votes, the loss of one signer in five froze the table. A smaller margin does not help there: the expected share is 31%, and `δ` over 3 points even at 1e-9 (computed).
+An exception for tables whose keys have stopped mining is worthless, because the attacker can stop with its own. So the rule trades a halt that needs hours of partition and an attacker for frozen membership after every such departure, and it was removed.
+
+Ignoring commits below `1/3 + f` fails like the vacant weight: no boundary closes. Both goals together need committed blocks that a node can take back, across epochs, which the store does not allow.
+
+## Ending the halt
+
+Designed, not built: halted nodes could make a confirmed recovery, which supersedes the evidence. But the attacker divides the honest signers evenly, so one side has under a third. The other side must erase its disks and sync from halted nodes,
+whose evidence halts it midway. A halted engine adopts no blocks, and that is what keeps it from following the wrong side. `the_nodes_of_one_side_recover_after_a_halt` is expected to fail.
+
+## Closing the gap of rule C7
+
+In the [partition of a quarter](liveness-check.md#still-over-the-limits), the attacker ends each height between the leaders' timeout and the signers'. The two were made equal, at 24 s. Its share of the work, in one simulated run each:
+
+| It ends a height after | 22 s | 24 s | 26 s |
+|---|---|---|---|
+| Timeouts of 20 and 24 s | 39.9% | Not run | 39.9% |
+| Both 24 s | 27.8% | 32.6% | 39.9% |
+
+So the gap is not the cause. An attacker whose prepares the quorum needs only waits longer. The change was removed.

@@ -15,9 +15,9 @@ No run gave two histories or lost a final block unless an operator had made a fa
 | A restart kept a client's proof but lost its certificate, so the survivors stayed `syncing` and offered no proposal | Fixed. Sync passes the certificate to the engine again |
 | The proof of a boundary required the height of its certificate, above the boundary. Found by reading | Fixed |
 | Two epochs after a recovery, no node printed its hash, with which verifiers must compare | Fixed: `confirmed_recovery_hashes` |
-| An empty node after two recoveries kept showing the first, which was already confirmed. Its engine had stayed below that base, and sync waited for the second | Fixed: `status` shows what sync waits for. Seen once in the fault suite; 12 attempts did not reproduce it, so why the engine stayed there is unknown |
+| An empty node after two recoveries kept showing the first, which was already confirmed. Its engine had stayed below that base, and sync waited for the second | Fixed: `status` shows what sync waits for. Seen once in the fault suite; 12 attempts did not reproduce it. A test of sync now shows a cause: one proof covers both bases, so no block is stored until both are confirmed |
 | `check-history` judged a partition after a recovery by the founding weights | Fixed: only the blocks below the first recovery are judged |
-| A returned signer stayed `syncing` for 124 s after a restart, in 1 of 2 runs with epochs of 4 s | Open. The probable cause is a request budget that it had spent with under 1/1,000 of the weight. A unit test shows that rule; 24 further restarts of such signers did not reach it |
+| A returned signer stayed `syncing` for 124 s after a restart, in 1 of 2 runs with epochs of 4 s | The probable cause is a request budget that it had spent with under 1/1,000 of the weight, and kept after gaining more. That debt now shrinks, and [any signer can pay with a vote](bugs/histories-quick-restarts-exhaust-report-budget.md). 24 further restarts did not reproduce it |
 | `approve` of a recovery that the node followed over two epochs ago fails with "knows no proposal" | Fixed: the chain state keeps every hash |
 
 ## Recovery

@@ -117,6 +117,16 @@ The load fell 1.1 s behind its schedule, against at most 0.34 s in the other 23 
 The [switch rule](late-blocks.md) of `2755d758` is neither implicated nor excluded. It defers a better block by at most 5 s per round, but also changes which block a signer prepares. `9d47542` lacks it, and stalled for 15 to 26 s.
 The default run with a p99 of 30.9 s differs: it stalled for 17 s, no sample showed a suspension, and 321 of 367 awaited votes, probably for the vote bound.
 
+The simulator has since shown such stalls without any starvation: 13 nodes, 1.7 s added to each link, 12 seeds of 150 s.
+
+| Longest stall (s) | No attacker | `silent` | `withhold` | Without backoff | Without re-election |
+|---|---|---|---|---|---|
+| `certificate` | 4.3 | 7.6 | 20.2 | 20.2 | 32.7 |
+| Default | 6.8 | 12.8 | 23.1 | 23.1 | 36.4 |
+
+In the two runs that were read, the attacker led a height and released its block late. That height then got no commit, and took about 7 s instead of 3.7 s. So this is the known stall of an attacker that
+[wins draws in a row](liveness-check.md), and neither variant shortens it. Raising the delay above the bound for 4 s lengthened the longest stall of six seeds by at most 3.4 s. No run reached 42 s.
+
 ## The second table: `3f25f00`
 
 One run. **Its VMs differ from those of the first table below:** they lack AVX-512 IFMA, and steal time was only 2% at the median VM, 12% at the 90th percentile, and at most 39%.
