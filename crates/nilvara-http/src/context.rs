@@ -55,8 +55,8 @@ pub struct Context {
     pub body_bytes: Limit,
     pub decoded_bytes: Limit,
     response_bytes: Limit,
-    block_reader_permits: Semaphore,
-    archive_reader_permits: Semaphore,
+    /// For the log, and for the archive.
+    block_reader_permits: [Semaphore; 2],
     search_permits: Semaphore,
     pub lookup_ids: Limit,
     pub waiters: Limit,
@@ -80,8 +80,7 @@ impl Context {
             body_bytes: Limit::new(MAX_BUFFERED_BODY_BYTES, "bytes of request bodies"),
             decoded_bytes: Limit::new(MAX_DECODED_BYTES, "bytes of decoded transactions"),
             response_bytes: Limit::new(MAX_BUFFERED_RESPONSE_BYTES, "bytes of unsent responses"),
-            block_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
-            archive_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
+            block_reader_permits: [MAX_BLOCK_READER_COUNT; 2].map(Semaphore::new),
             search_permits: Semaphore::new(MAX_SEARCH_COUNT),
             lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),
             waiters: Limit::new(connection_count / 2, "waiting requests"),
@@ -105,11 +104,13 @@ impl Context {
 
     /// Limits the pages in memory. A page that starts at an archived `height` counts separately, because it may wait long.
     pub async fn acquire_reader_permits(&self, height: u64) -> impl Sized + use<'_> {
-        if height < self.backend.store().get_first_local_height() {
-            return (None, self.archive_reader_permits.acquire().await);
-        }
-        let client_permit = CONNECTION.get().client.block_reader_permits.clone().acquire_owned().await;
-        (Some(client_permit), self.block_reader_permits.acquire().await)
+        self.acquire_tier_permits(height < self.backend.store().get_first_local_height()).await
+    }
+
+    async fn acquire_tier_permits(&self, is_archived: bool) -> impl Sized + use<'_> {
+        let index = usize::from(is_archived);
+        let client_permit = CONNECTION.get().client.block_reader_permits[index].clone().acquire_owned().await;
+        (client_permit, self.block_reader_permits[index].acquire().await)
     }
 
     /// Limits the searches by reference and the large look-ups that keep their results in memory between two jobs.
@@ -249,5 +250,26 @@ impl Context {
         }
         let message = format!("this node does not store {subject}; its history starts at height {first_height}");
         HttpError::new(ErrorCode::HistoryUnavailable, message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::{limits::ClientTable, test_node::TestNode};
+
+    #[tokio::test]
+    async fn one_client_leaves_a_reader_of_the_log_and_one_of_the_archive() {
+        let node = TestNode::start();
+        let (context, mut clients, mut permits) = (node.create_context(), ClientTable::default(), Vec::new());
+        let connections = [1, 1, 1, 1, 2].map(|host| clients.add_connection([192, 0, 2, host].into()));
+        for is_archived in [false, true] {
+            let acquire_permits = || context.acquire_tier_permits(is_archived).now_or_never();
+            let results = connections.clone().map(|connection| CONNECTION.sync_scope(connection, acquire_permits));
+            assert_eq!(results.each_ref().map(Option::is_some), [true, true, true, false, true]);
+            permits.extend(results);
+        }
     }
 }

@@ -46,7 +46,8 @@ pub struct Client {
     pub address: IpAddr,
     /// By [`Pool`](crate::context::Pool).
     pub job_permits: [Semaphore; 3],
-    pub block_reader_permits: Arc<Semaphore>,
+    /// For the log, and for the archive.
+    pub block_reader_permits: [Arc<Semaphore>; 2],
     pub search_permits: Arc<Semaphore>,
     /// In the unit of [`compute_backlog_charge`](crate::compute_backlog_charge).
     pub submission_permits: Arc<Semaphore>,
@@ -83,7 +84,7 @@ impl ClientTable {
             let client = Arc::new(Client {
                 address,
                 job_permits: MAX_CLIENT_JOB_COUNTS.map(Semaphore::new),
-                block_reader_permits: Semaphore::new(MAX_CLIENT_BLOCK_READER_COUNT).into(),
+                block_reader_permits: [MAX_CLIENT_BLOCK_READER_COUNT; 2].map(|count| Semaphore::new(count).into()),
                 search_permits: Semaphore::new(MAX_CLIENT_SEARCH_COUNT).into(),
                 submission_permits: Semaphore::new(MAX_CLIENT_SUBMISSION_BYTES).into(),
                 search_refill_time: Instant::now().into(),
