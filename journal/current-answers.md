@@ -27,4 +27,4 @@ An answer can still be outdated if all of a client's nodes lag by more than a ro
 ## Halts
 
 Letting the hedged request finish would not have been enough: `connect` passes over a slow node with a request whose answer shows no halt. So each node that is passed over gets a status request of its own.
-Waiting for it before every outcome would add to each failover, which [hedging](client-failover.md) had shortened. Only a node that has never answered the client is awaited, for 2 s. A halted node that answers later is like one that is down, until its answer arrives.
+Waiting for it before every outcome would add to each failover, which [hedging](client-failover.md) had shortened. Only a node without a recent answer is awaited, for 2 s. That now covers [every listed node](bugs/invoices-listed-halted-node-is-ignored.md). A halted node that answers later is like one that is down, until its answer arrives.

@@ -29,13 +29,15 @@ A client looks the row up again before any later signature, because the lock cov
 A run takes the lock exclusively with one row. The others follow with a shared lock, but only while the last row of that reference was paid by this run. Any other run must take the lock before it pays, which rejects
 the pending followers, and their run then searches again. So files that share a paid row exclude each other too, and 600 rows of `FX settlement` still take two rounds.
 
+We first let a long-lived row see shared locks only inside the window, to save a retention, and [it paid twice](bugs/library-draft-without-lock-pays-twice.md).
+
 A draft cannot wait. The ledger compares a batch with the state before it, so a draft puts up to 256 rows of one lock into one batch.
 
 ## Rows of `1e56fed8`
 
 Their secondary id is a hash of the invoice, the amount and an ordinal, from which the ledger cannot derive the lock. Before version 5, `pay` therefore uses exactly those ids.
 From version 5 on, every such id conflicts with every exclusive lock of its account, and the loser searches again. Runs of the two releases thus alternate, and pay the fees of their rejected rows.
-Long-lived drafts are exempt, since any unrelated run would end them. So are shared locks, since a gateway cannot retry.
+Long-lived drafts are exempt, since any unrelated run would end them, so a signer refuses one without locks. So are shared locks, since a gateway cannot retry.
 
 ## Cost
 

@@ -6,8 +6,8 @@
 
 **Cause.** Reads of accounts and histories did not await [the first probe](../current-answers.md#halts). A second node is never asked while the first answers.
 
-**Fix.** Those reads await it. The second case is unchanged: the rule covers the nodes that a client has asked, and the manual's new sentence had claimed all listed ones. Awaiting each would delay every command by 2 s while any listed node is silent.
+**Fix.** Those reads await it. While a client is in use, it also probes each other node once a second. An outcome awaits a probe only if that node has no answer from the last 5 s, and its previous probe has not failed.
 
-**Test.** `halt_of_a_slow_node_withholds_outcomes_until_that_node_has_recovered`.
+**Cost.** One status request per second and further node. A new or idle client waits up to 2 s, once, for a silent node. A new payment hides that wait.
 
-- **Cost.** Reads wait up to 2 s for a silent first node.
+**Test.** `halt_of_a_slow_node_withholds_outcomes_until_that_node_has_recovered`, `halt_of_a_later_node_withholds_every_kind_of_outcome`, `test_halt_of_a_later_node_withholds_outcomes`.

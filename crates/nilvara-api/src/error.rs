@@ -16,8 +16,6 @@ pub enum ErrorCode {
     InvalidTransaction,
     /// The sender's native balance does not cover the fee, or the reserve for the transaction's bytes or new lane.
     UnfundedFee,
-    /// The transaction would open a lane, and the ledger has reached its capacity for lanes.
-    StateFull,
     /// The signatures are valid, but their keys do not satisfy the sender's signing policy.
     UnauthorizedSigner,
     /// The node holds too many pending transactions with this sequence number. Any of them may still become final.
@@ -60,7 +58,7 @@ impl ErrorCode {
             | Self::OutdatedFee
             | Self::InvalidSettlementSet
             | Self::UnauthorizedSigner => 400,
-            Self::UnfundedFee | Self::StateFull => 402,
+            Self::UnfundedFee => 402,
             Self::ForbiddenHost => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,

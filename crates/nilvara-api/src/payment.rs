@@ -98,7 +98,8 @@ pub struct PaymentStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub posted_amount: Option<Amount>,
-    /// Present for the resolution of a trade: the transaction that has queued it, which is the acceptance of one offer.
+    /// Present for the resolution of an instruction: the transaction that has queued it, which for a trade is the acceptance of
+    /// one offer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub queuing_id: Option<TransactionId>,
@@ -109,6 +110,10 @@ pub struct PaymentStatus {
     /// Present for the cancellation of an id whose previous outcome is `rejected` or `expired`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub follows_rejection: bool,
+    /// Present if the id's latest outcome is the rejection or expiry of a last attempt, such as a gateway's. Its signer has reported
+    /// that as permanent, so sign nothing but a cancellation. The status is that outcome, or `pending`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_closed: bool,
     /// Present for a settlement or a cancellation if the node's index has every later block, so that an absent `reuse_height`
     /// shows that the id is unique.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use nilvara_api::{Account, MAX_BATCH_LENGTH, PaymentState};
 use nilvara_client::{AccountKey, Client, PaymentOptions, WaitOptions, Wallet};
 use nilvara_types::{
-    Action, Asset, Batch, MAX_OPERATIONS, Payment, PaymentId, PaymentLock, PublicKey, Retention, get_retained_id,
+    Action, Asset, Batch, MAX_OPERATIONS, Payment, PaymentId, PaymentLock, PublicKey, Retention, list_conflicting_ids,
 };
 
 use crate::{FileDraft, PaymentFile, PaymentRow, RowErrors, RowStatus};
@@ -21,7 +21,8 @@ impl PaymentFile {
     pub(crate) fn list_unpaid_ids(&self) -> impl Iterator<Item = PaymentId> {
         let mut secondary_ids = HashSet::default();
         self.list_rows(RowStatus::Unpaid).flat_map(move |row| {
-            std::iter::once(row.id).chain(row.secondary_id.map(get_retained_id).filter(|&id| secondary_ids.insert(id)))
+            let ids = row.secondary_id.into_iter().flat_map(list_conflicting_ids);
+            std::iter::once(row.id).chain(Vec::from_iter(ids.filter(|&id| secondary_ids.insert(id))))
         })
     }
 

@@ -18,7 +18,9 @@ impl FileDraft {
         let open_rows = file.look_up_ids(client, &sender, options, false).await?;
         let has_lock =
             self.list_payments().any(|payment| payment.secondary_id.and_then(PaymentLock::from_secondary_id).is_some());
-        let exclusion = if has_lock { Exclusion::BatchLocks } else { Exclusion::Ordinals };
+        // The ledger keeps the ids of an earlier release apart from locks, except in a long-lived batch.
+        let exclusion =
+            if has_lock || self.get_first_batch()?.is_long_lived { Exclusion::BatchLocks } else { Exclusion::Ordinals };
         let reconciliation = file.look_up_references(client, &sender, options, exclusion, open_rows).await?;
         let mut errors = reconciliation.errors;
         for (row, payment) in file.rows.iter().zip(self.list_payments()) {

@@ -121,6 +121,9 @@ impl FileDraft {
                 "the draft has an invalid signature, so it has changed since it was signed"
             );
         }
+        let transfers = self.list_payments().filter(|payment| matches!(payment.action, Action::Transfer(_)));
+        let deadlines = HashSet::from_iter(transfers.map(|payment| payment.deadline_ms));
+        ensure!(deadlines.len() <= 1, DraftError::Edited("its rows differ in their deadline"));
         self.check_secondary_ids()?;
         Ok(signers)
     }

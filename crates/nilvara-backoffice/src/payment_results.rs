@@ -25,7 +25,7 @@ pub enum RowStatus {
     AlreadyPaid,
     /// This run's attempt has failed. The next run makes another.
     Rejected,
-    /// The id is cancelled, and never settles. A run of a pain.001 cancels its rejected rows, which keep their reason.
+    /// The id is cancelled, or a gateway has reported its rejection, so it never settles. A run of a pain.001 cancels its rejected rows, which keep their reason.
     Cancelled,
 }
 

@@ -181,7 +181,7 @@ impl PaymentFile {
             let row = &mut self.rows[index];
             let Matches { all, foreign, lossy } = &results[query_indexes[&row.keyless_id].1];
             let result = if status.status == PaymentState::Final {
-                row.record_respelled_payment(&status, all)
+                row.record_respelled_payment(&status, all, from_height > 1)
             } else if status.status == PaymentState::Queued {
                 Err("its id is queued with other content or another date; restore the row, or cancel that payment and use a new key".into())
             } else if let Err(cause) = queued.check_row(row) {
@@ -292,6 +292,7 @@ impl PaymentRow {
             PaymentState::Final if has_action(false) || has_action(true) => RowStatus::AlreadyPaid,
             PaymentState::Queued if status.reason.is_none() && has_action(true) => RowStatus::Queued,
             PaymentState::Cancelled => RowStatus::Cancelled,
+            PaymentState::Rejected | PaymentState::Expired if status.is_closed => RowStatus::Cancelled,
             _ => return false,
         };
         self.result = RowResult::new(row_status, status.transaction_id, status.position, status.risk.as_ref());
@@ -300,12 +301,21 @@ impl PaymentRow {
     }
 
     /// The row's id has settled with other content, which may differ only in the spelling of the reference.
-    fn record_respelled_payment(&mut self, status: &PaymentStatus, matches: &[ReferenceMatch]) -> Result<(), String> {
+    fn record_respelled_payment(
+        &mut self,
+        status: &PaymentStatus,
+        matches: &[ReferenceMatch],
+        has_from_height: bool,
+    ) -> Result<(), String> {
         let is_row = |transfer: &ReferenceMatch| {
             Some(transfer.transaction_id) == status.transaction_id
                 && transfer.payment_id.is_none_or(|id| id == self.id)
                 && transfer.amount == self.transfer.amount
         };
+        if matches.is_empty() && !self.has_key && !has_from_height {
+            let source = status.transaction_id.map(|id| format!(", in transaction {id}")).unwrap_or_default();
+            return Err(format!("its id belongs to a different payment{source}; give the row an idempotency_key"));
+        }
         if matches.is_empty() && !self.has_key {
             return Err(
                 "this row was paid below from_height, with another amount or spelling; restore or remove it".into()

@@ -240,7 +240,11 @@ impl Client {
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
         let query = &query;
-        self.call_any_node(|node| async move { node.get_history(address, query.clone()).await }).await
+        let page = self.call_any_node(|node| async move { node.get_history(address, query.clone()).await }).await?;
+        if let Some(event) = page.events.last() {
+            self.check_halts(event.position.height).await?;
+        }
+        Ok(page)
     }
 
     /// Returns the last final height before `timestamp_ms`, from the node with the highest final height.

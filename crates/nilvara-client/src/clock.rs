@@ -23,3 +23,12 @@ pub(crate) fn measure_clock_offset_ms(list: &PaymentList, max_age: Duration) -> 
         offset_ms
     })
 }
+
+/// Returns the ledger time of a block that would be proposed now. That of `list` is a round of finality earlier. While finality
+/// advances, an age above `max_age` shows that the node's clock is wrong.
+pub(crate) fn estimate_time_ms(list: &PaymentList, max_age: Duration) -> u64 {
+    let local_age = Duration::from_millis(get_clock_ms().saturating_sub(list.ledger_time_ms));
+    let age = list.age_seconds.map_or(local_age, |seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default());
+    let is_plausible = age <= max_age || list.withheld_reason.is_some();
+    crate::add_duration(list.ledger_time_ms, if is_plausible { age } else { Duration::ZERO })
+}

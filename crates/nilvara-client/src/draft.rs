@@ -94,6 +94,10 @@ pub enum DraftError {
     OutdatedPolicy,
     #[error("the policy change lacks the deadline and the checked height of block version 5; prepare a new draft")]
     OutdatedFormat,
+    #[error(
+        "the draft lacks the lock that keeps a row of `nilvara pay` from paying its invoice too; prepare a new draft"
+    )]
+    MissingLock,
     #[error("the draft has a deadline, which the ledger ignores before block version 5; prepare a new draft")]
     UnenforcedDeadline,
     #[error("an earlier release has prepared this offer; prepare it again")]

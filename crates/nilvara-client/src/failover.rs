@@ -56,6 +56,7 @@ impl Failover {
 
     /// Returns the node for the next round, and whether it differs from that of the previous one.
     pub async fn select_node(&mut self) -> Result<(NodeClient, bool), RequestError> {
+        self.client.probe_other_nodes();
         let index = self.client.get_current_index();
         let previous_index = self.node_index.replace(index);
         Ok((self.confirm_node(index).await?, previous_index.is_some_and(|previous_index| previous_index != index)))

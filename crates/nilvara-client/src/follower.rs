@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream::BoxStream};
-use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status};
+use futures::{StreamExt, TryFutureExt, stream::BoxStream};
+use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status, TransferView};
 use nilvara_types::PublicKey;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -16,6 +16,8 @@ const REFUSAL_DURATION: Duration = Duration::from_secs(10);
 /// Each final block brings a message. The timeout doubles until one arrives, so that slow blocks cause few reconnections.
 const MIN_MESSAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
+type EventStream = BoxStream<'static, Result<StreamMessage, RequestError>>;
+
 /// Yields each matching event once, in the order of the final history.
 pub struct EventFollower {
     client: Client,
@@ -27,7 +29,7 @@ pub struct EventFollower {
     deadline: Option<Instant>,
     /// Of consecutive permanent refusals. It outlasts a cancelled call.
     refusal_count: usize,
-    stream: Option<BoxStream<'static, Result<StreamMessage, RequestError>>>,
+    stream: Option<EventStream>,
 }
 
 impl Client {
@@ -89,13 +91,17 @@ impl EventFollower {
     /// Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
         loop {
-            if let StreamMessage::Outcome(event) = self.receive_message().await? {
+            if let StreamMessage::Outcome(mut event) = self.receive_message().await? {
+                let is_followed = |address: &PublicKey| self.accounts.is_empty() || self.accounts.contains(address);
+                let is_party = |leg: &TransferView| is_followed(&leg.sender) || is_followed(&leg.recipient);
+                event.instructions.retain(|instruction| instruction.legs.iter().any(is_party));
                 return Ok(*event);
             }
         }
     }
 
-    /// Like [`Self::receive_event`], but also returns the progress after each block.
+    /// Like [`Self::receive_event`], but also returns the progress after each block, and the instructions whose fee a followed
+    /// account has only paid.
     pub async fn receive_message(&mut self) -> Result<StreamMessage, RequestError> {
         let attempt_count = REFUSAL_DURATION.min(self.client.failover_timeout).div_duration_f64(RECONNECT_DELAY);
         let max_refusal_count = self.client.count_nodes().max(attempt_count as usize);
@@ -132,19 +138,26 @@ impl EventFollower {
                 Ok(_) => self.refusal_count = 0,
                 Err(_) => (self.refusal_count, self.message_timeout) = (0, self.message_timeout * 2),
             }
-            (self.node_index, self.stream) = ((self.node_index + 1) % self.client.count_nodes(), None);
-            sleep(RECONNECT_DELAY).await;
+            self.node_index = (self.node_index + 1) % self.client.count_nodes();
+            self.stream = Some(self.open_stream(RECONNECT_DELAY));
+            self.deadline =
+                Some(Instant::now() + RECONNECT_DELAY + self.message_timeout.min(self.client.failover_timeout));
         }
     }
 
-    async fn read_stream(&mut self) -> Result<Option<StreamMessage>, RequestError> {
-        let stream = match &mut self.stream {
-            Some(stream) => stream,
-            empty => {
-                let query = EventsQuery { account: self.accounts.clone(), cursor: Some(self.cursor) };
-                empty.insert(self.client.get_node(self.node_index).await?.stream_events(&query).await?)
-            }
+    /// The stream includes the request that opens it, so that a cancelled call does not restart that.
+    fn open_stream(&self, delay: Duration) -> EventStream {
+        let (client, node_index) = (self.client.clone(), self.node_index);
+        let query = EventsQuery { account: self.accounts.clone(), cursor: Some(self.cursor) };
+        let opening = async move {
+            sleep(delay).await;
+            client.get_node(node_index).await?.stream_events(&query).await
         };
-        stream.next().await.transpose()
+        opening.try_flatten_stream().boxed()
+    }
+
+    async fn read_stream(&mut self) -> Result<Option<StreamMessage>, RequestError> {
+        let stream = self.stream.take().unwrap_or_else(|| self.open_stream(Duration::ZERO));
+        self.stream.insert(stream).next().await.transpose()
     }
 }

@@ -196,16 +196,24 @@ impl Client {
     }
 
     /// Fails if a node has reported a halt that withdraws `height`, until that node reports otherwise. Call this before reporting
-    /// an outcome at `height`. Waits up to 2 s for a node that the client has passed over before its first answer.
+    /// an outcome at `height`. Waits up to 2 s for a node without a recent answer, unless its last probe has failed.
     pub async fn check_halts(&self, height: u64) -> Result<(), RequestError> {
-        while self.list_nodes().any(|node| node.observations.is_awaiting_first_probe()) {
+        self.probe_other_nodes();
+        while self.list_nodes().any(|node| node.observations.is_awaiting_probe()) {
             sleep(CONFIRMATION_POLL_INTERVAL / 10).await;
         }
         self.check_known_halts(height)
     }
 
+    /// Asks each node that has no recent answer for its status. The current node shows its halt in the call's own requests.
+    pub(crate) fn probe_other_nodes(&self) {
+        let nodes = self.list_nodes().enumerate().filter(|(index, _)| *index != self.get_current_index());
+        nodes.filter(|(_, node)| node.observations.is_probe_due()).for_each(|(_, node)| node.start_probe());
+    }
+
     /// Like [`Self::check_halts`], without waiting.
     pub fn check_known_halts(&self, height: u64) -> Result<(), RequestError> {
+        self.probe_other_nodes();
         let is_affected = |node: &&NodeClient| node.observations.get_conflict_height().is_some_and(|low| low <= height);
         let Some(node) = self.list_nodes().find(is_affected) else { return Ok(()) };
         node.start_probe();

@@ -6,15 +6,16 @@ use futures::{StreamExt, stream};
 use nilvara_api::{ActionKind, MAX_BATCH_LENGTH, PaymentLookupRequest, PaymentState, PaymentStatus, Reason, list_legs};
 use nilvara_types::{
     Action, ApprovalList, Asset, Batch, Decision, MAX_OPERATIONS, MAX_RETENTION_SECONDS, PAYMENT_WINDOW_HEIGHTS,
-    Payment, PaymentId, PublicKey, Retention, Transaction, get_retained_id,
+    Payment, PaymentId, PublicKey, Retention, Transaction, list_conflicting_ids,
 };
 use tokio::time::Instant;
 
 use crate::{
     Client, DecisionError, DecisionTarget, Draft, DraftBody, DraftError, DraftKind, Error, HeightAnswer, NodeClient,
     PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, PaymentResult, PaymentStream, RequestError,
-    SettlementFailure, WaitOptions, Wallet, add_duration, get_clock_ms, lookup::check_completeness,
-    paid_rows::compute_invoice_ids, payment_group::Group, payment_queue::create_entries, signer::create_batch,
+    SettlementFailure, WaitOptions, Wallet, add_duration, clock::estimate_time_ms, get_clock_ms,
+    lookup::check_completeness, paid_rows::compute_invoice_ids, payment_group::Group, payment_queue::create_entries,
+    signer::create_batch,
 };
 
 /// Each has one connection.
@@ -87,9 +88,9 @@ impl Client {
         }
         client.check_unpaid_row(&sender, id, &action).await?;
         let (taker, start_ms) = (action.find_trade().map(|trade| trade.taker), get_not_before_ms(&action));
-        let deadline_ms = validity.map(|validity| add_duration(list.ledger_time_ms.max(start_ms), validity));
-        let acceptance_deadline_ms =
-            acceptance_period.map(|period| add_duration(list.ledger_time_ms, period)).min(deadline_ms);
+        let time_ms = estimate_time_ms(&list, self.get_confirmation_timeout());
+        let deadline_ms = validity.map(|validity| add_duration(time_ms.max(start_ms), validity));
+        let acceptance_deadline_ms = acceptance_period.map(|period| add_duration(time_ms, period)).min(deadline_ms);
         let mut payment = Payment { acceptance_deadline_ms, ..Payment::new(id, deadline_ms, action) };
         payment.secondary_id = compute_invoice_ids(&payment).filter(|_| list.has_locks()).map(|ids| ids.1);
         let batch = create_batch(sender, taker, checked_height, vec![payment]);
@@ -116,7 +117,8 @@ impl Client {
         entries.try_for_each(|(status, payment)| check_open(status, &payment.action))?;
         match (batch.payments.as_slice(), statuses.as_slice()) {
             ([payment], [status]) if status.status != PaymentState::Final => {
-                self.check_unpaid_row(&batch.sender, payment.id, &payment.action).await
+                let needs_lock = self.check_unpaid_row(&batch.sender, payment.id, &payment.action).await?;
+                if needs_lock && payment.secondary_id.is_none() { Err(DraftError::MissingLock.into()) } else { Ok(()) }
             }
             _ => Ok(()),
         }
@@ -231,6 +233,9 @@ fn check_open(status: &PaymentStatus, action: &Action) -> Result<(), Error> {
         PaymentState::Final | PaymentState::Cancelled | PaymentState::Queued => {
             Err(Error::ClosedPayment(status.payment_id, status.status))
         }
+        _ if status.is_closed && *action != Action::Cancel => {
+            Err(Error::ClosedPayment(status.payment_id, PaymentState::Rejected))
+        }
         _ => Ok(()),
     }
 }
@@ -252,9 +257,12 @@ impl Wallet {
         if !self.client.needs_retention(validity) {
             return Ok(());
         }
-        let duration_seconds = validity.as_millis().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
-        let payments = Vec::from_iter(batch.0.payments[0].list_ids().map(|id| {
-            let retention = Retention { account: batch.0.sender, id: get_retained_id(id), duration_seconds };
+        // The ledger time of the retention's block can precede the preparation. A further day would raise the fee.
+        let seconds = validity.as_millis().div_ceil(1_000);
+        let padded_seconds = seconds + u128::from(self.client.get_confirmation_timeout().as_secs());
+        let duration_seconds = padded_seconds.min(seconds.next_multiple_of(86_400)).try_into().unwrap_or(u32::MAX);
+        let payments = Vec::from_iter(batch.0.payments[0].list_ids().flat_map(list_conflicting_ids).map(|id| {
+            let retention = Retention { account: batch.0.sender, id, duration_seconds };
             Payment::new(PaymentId(rand::random()), None, Action::Retain(retention))
         }));
         payments[0].action.check_format()?;

@@ -117,10 +117,9 @@ impl NodeClient {
     pub(crate) fn start_probe(&self) {
         if self.observations.try_start_probe() {
             let node = self.clone().with_request_timeout(DEFAULT_REQUEST_TIMEOUT);
-            tokio::spawn(async move {
-                let _ = node.get_status().await;
-                node.observations.finish_probe();
-            });
+            // The runtime can drop the task.
+            let node = scopeguard::guard(node, |node| node.observations.finish_probe());
+            tokio::spawn(async move { drop(node.get_status().await) });
         }
     }
 

@@ -11,8 +11,10 @@ use tokio::time::Instant;
 
 /// The shortest time between the starts of two probes of one node.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long an outcome waits for the first probe of a node. A new payment takes about as long to become final.
-const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an outcome waits for the probe of a node. A new payment takes about as long to become final.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// No outcome waits for a node that has answered within this time, so a busy client loses no time when a node fails.
+const RECENT_ANSWER_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Observations {
@@ -21,6 +23,8 @@ pub(crate) struct Observations {
     halt: Mutex<Option<(u64, Instant)>>,
     /// When the last response of the node itself arrived, as opposed to one of its proxy.
     response_time: Mutex<Option<Instant>>,
+    /// When the last status or look-up arrived, which would have shown a halt.
+    answer_time: Mutex<Option<Instant>>,
     probe: Mutex<Option<Probe>>,
 }
 
@@ -29,14 +33,15 @@ pub(crate) struct Observations {
 struct Probe {
     start_time: Instant,
     is_running: bool,
-    /// Whether no status or look-up of the node had arrived before, and no earlier probe had failed.
-    is_first: bool,
+    /// Whether the node had no recent answer, and had answered since the previous probe.
+    is_awaited: bool,
 }
 
 impl Observations {
     /// Records the answer to a request that was sent at `start_time`. An earlier request cannot end a halt.
     pub fn record_answer(&self, start_time: Instant, final_height: u64, withheld_reason: Option<Reason>) {
         self.final_height.fetch_max(final_height, Ordering::Relaxed);
+        *self.answer_time.lock() = Some(Instant::now());
         match withheld_reason {
             Some(Reason::Halted) => self.record_halt(None),
             // A restarted node states its halt only once it has caught up.
@@ -66,14 +71,20 @@ impl Observations {
         self.halt.lock().map(|(height, _)| height)
     }
 
+    pub fn is_probe_due(&self) -> bool {
+        self.answer_time.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
+    }
+
     /// Returns whether the caller is to send a probe, and then call [`Self::finish_probe`].
     pub fn try_start_probe(&self) -> bool {
         let mut probe = self.probe.lock();
         let may_start =
             probe.as_ref().is_none_or(|probe| !probe.is_running && probe.start_time.elapsed() >= PROBE_INTERVAL);
         if may_start {
-            let is_first = probe.is_none() && self.get_final_height() == 0;
-            *probe = Some(Probe { start_time: Instant::now(), is_running: true, is_first });
+            let answer_time = *self.answer_time.lock();
+            let is_awaited = answer_time.is_none_or(|time| time.elapsed() > RECENT_ANSWER_DURATION)
+                && probe.as_ref().is_none_or(|probe| answer_time >= Some(probe.start_time));
+            *probe = Some(Probe { start_time: Instant::now(), is_running: true, is_awaited });
         }
         may_start
     }
@@ -82,9 +93,9 @@ impl Observations {
         self.probe.lock().iter_mut().for_each(|probe| probe.is_running = false);
     }
 
-    pub fn is_awaiting_first_probe(&self) -> bool {
+    pub fn is_awaiting_probe(&self) -> bool {
         let is_awaited =
-            |probe: &Probe| probe.is_first && probe.is_running && probe.start_time.elapsed() < FIRST_PROBE_TIMEOUT;
+            |probe: &Probe| probe.is_awaited && probe.is_running && probe.start_time.elapsed() < PROBE_TIMEOUT;
         self.probe.lock().as_ref().is_some_and(is_awaited)
     }
 }

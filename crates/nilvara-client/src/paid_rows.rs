@@ -68,13 +68,18 @@ pub fn list_retired_lanes(transfer: &Transfer, key_id: Option<PaymentId>) -> imp
     reference_prefixes.into_iter().chain(key_prefix).map(select_lane)
 }
 
+pub(crate) fn find_transfer(action: &Action) -> Option<&Transfer> {
+    match (action, action.find_instruction().map(|instruction| &instruction.terms)) {
+        (Action::Transfer(transfer), _) | (_, Some(Terms::Transfer(transfer) | Terms::Hold(transfer))) => {
+            Some(transfer)
+        }
+        _ => None,
+    }
+}
+
 /// Returns the transfer of `action`, if a row can be the same payment.
 pub(crate) fn find_invoice_transfer(action: &Action) -> Option<&Transfer> {
-    let transfer = match (action, action.find_instruction().map(|instruction| &instruction.terms)) {
-        (Action::Transfer(transfer), _) | (_, Some(Terms::Transfer(transfer) | Terms::Hold(transfer))) => transfer,
-        _ => return None,
-    };
-    (!transfer.reference.is_empty()).then_some(transfer)
+    find_transfer(action).filter(|transfer| !transfer.reference.is_empty())
 }
 
 pub(crate) enum RowState {
@@ -160,18 +165,21 @@ impl LegacyRows {
 
 impl Client {
     /// Fails with [`PaymentFailure::PaidRow`] if a row has paid the invoice of the draft's payment `id`. Waits for a pending row.
+    /// Returns whether the payment needs the invoice's lock.
     pub(crate) async fn check_unpaid_row(
         &self,
         sender: &PublicKey,
         id: PaymentId,
         action: &Action,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let Some(transfer) = find_invoice_transfer(action).filter(|transfer| compute_row_id(transfer) != id) else {
-            return Ok(());
+            return Ok(false);
         };
         let deadline = Instant::now() + self.get_confirmation_timeout();
+        let mut has_locks;
         let paying_id = loop {
             let list = self.look_up_payments(sender, &[compute_row_id(transfer)], None).await?;
+            has_locks = list.has_locks();
             let find_legacy_row = async |node: NodeClient| {
                 let (rows, height) = (LegacyRows::default(), list.checked_height);
                 rows.find_rows((self, &node), sender, &[transfer], height, self.from_height).await
@@ -184,7 +192,7 @@ impl Client {
                 (RowState::Undecided, None) => sleep(CONFIRMATION_POLL_INTERVAL).await,
             }
         };
-        let Some(cause) = paying_id.map(PaymentFailure::PaidRow) else { return Ok(()) };
+        let Some(cause) = paying_id.map(PaymentFailure::PaidRow) else { return Ok(has_locks) };
         Err(PaymentError { payment_id: id, cause, last_status: None }.into())
     }
 }

@@ -499,7 +499,6 @@ impl Group {
     }
 
     fn select_step(&self, entry: &Entry, status: &PaymentStatus, list: &PaymentList) -> Step {
-        let is_own = |&index: &usize| Some(*self.attempts[index].transaction.id()) == status.transaction_id;
         // An earlier attempt's outcome says nothing about the last one.
         let is_superseded = status
             .position
@@ -513,8 +512,11 @@ impl Group {
                 .position
                 .zip(self.find_awaited_height(entry))
                 .is_some_and(|(position, height)| position.height > height);
-        let is_own = entry.attempt_indexes.iter().any(is_own)
-            || (may_be_resolution && (entry.has_queued || entry.queued_height.is_none()));
+        let has_signed = |id| entry.attempt_indexes.iter().any(|&index| *self.attempts[index].transaction.id() == id);
+        // A node of an earlier release omits `queuing_id`.
+        let has_queued = status.queuing_id.map_or(entry.has_queued || entry.queued_height.is_none(), has_signed);
+        let is_own = status.transaction_id.is_some_and(has_signed) || (may_be_resolution && has_queued);
+        let is_closed = status.is_closed && self.signer.is_some() && entry.payment.action != Action::Cancel;
         let is_withdrawal =
             |hash| [Action::Cancel, Action::Close].iter().any(|action| action.compute_content_hash() == hash);
         let has_other_content = || {
@@ -527,11 +529,14 @@ impl Group {
         let is_decisive = match status.status {
             PaymentState::Final | PaymentState::Cancelled => true,
             PaymentState::Queued => !cancels_instruction,
-            PaymentState::Rejected | PaymentState::Expired => self.options.keeps_first_outcome || may_be_resolution,
+            PaymentState::Rejected | PaymentState::Expired => {
+                self.options.keeps_first_outcome || may_be_resolution || is_closed
+            }
             _ => false,
         };
         match (status.status, status.transaction_id) {
             (PaymentState::Unknown, _) => return Step::Wait,
+            (PaymentState::Pending, _) if is_closed => return Step::Wait,
             // A change of the sender's keys has voided the instruction, and its rejection follows.
             (PaymentState::Queued, _) if status.reason.is_some() && !cancels_instruction => return Step::Wait,
             (_, Some(id)) if is_decisive && has_other_content() => return Step::Fail(PaymentFailure::KeyReuse(id)),
@@ -643,7 +648,9 @@ impl Group {
         for ((checked_height, _), partition) in partitions {
             for chunk in partition.chunks(MAX_OPERATIONS) {
                 let payments = chunk.iter().map(|(payment, _)| payment.clone()).collect();
-                let result = signer.sign_batch(&self.client, checked_height, operation_fee, payments).await;
+                let result = signer
+                    .sign_batch(&self.client, checked_height, operation_fee, payments, self.options.keeps_first_outcome)
+                    .await;
                 for (rank, index) in chunk.iter().flat_map(|(_, indexes)| indexes.iter().enumerate()) {
                     let entry = &mut self.entries[*index];
                     match &result {

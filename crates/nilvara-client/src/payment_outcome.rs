@@ -17,8 +17,8 @@ pub struct PaymentOptions {
     /// The height at which the caller has made checks of its own. An attempt signs no later one, so the ledger skips it if
     /// the id has an outcome since then.
     pub max_checked_height: Option<u64>,
-    /// Reports another call's `rejected` or `expired` instead of signing again. If all calls set this, an id has one outcome,
-    /// so a delayed duplicate cannot pay after a rejection.
+    /// Reports another call's `rejected` or `expired` instead of signing again, and signs a last attempt, after whose
+    /// rejection no other call signs either. So the caller may then pay under another id.
     pub keeps_first_outcome: bool,
     /// Continues after `queued`, until the ledger settles, cancels or expires the instruction.
     pub waits_for_resolution: bool,
@@ -54,7 +54,7 @@ pub struct PaymentOutcome {
     #[serde_as(as = "Option<serde_with::DisplayFromStr>")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub posted_amount: Option<Amount>,
-    /// For the resolution of a trade, the transaction that has queued it.
+    /// For the resolution of an instruction, the transaction that has queued it.
     #[serde(skip)]
     pub queuing_id: Option<TransactionId>,
     /// The transaction that has taken the sequence number of a plain one.

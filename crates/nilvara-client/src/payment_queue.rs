@@ -4,14 +4,15 @@ use std::{
     collections::{HashSet, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
 
 use futures::{StreamExt, stream::BoxStream};
-use nilvara_types::{Action, Payment, PaymentId, PublicKey};
+use nilvara_types::{Action, Payment, PaymentId, PublicKey, Transfer};
 use parking_lot::Mutex;
+use scopeguard::{ScopeGuard, guard};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep},
@@ -19,6 +20,7 @@ use tokio::{
 
 use crate::{
     Client, PaymentError, PaymentFailure, PaymentOptions, PaymentReport, PaymentResult, SettlementFailure, Wallet,
+    paid_rows::find_transfer,
     payment_group::{Entry, Group, GroupOptions},
     signer::Signer,
 };
@@ -53,8 +55,9 @@ impl PaymentObserver for mpsc::UnboundedSender<(usize, PaymentReport)> {
 
 #[derive(Debug, Default)]
 pub(crate) struct PaymentQueue {
-    /// A dispatcher runs exactly while this is not empty.
     waiting: Mutex<VecDeque<(GroupOptions, VecDeque<Entry>)>>,
+    /// Set under the lock of `waiting`. The dispatcher clears it once that is empty, or if its runtime drops it.
+    has_dispatcher: AtomicBool,
     last_start_time: Mutex<Option<Instant>>,
     running_count: AtomicU32,
     /// Checking an address took an eighth of a busy wallet's time.
@@ -81,7 +84,11 @@ impl Wallet {
 
     /// Returns the cause with which sending `payment` would fail as [`PaymentFailure::Invalid`].
     pub fn check_payment(&self, payment: &Payment) -> Result<(), String> {
-        self.queue.check_payment(&self.address(), payment)
+        let is_undefined = |transfer: &&Transfer| self.client.genesis().find_currency(&transfer.asset).is_none();
+        match find_transfer(&payment.action).filter(is_undefined) {
+            Some(transfer) => Err(format!("asset {:?} is not defined", transfer.asset)),
+            None => self.queue.check_payment(&self.address(), payment),
+        }
     }
 
     fn enqueue_entries(&self, mut entries: Vec<Entry>, options: PaymentOptions) {
@@ -93,8 +100,13 @@ impl Wallet {
         let from_height = options.from_height.or(self.client.from_height);
         let options = GroupOptions::from(PaymentOptions { from_height, ..options });
         let mut waiting = self.queue.waiting.lock();
-        if waiting.is_empty() {
-            tokio::spawn(self.queue.clone().dispatch_groups(self.client.clone(), self.signer.clone()));
+        if !self.queue.has_dispatcher.swap(true, Ordering::Relaxed) {
+            let queue = guard(self.queue.clone(), |queue| queue.has_dispatcher.store(false, Ordering::Relaxed));
+            let (client, signer) = (self.client.clone(), self.signer.clone());
+            tokio::spawn(async move {
+                Arc::clone(&queue).dispatch_groups(client, signer).await;
+                ScopeGuard::into_inner(queue);
+            });
         }
         match waiting.iter_mut().find(|(other_options, _)| *other_options == options) {
             Some((_, other_entries)) => other_entries.extend(entries),
@@ -116,13 +128,15 @@ impl PaymentQueue {
             let (options, mut entries) = waiting.pop_front().expect("only the dispatcher empties the queue");
             let group_entries = entries.drain(..entries.len().min(options.get_max_entry_count())).collect();
             waiting.extend((!entries.is_empty()).then_some((options, entries)));
-            let (group, queue) = (Group::new(client.clone(), signer.clone(), options, group_entries), self.clone());
+            let group = Group::new(client.clone(), signer.clone(), options, group_entries);
             self.running_count.fetch_add(1, Ordering::Relaxed);
+            let queue = guard(self.clone(), |queue| _ = queue.running_count.fetch_sub(1, Ordering::Relaxed));
             tokio::spawn(async move {
                 group.run().await;
-                queue.running_count.fetch_sub(1, Ordering::Relaxed);
+                drop(queue);
             });
             if waiting.is_empty() {
+                self.has_dispatcher.store(false, Ordering::Relaxed);
                 return;
             }
         }

@@ -240,7 +240,11 @@ impl<'a> Settlement<'a> {
             let error = self.last_error.clone().or(self.find_withheld_reason().map(RequestError::WithheldFinality));
             self.failover.finish_round(error.as_ref()).await;
         }
-        None
+        // The halt may have become known after an entry has closed.
+        let outcomes = self.entries.iter().enumerate();
+        let (height, index) =
+            outcomes.filter_map(|(index, entry)| Some((entry.status.position?.height, index))).max()?;
+        self.client.check_known_halts(height).err().map(|_| (index, SettlementFailure::Halted))
     }
 
     async fn run_round(&mut self, report_progress: impl FnMut(SettlementProgress)) -> Result<(), RequestError> {
@@ -266,9 +270,7 @@ impl<'a> Settlement<'a> {
             let node = self.failover.limit_request(node, ids.len() * STATUS_BYTES);
             let are_computed = indexes.iter().all(|&index| self.entries[index].is_computed);
             let statuses = node.look_up_ids(&ids, are_computed, WaitQuery { wait: wait.take(), max_risk }).await?;
-            self.failover
-                .remember_block(&node, statuses.iter().filter_map(|status| Some(status.position?.height)).max())
-                .await?;
+            self.failover.remember_block(&node, find_last_height(&statuses)).await?;
             for (&index, status) in indexes.iter().zip(statuses) {
                 self.entries[index].record_status(status);
             }
@@ -295,6 +297,10 @@ impl<'a> Settlement<'a> {
             let statuses = node.submit_transactions(transactions).await.inspect_err(|_| {
                 indexes.iter().for_each(|&index| self.entries[index].may_be_delivered = true);
             })?;
+            indexes.iter().zip(&statuses).for_each(|(&index, status)| {
+                self.entries[index].may_be_delivered |= status.status != Status::Unknown;
+            });
+            self.failover.remember_block(&node, find_last_height(&statuses)).await?;
             let is_overloaded = |status: &TransactionStatus| {
                 status
                     .error
@@ -374,6 +380,10 @@ impl<'a> Settlement<'a> {
         let check_entry = |index: usize| check_max_risk(max_risk, self.entries[index].status.risk.as_ref());
         self.open_indexes.iter().find_map(|&index| Some((index, check_entry(index).err()?)))
     }
+}
+
+fn find_last_height(statuses: &[TransactionStatus]) -> Option<u64> {
+    statuses.iter().filter_map(|status| Some(status.position?.height)).max()
 }
 
 /// Fails if waiting cannot lower `risk` to `max_risk`.

@@ -21,12 +21,16 @@ impl Signer {
         checked_height: u64,
         operation_fee: Amount,
         payments: Vec<Payment>,
+        is_last_attempt: bool,
     ) -> Result<Transaction, SignerError> {
         let sender = self.key.address();
         let fee_payer_key = self.fee_payer_key.as_ref().filter(|key| key.address() != sender);
         let fee_payer = fee_payer_key.map(AccountKey::address);
         let signature_count = 1 + usize::from(fee_payer.is_some());
         let mut batch = create_batch(sender, fee_payer, checked_height, payments);
+        if is_last_attempt {
+            batch.mark_last_attempt();
+        }
         batch.fee = batch.compute_max_fee(operation_fee, client.max_fee_factor, signature_count);
         let mut signed = SignedBatch::from(batch);
         self.key.sign_batch(client.network_id(), Role::Sender, &mut signed).await?;

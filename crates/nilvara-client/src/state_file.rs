@@ -22,9 +22,27 @@ pub(crate) struct LockedFile {
     file: File,
 }
 
+/// A new file that its call has not received yet. That call has sent nothing, and may have ended, so dropping this removes the
+/// file. Otherwise it would become abandoned after the caller was told that there is nothing to retry.
+pub(crate) struct UnclaimedFile(Option<LockedFile>);
+
+impl UnclaimedFile {
+    pub fn claim_file(mut self) -> LockedFile {
+        self.0.take().expect("only this method and the drop take the file")
+    }
+}
+
+impl Drop for UnclaimedFile {
+    fn drop(&mut self) {
+        let Some(file) = self.0.take() else { return };
+        let directory = file.path.with_file_name("");
+        let _ = file.remove().and_then(|()| File::open(directory)?.sync_all());
+    }
+}
+
 impl LockedFile {
     /// Creates `path` durably. No other call sees it unlocked or incomplete.
-    pub fn create(path: PathBuf, content: &str) -> io::Result<Self> {
+    pub fn create(path: PathBuf, content: &str) -> io::Result<UnclaimedFile> {
         let (directory, temporary_path) = (path.with_file_name(""), path.with_extension("tmp"));
         let new_directory_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         fs::create_dir_all(&directory)?;
@@ -33,10 +51,11 @@ impl LockedFile {
         file.write_all(content.as_bytes())?;
         file.sync_all()?;
         fs::rename(temporary_path, &path)?;
+        let file = UnclaimedFile(Some(Self { path, file }));
         for ancestor in std::path::absolute(directory)?.ancestors().take(new_directory_count + 1) {
             File::open(ancestor)?.sync_all()?;
         }
-        Ok(Self { path, file })
+        Ok(file)
     }
 
     /// Returns `None` if a running call owns `path`, or has removed it. A shared lock only inspects the file, and so does not

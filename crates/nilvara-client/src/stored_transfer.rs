@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     Error, PaymentOptions, PaymentOutcome, TransactionFile, VersionedFile, WaitOptions, Wallet, is_same_payment,
-    state_file::{LockedFile, list_paths},
+    state_file::{LockedFile, UnclaimedFile, list_paths},
     stored_transaction::{TRANSACTIONS_DIRECTORY, derive_continuation, get_sole_transfer, list_stored_transactions},
 };
 
@@ -219,7 +219,11 @@ impl Wallet {
 
     async fn create_file(&self, path: PathBuf, content: String) -> Result<LockedFile, Error> {
         let result = tokio::task::spawn_blocking(move || LockedFile::create(path, &content)).await;
-        result.map_err(io::Error::other).flatten().map_err(|cause| self.convert_error(cause))
+        result
+            .map_err(io::Error::other)
+            .flatten()
+            .map(UnclaimedFile::claim_file)
+            .map_err(|cause| self.convert_error(cause))
     }
 
     fn convert_error(&self, cause: io::Error) -> Error {

@@ -162,7 +162,7 @@ impl PaymentObserver for Job {
     }
 
     fn is_waiting(&self) -> bool {
-        self.start_time.elapsed() < JOB_TIMEOUT
+        self.start_time.elapsed() < JOB_TIMEOUT.max(self.context.client().get_confirmation_timeout())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Accepts connections of HTTP/1.1 and HTTP/2, and bounds their number and their idle time.
 
-use std::{net::SocketAddr, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{net::SocketAddr, os::unix::fs::PermissionsExt, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
 use axum::{
@@ -24,8 +24,10 @@ use hyper_util::{
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use rustls::{
-    ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    CertificateError, RootCertStore, ServerConfig,
+    client::verify_server_cert_signed_by_trust_anchor,
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::ParsedCertificate,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -153,11 +155,23 @@ impl Server {
 }
 
 fn create_tls_acceptor((certificate_path, key_path): (&Path, &Path)) -> Result<TlsAcceptor> {
-    let certificates = CertificateDer::pem_file_iter(certificate_path)
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(certificate_path)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read --tls-certificate {}", certificate_path.display()))?;
     let key = PrivateKeyDer::from_pem_file(key_path)
         .with_context(|| format!("cannot read --tls-key {}", key_path.display()))?;
+    // A group may read it, as `ssl-cert` does on Debian.
+    let mode = key_path.metadata()?.permissions().mode() & 0o777;
+    ensure!(
+        mode & 0o007 == 0,
+        "--tls-key {} has mode {mode:o}, so every user can access it; run chmod o= on it",
+        key_path.display()
+    );
+    ensure!(
+        !certificates.first().is_some_and(has_expired),
+        "--tls-certificate {} has expired",
+        certificate_path.display()
+    );
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but the peer links already depend on it")]
     let mut config = ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
         .with_safe_default_protocol_versions()?
@@ -166,6 +180,17 @@ fn create_tls_acceptor((certificate_path, key_path): (&Path, &Path)) -> Result<T
         .context("cannot use --tls-certificate with --tls-key")?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())
+}
+
+/// The verification checks the time before it looks for an issuer.
+fn has_expired(certificate: &CertificateDer) -> bool {
+    let result = ParsedCertificate::try_from(certificate).and_then(|parsed| {
+        verify_server_cert_signed_by_trust_anchor(&parsed, &RootCertStore::empty(), &[], UnixTime::now(), &[])
+    });
+    matches!(
+        result,
+        Err(rustls::Error::InvalidCertificate(CertificateError::Expired | CertificateError::ExpiredContext { .. }))
+    )
 }
 
 async fn accept_connection(

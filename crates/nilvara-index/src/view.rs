@@ -39,12 +39,14 @@ pub struct OutcomeEntry {
     pub content_hash: ContentHash,
     /// What a hold has paid.
     pub posted_amount: Option<Amount>,
-    /// For the resolution of a trade, the transaction that has queued it.
+    /// For the resolution of an instruction, the transaction that has queued it.
     pub queuing_id: Option<TransactionId>,
     /// For a settlement or a cancellation, the last later height at which a block has queued, rejected or directly settled the id.
     pub reuse_height: Option<u64>,
     /// For a cancellation, whether the id's previous outcome is a rejection.
     pub follows_rejection: bool,
+    /// See [`nilvara_types::Batch::is_last_attempt`]. A resolution has that of the transaction that has queued it.
+    pub is_last_attempt: bool,
 }
 
 /// An immutable state of the index, as it concerns one account.
@@ -229,11 +231,15 @@ impl AccountReader<'_> {
             let keys = terminal_keys.iter().chain(other_keys.iter().rev());
             let Some(mut entry) = self.find_entry(keys, read_outcome)? else { return Ok(None) };
             let earlier_keys = other_keys.iter().rev().filter(|key| key.location() < entry.location);
-            // The next outcome of an open trade is its resolution.
-            if entry.action == ActionKind::Trade && entry.outcome != Outcome::Queued {
-                let queuing = self.find_entry(earlier_keys, read_outcome)?;
-                entry.queuing_id =
-                    queuing.filter(|found| found.outcome == Outcome::Queued).map(|found| found.transaction_id);
+            // The next outcome of an open instruction is its resolution.
+            if is_instruction(entry.action) && entry.outcome != Outcome::Queued {
+                let queuing = match self.find_entry(earlier_keys, read_outcome) {
+                    // An unreadable earlier block must not hide the end of a transfer that no client signs again.
+                    Err(_) if entry.action != ActionKind::Trade && entry.outcome.is_terminal() => None,
+                    result => result?.filter(|found| found.outcome == Outcome::Queued),
+                };
+                entry.queuing_id = queuing.map(|found| found.transaction_id);
+                entry.is_last_attempt |= queuing.is_some_and(|found| found.is_last_attempt);
             } else if entry.action == ActionKind::Cancel && entry.outcome == Outcome::Cancelled {
                 // An unreadable earlier block must not hide the cancellation.
                 let previous = self.find_entry(earlier_keys, read_outcome).ok().flatten();
@@ -242,10 +248,8 @@ impl AccountReader<'_> {
             let later_keys = other_keys.iter().rev().take_while(|key| key.location() > entry.location);
             let reuse = self.find_entry(later_keys, read_outcome)?;
             // A resolution belongs to the block that has queued it, and an instruction can be cancelled twice.
-            let is_new_settlement = |found: &OutcomeEntry| {
-                found.outcome == Outcome::Settled
-                    && !matches!(found.action, ActionKind::QueuedTransfer | ActionKind::Trade | ActionKind::Hold)
-            };
+            let is_new_settlement =
+                |found: &OutcomeEntry| found.outcome == Outcome::Settled && !is_instruction(found.action);
             let later_keys = terminal_keys.iter().rev().take_while(|key| key.location() > entry.location);
             let settlement = self.find_entry(later_keys, |record| read_outcome(record).filter(is_new_settlement))?;
             entry.reuse_height = reuse.into_iter().chain(settlement).map(|found| found.location.height).max();
@@ -340,6 +344,10 @@ impl AccountReader<'_> {
     }
 }
 
+fn is_instruction(action: ActionKind) -> bool {
+    matches!(action, ActionKind::QueuedTransfer | ActionKind::Trade | ActionKind::Hold)
+}
+
 fn create_outcome(record: &Record, payment_index: u8, outcome: Outcome, action: &Action) -> OutcomeEntry {
     let (transaction_id, content_hash) = (*record.transaction.id(), action.compute_content_hash());
     OutcomeEntry {
@@ -356,5 +364,6 @@ fn create_outcome(record: &Record, payment_index: u8, outcome: Outcome, action: 
         queuing_id: None,
         reuse_height: None,
         follows_rejection: false,
+        is_last_attempt: record.transaction.as_batch().is_some_and(|batch| batch.is_last_attempt()),
     }
 }

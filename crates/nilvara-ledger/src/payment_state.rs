@@ -1,6 +1,6 @@
 //! The rule that lets each payment id settle at most once.
 
-use nilvara_types::{Batch, LOCK_BLOCK_VERSION, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, get_retained_id};
+use nilvara_types::{Batch, LOCK_BLOCK_VERSION, PAYMENT_WINDOW_HEIGHTS, Payment, PaymentId, list_conflicting_ids};
 use smallvec::SmallVec;
 
 use crate::{
@@ -60,8 +60,12 @@ impl<R: StateReader> PaymentMemory<'_, R> {
                 self.window.find_last_height(&self.window.compute_key(&batch.sender, id), max_outcome_height);
             if needs_retention {
                 let record = find_record(*id)?;
-                let select_id = |id| if self.version >= LOCK_BLOCK_VERSION { get_retained_id(id) } else { id };
-                payment.secondary_id.map(select_id).map(&mut find_record).transpose()?;
+                match payment.secondary_id {
+                    Some(id) if self.version >= LOCK_BLOCK_VERSION => {
+                        list_conflicting_ids(id).try_for_each(|id| find_record(id).map(drop))?
+                    }
+                    id => _ = id.map(&mut find_record).transpose()?,
+                }
                 last_height =
                     last_height.max(Some(record.last_outcome_height).filter(|&height| height <= max_outcome_height));
             }

@@ -68,7 +68,7 @@ pub fn append_other_keys(transaction: &Transaction, keys: &mut Vec<Key>) {
                     ]);
                 }
                 if signed.batch.is_long_lived {
-                    let ids = payment.list_ids().map(nilvara_types::get_retained_id);
+                    let ids = payment.list_ids().flat_map(nilvara_types::list_conflicting_ids);
                     keys.extend(ids.map(|id| create_retention_key(&(signed.batch.sender, id))));
                 }
             }

@@ -41,7 +41,20 @@ pub enum Role {
     Taker,
 }
 
+/// The high half of the nonce of a [last attempt](Batch::is_last_attempt).
+const LAST_ATTEMPT_PREFIX: u64 = u32::from_be_bytes(*b"LAST") as u64;
+
 impl Batch {
+    /// Returns whether the signer reports a rejection or an expiry of these payments as permanent, so that no client may sign
+    /// their ids again. The ledger ignores it.
+    pub fn is_last_attempt(&self) -> bool {
+        self.nonce >> 32 == LAST_ATTEMPT_PREFIX
+    }
+
+    pub fn mark_last_attempt(&mut self) {
+        self.nonce = LAST_ATTEMPT_PREFIX << 32 | u64::from(self.nonce as u32);
+    }
+
     pub fn check_format(&self) -> Result<(), TransactionFormatError> {
         if !(1..=MAX_OPERATIONS).contains(&self.payments.len()) {
             return Err(TransactionFormatError::OperationCount(self.payments.len()));

@@ -48,7 +48,11 @@ impl PaymentLock {
     }
 }
 
-/// Returns the id whose retention record a long-lived batch needs for `secondary_id`, from [`LOCK_BLOCK_VERSION`] on.
-pub fn get_retained_id(secondary_id: PaymentId) -> PaymentId {
-    PaymentLock::from_secondary_id(secondary_id).map_or(secondary_id, |lock| lock.to_outcome_id(LockMode::Exclusive))
+/// Yields the ids whose outcomes conflict with `secondary_id` from [`LOCK_BLOCK_VERSION`] on. A long-lived batch needs a retention
+/// record of each.
+pub fn list_conflicting_ids(secondary_id: PaymentId) -> impl Iterator<Item = PaymentId> + Clone {
+    let lock = PaymentLock::from_secondary_id(secondary_id);
+    let shared_id =
+        lock.filter(|lock| lock.mode == LockMode::Exclusive).map(|lock| lock.to_outcome_id(LockMode::Shared));
+    std::iter::once(lock.map_or(secondary_id, |lock| lock.to_outcome_id(LockMode::Exclusive))).chain(shared_id)
 }

@@ -11,7 +11,8 @@ from threading import Event
 import pytest
 
 from devnet import Devnet, create_address, run_command, start_command, wait_until
-from nilvara import Account, Client, Draft, PaidRowError, RejectedError, Transfer, Wallet
+from nilvara import Account, Client, Draft, PaidRowError, RejectedError, Transfer, VerificationError, Wallet
+from nilvara._batch import Batch
 from servers import Request, create_refusal, run_server
 
 
@@ -87,6 +88,10 @@ def test_every_kind_of_transfer_yields_to_a_row_that_settles_after_its_look_up(d
     draft = account.prepare_transfers([transfers[3]], idempotency_key=f"{recipient}-3").add_signature(
         key, devnet.client
     )
+    assert isinstance(draft.body, Batch)
+    body = draft.body._replace(payments=[draft.body.payments[0]._replace(secondary_id=b"")])
+    with pytest.raises(VerificationError, match="lacks the lock"):
+        Draft(draft.genesis, draft.kind, draft.policy, body).add_signature(key, devnet.client)
     submitted_ids, is_released = set[str](), Event()
 
     def hold_submissions(request: Request) -> None:

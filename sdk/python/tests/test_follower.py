@@ -87,3 +87,13 @@ def test_nginx_configuration_admits_the_url_of_512_addresses() -> None:
     for server in servers:
         match = re.search(r"large_client_header_buffers \d+ (\d+)k;", server)
         assert match and int(match[1]) * 1024 > 512 * len(create_address() + "%2C") + 100
+
+
+def test_fee_payer_receives_no_instruction_of_other_accounts(devnet: Devnet) -> None:
+    client, recipient, cursor = devnet.client, create_address(), devnet.client.get_latest_cursor()
+    wallet = Wallet(client, devnet.keys[1], fee_payer=devnet.keys[0])
+    outcome = wallet.create_hold(Transfer(recipient, "USD", 1), 5, idempotency_key=recipient)
+    for address, expected_count in [(recipient, 1), (devnet.keys[0].address, 0)]:
+        event = next(event for event in client.follow_events(address, cursor) if event.outcome.id == outcome.id)
+        assert len(event.instructions) == expected_count
+    client.wait_for_resolution(wallet.address, outcome)

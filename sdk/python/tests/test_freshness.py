@@ -78,6 +78,13 @@ def test_halt_of_a_slow_node_withholds_outcomes_until_that_node_has_recovered(
         wait_until(lambda: setattr(wallet._pool, "current_node", wallet._pool.nodes[1]) or send_transfer())
 
 
+def test_halt_of_a_later_node_withholds_outcomes(nodes: list[ScriptedNode], monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("nilvara._nodes.FIRST_PROBE_TIMEOUT", 60)
+    status = {"network_id": nodes[1].genesis.network_id.hex(), "withheld_reason": "halted", "conflict_height": 1}
+    with run_server(lambda request: request.send_json(status)) as url, pytest.raises(UnresolvedError, match="halted"):
+        nodes[1].send_transfer(url)
+
+
 def test_from_height_is_not_advised_while_another_node_may_have_the_history(nodes: list[ScriptedNode]) -> None:
     nodes[0].view = {"status": "unknown", "reason": "history_unavailable"}
     with run_server(lambda request: request.send_content(b"", 500)) as url, pytest.raises(RequestError) as failure:

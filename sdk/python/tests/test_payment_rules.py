@@ -121,6 +121,18 @@ def test_outcome_of_another_attempt_is_not_reported(node: ScriptedNode, status: 
     assert status not in {entry.status for entry in statuses}
 
 
+def test_key_that_a_gateway_has_reported_as_rejected_is_not_signed(node: ScriptedNode) -> None:
+    content_hash = compute_content_hash(CANCEL)
+    node.view = {"status": "pending", "transaction_id": OTHER_ID, "content_hash": content_hash, "is_closed": True}
+    with pytest.raises(UnresolvedError):
+        node.send_transfer(timeout=0.2)
+    node.record_outcome("rejected", None, compute_content_hash(TRANSFER.to_operation(node.genesis)))
+    node.view["is_closed"] = node.is_advancing = True
+    with pytest.raises(RejectedError, match="insufficient_funds"):
+        node.send_transfer()
+    assert not node.batches
+
+
 def test_concurrent_call_with_other_content_is_a_conflict(node: ScriptedNode) -> None:
     node.on_batch = lambda _: node.record_outcome("final", None, OTHER_CONTENT_HASH)
     with pytest.raises(PaymentConflictError, match=OTHER_ID):

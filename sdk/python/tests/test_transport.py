@@ -113,6 +113,16 @@ def test_response_that_makes_progress_outlasts_the_request_timeout() -> None:
         assert Node(url).fetch_json("status", timeout=1.5) == {}
 
 
+def test_read_and_stream_leave_a_node_that_sends_very_slowly(genesis: Genesis) -> None:
+    with (
+        run_server(lambda request: send_slowly(request, b"{}".ljust(300))) as slow_url,
+        run_server(lambda request: request.send_json({"genesis": genesis.document})) as url,
+    ):
+        assert Client([slow_url, url]).genesis.network_id == genesis.network_id
+        with pytest.raises(RequestError, match=r"too slowly|timed out"):
+            next(Node(slow_url).stream_events({}, lambda: 0.5))
+
+
 @pytest.fixture(params=["silent", "trickling"])
 def unresponsive_urls(request: pytest.FixtureRequest) -> Iterator[list[str]]:
     stop_event = threading.Event()

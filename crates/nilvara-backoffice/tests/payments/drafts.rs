@@ -170,6 +170,7 @@ async fn draft_cannot_hide_an_action_or_change_after_a_signature() {
         }),
         edit_first_batch(&draft, |batch| batch.payments[0].id = last_id),
         edit_first_batch(&draft, |batch| batch.payments[0].deadline_ms = None),
+        edit_first_batch(&draft, |batch| batch.payments[0].deadline_ms = Some(1)),
         edit_first_batch(&draft, |batch| batch.payments[0].secondary_id = Some(PaymentId([1; 16]))),
         edit_first_batch(&draft, |batch| batch.sender = derive_address(1)),
         edit_first_batch(&draft, |batch| batch.checked_height += 1),
@@ -243,5 +244,19 @@ async fn draft_of_the_previous_release_is_signed_and_paid() {
         batch.payments[0].secondary_id = Some(compute_ordinal_id(&create_row_transfer(0)));
     });
     draft.check_references(&create_client(&[&node]), &create_options()).await.unwrap();
+    let long_lived_draft = edit_first_batch(&draft, |batch| batch.is_long_lived = true);
+    let error = long_lived_draft.check_references(&create_client(&[&node]), &create_options()).await.unwrap_err();
+    assert!(error.to_string().contains("it lacks the secondary id"), "{error}");
     assert_eq!(submit_draft(&node, &rows, &sign_draft(draft, &[0, 1]).await).await, [1, 0, 0]);
+}
+
+#[tokio::test]
+async fn retained_draft_yields_to_a_transfer_that_has_left_the_window() {
+    let (node, rows) = (start_node_in_2100(), format_rows(0..1));
+    let draft = sign_draft(create_draft(&node, &rows, true).await, &[0]).await;
+    let wallet = nilvara_client::Wallet::new(create_client(&[&node]), derive_account_key(0));
+    node.finalize_until(wallet.send_transfer_once(create_row_transfer(0), "a", WaitOptions::default())).await.unwrap();
+    finalize_window(&node);
+    assert_eq!(node.finalize_transactions(&list_transactions(&draft)).rejections.0.len(), 1);
+    assert_paid_once(&node, 1).await;
 }

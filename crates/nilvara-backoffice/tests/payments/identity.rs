@@ -289,3 +289,22 @@ async fn row_is_not_paid_before_its_value_date() {
         }
     }
 }
+
+#[tokio::test]
+async fn row_whose_id_another_payment_has_taken_is_paid_with_a_key() {
+    let (node, id) = (start_node(), nilvara_backoffice::compute_row_id(&create_row_transfer(0)));
+    node.finalize_transactions(&[sign_action(&node, id, Action::Transfer(create_row_transfer(1))).await]);
+    assert_refused(prepare_run(&node, &format_rows(0..1)).await, "its id belongs to a different payment");
+    assert_eq!(pay_rows(&node, "@,USD,1,INV-0,a\n").await, [1, 0, 0]);
+}
+
+#[tokio::test]
+async fn key_whose_last_attempt_is_rejected_stays_unpaid() {
+    let (node, id) = (start_node(), PaymentId::from_idempotency_key("a").unwrap());
+    let mut run = prepare_run(&node, "@,USD,1,INV-0,a\n").await.unwrap();
+    let mut batch = create_batch(&node, [(id, Action::Transfer(create_transfer(1, u64::MAX)))]).await;
+    batch.mark_last_attempt();
+    node.finalize_transactions(&[batch.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
+    assert_eq!(settle_run(&node, &mut run).await, [0, 0, 0]);
+    assert_eq!(run.file().count_rows(RowStatus::Cancelled), 1);
+}

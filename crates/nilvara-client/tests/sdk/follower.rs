@@ -109,3 +109,27 @@ async fn batch_yields_only_its_settled_transfers() {
         assert_eq!(actual, [(Some(crate::create_payment(key, amount).id), amount)]);
     }
 }
+
+#[tokio::test]
+async fn call_that_is_cancelled_within_each_round_trip_still_delivers() {
+    let node = TestNode::start();
+    node.finalize_transactions(&create_unsigned_transfers(1));
+    let proxy = Proxy::start(&node).await;
+    proxy.set_mode(ProxyMode::ForwardLate(node.url(), Duration::from_millis(300)));
+    let mut follower = proxy.client.follow_events(&[], Cursor::from_height(1));
+    let poll_follower = async { while timeout(Duration::from_millis(50), follower.receive_event()).await.is_err() {} };
+    timeout(WAIT.timeout / 4, poll_follower).await.expect("the follower must connect");
+}
+
+#[tokio::test]
+async fn fee_payer_receives_no_instruction_of_other_accounts() {
+    let node = crate::start_node();
+    let wallet = crate::create_wallet(&[&node]).with_fee_payer(derive_account_key(2));
+    node.finalize_until(wallet.create_hold(create_transfer(1, 5), "a", Duration::from_secs(3_600), WAIT))
+        .await
+        .unwrap();
+    for (account_index, expected_count) in [(0, 1), (1, 1), (2, 0)] {
+        let mut follower = wallet.client().follow_events(&[derive_address(account_index)], Cursor::from_height(1));
+        assert_eq!(follower.receive_event().await.unwrap().instructions.len(), expected_count);
+    }
+}

@@ -193,3 +193,20 @@ async fn instruction_that_a_change_of_keys_has_voided_is_not_reported_as_queued(
     let result = node.finalize_until(create_wallet(&[&node]).send_payment(payment, ONE_SECOND.into())).await;
     assert!(result.unwrap_err().is_unresolved());
 }
+
+#[tokio::test]
+async fn halt_of_a_later_node_withholds_every_kind_of_outcome() {
+    let [node, halted] = [(); 2].map(|()| start_node());
+    let plain = [node.sign_transfer(0, 0, create_transfer(1, 5))];
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![create_payment("a", 5)]), plain[0].clone()]);
+    halted.halt_finality(1);
+    let (nodes, id) = ([&node, &halted], create_payment("a", 5).id);
+    let error = create_wallet(&nodes).send_payment(create_payment("a", 5), WAIT.into()).await.unwrap_err();
+    assert_eq!(error.cause, PaymentFailure::Unresolved(SettlementFailure::Halted));
+    let error = create_client(&nodes).look_up_current_payments(&derive_address(0), &[id], None).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Halted));
+    let error = create_client(&nodes).settle_transactions(&plain, WAIT, |_| {}).await.unwrap_err();
+    assert_eq!(error.cause, SettlementFailure::Halted);
+    let error = create_client(&nodes).get_history(&derive_address(0), Default::default()).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Halted));
+}

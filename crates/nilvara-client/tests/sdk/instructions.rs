@@ -359,3 +359,37 @@ async fn a_hold_lasts_its_duration_although_the_local_clock_is_wrong() {
     let duration = Duration::from_millis(page.instructions[0].deadline_ms - start_ms);
     assert!((DURATION..DURATION * 3 / 2).contains(&duration), "{duration:?}");
 }
+
+#[tokio::test]
+async fn of_two_calls_that_see_only_the_resolution_one_is_repeated() {
+    let (node, transfer) = (start_node(), create_transfer(1, 5));
+    let (proxy, mut submissions) = (crate::proxy::Proxy::start(&node).await, record_submissions(&node, false));
+    let wallets = [(); 2].map(|()| Wallet::new(proxy.client.clone(), derive_account_key(0)));
+    let calls = wallets.each_ref().map(|wallet| wallet.queue_transfer(transfer.clone(), KEY, 0, DURATION, WAIT.into()));
+    let resolve_attempts = async {
+        let mut attempts = Vec::new();
+        while attempts.len() < 2 {
+            attempts.extend(submissions.recv().await.filter(|attempt| !attempts.contains(attempt)));
+        }
+        proxy.set_mode(crate::proxy::ProxyMode::Respond(502, String::new()));
+        node.finalize_transactions(&attempts);
+        let client = create_client(&[&node]);
+        let get_state =
+            async || client.look_up_payments(&derive_address(0), &[get_id()], None).await.unwrap().results[0].status;
+        resolve_until(&node, async { while get_state().await != PaymentState::Final {} }).await;
+        proxy.set_mode(crate::proxy::ProxyMode::Forward(node.url()));
+    };
+    let outcomes = tokio::join!(futures::future::try_join_all(calls), resolve_attempts).0.unwrap();
+    assert_ne!(outcomes[0].is_repeated, outcomes[1].is_repeated);
+}
+
+#[tokio::test]
+async fn validity_of_a_draft_does_not_count_from_an_old_block() {
+    let (node, start_ms) = (start_node(), get_clock_ms());
+    node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::InsufficientSigners));
+    let (client, action) =
+        (create_client(&[&node]), Action::Transfer(Transfer { reference: String::new(), ..create_transfer(1, 5) }));
+    let draft = client.prepare_payment(derive_address(0), None, action, Some(DURATION)).await.unwrap();
+    let nilvara_client::DraftBody::Batch(batch) = draft.body() else { panic!("a draft with an id is a batch") };
+    assert!(batch.0.payments[0].deadline_ms >= Some(start_ms + DURATION.as_millis() as u64));
+}

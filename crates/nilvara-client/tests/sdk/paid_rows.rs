@@ -159,6 +159,9 @@ async fn retained_draft_yields_to_a_row_that_has_left_the_window() {
     let (client, id) = (wallet.client(), Some(crate::create_payment("a", 5).id));
     let action = Action::Transfer(transfer.clone());
     let mut draft = client.prepare_payment(derive_address(0), id, action, Some(validity)).await.unwrap();
+    client.check_draft(&draft).await.unwrap();
+    let batch = node.build_batch(0, 1, vec![Payment::new(id.unwrap(), None, Action::Transfer(transfer.clone()))]);
+    assert!(matches!(client.check_batch(&batch).await, Err(Error::Draft(_))), "a draft needs its lock");
     node.finalize_until(wallet.retain_draft(&draft, validity, WAIT)).await.unwrap();
     draft.collect_signature(wallet.key()).await.unwrap();
     node.finalize_transactions(&[sign_row(&node, &transfer, None)]);

@@ -335,3 +335,26 @@ async fn node_that_has_joined_above_the_last_final_block_is_used() {
     let options = WaitOptions { timeout: Duration::from_secs(20), ..WAIT };
     joined.finalize_until(wallet.send_payment(create_payment("b", 5), options.into())).await.unwrap();
 }
+
+#[tokio::test]
+async fn undefined_asset_fails_only_its_own_payment() {
+    let node = start_node();
+    let transfer = nilvara_types::Transfer { asset: 200.into(), ..create_transfer(1, 5) };
+    let payments =
+        vec![Payment { action: Action::Transfer(transfer), ..create_payment("a", 5) }, create_payment("b", 5)];
+    let results: Vec<_> =
+        node.finalize_until(create_wallet(&[&node]).send_payments(payments, WAIT.into()).collect()).await;
+    assert!(matches!(&results[..], [(0, Err(error)), (1, Ok(_))] if !error.is_unresolved()), "{results:?}");
+}
+
+#[test]
+fn wallet_pays_after_a_runtime_has_dropped_its_dispatcher() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let node = runtime.block_on(async { start_node() });
+    let wallet = create_wallet(&[&node]);
+    let other_runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    other_runtime.block_on(async { drop(wallet.send_payments(vec![create_payment("a", 5)], WAIT.into())) });
+    drop(other_runtime);
+    let options = nilvara_client::WaitOptions { timeout: WAIT.timeout / 4, ..WAIT };
+    runtime.block_on(node.finalize_until(wallet.send_payment(create_payment("b", 5), options.into()))).unwrap();
+}

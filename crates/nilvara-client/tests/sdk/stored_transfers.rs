@@ -116,3 +116,32 @@ async fn nothing_is_sent_without_a_writable_state_directory_unless_the_call_has_
     assert!(node.finalize_mempool().payload.is_empty());
     node.finalize_until(wallet.send_transfer_once(create_transfer(1, 5), "a", WAIT)).await.unwrap();
 }
+
+/// The only blocking thread is busy until the call has ended, so its file is written afterwards.
+#[test]
+fn call_that_ends_while_its_file_is_written_leaves_nothing_to_retry() {
+    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
+    let node_runtime = tokio::runtime::Runtime::new().unwrap();
+    let node = node_runtime.block_on(async { start_node() });
+    runtime.block_on(async {
+        let (wallet, transfer) = (open_wallet(&create_client(&[&node])).await, create_transfer(1, 5));
+        // This caches the height, so that the next call needs no request.
+        wallet.store_transfer(transfer.clone()).await.unwrap().remove_file().unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        assert!(matches!(wallet.send_transfer(transfer.clone(), crate::SHORT_WAIT).await, Err(Error::Timeout)));
+        drop(sender);
+        tokio::task::spawn_blocking(|| ()).await.unwrap();
+        assert!(matches!(wallet.resume_transfer(transfer), Err(Error::NothingToRetry)));
+    });
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn repetition_without_the_state_directory_pays_nothing() {
+    let node = start_node();
+    let client = create_client(&[&node]);
+    abandon_transfer(&*open_wallet(&client).await, &node, create_transfer(1, 5)).await;
+    let _ = node.finalize_until(open_wallet(&client).await.send_transfer(create_transfer(1, 5), WAIT)).await;
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 5, "known issue: it equals an intended second payment");
+}

@@ -1,7 +1,5 @@
 //! The account's open queued transfers, trades and holds.
 
-use std::time::Duration;
-
 use axum::{Json, extract::State};
 use nilvara_api::{InstructionPage, InstructionQuery, PaymentState};
 use nilvara_client::{DecisionError, DecisionTarget, Error};
@@ -22,9 +20,6 @@ use crate::{
     payment_view::{PaymentView, Status},
     tokens::Scope,
 };
-
-/// Covers the round of finality that shows an instruction to be absent, also for a request with a shorter `wait`.
-const MIN_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The open instructions in which the account is a party, and what it must pay in for them. Scope: `read`.
 #[utoipa::path(
@@ -86,7 +81,8 @@ pub async fn create_decision(
     let asset = asset.map(|code| context.client().genesis().parse_asset(&code)).transpose();
     let (asset, id) = (asset.map_err(create_malformed_error)?, token.derive_payment_id(&key)?);
     let (decision, permit) = (Decision { sender, payment_id, posted_amount }, context.reads.acquire_permit(1)?);
-    let search_timeout = query.to_options().timeout.max(MIN_SEARCH_TIMEOUT);
+    // Only a round of finality shows an instruction to be absent.
+    let search_timeout = query.to_options().timeout.max(context.client().get_confirmation_timeout());
     let search = timeout(search_timeout, find_target(&context, id, &decision, asset)).await;
     drop(permit);
     let target = match search.unwrap_or(Err(Error::Timeout)) {

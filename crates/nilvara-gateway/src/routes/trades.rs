@@ -8,7 +8,7 @@ use nilvara_client::{Error, Offer, OfferRequest, TradeSchedule, WaitOptions};
 use nilvara_types::{Amount, Asset, Genesis, PaymentId, PublicKey};
 use serde::Deserialize;
 use serde_with::{DisplayFromStr, serde_as};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use utoipa::ToSchema;
 
 use super::{
@@ -95,7 +95,8 @@ pub async fn create_offer(
     token.check_debit(&taker, &maker_pays.0, maker_pays.1)?;
     let _permit = context.trades.acquire_permit(1)?;
     let request = OfferRequest { taker, maker_pays, taker_pays, reference, validity };
-    let options = WaitOptions { timeout: OFFER_TIMEOUT, max_risk: None };
+    let options =
+        WaitOptions { timeout: OFFER_TIMEOUT.max(context.client().get_confirmation_timeout()), max_risk: None };
     let offer = context.wallet.sign_terms(Some(id), request, schedule, options).await.map_err(convert_error)?;
     // The SDK also signs after a rejection, which would give the key a second outcome.
     let look_up = || context.look_up_payments(std::slice::from_ref(&id), None, offer.checked_height);
@@ -141,10 +142,9 @@ pub async fn accept_offer(
     let (asset, amount) = parse_leg(context.client().genesis(), &offer.taker.pays_asset, offer.taker.pays_amount)?;
     token.check_debit(&offer.maker.address, &asset, amount)?;
     let (_permit, options) = (context.trades.acquire_permit(1)?, query.to_options());
-    let detail = match timeout(options.timeout, settle_offer(&context, &offer, options)).await {
-        Ok(Err(Error::Payment(error))) => Some(error.to_string()),
-        Ok(result) => return result.map_err(convert_error),
-        Err(_) => None,
+    let detail = match settle_offer(&context, &offer, options).await {
+        Err(error @ (Error::Payment(_) | Error::Timeout)) => Some(error.to_string()),
+        result => return result.map_err(convert_error),
     };
     Ok(PaymentView::without_outcome(offer.payment_id, Status::Unknown, detail))
 }
@@ -154,8 +154,18 @@ async fn settle_offer(
     offer: &Offer,
     options: WaitOptions,
 ) -> std::result::Result<PaymentView, Error> {
-    let acceptance = context.client().sign_acceptance(context.wallet.key().clone(), offer).await?;
-    Ok(PaymentView::from_outcome(offer.payment_id, context.client().queue_trade(&acceptance, options).await?))
+    let (client, start_time) = (context.client(), Instant::now());
+    let signing = timeout(options.timeout, client.sign_acceptance(context.wallet.key().clone(), offer));
+    let acceptance = signing.await.map_err(|_| Error::Timeout)??;
+    let result = match client.queue_trade(&acceptance, options.subtract_elapsed(start_time)).await {
+        // Otherwise a client with a short `wait` would start a new confirmation each time, and never see that outcome.
+        Err(Error::Payment(error)) if error.is_unconfirmed() => {
+            let options = WaitOptions { timeout: client.get_confirmation_timeout(), ..options };
+            client.queue_trade(&acceptance, options.subtract_elapsed(start_time)).await
+        }
+        result => result,
+    };
+    Ok(PaymentView::from_outcome(offer.payment_id, result?))
 }
 
 fn create_closed_error(id: PaymentId, state: PaymentState) -> ErrorResponse {

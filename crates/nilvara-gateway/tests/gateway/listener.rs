@@ -16,15 +16,22 @@ async fn a_public_address_needs_tls_and_long_tokens() {
 }
 
 #[tokio::test]
-async fn https_serves_both_http_versions() {
+async fn https_needs_a_private_key_file_and_an_unexpired_certificate_and_serves_both_http_versions() {
     let (node, directory) = (start_node(), tempfile::tempdir().unwrap());
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     let [certificate_path, key_path] =
         ["certificate", "key"].map(|name| format!("{}/{name}", directory.path().display()));
-    fs::write(&certificate_path, certified.cert.pem()).unwrap();
+    let arguments = ["--tls-certificate", &certificate_path, "--tls-key", &key_path];
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    fs::write(&certificate_path, parameters.self_signed(&certified.signing_key).unwrap().pem()).unwrap();
     fs::write(&key_path, certified.signing_key.serialize_pem()).unwrap();
-    let gateway =
-        TestGateway::start_with(&node, TOKEN, &["--tls-certificate", &certificate_path, "--tls-key", &key_path]).await;
+    for (mode, expected) in [(0o644, "has mode 644"), (0o640, "has expired")] {
+        fs::set_permissions(&key_path, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
+        assert!(get_startup_error(&node, TOKEN, &arguments).await.contains(expected), "{expected}");
+    }
+    fs::write(&certificate_path, certified.cert.pem()).unwrap();
+    let gateway = TestGateway::start_with(&node, TOKEN, &arguments).await;
     assert!(gateway.build_request(Method::GET, "/v1/balances").send().await.is_err());
     for (protocol, version) in [("h2", reqwest::Version::HTTP_2), ("http/1.1", reqwest::Version::HTTP_11)] {
         let mut roots = RootCertStore::empty();

@@ -46,12 +46,53 @@ async fn a_delayed_duplicate_does_not_pay_after_a_rejection() {
     assert_eq!(describe_response(gateway.settle_payment(&node, "order", &create_body(1)).await), "409 key_reuse");
     assert_eq!(gateway.get_usd_change().await, 5);
 
-    // The SDK does retry, and the gateway then reports that settlement.
     let (wallet, transfer) = (create_wallet(&node, 0), create_transfer(1, OPENING_BALANCE + 1));
     let transfer = Transfer { reference: "invoice 7".into(), ..transfer };
-    let outcome = node.finalize_until(wallet.send_transfer_once(transfer, "order", WaitOptions::default())).await;
-    assert_eq!(outcome.unwrap().status, PaymentState::Final);
+    let send_transfer =
+        async |key| wallet.send_transfer_once(transfer.clone(), key, WaitOptions::default()).await.unwrap();
+    let outcome = node.finalize_until(send_transfer("order")).await;
+    assert_eq!((outcome.status, outcome.is_repeated), (PaymentState::Rejected, true));
+    let (id, action) = (outcome.payment_id, Action::Transfer(transfer.clone()));
+    assert!(
+        node.finalize_until(wallet.client().prepare_payment(wallet.address(), id, action.clone(), None)).await.is_err()
+    );
+
+    // An earlier release does retry, and the gateway then reports that settlement.
+    let height = node.finalize_mempool().block.height();
+    node.finalize_transactions(&[node.sign_batch(0, height, vec![Payment::new(id.unwrap(), None, action)])]);
     assert_eq!(describe_response(gateway.settle_payment(&node, "order", &body).await), "200 final");
+}
+
+#[tokio::test]
+async fn the_sdk_does_not_queue_a_key_again_that_has_expired_after_the_gateway_queued_it() {
+    let (node, mut body) = (start_node(), create_body(OPENING_BALANCE + 1));
+    body["queue"] = "1h".into();
+    assert_eq!(
+        describe_response(TestGateway::start(&node).await.settle_payment(&node, "order", &body).await),
+        "202 queued"
+    );
+    node.advance_ledger_time(Duration::from_millis(nilvara_client::get_clock_ms()) + Duration::from_secs(7_200));
+    for _ in 0..3 {
+        nilvara_ledger::SetFinder::new(node.ledger().clone()).update_proposal();
+        node.finalize_mempool();
+    }
+    let transfer = Transfer { reference: "invoice 7".into(), ..create_transfer(1, OPENING_BALANCE + 1) };
+    let (wallet, duration) = (create_wallet(&node, 0), Duration::from_secs(86_400));
+    let outcome = node.finalize_until(wallet.queue_transfer(transfer, "order", 0, duration, Default::default())).await;
+    assert_eq!(outcome.unwrap().status, PaymentState::Expired);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn the_sdk_does_not_retry_its_own_rejection_after_the_gateway_has_reported_it() {
+    let (node, transfer) = (start_node(), create_transfer(1, OPENING_BALANCE + 1));
+    let (gateway, wallet) = (TestGateway::start(&node).await, create_wallet(&node, 0));
+    let send_transfer =
+        || node.finalize_until(wallet.send_transfer_once(transfer.clone(), "order", WaitOptions::default()));
+    send_transfer().await.unwrap();
+    assert_eq!(describe_response(node.finalize_until(gateway.get_json("/v1/payments/order")).await), "200 rejected");
+    finalize_transfers(&node, 1, [create_transfer(0, 5)]);
+    assert_eq!(send_transfer().await.unwrap().status, PaymentState::Rejected, "known issue: it was no last attempt");
 }
 
 #[tokio::test]

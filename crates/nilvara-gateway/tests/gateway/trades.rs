@@ -85,3 +85,15 @@ async fn an_excessive_validity_is_not_retryable() {
     terms["validity"] = "400d".into();
     assert_eq!(describe_response(post_json(&node, &maker, "/v1/offers", &terms).await), "400 malformed_request");
 }
+
+#[tokio::test]
+async fn a_repeated_acceptance_awaits_a_new_block_beyond_its_wait() {
+    let node = start_node();
+    let ((maker, taker), terms) = (start_gateways(&node).await, create_terms(u64::MAX));
+    let offer = post_json(&node, &maker, "/v1/offers", &terms).await.1;
+    assert_eq!(accept_offer(&node, &taker, &offer, false).await, "200 rejected");
+    let request = taker.build_request(Method::POST, "/v1/acceptances?wait=0s").json(&json!({"offer": offer}));
+    let mut response = std::pin::pin!(send_request(request));
+    assert!(tokio::time::timeout(Duration::from_secs(3), &mut response).await.is_err());
+    assert_eq!(describe_response(node.finalize_until(response).await), "200 rejected");
+}

@@ -13,28 +13,24 @@ const ANY_SECONDARY_ID: u128 = u128::from_be_bytes(*b"ANY SECONDARY ID");
 
 /// The ids that a secondary id stands for.
 struct Claim {
-    retained_id: u128,
-    /// Those that it conflicts with, but only inside the window.
-    window_ids: [Option<u128>; 2],
+    conflicting_ids: [Option<u128>; 3],
     recorded_ids: [Option<u128>; 2],
 }
 
 impl Claim {
     fn new(id: u128, version: u8, is_long_lived: bool) -> Self {
         let [shared_id, exclusive_id] =
-            [SHARED_PREFIX, EXCLUSIVE_PREFIX].map(|prefix| prefix << 96 | id << 32 >> 72 << 40);
+            [SHARED_PREFIX, EXCLUSIVE_PREFIX].map(|prefix| Some(prefix << 96 | id << 32 >> 72 << 40));
         let select_id = |id| (!is_long_lived).then_some(id);
-        let (retained_id, window_ids, recorded_ids) = match id >> 96 {
-            _ if version < 5 => (id, [None, None], [Some(id), None]),
-            SHARED_PREFIX => (exclusive_id, [None, None], [Some(shared_id), None]),
-            EXCLUSIVE_PREFIX => (
-                exclusive_id,
-                [Some(shared_id), select_id(ANY_SECONDARY_ID)],
-                [Some(exclusive_id), Some(ANY_EXCLUSIVE_ID)],
-            ),
-            _ => (id, [None, select_id(ANY_EXCLUSIVE_ID)], [Some(id), Some(ANY_SECONDARY_ID)]),
+        let (conflicting_ids, recorded_ids) = match id >> 96 {
+            _ if version < 5 => ([Some(id), None, None], [Some(id), None]),
+            SHARED_PREFIX => ([exclusive_id, None, None], [shared_id, None]),
+            EXCLUSIVE_PREFIX => {
+                ([exclusive_id, shared_id, select_id(ANY_SECONDARY_ID)], [exclusive_id, Some(ANY_EXCLUSIVE_ID)])
+            }
+            _ => ([Some(id), None, select_id(ANY_EXCLUSIVE_ID)], [Some(id), Some(ANY_SECONDARY_ID)]),
         };
-        Self { retained_id, window_ids, recorded_ids }
+        Self { conflicting_ids, recorded_ids }
     }
 }
 
@@ -71,7 +67,8 @@ impl<'a> Replay<'a> {
         batch: &'a Batch,
     ) -> Result<Vec<ExecutionResult>, InclusionError> {
         let (sender, payer) = (transaction.sender, batch.fee_payer.unwrap_or(transaction.sender));
-        let retained_ids = self.list_claims(batch, &batch.payments).into_iter().map(|claim| claim.retained_id);
+        let retained_ids =
+            self.list_claims(batch, &batch.payments).into_iter().flat_map(|claim| claim.conflicting_ids).flatten();
         let mut ids = retained_ids.chain(batch.payments.iter().map(|payment| payment.id));
         if !ids.all(|id| self.remembers_payment(batch, (sender, id))) {
             return Err(InclusionError::OutsideWindow);
@@ -128,12 +125,8 @@ impl<'a> Replay<'a> {
         group: &'a [Payment],
     ) -> ExecutionResult {
         group.iter().for_each(|payment| self.payments.record_outcome((transaction.sender, payment.id), self.height));
-        let has_outcome_above = |id, height| self.payments.has_outcome_above((transaction.sender, id), height);
-        let window_height = batch.checked_height.max(self.height.saturating_sub(WINDOW_HEIGHTS));
-        let has_conflict = |claim: &Claim| {
-            has_outcome_above(claim.retained_id, batch.checked_height)
-                || claim.window_ids.into_iter().flatten().any(|id| has_outcome_above(id, window_height))
-        };
+        let has_outcome = |id| self.payments.has_outcome_above((transaction.sender, id), batch.checked_height);
+        let has_conflict = |claim: &Claim| claim.conflicting_ids.into_iter().flatten().any(has_outcome);
         let is_expired = |payment: &Payment| {
             !matches!(payment.action, Action::Cancel)
                 && payment

@@ -28,7 +28,8 @@ const IDS_PER_READ: usize = 512;
 enum Record {
     Unknown(Reason),
     NotFound,
-    Pending(PendingTransaction),
+    /// With [`PaymentStatus::is_closed`].
+    Pending(PendingTransaction, bool),
     /// `is_voided` tells that a change of keys keeps the open instruction from settling.
     Outcome {
         entry: Box<OutcomeEntry>,
@@ -47,7 +48,7 @@ impl Record {
     fn is_open(&self, after_height: Option<u64>) -> bool {
         match self {
             Self::Unknown(reason) => *reason == Reason::Syncing,
-            Self::NotFound | Self::Pending(_) | Self::Outcome { is_voided: true, .. } => true,
+            Self::NotFound | Self::Pending(..) | Self::Outcome { is_voided: true, .. } => true,
             Self::Outcome { entry, .. } => !self.is_terminal() && entry.location.height <= after_height.unwrap_or(0),
         }
     }
@@ -229,6 +230,7 @@ fn read_records(
         let is_awaited = after_height.is_some_and(|height| outcome_height > height)
             || entry.is_some_and(|entry| entry.outcome == Outcome::Queued);
         let attempt = select_attempt(id, attempts, outcome_height).filter(|_| !is_awaited);
+        let create_pending = |attempt| Record::Pending(attempt, entry.as_ref().is_some_and(is_closing_outcome));
         if let Some(reason) = unknown_reason {
             // A node that is behind reports its attempt, if the index has all that the attempt's signer has checked.
             let is_checked = |attempt: &PendingTransaction| {
@@ -237,10 +239,10 @@ fn read_records(
                     && index.has_all_batches()
                     && !lacks_lane()
             };
-            return Ok(attempt.filter(is_checked).map_or(Record::Unknown(reason), Record::Pending));
+            return Ok(attempt.filter(is_checked).map_or(Record::Unknown(reason), create_pending));
         }
         match (attempt, entry) {
-            (Some(attempt), _) => Ok(Record::Pending(attempt)),
+            (Some(attempt), _) => Ok(create_pending(attempt)),
             (None, Some(entry)) if entry.outcome == Outcome::Queued => {
                 // The index lacks the block that has just resolved it.
                 let Some(is_voided) = context.backend.ledger().is_instruction_voided(&index.account, id) else {
@@ -253,6 +255,10 @@ fn read_records(
         }
     };
     ids.iter().zip(attempts).zip(entries).map(read_record).collect()
+}
+
+fn is_closing_outcome(entry: &OutcomeEntry) -> bool {
+    entry.is_last_attempt && matches!(entry.outcome, Outcome::Rejected(_))
 }
 
 /// Returns the oldest attempt that an outcome at `outcome_height` has not voided, and prefers one that may settle.
@@ -291,6 +297,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
             queuing_id: None,
             reuse_height: None,
             follows_rejection: false,
+            is_closed: false,
             is_reuse_checked: false,
             risk: None,
             meets_max_risk: max_risk.map(|_| false),
@@ -300,7 +307,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
             Record::Unknown(reason) => {
                 PaymentStatus { status: PaymentState::Unknown, reason: Some(reason), ..not_found }
             }
-            Record::Pending(attempt) => {
+            Record::Pending(attempt, is_closed) => {
                 let action = &get_payment(&attempt, &payment_id).action;
                 PaymentStatus {
                     status: PaymentState::Pending,
@@ -308,6 +315,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     transaction_id: Some(*attempt.transaction.id()),
                     content_hash: Some(action.compute_content_hash()),
                     action: Some(action.into()),
+                    is_closed,
                     ..not_found
                 }
             }
@@ -329,6 +337,7 @@ fn build_list(context: &Context, ids: &[PaymentId], answer: Answer, max_risk: Op
                     queuing_id: entry.queuing_id,
                     reuse_height: entry.reuse_height,
                     follows_rejection: entry.follows_rejection,
+                    is_closed: is_closing_outcome(&entry),
                     is_reuse_checked,
                     meets_max_risk: max_risk.map(|max_risk| risk.is_within(max_risk)),
                     risk: Some(risk.clone()),

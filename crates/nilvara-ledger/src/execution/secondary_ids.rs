@@ -1,6 +1,6 @@
 //! The rules by which secondary ids, and the locks among them, exclude concurrent payments.
 
-use nilvara_types::{Batch, LOCK_BLOCK_VERSION, LockMode, PAYMENT_WINDOW_HEIGHTS, PaymentId, PaymentLock, PublicKey};
+use nilvara_types::{Batch, LOCK_BLOCK_VERSION, LockMode, PaymentId, PaymentLock, PublicKey, list_conflicting_ids};
 
 use super::{Executor, batches::OpenBatch};
 
@@ -21,17 +21,16 @@ pub fn count_ids(block_version: u8, batch: &Batch) -> u64 {
 
 impl Executor<'_> {
     pub(super) fn has_conflict(&self, batch: &Batch, secondary_id: PaymentId) -> bool {
-        // A window can still hold older outcomes, depending on the node's final height.
-        let min_height = batch.checked_height.max(self.height.saturating_sub(PAYMENT_WINDOW_HEIGHTS));
-        let is_in_window = |id| self.find_outcome_height(&batch.sender, id) > Some(min_height);
-        // Any unrelated payment would end a long-lived batch.
-        let has_other_kind = |id| self.version >= LOCK_BLOCK_VERSION && !batch.is_long_lived && is_in_window(id);
-        let Some(lock) = find_lock(self.version, secondary_id) else {
-            return self.writer.has_outcome_above(batch, &secondary_id) || has_other_kind(ANY_EXCLUSIVE_LOCK_ID);
+        if self.version < LOCK_BLOCK_VERSION {
+            return self.writer.has_outcome_above(batch, &secondary_id);
+        }
+        let other_kind_id = match PaymentLock::from_secondary_id(secondary_id) {
+            None => Some(ANY_EXCLUSIVE_LOCK_ID),
+            Some(lock) => (lock.mode == LockMode::Exclusive).then_some(ANY_PLAIN_SECONDARY_ID),
         };
-        self.writer.has_outcome_above(batch, &lock.to_outcome_id(LockMode::Exclusive))
-            || (lock.mode == LockMode::Exclusive
-                && (is_in_window(lock.to_outcome_id(LockMode::Shared)) || has_other_kind(ANY_PLAIN_SECONDARY_ID)))
+        // Any unrelated payment would end a long-lived batch.
+        let mut ids = list_conflicting_ids(secondary_id).chain(other_kind_id.filter(|_| !batch.is_long_lived));
+        ids.any(|id| self.writer.has_outcome_above(batch, &id))
     }
 
     /// Records what a payment that has taken effect adds to its own ids. Many payments of a block can add one id.

@@ -273,27 +273,31 @@ fn a_lock_conflicts_with_other_batches_unless_both_share_it_from_version_5() {
 }
 
 #[test]
-fn a_long_lived_lock_sees_an_exclusive_one_through_its_retention_and_a_shared_one_inside_the_window() {
+fn a_long_lived_lock_needs_a_retention_of_each_mode_that_it_conflicts_with() {
     let (shared, exclusive) = (LockMode::Shared, LockMode::Exclusive);
-    for (first, second, height, expected) in [
-        (exclusive, shared, W + 8, Rejected(Conflict)),
-        (exclusive, exclusive, W + 8, Rejected(Conflict)),
-        (shared, shared, W + 8, Settled),
-        (shared, exclusive, W - 1, Rejected(Conflict)),
-        (shared, exclusive, W, Settled),
+    for (first, second, expected) in [
+        (exclusive, shared, Rejected(Conflict)),
+        (exclusive, exclusive, Rejected(Conflict)),
+        (shared, exclusive, Rejected(Conflict)),
+        (shared, shared, Settled),
     ] {
-        let mut chain = Chain { version: 5, ..Setup::with_two_accounts().create_chain() };
         let payment = create_locking_payment(2, Some(second));
         let retentions =
-            [(100, payment.id), (101, get_retained_id(payment.secondary_id.unwrap()))].map(|(index, id)| {
+            Vec::from_iter((100..).zip(payment.list_ids().flat_map(list_conflicting_ids)).map(|(index, id)| {
                 create_payment(index, Action::Retain(Retention { account: derive_key(0), id, duration_seconds: 1_000 }))
-            });
-        chain.settle_all(&[
-            create_batch(1, 0, &retentions),
-            create_batch(0, 0, &[create_locking_payment(1, Some(first))]),
-        ]);
-        chain.advance_to(height);
+            }));
         let draft = approve_batch(Batch { is_long_lived: true, ..draft_batch(0, 0, &[payment]) }, &[0], &[]);
-        assert_eq!(settle_batch(&mut chain, &draft), [Some(expected)], "{first:?} {second:?} {height}");
+        let create_chain = |retentions| {
+            let mut chain = Chain { version: 5, ..Setup::with_two_accounts().create_chain() };
+            chain.settle_all(&[
+                create_batch(1, 0, retentions),
+                create_batch(0, 0, &[create_locking_payment(1, Some(first))]),
+            ]);
+            chain.advance_to(W + 8);
+            chain
+        };
+        assert_eq!(settle_batch(&mut create_chain(&retentions), &draft), [Some(expected)], "{first:?} {second:?}");
+        let error = find_inclusion_error(&mut create_chain(&retentions[..retentions.len() - 1]), &draft);
+        assert_eq!(error, create_outdated_error(0, 9));
     }
 }

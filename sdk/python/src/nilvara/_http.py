@@ -29,6 +29,8 @@ TIMEOUT_PER_BYTE = 4e-6
 # A call with a shorter timeout still gets this long for the requests that send its transaction.
 MIN_CALL_DURATION = 5.0
 READ_LENGTH = 1 << 16
+# A stream, or a request that another node may answer, fails if less arrives within its timeout.
+MIN_PROGRESS_BYTES = 4 << 10
 MAX_IDLE_CONNECTION_COUNT = 128
 NETWORK_ID_HEADER = "nilvara-network-id"
 # A proxy gives these statuses under load, or while it cannot reach its node.
@@ -41,6 +43,7 @@ URL_PATTERN = re.compile(r"(https?://)(?:([^/?#]*)@)?((?:[\w.-]+|\[[0-9A-Fa-f:.]
 
 # The `time.monotonic()` at which all requests of the current call end.
 _call_deadline = ContextVar("call_deadline", default=math.inf)
+_min_progress_bytes = ContextVar("min_progress_bytes", default=1)
 
 
 @contextmanager
@@ -51,6 +54,16 @@ def limit_requests(deadline: float) -> Iterator[None]:
         yield
     finally:
         _call_deadline.reset(token)
+
+
+@contextmanager
+def require_progress() -> Iterator[None]:
+    """Applies `MIN_PROGRESS_BYTES` to the requests of this context."""
+    token = _min_progress_bytes.set(MIN_PROGRESS_BYTES)
+    try:
+        yield
+    finally:
+        _min_progress_bytes.reset(token)
 
 
 @contextmanager
@@ -102,14 +115,22 @@ def create_tls_context() -> ssl.SSLContext:
     return context
 
 
-def _read_chunks(response: urllib3.BaseHTTPResponse, get_timeout: Callable[[], float]) -> Iterator[bytes]:
-    """Yields the bytes of the body as they arrive, with or without chunked transfer encoding."""
+def _read_chunks(
+    response: urllib3.BaseHTTPResponse, get_timeout: Callable[[], float], min_progress_bytes: int
+) -> Iterator[bytes]:
+    """Yields the bytes of the body as they arrive. The timeout restarts after `min_progress_bytes`, or a message."""
+    duration, byte_count = 0.0, 0
     while True:
-        timeout = _clamp_timeout(get_timeout())
+        if (timeout := _clamp_timeout(get_timeout() - duration)) <= 0:
+            raise TimeoutError("the response arrives too slowly")
         if socket := getattr(response.connection, "sock", None):
             socket.settimeout(timeout)
+        start_time = time.monotonic()
         if not (chunk := response.read1(READ_LENGTH)):
             return
+        duration, byte_count = duration + time.monotonic() - start_time, byte_count + len(chunk)
+        if byte_count >= min_progress_bytes or b"\n\n" in chunk:
+            duration, byte_count = 0.0, 0
         yield chunk
 
 
@@ -207,7 +228,7 @@ class Node:
             if response.status != 200:
                 self._read_json(response, get_timeout())
             name = ""
-            for line in _split_lines(_read_chunks(response, get_timeout)):
+            for line in _split_lines(_read_chunks(response, get_timeout, MIN_PROGRESS_BYTES)):
                 field, separator, value = line.decode().partition(":")
                 if field == "event":
                     name = value.strip()
@@ -248,7 +269,7 @@ class Node:
 
     def _read_json(self, response: urllib3.BaseHTTPResponse, timeout: float) -> Json:
         try:
-            content = b"".join(_read_chunks(response, lambda: timeout))
+            content = b"".join(_read_chunks(response, lambda: timeout, _min_progress_bytes.get()))
         except BaseException:
             response.close()
             raise

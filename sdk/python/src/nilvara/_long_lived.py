@@ -49,11 +49,11 @@ def check_open_payment(
         return head, (head, status)
 
     # Only the refusal needs a current answer.
-    head, status = confirm_answer(pool, read_status, lambda answer: not is_blocked(answer[1]))
+    head, status = confirm_answer(pool, read_status, lambda answer: not (is_blocked(answer[1]) or answer[1].is_closed))
     if status.is_final:
         is_same_payment = payment.action == CANCEL or status.content_hash == compute_content_hash(payment.action)
         raise AlreadyPaidError(status) if is_same_payment else PaymentConflictError(status)
-    if status.is_permanent and payment.action != CANCEL:
+    if (status.is_permanent or status.is_closed) and payment.action != CANCEL:
         raise RejectedError(status)
     if is_blocked(status):
         raise InvalidInputError(f"nothing was signed, because payment {status.payment_id} is queued")

@@ -16,7 +16,7 @@ from typing import TypeVar
 
 from ._batch import DEFAULT_MAX_FEE_FACTOR
 from ._encoding import Json
-from ._http import REQUEST_TIMEOUT, Node, get_request_deadline
+from ._http import REQUEST_TIMEOUT, Node, get_request_deadline, require_progress
 from ._last_final_block import LastFinalBlock
 from .errors import InvalidInputError, RequestError
 from .genesis import Genesis
@@ -36,9 +36,11 @@ MIN_RESPONSE_TIMEOUT = 1.0
 # How long a node may take, beyond the request's wait, before the next node gets a request for payments too. It exceeds
 # a round trip between continents, and each payment's status gets the time of a link of 20 Mbit/s.
 MIN_HEDGE_DELAY, HEDGE_DELAY_PER_PAYMENT = 0.5, 4e-4
-# The shortest time between two probes of one node, and how long an outcome waits for the first. A new payment takes
-# about as long to become final.
+# The shortest time between two probes of one node, and how long an outcome waits for the first after a pause. A new
+# payment takes about as long to become final.
 PROBE_INTERVAL, FIRST_PROBE_TIMEOUT = 1.0, 2.0
+# No outcome waits for a node that has answered within this time, so a busy client loses no time when a node fails.
+RECENT_ANSWER_DURATION = 5.0
 # These refusals show that the other nodes' answers may be wrong.
 DECISIVE_CODES = {"halted", "mistyped_id"}
 # If all nodes fail, the error with the lowest rank is raised. Other codes have rank 2.
@@ -148,10 +150,16 @@ class NodePool:
             observations.next_probe_time, observations.first_probe_deadline = now + PROBE_INTERVAL, -math.inf
 
         if self._has_genesis and now >= observations.next_probe_time:
-            if observations.next_probe_time == -math.inf and not observations.final_height:
+            if observations.probe_time <= observations.answer_time < now - RECENT_ANSWER_DURATION:
                 observations.first_probe_deadline = now + FIRST_PROBE_TIMEOUT
-            observations.next_probe_time = now + REQUEST_TIMEOUT
+            observations.probe_time, observations.next_probe_time = now, now + REQUEST_TIMEOUT
             try_start_daemon(probe_node)
+
+    def probe_other_nodes(self) -> None:
+        """The current node shows its halt in the call's own requests."""
+        for node in self.nodes:
+            if node is not self.current_node and time.monotonic() >= node.observations.answer_time + PROBE_INTERVAL:
+                self.start_probe(node)
 
     def get_seen_height(self) -> int:
         """Returns the highest final height that any node has reported."""
@@ -160,8 +168,9 @@ class NodePool:
     def check_halts(self, height: float = math.inf, *, awaits_probes: bool = True) -> None:
         """Raises `halted` if a node has reported a halt that withdraws `height`, until that node reports otherwise.
 
-        First waits for the nodes that the client has passed over before their first answer.
+        First waits for each other node that has no recent answer, unless its last probe has failed.
         """
+        self.probe_other_nodes()
         for node in self.nodes:
             observations = node.observations
             while awaits_probes and time.monotonic() < observations.first_probe_deadline:
@@ -280,7 +289,8 @@ class NodePool:
         start_time = time.monotonic()
         is_silent = start_time < self._silence_deadlines.get(node, start_time)
         try:
-            answer = call(node, SILENT_NODE_TIMEOUT if is_silent else FAN_OUT_TIMEOUT)
+            with require_progress():
+                answer = call(node, SILENT_NODE_TIMEOUT if is_silent else FAN_OUT_TIMEOUT)
         except RequestError:
             if time.monotonic() - start_time >= FAN_OUT_TIMEOUT:
                 self.mark_silent(node)
@@ -320,6 +330,7 @@ class Failover:
         self._hedge_factor = 1
         self.hedge_count = 0
         self.record_progress()
+        pool.probe_other_nodes()
 
     def record_progress(self) -> None:
         self._backoff, self._progress_time = MIN_BACKOFF, time.monotonic()

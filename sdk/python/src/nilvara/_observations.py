@@ -17,12 +17,15 @@ class Observations:
         # Of the last response of the node itself, as opposed to one of its proxy.
         self.response_time = -math.inf
         # A probe is a status request whose only purpose is to learn of a halt.
-        self.next_probe_time = self.first_probe_deadline = -math.inf
+        self.probe_time = self.next_probe_time = self.first_probe_deadline = -math.inf
+        # Of the last status or look-up, which would have shown a halt.
+        self.answer_time = -math.inf
 
     def record_answer(self, start_time: float, answer: Json) -> None:
         """Records the answer to a request that was sent at `start_time`. An earlier request cannot end a halt."""
         if "withheld_reason" not in answer:
             return
+        self.answer_time = time.monotonic()
         self.final_height = max(self.final_height, answer.get("checked_height") or answer.get("final_height") or 0)
         if answer["withheld_reason"] == "halted":
             self.record_halt(answer.get("conflict_height"))

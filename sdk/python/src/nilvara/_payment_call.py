@@ -150,6 +150,8 @@ class PaymentCall:
         """Another attempt's rejection is no result, because a later attempt of that caller may settle."""
         if status.is_queued:
             return self.action != CANCEL
+        if status.is_closed and status.position and self.action != CANCEL:
+            return True
         is_own = status.transaction_id in self._own_ids or self._is_same_instruction(status)
         return status.is_permanent or (is_own and self._is_above_attempt(status)) or self._is_above_queueing(status)
 
@@ -183,6 +185,8 @@ class PaymentCall:
         return bool(is_in_window) and not self._is_above_attempt(status)
 
     def _select_payment(self, status: PaymentStatus, head: LedgerHead) -> Payment | None:
+        if status.is_closed and self.action != CANCEL:
+            return None
         attempt, now_ms = self.attempt, head.get_time_ms()
         is_attempt_valid = attempt and self._may_settle(status, head) and head.operation_fee <= attempt.operation_fee
         if self.deadline_ms is None and self.validity is not None:

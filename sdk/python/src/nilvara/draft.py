@@ -197,9 +197,11 @@ class Draft:
         if client:
             client.genesis.verify_network_id(self.genesis.network_id.hex())
             if batch:
-                check_open_payment(client.pool, batch.sender, batch.payments[0], from_height, batch.checked_height)
-                row = Row.from_payment(batch.payments[0], self.genesis)
+                payment, row = batch.payments[0], Row.from_payment(batch.payments[0], self.genesis)
+                head = check_open_payment(client.pool, batch.sender, payment, from_height, batch.checked_height)
                 check_unpaid_row(client.pool, batch.sender, row, from_height, batch.checked_height)
+                lacks_lock = row and head.has_locks and not payment.secondary_id
+                verify_condition(not lacks_lock, "the draft lacks the lock on its invoice; prepare a new draft")
             account = fetch_account(client.pool, self.account)
             is_current = SigningPolicy.from_json(account["signing_policy"]) == self.policy
             verify_condition(is_current, "the draft's signing policy is not the account's current one")

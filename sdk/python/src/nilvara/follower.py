@@ -128,6 +128,13 @@ class EventFollower:
         return event
 
     def _select_transfers(self, event: Event) -> Event | None:
+        # A node also lists the instructions whose fee an account has only paid.
+        instructions = [
+            instruction
+            for instruction in event.instructions
+            if any(self._addresses & {leg.sender, leg.recipient} for leg in instruction.legs)
+        ]
+        event = event._replace(instructions=instructions)
         if not self._is_incoming_only:
             return event
         transfers = [transfer for transfer in event.transfers if transfer.recipient in self._addresses]

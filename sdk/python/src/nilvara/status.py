@@ -120,18 +120,20 @@ class PaymentStatus(NamedTuple):
     action: str | None = None
     # What a final hold has paid, in minor units.
     posted_amount: int | None = None
-    # For the resolution of a trade, the transaction that has queued it.
+    # For the resolution of an instruction, the transaction that has queued it.
     queuing_id: str | None = None
     # The last height at which the sender has signed the id again after this settlement or cancellation.
     reuse_height: int | None = None
     # Whether the node has every later block, so that no `reuse_height` shows that there is none.
     is_reuse_checked: bool = False
+    # Whether a gateway's attempt is rejected or has expired, after which no call signs the id again.
+    is_closed: bool = False
 
     @classmethod
     def from_json(cls, view: Json) -> Self:
         if view["position"] is None:
             fields = (view["payment_id"], view["status"], view["reason"], view["transaction_id"])
-            return cls(*fields, content_hash=view["content_hash"])
+            return cls(*fields, content_hash=view["content_hash"], is_closed="is_closed" in view)
         position, risk = Position.from_json(view["position"]), Risk.from_json(view)
         amount = int(view["posted_amount"]) if "posted_amount" in view else None
         return cls(
@@ -148,6 +150,7 @@ class PaymentStatus(NamedTuple):
             view.get("queuing_id"),
             view.get("reuse_height"),
             "is_reuse_checked" in view,
+            "is_closed" in view,
         )
 
     @property

@@ -10,9 +10,10 @@ impl ModelState {
         PaymentLock::from_secondary_id(id).filter(|_| self.policy_height > 0)
     }
 
-    /// Returns the id that stands for a lock in `mode` or its own, and any other `id` unchanged.
-    fn convert_lock(&self, id: PaymentId, mode: Option<LockMode>) -> PaymentId {
-        self.find_lock(id).map_or(id, |lock| lock.to_outcome_id(mode.unwrap_or(lock.mode)))
+    fn list_rival_ids(&self, id: PaymentId) -> Vec<PaymentId> {
+        let Some(lock) = self.find_lock(id) else { return vec![id] };
+        let modes = [LockMode::Exclusive, LockMode::Shared].into_iter();
+        modes.filter(|&mode| [mode, lock.mode] != [LockMode::Shared; 2]).map(|mode| lock.to_outcome_id(mode)).collect()
     }
 
     pub fn begin_block(&mut self, header: &BlockHeader) {
@@ -30,7 +31,7 @@ impl ModelState {
     /// Returns whether the ids and the checked height of `batch` keep it out of the block at `height`, and of later ones.
     pub fn is_obsolete(&self, batch: &Batch, height: u64) -> bool {
         let ids = batch.payments.iter().flat_map(|payment| [Some(payment.id), payment.secondary_id]).flatten();
-        let mut ids = ids.map(|id| self.convert_lock(id, Some(LockMode::Exclusive)));
+        let mut ids = ids.flat_map(|id| self.list_rival_ids(id));
         let is_retained = |id| {
             let retention = self.retentions.get(&(batch.sender, id));
             retention.is_some_and(|&(retained_height, _)| retained_height <= batch.get_last_window_height())
@@ -70,7 +71,8 @@ impl ModelState {
                 Err(reason) => Outcome::Rejected(reason),
             };
             for id in [payment.id].into_iter().chain(payment.secondary_id.filter(|_| result.is_ok())) {
-                self.outcome_heights.insert((batch.sender, self.convert_lock(id, None)), header.height);
+                let id = self.find_lock(id).map_or(id, |lock| lock.to_outcome_id(lock.mode));
+                self.outcome_heights.insert((batch.sender, id), header.height);
             }
             Some(outcome)
         };
@@ -90,15 +92,9 @@ impl ModelState {
         {
             return Err(RejectionReason::Expired);
         }
-        let mut secondary_ids = payments.iter().filter_map(|payment| payment.secondary_id);
-        let get_height =
-            |id, mode| self.outcome_heights.get(&(batch.sender, self.convert_lock(id, Some(mode)))).copied();
-        let window_height = batch.checked_height.max(header.height.saturating_sub(PAYMENT_WINDOW_HEIGHTS));
-        let is_exclusive = |id| self.find_lock(id).is_some_and(|lock| lock.mode == LockMode::Exclusive);
-        if secondary_ids.any(|id| {
-            get_height(id, LockMode::Exclusive) > Some(batch.checked_height)
-                || (is_exclusive(id) && get_height(id, LockMode::Shared) > Some(window_height))
-        }) {
+        let mut rival_ids =
+            payments.iter().filter_map(|payment| payment.secondary_id).flat_map(|id| self.list_rival_ids(id));
+        if rival_ids.any(|id| self.outcome_heights.get(&(batch.sender, id)) > Some(&batch.checked_height)) {
             return Err(RejectionReason::Conflict);
         }
         for payment in payments {

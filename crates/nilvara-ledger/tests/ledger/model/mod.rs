@@ -117,9 +117,12 @@ impl Simulation {
             }
             (false, 1..5, _) => {
                 let (account, id) = (derive_key(rng.random_range(0..3)), batch.payments[0].id);
-                let lock_id =
-                    PaymentLock { name: [0; 7], mode: LockMode::Exclusive }.to_outcome_id(LockMode::Exclusive);
-                let id = if self.workload.has_locks && rng.random_bool(0.2) { lock_id } else { id };
+                let lock = PaymentLock { name: [0; 7], mode: LockMode::Shared };
+                let id = match self.workload.has_locks.then(|| rng.random_range(0..6)) {
+                    Some(0) => lock.to_outcome_id(LockMode::Shared),
+                    Some(1) => lock.to_outcome_id(LockMode::Exclusive),
+                    _ => id,
+                };
                 let retention = Retention { account, id, duration_seconds: rng.random_range(1..3 * W as u32) };
                 batch.payments[0] =
                     create_payment(rng.random_range(PAYMENT_ID_COUNT..u32::MAX), Action::Retain(retention));
