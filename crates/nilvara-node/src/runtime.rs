@@ -225,9 +225,13 @@ fn open_and_run_node(
                 snapshot => break snapshot,
             }
         };
-        if let Some(mut snapshot) = snapshot {
+        if let Some((mut snapshot, batches)) = snapshot {
             stored_states.remove_damaged(&store.create_reader(), &state_store)?;
             state_store.store_snapshot(&mut store, &mut snapshot)?;
+            for batch in batches {
+                store.append_finalization(&batch.blocks, &batch.proof, batch.next_table.as_ref())?;
+                store.commit()?;
+            }
             let (height, byte_count) = (snapshot.metadata.block.height(), snapshot.importer.count_bytes());
             tracing::info!(height, byte_count, "fetched a snapshot");
             drop((snapshot, store, state_store, recovered, sync_setup));

@@ -12,7 +12,7 @@ use nilvara_config::{BalancesFile, NodeConfig};
 use nilvara_core::sync::{StateFetch, SyncEffect, SyncInput, SyncSetup, VerifiedSnapshot, answer_request};
 use nilvara_network::{Event, Network, RequestId};
 use nilvara_storage::{Lookup, Recovered, StorageError, StoreReader};
-use nilvara_types::{Genesis, OpeningBalances, PeerId};
+use nilvara_types::{CommittedBatch, Genesis, OpeningBalances, PeerId};
 
 use crate::{runtime::start_network, stored_history::StoredHistory, sync_worker::PROGRESS_LOG_INTERVAL};
 
@@ -45,13 +45,16 @@ pub fn find_tip_loss(store: &StoreReader) -> anyhow::Result<Option<String>> {
     }
 }
 
+/// A snapshot, and the blocks above it that the peers might have pruned during its download.
+pub type FetchedState = (Box<VerifiedSnapshot>, Box<dyn Iterator<Item = CommittedBatch>>);
+
 /// Returns `None` if no peer delivers a snapshot. The listen address is free again afterwards.
 pub fn fetch_state(
     config: &NodeConfig,
     setup: SyncSetup,
     store: &StoreReader,
     recovered: &Recovered,
-) -> anyhow::Result<Option<Box<VerifiedSnapshot>>> {
+) -> anyhow::Result<Option<FetchedState>> {
     tracing::info!(stored_height = recovered.stored_height, "no snapshot is stored; requesting one from the peers");
     let (sender, tasks) = crossbeam_channel::unbounded();
     let event_sender = sender.clone();
@@ -82,7 +85,7 @@ fn run_fetch(
     history: &StoredHistory,
     network: &Network,
     (sender, tasks): (Sender<Task>, &Receiver<Task>),
-) -> anyhow::Result<Option<Box<VerifiedSnapshot>>> {
+) -> anyhow::Result<Option<FetchedState>> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("state-fetch").build()?;
     let (start_time, mut log_time, mut effects) = (Instant::now(), Duration::ZERO, Vec::new());
     loop {
@@ -97,7 +100,7 @@ fn run_fetch(
             }
         }
         if let Poll::Ready(snapshot) = fetch.poll_snapshot(now, history, &mut effects) {
-            return Ok(snapshot);
+            return Ok(snapshot.map(|snapshot| -> FetchedState { (snapshot, Box::new(fetch.into_batches())) }));
         }
         for effect in effects.drain(..) {
             match effect {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Context as _;
-use nilvara_core::sync::{History, Piece, read_checkpoint};
+use nilvara_core::sync::{History, Piece, SpoolFile, read_checkpoint};
 use nilvara_storage::{Result, StorageError, StoreReader};
 use nilvara_types::{Block, BlockHeader, Checkpoint, EpochProof, FinalityProof, Genesis, Hash};
 
@@ -48,6 +48,11 @@ impl History for StoredHistory<'_> {
 
     fn has_backfill_space(&self) -> bool {
         self.0.check_backfill_space().is_ok()
+    }
+
+    fn create_spool_file(&self) -> Option<Box<dyn SpoolFile>> {
+        let result = tempfile::tempfile_in(self.0.get_log_directory());
+        Some(Box::new(result.inspect_err(|error| tracing::warn!(%error, "sync cannot create a temporary file")).ok()?))
     }
 
     fn is_block_lost(&self, height: u64) -> bool {

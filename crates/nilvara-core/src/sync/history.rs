@@ -1,13 +1,16 @@
 //! The node's own committed history, as sync reads it.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    io::Cursor,
+    ops::{Range, RangeInclusive},
+};
 
 use nilvara_consensus::Conflict;
 use nilvara_types::{
     BlockHeader, Certificate, Checkpoint, EpochProof, FinalityProof, Genesis, Hash, RecoveryCertificate,
 };
 
-use super::{Piece, protocol::MAX_PRUNED_PROOF_HEIGHTS};
+use super::{Piece, SpoolFile, protocol::MAX_PRUNED_PROOF_HEIGHTS};
 
 /// The durable committed blocks. A read returns `None` for data that is not held or not readable.
 pub trait History {
@@ -62,6 +65,11 @@ pub trait History {
     /// Returns whether the disk has space for further old blocks.
     fn has_backfill_space(&self) -> bool {
         true
+    }
+
+    /// Returns a file for the blocks that wait for a snapshot, or `None` if none can be created.
+    fn create_spool_file(&self) -> Option<Box<dyn SpoolFile>> {
+        Some(Box::new(Cursor::new(Vec::new())))
     }
 
     /// Returns whether the file of the block at `height` is missing or unreadable, and no download has replaced the block.

@@ -7,6 +7,7 @@ mod ancestor_hashes;
 mod ancestry;
 mod attempt;
 mod backfill;
+mod block_spool;
 mod client_proofs;
 mod dispute;
 mod downloader;
@@ -36,6 +37,7 @@ mod verification;
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+pub use block_spool::SpoolFile;
 pub use history::{History, find_conflict, read_checkpoint};
 use nilvara_consensus::{Input, Keyring, RecoveryTrust};
 use nilvara_types::{Certificate, CommittedBatch, EpochProof, FinalityProof, Genesis, Hash, PeerId, Vote};

@@ -73,7 +73,7 @@ pub struct Replay {
     /// signer table.
     next_proofs: BTreeMap<u64, Option<FinalityProof>>,
     /// Whether no peer has proven the range after `ranges`. The request is repeated after each range.
-    is_exhausted: bool,
+    pub is_exhausted: bool,
     ranges: VecDeque<CertifiedRange>,
     budget: RunBudget,
 }
@@ -81,10 +81,16 @@ pub struct Replay {
 impl Replay {
     /// Starts above the stored block at `height`.
     pub fn new(setup: &SyncSetup, history: &dyn History, height: u64) -> Option<Self> {
-        Some(Self {
+        let checkpoint = read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?;
+        Some(Self::from_block(checkpoint, height, read_hash(&setup.genesis, history, height)))
+    }
+
+    /// Starts above the block at `height`. `checkpoint` is that of the epoch of its child.
+    pub fn from_block(checkpoint: Checkpoint, height: u64, hash: Option<Hash>) -> Self {
+        Self {
             proven_height: height,
-            proven_hash: read_hash(&setup.genesis, history, height),
-            checkpoint: read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?,
+            proven_hash: hash,
+            checkpoint,
             probed_peer: None,
             required_hashes: AncestorHashes::default(),
             engine_heights: 0..=0,
@@ -94,7 +100,7 @@ impl Replay {
             is_exhausted: false,
             ranges: VecDeque::new(),
             budget: RunBudget::default(),
-        })
+        }
     }
 
     fn find_required_block(&self) -> Option<(u64, Hash)> {

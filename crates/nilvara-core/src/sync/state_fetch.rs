@@ -5,11 +5,12 @@ use std::{
     time::Duration,
 };
 
-use nilvara_types::{BlockRisk, FinalityProof, MIN_ENGINE_BLOCK_VERSION};
+use nilvara_types::{BlockRisk, CommittedBatch, FinalityProof, MIN_ENGINE_BLOCK_VERSION};
 
 use super::{
     SyncEffect, SyncInput, SyncSetup, VerifiedSnapshot,
     ancestry::{Ancestry, AncestryCheck},
+    block_spool::BlockSpool,
     downloader::{Downloader, Source},
     epoch_repair::EpochRepair,
     history::{History, read_checkpoint, read_proof},
@@ -50,6 +51,8 @@ pub struct StateFetch {
     /// A newer snapshot needs the signer table of the stored height.
     epoch_repair: EpochRepair,
     step: Step,
+    /// Present only for a snapshot above the stored block.
+    spool: Option<BlockSpool>,
     step_start_time: Duration,
     /// The missing chunks at `step_start_time`.
     initial_chunk_count: usize,
@@ -71,6 +74,7 @@ impl StateFetch {
             survey: Survey::default(),
             epoch_repair: EpochRepair::default(),
             step: Step::AwaitOffer,
+            spool: None,
             step_start_time: Duration::ZERO,
             initial_chunk_count: 0,
             tip_height,
@@ -169,12 +173,14 @@ impl StateFetch {
                     self.setup.is_halted |= matches!(ancestry, Ancestry::Conflict(_));
                     match (ancestry, std::mem::replace(&mut self.step, Step::AwaitOffer)) {
                         (Ancestry::Proven, Step::CheckAncestry(check)) => {
+                            self.spool = BlockSpool::new(&self.setup, history, &self.downloader, &check.snapshot);
                             Some(Step::Download(SnapshotDownload::new(&self.setup, check.snapshot)))
                         }
                         _ => None,
                     }
                 }
                 Step::Download(download) => {
+                    self.spool.take_if(|spool| spool.poll_blocks(setup, history, downloader).is_err());
                     let is_complete = ready!(download.poll_chunks(downloader));
                     let is_allowed =
                         !setup.is_halted || download.snapshot.metadata.block.height() <= history.get_stored_height();
@@ -188,11 +194,17 @@ impl StateFetch {
             };
             self.step = next_step.unwrap_or_else(|| {
                 (self.attempt_count, self.retry_time) = (self.attempt_count + 1, now + RETRY_INTERVAL);
-                self.offer_deadline = Some(now + CONNECTION_TIMEOUT);
+                (self.offer_deadline, self.spool) = (Some(now + CONNECTION_TIMEOUT), None);
                 Step::AwaitOffer
             });
             (self.step_start_time, self.initial_chunk_count) = (now, self.count_missing_chunks().unwrap_or(0));
         }
+    }
+
+    /// Returns the blocks above the yielded snapshot that have arrived meanwhile.
+    pub fn into_batches(self) -> impl Iterator<Item = CommittedBatch> {
+        let mut spool = self.spool;
+        std::iter::from_fn(move || spool.as_mut()?.take_batch().ok()?).fuse()
     }
 
     /// Returns `None` if the node must not skip blocks.

@@ -13,6 +13,7 @@ use super::{
     ancestor_hashes::AncestorHashes,
     ancestry::{Ancestry, AncestryCheck},
     backfill::Backfill,
+    block_spool::BlockSpool,
     client_proofs::ClientProofs,
     dispute::Dispute,
     downloader::Downloader,
@@ -53,7 +54,9 @@ enum Job {
     Replay(Box<Replay>),
     SelectSnapshot(Box<SnapshotSelection>),
     CheckAncestry(Box<AncestryCheck>),
-    DownloadSnapshot(SnapshotDownload),
+    DownloadSnapshot(SnapshotDownload, Option<Box<BlockSpool>>),
+    /// Stores the blocks that have waited for the snapshot.
+    DrainSpool(Box<BlockSpool>),
 }
 
 /// The sync state machine.
@@ -228,7 +231,7 @@ impl Synchronizer {
         let has_tried_job = match self.job {
             Job::Idle => self.failed_job_count > 0,
             Job::Replay(_) | Job::SelectSnapshot(_) => true,
-            Job::CheckAncestry(_) | Job::DownloadSnapshot(_) => false,
+            Job::CheckAncestry(_) | Job::DownloadSnapshot(..) | Job::DrainSpool(_) => false,
         };
         if has_tried_job
             && self.preferred_snapshot != self.prefers_snapshot(stored_height)
@@ -332,7 +335,7 @@ impl Synchronizer {
     /// Returns `None` unless the node has proof that it is behind.
     pub fn get_progress(&self) -> Option<SyncProgress> {
         let missing_chunk_count = match &self.job {
-            Job::DownloadSnapshot(download) => Some(download.snapshot.importer.list_missing_chunks().len()),
+            Job::DownloadSnapshot(download, _) => Some(download.snapshot.importer.list_missing_chunks().len()),
             _ => None,
         };
         let Self { own_height: height, proven_height, has_unproven_ancestry, .. } = *self;
@@ -418,7 +421,7 @@ impl Synchronizer {
     fn poll_boundary_ancestors(&mut self, history: &dyn History) -> Poll<bool> {
         let is_required = match self.job {
             Job::Replay(_) => true,
-            Job::DownloadSnapshot(_) => self.setup.is_halted,
+            Job::DownloadSnapshot(..) => self.setup.is_halted,
             _ => false,
         };
         let is_unproven = self.checkpoint_height.is_none() && !self.leads_to_boundary;
@@ -446,7 +449,7 @@ impl Synchronizer {
         if !self.probe.check_pace(&self.downloader, self.own_height) && matches!(self.job, Job::Replay(_)) {
             (self.job, self.failed_job_count) = (Job::Idle, 0);
         }
-        if matches!(self.job, Job::Idle | Job::Replay(_)) {
+        if matches!(self.job, Job::Idle | Job::Replay(_) | Job::DrainSpool(_)) {
             self.probe.stop_replay(&mut self.downloader);
         } else if let Some((replay, batch)) = self.probe.take_replay(&self.setup, history, &mut self.downloader) {
             self.job = Job::Replay(replay);
@@ -503,7 +506,8 @@ impl Synchronizer {
                 self.has_unproven_ancestry = !matches!(ancestry, Ancestry::Proven);
                 match (ancestry, std::mem::replace(&mut self.job, Job::Idle)) {
                     (Ancestry::Proven, Job::CheckAncestry(check)) => {
-                        self.job = Job::DownloadSnapshot(SnapshotDownload::new(&self.setup, check.snapshot));
+                        let spool = BlockSpool::new(setup, history, downloader, &check.snapshot).map(Box::new);
+                        self.job = Job::DownloadSnapshot(SnapshotDownload::new(setup, check.snapshot), spool);
                     }
                     (Ancestry::Conflict(conflict), _) => {
                         self.report_conflict(conflict);
@@ -512,12 +516,28 @@ impl Synchronizer {
                     _ => drop(self.end_job()),
                 }
             }
-            Job::DownloadSnapshot(download) => {
-                if let (true, Job::DownloadSnapshot(download)) =
+            Job::DownloadSnapshot(download, spool) => {
+                spool.take_if(|spool| spool.poll_blocks(setup, history, downloader).is_err());
+                if let (true, Job::DownloadSnapshot(download, spool)) =
                     (ready!(download.poll_chunks(downloader)), self.end_job())
                 {
                     (self.awaits_engine, self.leads_to_boundary) = (false, true);
                     self.request_write(SyncEffect::InstallSnapshot(download.snapshot));
+                    self.job = spool.map_or(Job::Idle, Job::DrainSpool);
+                }
+            }
+            Job::DrainSpool(spool) => {
+                let is_intact = spool.poll_blocks(setup, history, downloader).is_ok();
+                if is_intact && self.unapplied_count >= if spool.is_draining { MAX_UNAPPLIED_COUNT } else { 1 } {
+                    return Poll::Pending;
+                }
+                let is_usable = is_intact && (spool.is_draining || spool.extends_history(setup, history));
+                match is_usable.then(|| spool.take_batch()) {
+                    Some(Ok(Some(batch))) => {
+                        self.proven_height = self.proven_height.max(spool.replay.proven_height);
+                        self.request_write(SyncEffect::StoreBatch(batch));
+                    }
+                    _ => self.job = Job::Idle,
                 }
             }
         }

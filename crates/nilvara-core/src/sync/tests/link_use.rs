@@ -102,3 +102,26 @@ fn a_replay_regains_its_rate_after_the_round_trip_has_risen() {
     });
     assert!(rising_duration < constant_duration * 3 / 2, "{rising_duration:?}, against {constant_duration:?}");
 }
+
+#[test]
+fn a_joiner_installs_one_snapshot_although_its_peers_prune_the_next_blocks_during_the_download() {
+    let empty = TestHistory::new(20, 16, 20_000);
+    let [first, mut earlier, mut later] = [32, 60, 100].map(|height| empty.clone().with_blocks(height, None));
+    earlier.snapshot = first.snapshot.clone();
+    earlier.prune_below(30);
+    later.prune_below(55);
+    let source = Cell::new(&earlier);
+    let create_peer = |_| -> Peer {
+        Box::new(|request| {
+            let is_replaced = matches!(request.item, Item::SnapshotChunk { height: 32, .. });
+            (ROUND_TRIP, read_response(if is_replaced { &first } else { source.get() }, request))
+        })
+    };
+    let mut driver = Driver::new(empty, (0..3).map(create_peer).collect(), |_| ());
+    driver.bytes_per_second = 5e4;
+    assert!(!driver.run_until(10, |driver| driver.history.get_stored_height() > 0));
+    source.set(&later);
+    driver.reach_height(100, 120);
+    assert_eq!((driver.history.get_snapshot_height(), driver.history.get_first_height()), (32, 33));
+    assert_eq!(driver.history.epoch_proofs, later.epoch_proofs);
+}
