@@ -2,10 +2,14 @@
 
 mod mutator;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use mutator::{Format, Mutator};
+use rustix::time::{ClockId, clock_gettime};
 
 const DEFAULT_ITERATION_COUNT: usize = 3_000;
 /// Borsh reserves up to 1 MiB for a byte string before it has read the content.
@@ -40,6 +44,13 @@ pub fn fuzz_decoder(
     }
     println!("{name}: {accepted_count} of {iteration_count} mutations accepted");
     assert!(accepted_count < iteration_count, "{name} accepts every mutation");
+}
+
+/// Returns the peak of the bytes that `run_task` allocates on this thread, and its CPU time.
+pub fn measure_usage(run_task: impl FnOnce()) -> (u64, Duration) {
+    let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is positive");
+    let start_time = read_clock();
+    (allocation_counter::measure(run_task).bytes_max, read_clock() - start_time)
 }
 
 /// Decodes `bytes`, and asserts that they are the only encoding of the value.

@@ -92,7 +92,7 @@ pub struct RunDownload {
 }
 
 /// Returns the blocks of a prefix of `headers`, and their encoded length.
-fn verify_run(
+pub fn verify_run(
     setup: &SyncSetup,
     item: Item,
     headers: &[BlockHeader],

@@ -6,6 +6,7 @@ mod congestion;
 mod fixtures;
 mod gossip;
 mod heartbeats;
+mod message_costs;
 mod peers;
 mod signatures;
 #[path = "../support/simulation.rs"]

@@ -3,6 +3,7 @@
 mod driver;
 mod faulty_peers;
 mod link_use;
+mod response_costs;
 mod rivals;
 mod state_fetch;
 
