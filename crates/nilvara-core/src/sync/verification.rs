@@ -13,8 +13,10 @@ use nilvara_types::{
 
 use super::SyncSetup;
 
-/// Transactions that take more than this multiple of their block's length in memory are kept only once it is verified.
+/// Transactions that take more than this multiple of their block's length in memory, or more than these bytes, are kept only once it is
+/// verified.
 const MAX_UNVERIFIED_EXPANSION: usize = 5;
+const MAX_UNVERIFIED_BYTES: usize = 128 << 20;
 
 pub fn verify_certificate(keyring: &dyn Keyring, checkpoint: &Checkpoint, certificate: &Certificate) -> Result<()> {
     ensure!(keyring.verify_claims(&certificate.list_claims(&checkpoint.table)?), CertificateError::InvalidSignature);
@@ -84,14 +86,15 @@ pub fn verify_block(keyring: &dyn Keyring, header: &BlockHeader, bytes: &[u8]) -
     let (describe_mismatch, input) =
         (|| format!("the block at height {} does not match its certified header", header.height), &mut &*bytes);
     let (block, transaction_count) = <(Arc<Block>, u32)>::deserialize(input)?;
-    ensure!(matches_header(keyring, &block, header), describe_mismatch());
+    let is_within_count = transaction_count <= header.payload.transaction_count;
+    ensure!(is_within_count && matches_header(keyring, &block, header), describe_mismatch());
     let (mut transactions, mut hashes, mut memory_bytes) = (Vec::new(), Vec::new(), 0);
     for _ in 0..transaction_count {
         let transaction = Transaction::deserialize(input)?;
         ensure!(!transaction.is_outline(), describe_mismatch());
         hashes.push(transaction.witness_hash());
         memory_bytes += transaction.estimate_memory_bytes();
-        if memory_bytes <= MAX_UNVERIFIED_EXPANSION * bytes.len() {
+        if memory_bytes <= MAX_UNVERIFIED_BYTES.min(MAX_UNVERIFIED_EXPANSION * bytes.len()) {
             transactions.push(transaction);
         }
     }

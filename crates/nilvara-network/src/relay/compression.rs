@@ -11,7 +11,7 @@ use crate::{
     wire::{
         batch::{ItemId, truncate_hash},
         bitmap::Bitmap,
-        compact::{CompactBlock, CompactCertificate, CompactVote},
+        compact::{CompactBlock, CompactCertificate, CompactVote, MAX_BLOCK_ITEMS},
         small_message::{SmallMessage, Solution},
     },
 };
@@ -23,8 +23,6 @@ const MIN_REFERENCE_AGE: Duration = Duration::from_secs(1);
 /// How many of the newest cached messages are searched for a signature that the node has not verified yet. This bounds the
 /// work per certificate, because peers can fill the cache. A certificate that needs an older one is requested in full.
 const MAX_SEARCHED_MESSAGES: usize = 4096;
-/// A compact block refers to at most this many votes and signatures, which is more than the frame of a whole block holds.
-const MAX_BLOCK_ITEMS: usize = 1 << 17;
 
 /// The signers that have made two valid signatures on one statement. A reference cannot tell those apart.
 #[derive(Default)]

@@ -28,13 +28,22 @@ pub enum CompactVote {
 pub struct CompactBlock {
     pub header: BlockHeader,
     pub signature: Signature,
+    #[borsh(deserialize_with = "read_votes")]
     pub votes: Arc<[CompactVote]>,
+    #[borsh(deserialize_with = "read_votes")]
     pub late_votes: Arc<[CompactVote]>,
     pub uncle_headers: Vec<BlockHeader>,
     pub certificates: Vec<CompactCertificate>,
     pub handover: Option<KeyHandover>,
     #[borsh(deserialize_with = "ChainOperation::decode_list")]
     pub operations: Vec<ChainOperation>,
+}
+
+/// A compact block refers to at most this many votes and signatures, which is more than the frame of a whole block holds.
+pub const MAX_BLOCK_ITEMS: usize = 1 << 17;
+
+fn read_votes<R: std::io::Read>(reader: &mut R) -> std::io::Result<Arc<[CompactVote]>> {
+    super::decoding::read_list::<MAX_BLOCK_ITEMS, _, _>(reader).map(Arc::from)
 }
 
 impl CompactBlock {

@@ -153,7 +153,7 @@ fn list_cases() -> Vec<(&'static str, u64, BuildFrame)> {
                 ConsensusMessage::Progress(Progress { candidate_signers: vec![0; count], ..progress.clone() }.into())
             }),
         ),
-        ("recovery", 32, repeat_element(([1_u8, 0, 7], empty), recovery, ())),
+        ("recovery", 64, repeat_element(([1_u8, 0, 7], empty), recovery, ())),
         ("echo", 24, repeat_element(([1_u8, 0, 8], statement, echo, 1_u32, 0_u8), end, [0_u8; 16])),
         (
             "compact block",

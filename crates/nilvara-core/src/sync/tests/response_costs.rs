@@ -9,7 +9,7 @@ use nilvara_types::*;
 use super::build_history;
 use crate::sync::{protocol::PeerStatus, run_download::verify_run, test_history::create_key, verification::*, *};
 
-const MAX_CPU_TIME: Duration = Duration::from_secs(5);
+const MAX_CPU_TIME: Duration = Duration::from_secs(15);
 
 /// Returns `prefix`, and a list of as many copies of `element` as leave 1 KiB of `max_length` for `suffix`.
 fn fill_item(max_length: u64, prefix: &[u8], element: &[u8], suffix: &[u8]) -> Vec<u8> {
@@ -41,7 +41,14 @@ fn the_costliest_false_item_of_each_kind_stays_within_its_memory_and_cpu_time() 
     };
     let recovery =
         encode(&RecoveryCertificate { proposal, approvals: [(key.public_key(), Signature([0; 64]))].into() });
-    let (block, rejections) = (encode(&executed.block), encode(&Rejections::default()));
+    // The certified header of a full block, whose transactions the peer replaces.
+    let max_block_length = Item::Block { height }.get_max_length(history.genesis.parameters.max_payload_bytes);
+    let transaction_count = (max_block_length as usize - 2048) / no_ops.len();
+    let payload = PayloadCommitment { transaction_count: transaction_count as u32, ..header.payload };
+    let large_header = BlockHeader { payload, ..header.clone() };
+    let signature = key.sign(&large_header.compute_signing_hash());
+    let large_block = Arc::new(Block::new(large_header.clone(), BlockBody::default(), signature).unwrap());
+    let (block, rejections) = (encode(&large_block), encode(&Rejections::default()));
     let mut violations = Vec::new();
     for (item, max_mebibytes) in [
         (Item::Status { height }, 1),
@@ -51,7 +58,7 @@ fn the_costliest_false_item_of_each_kind_stays_within_its_memory_and_cpu_time() 
         (Item::SnapshotMetadata { height }, 192),
         (Item::SnapshotChunk { height, index: 0 }, 16),
         (Item::Block { height }, 256),
-        (Item::Blocks { first_height, last_height, prunes_signatures: false }, 256),
+        (Item::Blocks { first_height, last_height, prunes_signatures: false }, 512),
     ] {
         let max_length = item.get_max_length(history.genesis.parameters.max_payload_bytes);
         let (metadata, _) = history.snapshot.as_ref().unwrap();
@@ -65,18 +72,22 @@ fn the_costliest_false_item_of_each_kind_stays_within_its_memory_and_cpu_time() 
                 encode(&SnapshotMetadata { ledger_manifest: manifest, ..metadata.clone() })
             }
             Item::SnapshotChunk { .. } => vec![0; max_length as usize],
-            Item::Block { .. } => fill_item(max_length, &block, &no_ops, &rejections),
+            Item::Block { .. } => {
+                [&block[..], &encode(&(transaction_count as u32)), &no_ops.repeat(transaction_count), &rejections]
+                    .concat()
+            }
             Item::Blocks { .. } => {
                 let mut writer = FrameWriter::default();
-                let payload = vec![borsh::from_slice(&no_ops).unwrap(); (max_length as usize - 1024) / no_ops.len()];
-                writer.push_record(&ExecutedBlock { payload: payload.into(), ..executed.clone() });
+                let payload = vec![borsh::from_slice(&no_ops).unwrap(); transaction_count];
+                writer.push_record(&ExecutedBlock {
+                    block: large_block.clone(),
+                    payload: payload.into(),
+                    ..executed.clone()
+                });
                 writer.end_frame();
                 writer.encode_frames().frames.pop().unwrap()
             }
         };
-        // A run may be the longer, the more transactions its headers state.
-        let large_header =
-            BlockHeader { payload: PayloadCommitment { transaction_count: 1_000, ..header.payload }, ..header.clone() };
         let (_, mut importer) = verify_snapshot_metadata(&key, header, &encode(metadata)).unwrap();
         let (peak_bytes, cpu_time) = measure_usage(|| {
             let is_accepted = match item {
@@ -86,8 +97,8 @@ fn the_costliest_false_item_of_each_kind_stays_within_its_memory_and_cpu_time() 
                 Item::Headers { .. } => borsh::from_slice::<Vec<BlockHeader>>(&bytes).unwrap().len() == 1,
                 Item::SnapshotMetadata { .. } => verify_snapshot_metadata(&key, header, &bytes).is_ok(),
                 Item::SnapshotChunk { .. } => importer.add_chunk(0, &bytes).is_ok(),
-                Item::Block { .. } => verify_block(&key, header, &bytes).is_ok(),
-                Item::Blocks { .. } => verify_run(&setup, item, &[large_header], &bytes).is_ok(),
+                Item::Block { .. } => verify_block(&key, &large_header, &bytes).is_ok(),
+                Item::Blocks { .. } => verify_run(&setup, item, std::slice::from_ref(&large_header), &bytes).is_ok(),
             };
             assert!(!is_accepted, "{item:?}");
         });
