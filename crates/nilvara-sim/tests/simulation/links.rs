@@ -83,6 +83,28 @@ fn finality_continues_although_a_large_payload_precedes_the_limit_for_a_slow_quo
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn finality_continues_although_a_withholding_attacker_makes_the_quorum_need_slow_nodes() {
+    let measure_stall_seconds = |faults: &[&str]| {
+        let options = SimulationOptions {
+            network: NetworkModel::Links,
+            delay_mode: DelayMode::Ordinary,
+            tick: NetworkModel::Links.get_default_tick(),
+            transfer_rate: 1_000,
+            attacker: Some(AttackerOptions::new(AttackKind::Withhold, 0.25)),
+            attacker_key_count: 16,
+            max_duration: Duration::from_secs(if faults.is_empty() { 30 } else { 90 }),
+            faults: faults.iter().map(|fault| fault.parse().unwrap()).collect(),
+            ..SimulationOptions::new(Profile::Fast, 7, u64::MAX, 0)
+        };
+        run_simulation(&options).unwrap().longest_stall_seconds
+    };
+    assert!(measure_stall_seconds(&[]) < 15.0);
+    let seconds = measure_stall_seconds(&["10s bandwidth 1Mbit 0-1"]);
+    assert!(seconds < 25.0, "known issue: finality has stalled for {seconds} s");
+}
+
+#[test]
 fn payload_limit_ends_when_prompt_signers_return() {
     let report = run_links(80, &["5s bandwidth 1Mbit 4", "20s crash 2,3", "60s restart 2,3"]);
     assert!(report.final_transfer_count > report.pending_transfer_count, "{report:?}");
