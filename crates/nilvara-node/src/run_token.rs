@@ -26,8 +26,9 @@ pub struct RunToken {
 }
 
 impl RunToken {
-    /// Continues the run that `log_directory` names, or durably starts one.
-    pub fn open(log_directory: &Path, token_directory: &Path) -> io::Result<Self> {
+    /// Continues the run that `log_directory` names, or durably starts one. If the log `may_be_outdated`, as after a restore,
+    /// it can predate a conflict although its last run has ended cleanly.
+    pub fn open(log_directory: &Path, token_directory: &Path, may_be_outdated: bool) -> io::Result<Self> {
         let paths = fs::read_dir(log_directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
         let previous_path = paths.into_iter().find(|path| path.extension().is_some_and(|found| found == RUN_EXTENSION));
         // A new name voids the token for every copy of the directory.
@@ -45,7 +46,9 @@ impl RunToken {
         };
         File::open(log_directory)?.sync_all()?;
         let token = Self { run_path, token_path, is_unconfirmed: true.into(), has_conflict: false.into() };
-        if is_confirmed {
+        if may_be_outdated {
+            fs::remove_file(&token.token_path).ok();
+        } else if is_confirmed {
             token.confirm_history();
         }
         Ok(token)
@@ -88,7 +91,7 @@ mod tests {
     #[test]
     fn only_a_conflict_or_lost_memory_leaves_the_next_run_unconfirmed() {
         let [log, memory, new_memory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let open_token = |memory: &tempfile::TempDir| RunToken::open(log.path(), memory.path()).unwrap();
+        let open_token = |memory: &tempfile::TempDir| RunToken::open(log.path(), memory.path(), false).unwrap();
         assert!(!open_token(&memory).is_unconfirmed());
         let token = open_token(&memory);
         assert!(!token.is_unconfirmed(), "after a kill");
@@ -112,7 +115,17 @@ mod tests {
     #[should_panic(expected = "known issue")]
     fn a_node_serves_its_outcomes_at_once_after_a_power_loss() {
         let [log, memory, new_memory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let [_, token] = [memory, new_memory].map(|memory| RunToken::open(log.path(), memory.path()).unwrap());
+        let [_, token] = [memory, new_memory].map(|memory| RunToken::open(log.path(), memory.path(), false).unwrap());
         assert!(!token.is_unconfirmed(), "known issue: the disk looks like one that could not store a conflict");
+    }
+
+    #[test]
+    fn an_outdated_log_is_unconfirmed_after_a_clean_stop_and_after_a_kill() {
+        for is_stopped_cleanly in [true, false] {
+            let [log, memory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let open_token = |may_be_outdated| RunToken::open(log.path(), memory.path(), may_be_outdated).unwrap();
+            Some(open_token(false)).filter(|_| is_stopped_cleanly).inspect(RunToken::close);
+            assert!(open_token(true).is_unconfirmed() && open_token(false).is_unconfirmed());
+        }
     }
 }

@@ -274,7 +274,8 @@ fn open_and_run_node(
         recovered.final_block,
     );
     let log_directory = context.store.get_log_directory();
-    let run_token = RunToken::open(&log_directory, TOKEN_DIRECTORY.as_ref())
+    let may_be_outdated = !recovered.is_disk_trusted && !recovered.is_retired;
+    let run_token = RunToken::open(&log_directory, TOKEN_DIRECTORY.as_ref(), may_be_outdated)
         .with_context(|| format!("cannot record the start in {}", log_directory.display()))?;
     let run_token = context.run_token.get_or_init(|| run_token);
     *context.recovery.key_files.lock() = key_recoveries;

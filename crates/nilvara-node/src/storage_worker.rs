@@ -123,6 +123,8 @@ impl StorageWorker {
             StorageTask::InstallSnapshot(snapshot) => self.install_snapshot(snapshot)?,
             StorageTask::StoreConflict(conflict) => {
                 self.store.append_conflict(&conflict.evidence, conflict.height)?;
+                // A node without weight signs nothing, so its backups would otherwise stay trusted.
+                self.store.renew_markers()?;
                 self.store.commit()?;
                 tracing::warn!("the halt at height {} is stored, and survives a restart", conflict.height);
                 self.context.send_to_consensus(ConsensusTask::ConflictStored);

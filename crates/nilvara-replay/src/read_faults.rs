@@ -10,9 +10,9 @@ use crate::{files::is_disk_file, scheduler::DISK_DIRECTORY, set_errno, turn::Tur
 const ODDS_VARIABLE: &str = "NILVARA_REPLAY_READ_ERROR_ODDS";
 const READ_ERRNOS: [c_int; 4] = [libc::EIO, libc::EIO, libc::ENOMEM, libc::ESTALE];
 const OPEN_ERRNOS: [c_int; 5] = [libc::EIO, libc::EMFILE, libc::ENOMEM, libc::EACCES, libc::ESTALE];
-/// Each call that names a path below a directory with this suffix takes `REMOTE_NANOSECONDS`.
+/// Each call that names a path below a directory with this suffix takes `REMOTE_NANOSECONDS`. A read of an object has two.
 const REMOTE_SUFFIX: &str = ".remote/";
-const REMOTE_NANOSECONDS: std::ops::Range<u64> = 20_000_000..80_000_000;
+const REMOTE_NANOSECONDS: std::ops::Range<u64> = 10_000_000..40_000_000;
 
 static ERROR_ODDS: LazyLock<Option<u32>> = LazyLock::new(|| std::env::var(ODDS_VARIABLE).ok()?.parse().ok());
 

@@ -51,9 +51,9 @@ impl ExpectedHeights {
 }
 
 impl StoreReader {
-    /// Returns whether the store may lack a block that this key's node has held. Reads no file.
-    pub fn has_lost_history(&self) -> bool {
-        self.get_first_intact_height() > self.expected_heights.record.lock().max_first_height
+    /// Returns whether the store may lack a block that this key's node has held, below `first_intact_height`. Reads no file.
+    pub fn has_lost_history(&self, first_intact_height: u64) -> bool {
+        first_intact_height > self.expected_heights.record.lock().max_first_height
     }
 
     /// Compares the expected heights with the intact ones, and adds those. Only one thread may call this.
@@ -62,17 +62,21 @@ impl StoreReader {
         let (first_height, stored_height) = (self.get_first_intact_height(), self.get_stored_height());
         let mut intact = self.list_intact_heights();
         intact.insert(first_height..u64::MAX);
+        let held = self.list_held_heights();
         let has_file = path.try_exists().unwrap_or(true);
         let mut state = record.lock();
         // The operator has accepted a loss.
         if state.has_file && !has_file {
             (state.heights, state.has_file, state.write_time) = (RangeSet::new(), false, None);
         }
-        let is_complete = state.heights.iter().all(|heights| intact.gaps(heights).next().is_none());
-        state.max_first_height =
-            state.heights.first().filter(|_| !is_complete).map_or(first_height, |first| first.start);
+        // The store has gained these since the last write, even if they are damaged by now.
+        let new_heights = state.heights.last().map_or(0..0, |last| last.end..stored_height + 1);
+        let mut heights =
+            &state.heights | &(&held & &RangeSet::from_iter(Some(new_heights).filter(|new| !new.is_empty())));
+        let is_complete = heights.iter().all(|heights| intact.gaps(heights).next().is_none());
+        state.max_first_height = heights.first().filter(|_| !is_complete).map_or(first_height, |first| first.start);
         intact.remove(stored_height + 1..u64::MAX);
-        let heights = &state.heights | &intact;
+        heights.extend(intact);
         if heights == state.heights || state.write_time.is_some_and(|time| time.elapsed() < WRITE_INTERVAL) {
             return Ok(());
         }

@@ -42,6 +42,7 @@ impl StoreReader {
     /// of lost log segments and the highest missing one, if pruning would keep them.
     /// A damaged height is returned again only after a further failed read.
     pub fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        self.reread_damaged_blocks();
         let (min_height, gap_height) = (self.get_min_kept_height(), self.get_first_contiguous_height() - 1);
         let damaged_height = self.history.damaged_heights.lock().pop_last();
         // The repair of lost blocks reads them itself, and would otherwise always precede the gap.
@@ -208,6 +209,7 @@ impl FetchedWriter {
             .write_heights_file(segment, &Vec::from_iter(self.blocks.into_iter().map(create_entry)))?;
         self.reader.publish_fetched_segment(segment)?;
         history.damaged_heights.lock().retain(|height| !(segment.first_height..=segment.number).contains(height));
+        history.unrepaired_heights.lock().retain(|height, _| !(segment.first_height..=segment.number).contains(height));
         history.extend_contiguous_heights();
         Ok(())
     }

@@ -1,6 +1,9 @@
 //! The committed part of the log and the fetched tier, addressed by height.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Instant,
+};
 
 use nilvara_types::{BlockRisk, ExecutedBlock};
 use parking_lot::{Mutex, RwLock};
@@ -122,6 +125,8 @@ pub struct History {
     pub view: RwLock<HistoryView>,
     /// Heights at which a read has found damage.
     pub damaged_heights: Mutex<BTreeSet<u64>>,
+    /// Those that are not known to be intact again, each with the time of its last failed read.
+    pub unrepaired_heights: Mutex<BTreeMap<u64, Instant>>,
     /// See [`StoreReader::set_pruning_limit`](crate::StoreReader::set_pruning_limit).
     pub pruning_limit: RwLock<Option<u64>>,
     pub state_working_bytes: RwLock<u64>,
@@ -173,6 +178,13 @@ impl History {
                 let mut damaged_heights = self.damaged_heights.lock();
                 if error.is_damage() && damaged_heights.len() < MAX_DAMAGED_HEIGHTS && damaged_heights.insert(height) {
                     tracing::warn!(height, %error, "a stored block is damaged; peers can replace it");
+                }
+                let mut unrepaired_heights = self.unrepaired_heights.lock();
+                if error.is_damage() {
+                    unrepaired_heights.insert(height, Instant::now());
+                }
+                if unrepaired_heights.len() > MAX_DAMAGED_HEIGHTS {
+                    unrepaired_heights.pop_first();
                 }
                 Err(error)
             }

@@ -265,6 +265,7 @@ impl Log {
             fetched_files,
             view,
             damaged_heights: Default::default(),
+            unrepaired_heights: Default::default(),
             pruning_limit: Default::default(),
             state_working_bytes: Default::default(),
         });

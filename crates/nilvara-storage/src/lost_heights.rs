@@ -4,15 +4,17 @@
 use std::{
     collections::VecDeque,
     ops::{Range, RangeInclusive},
+    time::{Duration, Instant},
 };
 
 use itertools::Itertools;
 use rangemap::RangeSet;
 
-use crate::{StoreReader, segment::check_segment_length};
+use crate::{StorageError, StoreReader, segment::check_segment_length};
 
 /// The requests for a gap between two passes over the lost ranges, which no peer may hold.
 const GAP_REQUEST_COUNT: usize = 8;
+const REREAD_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_WARNING_ATTEMPT_COUNT: u64 = 16;
 
 #[derive(Clone)]
@@ -90,7 +92,25 @@ impl StoreReader {
         })?
     }
 
-    /// Returns the heights of lost log segments and packs that have no replacement yet, and those of a missing archive.
+    /// Forgets the damage of blocks that are readable again. The first failed read requests another repair, and ends the call.
+    pub(crate) fn reread_damaged_blocks(&self) {
+        let unrepaired_heights = &self.history.unrepaired_heights;
+        let select_height = || {
+            let mut heights = unrepaired_heights.lock();
+            let (height, time) = heights.iter_mut().min_by_key(|(_, time)| **time)?;
+            (time.elapsed() >= REREAD_INTERVAL).then(|| *time = Instant::now()).map(|()| *height)
+        };
+        while let Some(height) = select_height() {
+            match self.history.read_executed_block(height).and_then(|_| self.read_finality_proof(height)) {
+                Err(error) if !matches!(error, StorageError::Archived) => {
+                    return tracing::warn!(height, %error, "no peer has replaced this block; restore its file and restart");
+                }
+                _ => drop(unrepaired_heights.lock().remove(&height)),
+            }
+        }
+    }
+
+    /// Returns the heights of lost or damaged blocks that have no replacement yet, and those of a missing archive.
     fn list_lost_heights(&self) -> RangeSet<u64> {
         let get_heights = |request: &RepairRequest| match request {
             RepairRequest::Lost { heights, .. } => Some(*heights.start()..heights.end() + 1),
@@ -98,8 +118,14 @@ impl StoreReader {
         };
         let mut ranges = Vec::from_iter(self.repair_queue.lock().iter().filter_map(get_heights));
         let archive_end = if self.is_archive_missing() { self.get_first_local_height() } else { 0 };
+        let damaged_heights = Vec::from_iter(self.history.unrepaired_heights.lock().keys().copied());
         let view = self.history.view.read();
         ranges.retain(|heights| !view.has_unlogged_copy(heights.end - 1));
+        let has_pack =
+            |height: &u64| view.packed_heights.contains(height) && !view.damaged_pack_heights.contains(height);
+        ranges.extend(damaged_heights.into_iter().filter(|height| !has_pack(height)).map(|height| height..height + 1));
+        // Nothing repairs the packs of an earlier run.
+        ranges.extend(view.damaged_pack_heights.iter().filter(|_| !view.has_archive).cloned());
         ranges.into_iter().chain((archive_end > 0).then_some(0..archive_end)).collect()
     }
 

@@ -57,7 +57,7 @@ pub async fn check_readiness(
             );
             Err(HttpError::new(ErrorCode::NotReady, message))
         }
-        None if context.backend.store().has_lost_history() => {
+        None if context.backend.store().has_lost_history(status.first_stored_height) => {
             let message = format!(
                 "the node has lost blocks below height {}, and no peer has replaced them; connect one that has them, or \
                  restore them, or accept the loss by deleting {EXPECTED_HEIGHTS_FILE} in the key's directory in key-state",

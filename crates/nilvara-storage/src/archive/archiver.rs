@@ -24,8 +24,8 @@ use crate::{Result, StorageError, StoreReader};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Dropping it waits for the thread, which ends once its `close_signal` is disconnected.
-pub struct ArchiverThread(Option<JoinHandle<()>>);
+/// Dropping it waits for the threads, which end once their `close_signal` is disconnected.
+pub struct ArchiverThread(Vec<JoinHandle<()>>);
 
 impl ArchiverThread {
     fn spawn_thread(reader: &StoreReader, run_steps: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
@@ -37,13 +37,17 @@ impl ArchiverThread {
         thread.expect("the process can start a thread")
     }
 
-    /// Without an archive, the thread only keeps the history of served accounts.
+    /// Without an archive, threads only keep the history of served accounts, and watch the packs of an earlier run.
     pub fn spawn(reader: &StoreReader, genesis: &Genesis, close_signal: Receiver<()>) -> Self {
-        if let Some(history) = reader.find_written_extracts() {
-            let extractor = Extractor::new(reader.clone(), history.clone(), close_signal);
-            return Self(Some(Self::spawn_thread(reader, || extractor.run_steps())));
-        }
-        Self(reader.archive.clone().filter(|_| reader.options.archive.is_some()).map(|archive| {
+        let extractor_thread = reader.find_written_extracts().map(|history| {
+            let extractor = Extractor::new(reader.clone(), history.clone(), close_signal.clone());
+            Self::spawn_thread(reader, || extractor.run_steps())
+        });
+        let archive_thread = reader.archive.clone().map(|archive| {
+            if reader.options.archive.is_none() {
+                let own_reader = reader.clone();
+                return Self::spawn_thread(reader, move || own_reader.inspect_unused_archive(&archive, &close_signal));
+            }
             let add_signal = |bucket: &Bucket| bucket.with_close_signal(close_signal.clone());
             let archiver = Archiver {
                 reader: reader.clone(),
@@ -62,13 +66,14 @@ impl ArchiverThread {
                 inspection: InspectionState::default(),
             };
             Self::spawn_thread(reader, || archiver.run_steps())
-        }))
+        });
+        Self(extractor_thread.into_iter().chain(archive_thread).collect())
     }
 }
 
 impl Drop for ArchiverThread {
     fn drop(&mut self) {
-        self.0.take().map(JoinHandle::join);
+        self.0.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 

@@ -8,9 +8,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+
 use super::{
     Archive,
-    archiver::{Archiver, RETRY_INTERVAL, create_bucket_error},
+    archiver::{Archiver, POLL_INTERVAL, RETRY_INTERVAL, create_bucket_error},
     bucket::{Bucket, BucketError, BucketLocation, BucketResult},
     format::{PackEntry, PackObjects},
     read_frame,
@@ -48,6 +50,26 @@ fn check_objects(bucket: &Bucket, entry: &PackEntry, objects: &PackObjects, read
 impl StoreReader {
     pub(crate) fn is_archive_missing(&self) -> bool {
         self.archive.as_ref().is_some_and(|archive| archive.is_missing.load(Ordering::SeqCst))
+    }
+
+    /// Marks the lost packs of a default archive that an earlier run has left, until `close_signal` is disconnected.
+    pub(super) fn inspect_unused_archive(&self, archive: &Archive, close_signal: &Receiver<()>) {
+        let (bucket, mut unchecked_entries) = (&archive.bucket, archive.catalog.list_packs(0..u64::MAX));
+        let mut delay = Duration::ZERO;
+        while close_signal.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+            let suspect = archive.suspect_packs.lock().pop_first().and_then(|height| archive.catalog.find_pack(height));
+            let is_suspect = suspect.is_some();
+            let entry = suspect.or_else(|| unchecked_entries.next());
+            delay = if entry.is_some() { Duration::ZERO } else { POLL_INTERVAL };
+            if let Some(entry) = entry
+                && !self.history.view.read().damaged_pack_heights.contains(&entry.first_height)
+                && let Err(error) = check_objects(bucket, &entry, &entry.objects, is_suspect)
+                && error.is_damage()
+            {
+                tracing::warn!(heights = ?entry.get_heights(), %error, "a pack is lost, and a node that prunes repairs none");
+                self.history.view.write().damaged_pack_heights.insert(entry.get_heights());
+            }
+        }
     }
 
     /// Returns whether the archive answers, and has lost the pack of `height`. Waits for the archive.

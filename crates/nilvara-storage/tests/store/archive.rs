@@ -340,6 +340,45 @@ fn pruning_for_space_waits_for_the_archive_and_lets_it_take_recent_blocks() {
     assert_complete(&fixture, &store.create_reader(), HEIGHT);
 }
 
+fn has_lost_history(reader: &StoreReader) -> bool {
+    reader.has_lost_history(reader.get_first_intact_height())
+}
+
+#[test]
+fn a_block_with_a_wrong_checksum_is_lost_and_requested_until_it_is_replaced() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    fixture.options.certificate_heights = u64::MAX;
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=40).unwrap();
+    let path = &fixture.list_files("log", "log")[0];
+    let mut content = fs::read(path).unwrap();
+    content[10_000] ^= 1;
+    fs::write(path, content).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    assert!(reader.read_executed_block(1).is_err());
+    assert_eq!((reader.take_missing_heights(), reader.get_first_intact_height()), (Some(1..=20), 2));
+    wait_until(|| fetch_missing_range(&fixture, &reader).is_some());
+    assert_eq!(reader.get_first_intact_height(), 1);
+}
+
+#[test]
+fn the_first_intact_height_of_a_pruning_store_is_above_its_lost_default_packs() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    drop(archive_history(&fixture, HEIGHT));
+    (fixture.options.archive, fixture.options.retained_heights) = (None, Some(1));
+    let remove_epoch = |name| {
+        let paths = list_objects(&get_archive_path(&fixture), "blocks");
+        fs::remove_dir_all(paths.iter().find_map(|path| path.parent().filter(|path| path.ends_with(name))).unwrap())
+    };
+    remove_epoch("0000000000").unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    wait_until(|| reader.get_first_intact_height() == 21);
+    remove_epoch("0000000002").unwrap();
+    assert!(allow_archive_reads(|| reader.read_header(60)).is_err());
+    wait_until(|| reader.get_first_intact_height() == 61);
+}
+
 #[test]
 fn a_new_disk_has_lost_history_until_it_has_every_block_of_the_old_one() {
     let (old, new, key_state) =
@@ -356,23 +395,23 @@ fn a_new_disk_has_lost_history_until_it_has_every_block_of_the_old_one() {
     let store = open_store(&old);
     wait_until(|| directory.join(EXPECTED_HEIGHTS_FILE).exists());
     // Neither a joiner nor a node that returns after a long outage has lost a copy.
-    assert!(!store.create_reader().has_lost_history());
+    assert!(!has_lost_history(&store.create_reader()));
     drop(store);
     let mut store = open_store(&old);
     old.install_snapshot(&mut store, 80, 4).unwrap();
-    wait_until(|| !store.create_reader().has_lost_history());
+    wait_until(|| !has_lost_history(&store.create_reader()));
     drop(store);
 
     let mut store = open_store(&new);
     new.install_snapshot(&mut store, 80, 4).unwrap();
     let reader = store.create_reader();
     for _ in 0..2 {
-        assert!(reader.has_lost_history());
+        assert!(has_lost_history(&reader));
         prune_for_a_second(&mut store);
-        assert!(reader.has_lost_history());
+        assert!(has_lost_history(&reader));
         fetch_missing_range(&new, &reader);
     }
-    assert_eq!((reader.get_first_intact_height(), reader.has_lost_history()), (41, false));
+    assert_eq!((reader.get_first_intact_height(), has_lost_history(&reader)), (41, false));
 }
 
 #[test]

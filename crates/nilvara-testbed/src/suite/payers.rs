@@ -13,8 +13,8 @@ use tokio::time::sleep;
 use super::harness::{Harness, RECOVERY_TIMEOUT};
 use crate::AccountSet;
 
-/// A past balance can need every pack.
-const HISTORY_TIMEOUT: Duration = Duration::from_secs(300);
+/// That of `statement`, because a past balance can need every pack.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(900);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Payers {

@@ -26,7 +26,7 @@ use super::{
 const UNDISTURBED_NODE: usize = 0;
 const STEP_COUNT: usize = 8;
 /// The packs of a run must have ten times as many bytes.
-const CACHE_BYTES: usize = 128 << 10;
+const CACHE_BYTES: usize = 256 << 10;
 const READ_ERROR_DURATION: Duration = Duration::from_secs(12);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RESTORED_DIRECTORIES: [&str; 10] =
