@@ -36,7 +36,12 @@ pub struct InspectionState {
     pub span_removal_height: u64,
 }
 
-fn check_objects(bucket: &Bucket, entry: &PackEntry, objects: &PackObjects, reads_content: bool) -> BucketResult<()> {
+pub fn check_objects(
+    bucket: &Bucket,
+    entry: &PackEntry,
+    objects: &PackObjects,
+    reads_content: bool,
+) -> BucketResult<()> {
     for (name, object) in entry.list_names(objects).iter().zip([objects.blocks, objects.index]) {
         let length = bucket.read_length(name)?;
         if length != u64::from(object.length) {

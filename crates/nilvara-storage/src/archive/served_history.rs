@@ -1,9 +1,11 @@
 //! The history of served accounts on a node that prunes without an archive.
 //!
 //! Before pruning deletes a block, a thread copies its header, and the transactions and votes of the served accounts, into an
-//! extract. These extracts have no pack and their own catalog, because nothing can rebuild them. See `journal/history-tiers.md`.
+//! extract. These extracts have no pack and their own catalog, because only a peer that still has
+//! the blocks can replace one. See `journal/history-tiers.md`.
 
 use std::{
+    collections::BTreeMap,
     ops::{Range, RangeInclusive},
     path::Path,
     sync::{Arc, atomic::Ordering},
@@ -20,11 +22,12 @@ use super::{
     bucket::{Bucket, BucketLocation},
     catalog::Catalog,
     format::{FORMAT_DIRECTORY, PackEntry},
+    inspection::check_objects,
     pack_reader::PackReader,
     pack_writer::{EncodedPack, PackWriter},
     packing::MAX_PACK_BYTES,
 };
-use crate::{AccountSet, Result, StorageError, StoreReader};
+use crate::{AccountSet, Lookup, Result, StorageError, StoreReader};
 
 const DIRECTORY: &str = "extracts";
 /// Has the height and the miner of each rewarded vote of a served account.
@@ -33,6 +36,8 @@ const VOTES_ATTACHMENT: &str = "votes-1";
 const MAX_HEIGHT_COUNT: u64 = 4_096;
 /// Pruning waits this long for a peer to replace damaged blocks.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time after a failed repair of extracts in which pruning does not wait for another.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(600);
 
 impl Archive {
     /// `served_accounts` are those of new extracts. Returns `None` if that is empty, and there are no extracts.
@@ -87,12 +92,24 @@ pub struct Extractor {
     finished_heights: RangeSet<u64>,
     /// Since when each attempt has failed at its first block.
     failure_time: Option<Instant>,
+    /// By first height, the extracts whose blocks are requested from peers.
+    damaged_entries: BTreeMap<u64, Arc<PackEntry>>,
+    /// Of the current or the last repair of extracts, which moves with each success.
+    repair_time: Option<Instant>,
 }
 
 impl Extractor {
     pub fn new(reader: StoreReader, history: Arc<Archive>, close_signal: Receiver<()>) -> Self {
         let finished_heights = history.catalog.list_covered_heights(reader.get_served_accounts());
-        Self { reader, history, close_signal, finished_heights, failure_time: None }
+        Self {
+            reader,
+            history,
+            close_signal,
+            finished_heights,
+            failure_time: None,
+            damaged_entries: BTreeMap::new(),
+            repair_time: None,
+        }
     }
 
     pub fn run_steps(mut self) {
@@ -117,7 +134,12 @@ impl Extractor {
         // Pruning leaves the packs of an earlier run alone, so they come last. The operator may delete them.
         let unpacked = self.reader.exclude_packed_heights(&due);
         let released_height = unpacked.first().map_or(end_height, |heights| heights.start);
-        self.history.released_height.store(released_height, Ordering::SeqCst);
+        self.find_damaged_extracts();
+        let damaged_height = self.damaged_entries.keys().next().copied().unwrap_or(u64::MAX);
+        self.history.released_height.store(released_height.min(damaged_height), Ordering::SeqCst);
+        if self.repair_extracts()? {
+            return Ok(true);
+        }
         let Some(heights) = unpacked.first().or(due.first()) else { return Ok(false) };
         let (entry, is_packed) = (self.history.catalog.list_packs(heights.clone()).next(), unpacked.is_empty());
         let heights = match entry.map(|entry| entry.get_heights()) {
@@ -144,6 +166,44 @@ impl Extractor {
             }
         };
         self.finished_heights.insert(heights);
+        Ok(true)
+    }
+
+    fn find_damaged_extracts(&mut self) {
+        let Archive { bucket, catalog, suspect_extracts, .. } = &*self.history;
+        let elapsed = self.repair_time.map_or(Duration::MAX, |time| time.elapsed());
+        if (REPAIR_TIMEOUT..REPAIR_INTERVAL).contains(&elapsed) {
+            return self.damaged_entries.clear();
+        }
+        let heights = std::mem::take(&mut *suspect_extracts.lock());
+        for entry in heights.into_iter().filter_map(|height| catalog.find_pack(height)) {
+            // Damage is rarely alone, and one download can have the blocks of the next extracts too.
+            let is_damaged = |other: &Arc<PackEntry>| {
+                !self.damaged_entries.contains_key(&other.first_height)
+                    && check_objects(bucket, other, &other.objects, *other == entry)
+                        .is_err_and(|error| error.is_damage())
+            };
+            let damaged = Vec::from_iter(catalog.list_packs(entry.first_height..u64::MAX).take_while(is_damaged));
+            if self.damaged_entries.is_empty() && !damaged.is_empty() {
+                self.repair_time = Some(Instant::now());
+            }
+            self.damaged_entries.extend(damaged.into_iter().map(|entry| (entry.first_height, entry)));
+        }
+    }
+
+    /// Rebuilds the first damaged extract and returns true, or requests a block that it needs.
+    fn repair_extracts(&mut self) -> Result<bool> {
+        let Some(heights) = self.damaged_entries.values().next().map(|entry| entry.get_heights()) else {
+            return Ok(false);
+        };
+        let is_missing = |height: &u64| !matches!(self.reader.read_payload_summary(*height), Ok(Lookup::Found(_)));
+        if let Some(height) = heights.clone().find(is_missing) {
+            self.reader.history.damaged_heights.lock().insert(height);
+            return Ok(false);
+        }
+        self.write_extract(heights, true)?;
+        self.damaged_entries.pop_first();
+        self.repair_time = (!self.damaged_entries.is_empty()).then(Instant::now);
         Ok(true)
     }
 

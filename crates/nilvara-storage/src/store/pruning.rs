@@ -13,6 +13,9 @@ use crate::{
 /// While the disk is short of space, segments and packs end at this fraction of `segment_bytes`, so that pruning can go on sooner.
 pub const SHORT_SEGMENT_DIVISOR: u64 = 32;
 
+/// While the disk is short of space, the extracts run this far ahead, so that they do not slow the pruning down.
+const EXTRACTED_SEGMENT_COUNT: usize = 8;
+
 impl Store {
     /// A halt may withdraw reported blocks, and its certificates show which keys have signed both histories.
     fn get_max_archived_height(&self) -> u64 {
@@ -46,6 +49,8 @@ impl Store {
         let fetched_end = view.fetched_segments.values().next().map(|segment| segment.number + 1);
         let logged_end = view.segments.get(1).map(|segment| segment.first_height);
         let (has_heights, retained_end) = (!view.active_entries.is_empty(), view.find_pruning_end(retained_height));
+        let next_ends = view.segments.iter().map(|segment| segment.first_height).take(EXTRACTED_SEGMENT_COUNT + 1);
+        let next_end = next_ends.max().filter(|_| needs_space).unwrap_or(0);
         drop(view);
         let oldest_end = fetched_end.into_iter().chain(logged_end).min().unwrap_or(0);
         let archive = self.reader.archive.as_ref().filter(|_| options.archive.is_some());
@@ -57,7 +62,7 @@ impl Store {
             copied_height = copied_height.min(archive.released_height.load(Ordering::SeqCst));
         } else if let Some(extracts) = self.reader.find_written_extracts() {
             // The oldest segment is extracted in advance, because a full disk has no space for that.
-            let end_height = retained_end.max(if options.min_free_bytes == 0 { 0 } else { oldest_end });
+            let end_height = retained_end.max(if options.min_free_bytes == 0 { 0 } else { oldest_end.max(next_end) });
             extracts
                 .max_height
                 .store(self.get_max_archived_height().min(end_height.saturating_sub(1)), Ordering::SeqCst);

@@ -292,6 +292,21 @@ fn pruning_waits_for_an_extract_that_cannot_be_written() {
 }
 
 #[test]
+fn a_damaged_extract_without_a_pack_is_rebuilt_from_the_blocks_of_a_peer() {
+    let fixture = create_pruning_fixture(&[RECIPIENT]);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=HEIGHT);
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() > HEIGHT - 5);
+    let paths = list_objects(&fixture.path().join("extracts"), "index");
+    fs::write(&paths[0], "").and_then(|()| fs::remove_file(&paths[1])).unwrap();
+    prune_until(&mut store, |reader| {
+        fetch_missing_range(&fixture, reader);
+        is_served_locally(&fixture, reader, RECIPIENT, &list_recipient_heights(HEIGHT))
+    });
+    prune_until(&mut store, |_| fixture.list_files("archive", "log").is_empty());
+}
+
+#[test]
 fn an_extract_whose_blocks_are_still_stored_gains_a_new_account() {
     let mut fixture = create_pruning_fixture(&[RECIPIENT]);
     let (mut store, _) = fixture.open_store().unwrap();

@@ -59,8 +59,14 @@ impl Payers {
     }
 
     /// Checks that no earlier key pays again through `node`, and that the histories equal those of `reference_node`. Only the
-    /// first `complete_count` payers must have theirs.
-    pub async fn check_node(&self, node: usize, reference_node: usize, complete_count: usize) -> Result<()> {
+    /// first `complete_count` payers must have theirs, and the others may get one of `allowed_codes`.
+    pub async fn check_node(
+        &self,
+        node: usize,
+        reference_node: usize,
+        complete_count: usize,
+        allowed_codes: &[ErrorCode],
+    ) -> Result<()> {
         for (number, expected) in self.positions.iter().enumerate() {
             let found = self.pay_once(node, number).await?;
             let is_repeated = found.iter().zip(expected).all(|(a, b)| (a.height, a.index) == (b.height, b.index));
@@ -69,7 +75,10 @@ impl Payers {
         let compare_history = async |(index, address): (usize, PublicKey)| {
             let expected = self.read_history(reference_node, &address).await?;
             let found = match self.read_history(node, &address).await {
-                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) && index >= complete_count => {
+                Err(error)
+                    if error.get_code().is_some_and(|code| allowed_codes.contains(&code))
+                        && index >= complete_count =>
+                {
                     return Ok(());
                 }
                 found => found.with_context(|| format!("node {node} lacks the history of payer {index}"))?,

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use nilvara_api::ErrorCode;
 use nilvara_config::{ArchiveConfig, StorageConfig};
 use rand::{RngExt, seq::IndexedRandom};
 use tokio::{process::Command, time::sleep};
@@ -135,7 +136,10 @@ impl Schedule<'_> {
                 (false, _) => usize::MAX,
                 (true, may_lack) => usize::from(!may_lack),
             };
-            self.payers.check_node(node, UNDISTURBED_NODE, complete_count)
+            // A node that prunes repairs no pack of an earlier run.
+            let has_lost_packs = self.may_lack_served_history[node] && self.list_archive_paths(node)[0].exists();
+            let codes: &'static [_] = &[ErrorCode::HistoryUnavailable, ErrorCode::ArchiveUnavailable];
+            self.payers.check_node(node, UNDISTURBED_NODE, complete_count, &codes[..1 + usize::from(has_lost_packs)])
         };
         try_join_all(nodes.iter().map(check_node)).await.map(drop)
     }
