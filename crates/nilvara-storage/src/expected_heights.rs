@@ -52,8 +52,9 @@ impl ExpectedHeights {
 
 impl StoreReader {
     /// Returns whether the store may lack a block that this key's node has held, below `first_intact_height`. Reads no file.
+    /// A missing archive does not count, because it may only be unmounted.
     pub fn has_lost_history(&self, first_intact_height: u64) -> bool {
-        first_intact_height > self.expected_heights.record.lock().max_first_height
+        first_intact_height > self.expected_heights.record.lock().max_first_height && !self.is_archive_missing()
     }
 
     /// Compares the expected heights with the intact ones, and adds those. Only one thread may call this.

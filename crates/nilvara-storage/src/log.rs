@@ -32,11 +32,20 @@ use crate::{
 pub const PRUNING_FILE: &str = "pruned";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct PruningBound {
+pub struct PruningBound {
     /// The first segment whose heights are readable.
-    first_readable_number: u64,
+    pub first_readable_number: u64,
     /// The first segment that is kept: a block may be stored in an earlier segment than its finalization.
     first_kept_number: u64,
+}
+
+impl PruningBound {
+    pub fn read(directory: &Path) -> Result<Self> {
+        match read_optional_value_file(&directory.join(PRUNING_FILE)) {
+            Err(error) if error.is_damage() => Ok(Self::default()),
+            bound => Ok(bound?.unwrap_or_default()),
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -205,11 +214,7 @@ pub struct Log {
 impl Log {
     pub fn open(directory: PathBuf, network_id: NetworkId) -> Result<Self> {
         let create_missing_error = |number| StorageError::MissingSegment { directory: directory.clone(), number };
-        let bound: PruningBound = match read_optional_value_file(&directory.join(PRUNING_FILE)) {
-            Err(error) if error.is_damage() => None,
-            bound => bound?,
-        }
-        .unwrap_or_default();
+        let bound = PruningBound::read(&directory)?;
         let mut segments = list_segments(&directory, LOG_EXTENSION)?;
         let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
         // A heights file names the heights of a missing sealed segment, whose reads then find damage and start the repair.

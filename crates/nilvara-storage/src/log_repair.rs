@@ -15,7 +15,7 @@ use crate::{
     Result, StorageError,
     directory::{SNAPSHOT_DIRECTORY, create_directory, list_files, sync_parent_directory},
     error::PathContext,
-    log::{LogState, PRUNING_FILE, initialize_log, replay_segment},
+    log::{LogState, PRUNING_FILE, PruningBound, initialize_log, replay_segment},
     segment::{LOG_EXTENSION, ScannedSegment, SegmentId, create_segment, list_segments},
     segment_files::{HEIGHTS_EXTENSION, HeightEntry, SegmentFiles},
     segment_reader::SegmentReader,
@@ -52,7 +52,9 @@ fn list_later_files(directory: &Path, prefix: Option<&Prefix>) -> Result<Vec<Pat
         let segments = list_segments(directory, extension)?.into_iter().rev();
         paths.extend(segments.filter(|id| id.number >= first_number).map(|id| id.get_path(directory, extension)));
     }
-    paths.extend(Some(directory.join(PRUNING_FILE)).filter(|path| prefix.is_none() && path.exists()));
+    // A pruned segment stays on the disk while a later one finalizes one of its blocks.
+    let is_pruned = first_number <= PruningBound::read(directory)?.first_readable_number;
+    paths.extend(Some(directory.join(PRUNING_FILE)).filter(|path| is_pruned && path.exists()));
     Ok(paths)
 }
 

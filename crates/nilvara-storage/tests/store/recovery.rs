@@ -392,3 +392,21 @@ fn a_damaged_format_file_is_written_again() {
         assert_eq!((fixture.open_store().unwrap().1.stored_height, fs::read(&path).unwrap()), (3, expected.clone()));
     }
 }
+
+#[test]
+fn the_log_rolls_back_into_a_segment_that_pruning_has_left_on_the_disk() {
+    let fixture = Fixture::new(40, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=40).unwrap();
+    let paths = fixture.list_files("log", "log");
+    let first_content = std::fs::read(&paths[0]).unwrap();
+    store.write_snapshot(fixture.create_metadata(40), create_chunks(40).into_iter()).unwrap();
+    wait_until(|| store.create_reader().get_snapshot(40).is_some());
+    store.prune_below(30).unwrap();
+    drop(store);
+    fixture.list_files("log", "log").iter().for_each(|path| std::fs::write(path, "").unwrap());
+    std::fs::write(&paths[0], first_content).unwrap();
+    let (store, recovered) = fixture.open_store().unwrap();
+    assert!((1..10).contains(&recovered.stored_height));
+    fixture.assert_held(&store.create_reader(), 1..=recovered.stored_height);
+}
