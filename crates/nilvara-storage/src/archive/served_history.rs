@@ -34,6 +34,8 @@ const DIRECTORY: &str = "extracts";
 const VOTES_ATTACHMENT: &str = "votes-1";
 /// A query decodes all headers of an extract at once.
 const MAX_HEIGHT_COUNT: u64 = 4_096;
+/// The extracts from a damaged one on whose lengths are checked at once.
+const CHECKED_COUNT: usize = 1_024;
 /// Pruning waits this long for a peer to replace damaged blocks.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time after a failed repair of extracts in which pruning does not wait for another.
@@ -177,13 +179,17 @@ impl Extractor {
         }
         let heights = std::mem::take(&mut *suspect_extracts.lock());
         for entry in heights.into_iter().filter_map(|height| catalog.find_pack(height)) {
+            if self.damaged_entries.contains_key(&entry.first_height) {
+                continue;
+            }
             // Damage is rarely alone, and one download can have the blocks of the next extracts too.
             let is_damaged = |other: &Arc<PackEntry>| {
                 !self.damaged_entries.contains_key(&other.first_height)
                     && check_objects(bucket, other, &other.objects, *other == entry)
                         .is_err_and(|error| error.is_damage())
             };
-            let damaged = Vec::from_iter(catalog.list_packs(entry.first_height..u64::MAX).take_while(is_damaged));
+            let damaged =
+                Vec::from_iter(catalog.list_packs(entry.first_height..u64::MAX).take(CHECKED_COUNT).filter(is_damaged));
             if self.damaged_entries.is_empty() && !damaged.is_empty() {
                 self.repair_time = Some(Instant::now());
             }
