@@ -260,6 +260,7 @@ impl StoreReader {
     ) -> Result<Vec<u64>> {
         let view = self.history.view.read();
         let last_height = view.get_stored_height().min(*heights.end());
+        let first_contiguous_height = view.first_contiguous_height;
         let archived_heights = (*heights.start()).max(1)..=last_height;
         let [logged_heights, heights] =
             [view.get_first_height(), view.get_min_height()].map(|min| min.max(*heights.start())..=last_height);
@@ -267,7 +268,10 @@ impl StoreReader {
         let logged = self.index.find_account_heights(account, logged_heights, max_count)?;
         let fetched = self.fetched_index.find_account_heights(account, heights, max_count)?;
         let archived = self.find_archived_account_heights(false, account, archived_heights.clone(), max_count)?;
-        let extracted = self.find_archived_account_heights(true, account, archived_heights, max_count)?;
+        // A damaged extract must not fail the search of blocks that have been held throughout the reads above.
+        let last_unheld_height = first_contiguous_height.max(self.get_first_contiguous_height()) - 1;
+        let unheld_heights = *archived_heights.start()..=last_height.min(last_unheld_height);
+        let extracted = self.find_archived_account_heights(true, account, unheld_heights, max_count)?;
         Ok([logged, fetched, archived, extracted].into_iter().kmerge().dedup().take(max_count).collect())
     }
 

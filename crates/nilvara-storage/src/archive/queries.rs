@@ -162,10 +162,10 @@ impl StoreReader {
         id: Option<&TransactionId>,
     ) -> Result<Option<FinalTransaction>> {
         let end_height = self.get_first_recent_height();
-        for (archive, scope) in [
-            (&self.served_history, SearchScope::Extracts),
-            (&self.archive, SearchScope::Extracts),
-            (&self.archive, SearchScope::All),
+        for (archive, scope, end_height) in [
+            (&self.archive, SearchScope::Extracts, end_height),
+            (&self.served_history, SearchScope::Extracts, self.get_first_contiguous_height()),
+            (&self.archive, SearchScope::All, end_height),
         ] {
             let Some(archive) = archive.as_deref() else { continue };
             // A batch usually follows its checked height at once, and other look-ups are mostly for recent transactions.

@@ -307,6 +307,20 @@ fn a_damaged_extract_without_a_pack_is_rebuilt_from_the_blocks_of_a_peer() {
 }
 
 #[test]
+fn a_damaged_extract_fails_no_query_once_the_store_has_its_blocks_again() {
+    let mut fixture = create_pruning_fixture(&[RECIPIENT]);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=HEIGHT);
+    prune_until(&mut store, |reader| reader.get_first_contiguous_height() > HEIGHT - 5);
+    drop(store);
+    fs::write(&list_objects(&fixture.path().join("extracts"), "index")[0], "").unwrap();
+    configure_archive(&mut fixture, |_| ());
+    let (store, _) = fixture.open_store().unwrap();
+    while fetch_missing_range(&fixture, &store.create_reader()).is_some() {}
+    assert_complete(&fixture, &store.create_reader(), HEIGHT);
+}
+
+#[test]
 fn an_extract_whose_blocks_are_still_stored_gains_a_new_account() {
     let mut fixture = create_pruning_fixture(&[RECIPIENT]);
     let (mut store, _) = fixture.open_store().unwrap();
