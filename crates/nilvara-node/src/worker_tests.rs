@@ -242,6 +242,8 @@ async fn syncing_lasts_until_clients_see_the_block_that_ended_it() {
     [1, 2].into_iter().for_each(|height| node.finalize_block(height, true));
     node.wait_for_final_height(2).await;
     assert_eq!(node.publish_status(3, None), None);
+    let reason = Some(PendingReason::DelayExceeded);
+    assert_eq!([(2, reason), (3, None)].map(|(height, reason)| node.publish_status(height, reason)), [reason; 2]);
 }
 
 #[test]
