@@ -3,6 +3,7 @@
 import json
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 from founded_network import approve_parameter, fetch_json, found_network, is_ready, wait_for_hash_rate
 
@@ -77,15 +78,28 @@ def test_approval_is_refused_without_a_quorum_and_not_repeated_once_recorded(tmp
             report = json.loads(approve_parameter(node, "operation_fee=20").stdout)
             assert report == {"change": "operation_fee=20", "is_recorded": True}
 
-        # The proposal of the fee with a new rate does not restart the fee's notice period.
-        parameters = fetch_json(nodes[2].url, "network")["parameters"]
-        hash_rate = round(parameters["reference_hash_rate"] * 1.01)
-        for node in nodes[:3]:
-            approve_parameter(node, f"operation_fee=20 reference_hash_rate={hash_rate}").check_returncode()
-        wait_until(lambda: fetch_json(nodes[2].url, "network")["parameters"]["reference_hash_rate"] == hash_rate)
-        height = fetch_json(nodes[2].url, "consensus")["committed_height"]
-        wait_until(lambda: fetch_json(nodes[2].url, "status")["final_height"] >= height)
-        assert fetch_json(nodes[2].url, "network")["parameters"] == parameters | {"reference_hash_rate": hash_rate}
+
+def test_fee_that_is_repeated_with_a_new_rate_keeps_its_first_height(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        nodes = found_network(stack, tmp_path, [1], "--parameter", "epoch_length=48")
+        nodes[0].start()
+        wait_until(lambda: is_ready(nodes[0].url))
+
+        def get_parameters() -> dict[str, Any]:
+            return dict(fetch_json(nodes[0].url, "network")["parameters"])
+
+        def wait_for_height(height: int) -> None:
+            wait_until(lambda: fetch_json(nodes[0].url, "status")["final_height"] >= height)
+
+        approve_parameter(nodes[0], "operation_fee=20").check_returncode()
+        wait_until(lambda: get_parameters().get("next_operation_fee"))
+        first_height = get_parameters()["next_operation_fee"]["first_height"]
+        wait_for_height(first_height - 48)
+        hash_rate = round(get_parameters()["reference_hash_rate"] * 0.9)
+        approve_parameter(nodes[0], f"operation_fee=20 reference_hash_rate={hash_rate}").check_returncode()
+        wait_until(lambda: get_parameters()["reference_hash_rate"] == hash_rate)
+        wait_for_height(first_height)
+        assert get_parameters()["operation_fee"] == 20
 
 
 def test_approval_of_the_current_value_replaces_an_open_approval(tmp_path: Path) -> None:

@@ -4,4 +4,4 @@
 - **Cause.** The reference hash rate moves by itself, so the whole proposal counted as new, and restarted the fee's notice period.
 - **Fix.** A new proposal omits the recorded values, except the rate.
 - **Cost.** Nodes of `1e56fed8` sign the whole text, so in a mixed network operators must name only the new values.
-- **Test.** `test_approval_is_refused_without_a_quorum_and_not_repeated_once_recorded`.
+- **Test.** `test_fee_that_is_repeated_with_a_new_rate_keeps_its_first_height`.

@@ -234,15 +234,18 @@ fn a_clock_proof_with_forged_signatures_is_refused() {
 fn clocks_that_are_briefly_wrong_in_turn_neither_start_the_network_nor_move_the_time() {
     let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
     let start_ms = Cluster::new(1).read_clocks(0).wall_ms;
-    for (genesis_delay_ms, error_seconds) in [(7_200_000, 1.25), (7_200_000, 7.0), (0, 1.25), (0, 7.0)] {
+    for (genesis_delay_ms, error_seconds) in [(7_200_000, 0.25), (7_200_000, 7.0), (0, 0.25), (0, 7.0)] {
         let mut cluster = Cluster::with_genesis_time(&[1; 5], parameters.clone(), start_ms + genesis_delay_ms);
         cluster.run_seconds(8.0);
-        for index in (0..5).cycle().take((50.0 / error_seconds) as usize) {
-            cluster.nodes[index].clock_offset_ms = 10_800_000;
+        // Each node's heartbeat is overdue after the pause, so the errors meet one heartbeat after another.
+        cluster.nodes.iter_mut().for_each(|node| node.is_paused = true);
+        cluster.run_seconds(4.0);
+        for index in 0..5 {
+            (cluster.nodes[index].is_paused, cluster.nodes[index].clock_offset_ms) = (false, 10_800_000);
             cluster.run_seconds(error_seconds);
             cluster.nodes[index].clock_offset_ms = 0;
         }
-        cluster.run_seconds(10.0);
+        cluster.run_seconds(20.0);
         let (tip_height, lead_ms) = (cluster.get_status(4).tip_height, measure_lead_ms(&cluster));
         let is_correct = if genesis_delay_ms > 0 { tip_height == 0 } else { (-2_000..=0).contains(&lead_ms) };
         assert!(is_correct, "errors of {error_seconds} s: tip_height {tip_height}, lead_ms {lead_ms}");
