@@ -68,6 +68,7 @@ A halt on fresh work is not transferable, so a node without a link to the rival 
 | **A halted signer adds the conflict's height to its heartbeats** | Chosen. It is an echoed nonce with a reserved hold time, which earlier releases relay and ignore |
 
 Notices of a third include an honest one, and that weight stops finality anyway. The node withholds its outcomes until it finalizes again, and stores nothing, because it has no evidence.
+At first it did so at once. The built-in attacker with 38% halts on its own twin blocks, and so made the answers of finalizing nodes flicker. Notices now count only in a stall, and that attacker hides its own.
 
 ## Why one side may go on
 

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use nilvara_types::{EchoedNonce, Heartbeat, MAX_HEARTBEAT_NONCES, PublicKey, SignerTable};
 
 /// A notice is an entry of [`Heartbeat::nonces`] with this `hold_ms`, which earlier releases relay and ignore.
-pub(crate) const NOTICE_HOLD_MS: u16 = u16::MAX;
+pub const NOTICE_HOLD_MS: u16 = u16::MAX;
 
 /// Adds to the `nonces` of a heartbeat that its signer has halted on a conflict at `height`.
 pub(crate) fn add_notice(nonces: &mut Vec<EchoedNonce>, height: u64) {

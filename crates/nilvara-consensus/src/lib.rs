@@ -30,6 +30,7 @@ pub use certificates::CertificatePool;
 pub use consensus::*;
 pub use engine::*;
 pub use finality::ambiguous_boundaries::AmbiguousBoundaries;
+pub use halt_notices::NOTICE_HOLD_MS;
 pub use insecure_keyring::*;
 pub use pacemaker::{MAX_PAYLOAD_RANK, Round, is_approval, is_term_start};
 pub use recovery::*;

@@ -43,7 +43,7 @@ impl Consensus {
             next_withheld_reason: stall_time.map(|time| (time, self.find_stall_reason(now))),
             in_sync_duration: self.is_in_sync().then(|| now.saturating_sub(self.out_of_sync_time)),
             conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
-            disputed_height: self.finality.halt_notices.disputed_height,
+            disputed_height: self.finality.halt_notices.disputed_height.filter(|_| !self.is_advancing(now)),
             vote_work,
             measured_vote_rate: self.finality.votes.hash_rate() / vote_work as f64,
             reference_vote_rate: self.finality.basis.hash_rate.to_attempts_per_second() / vote_work as f64,

@@ -117,10 +117,11 @@ impl Participant {
         self.send_message(audience, message);
     }
 
-    /// Returns a copy of `heartbeat` in which the key of `keyring` says that it signs.
+    /// Returns a copy of `heartbeat` in which the key of `keyring` says that it signs, and has not halted.
     pub fn sign_heartbeat(&self, heartbeat: &Heartbeat, keyring: &dyn Keyring) -> ConsensusMessage {
         let mut heartbeat =
             Heartbeat { key: keyring.public_key(), is_signing: true, is_lagging: false, ..heartbeat.clone() };
+        heartbeat.nonces.retain(|entry| entry.hold_ms != nilvara_consensus::NOTICE_HOLD_MS);
         heartbeat.signature =
             keyring.sign(&heartbeat.compute_signing_hash(&self.consensus.pool().checkpoint().network_id));
         ConsensusMessage::Heartbeat(Arc::new(heartbeat))
