@@ -23,6 +23,8 @@ Only a date after the ledger's time can make a payment early, so the cell's valu
 
 A word that the lists lack now costs a refusal that names the column. A past date never refuses, so an old file stays repeatable.
 
+An independent, model-run test broke the first version of this design [in both directions](bugs/locks-column-stems-pay-early.md), mostly through unrelated stems inside words.
+
 ## Rejected
 
 - **Refusing every future date.** Paying before an invoice's due date is the ordinary case.
@@ -30,4 +32,5 @@ A word that the lists lack now costs a refusal that names the column. A past dat
 
 ## Limit
 
-Under an unknown name, a date that has one reading in the past, or no separators, is ignored.
+Under an unknown name, a date that has one reading in the past is ignored, and so are bare digits unless the name has a word for "date".
+A year of two digits is at most two years ahead.

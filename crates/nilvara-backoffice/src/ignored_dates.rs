@@ -6,19 +6,21 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
-use nilvara_config::{TableRow, normalize_column_name};
-use nilvara_spreadsheet::{DateReadings, parse_date_readings};
+use nilvara_config::TableRow;
+use nilvara_spreadsheet::{DateReadings, list_words, parse_date_readings};
 
 /// Parts of normalized names that refer to the execution of a payment.
 const EXECUTION_STEMS: &str = "val exec exctn esecuz ejecuc ausf durchf wertstell uitvoer pay pmt pymt paie pago pagam zahl \
-                               betaal betaling settl sttlm sched effectiv release send transfer notbefore earliest";
-/// These refer to something else that can lie in the future.
-const UNRELATED_STEMS: &str = "due fällig faellig échéance echeance scadenz vencim verval invoice rechnung factur fattur \
-                               expir valid until end matur deliver arriv ship period approv contract next code note \
-                               comment descr";
+                               betaal betaling settl sttlm sched effectiv release send transfer notbefore earliest reglem";
+/// Patterns of [`has_word`] for something else that can lie in the future. The first exclude an execution.
+const DEADLINE_WORDS: &str =
+    "due* fallig* faellig* echeanc* scadenz* vencim* verval* *ziel bis expir* period* id number code";
+const UNRELATED_WORDS: &str = "invoice* rechnung* factur* fattur* end matur* deliver* arriv* ship* approv* contract* note* \
+                               comment* descr*";
+const UNRELATED_NAMES: [&str; 3] = ["validuntil", "validto", "validthru"];
 const DATE_STEMS: &str = "date datum dato fecha";
 /// These may also name a quantity, such as a duration.
-const AMBIGUOUS_DATE_STEMS: &str = "dt data day tag termin time payon notbefore earliest scheduledfor";
+const AMBIGUOUS_DATE_STEMS: &str = "dt data day tag termin time payon notbefore earliest scheduled";
 /// Words that only contain a stem of an execution or a date.
 const EXEMPT_WORDS: &str = "approval arrival interval valid update payee payer mandate candidate holiday overtime anzahl \
                             yeartodate monthtodate paymentstodate consolidated fulltime parttime onetime perday days \
@@ -53,6 +55,7 @@ pub(crate) struct IgnoredDates {
     columns: Vec<(Subject, DateName)>,
     has_value_date_column: bool,
     time_zone: TimeZone,
+    current_year: i16,
     /// By its latest reading, under a name of an execution.
     execution: Option<DateCell>,
     /// By its earliest reading, under an unknown name.
@@ -64,7 +67,8 @@ pub(crate) struct IgnoredDates {
 impl IgnoredDates {
     pub fn new(row: &TableRow, has_value_date_column: bool, time_zone: TimeZone) -> Self {
         let columns = row.list_ignored_cells().map(|(name, _)| classify_column(name)).collect();
-        Self { columns, has_value_date_column, time_zone, execution: None, unknown: None, any: None }
+        let current_year = time_zone.to_datetime(Timestamp::now()).year();
+        Self { columns, has_value_date_column, time_zone, current_year, execution: None, unknown: None, any: None }
     }
 
     pub fn add_row(&mut self, row: &TableRow) {
@@ -72,7 +76,7 @@ impl IgnoredDates {
             if self.has_value_date_column && subject != Subject::Execution {
                 continue;
             }
-            let (earliest, latest) = find_date_range(text, date_name);
+            let (earliest, latest) = find_date_range(text, date_name, self.current_year);
             for (slot, date) in [
                 (&mut self.execution, latest.filter(|_| subject == Subject::Execution)),
                 (&mut self.unknown, earliest.filter(|_| subject == Subject::Unknown)),
@@ -111,13 +115,18 @@ impl IgnoredDates {
 }
 
 fn classify_column(name: &str) -> (Subject, DateName) {
-    let name = String::from_iter(normalize_column_name(name));
+    let words = list_name_words(name);
+    let name = words.concat();
     let has_stem = |stems: &str, name: &str| stems.split(' ').any(|stem| name.contains(stem));
     let remainder = EXEMPT_WORDS.split(' ').fold(name.clone(), |name, word| name.replace(word, " "));
-    let subject = match (has_stem(EXECUTION_STEMS, &remainder), has_stem(UNRELATED_STEMS, &name)) {
-        (true, _) => Subject::Execution,
-        (false, true) => Subject::Unrelated,
-        (false, false) => Subject::Unknown,
+    let subject = if has_word(DEADLINE_WORDS, &words) {
+        Subject::Unrelated
+    } else if has_stem(EXECUTION_STEMS, &remainder) {
+        Subject::Execution
+    } else if has_word(UNRELATED_WORDS, &words) || UNRELATED_NAMES.contains(&name.as_str()) {
+        Subject::Unrelated
+    } else {
+        Subject::Unknown
     };
     let date_name = match (has_stem(DATE_STEMS, &remainder), has_stem(AMBIGUOUS_DATE_STEMS, &remainder)) {
         (true, _) => DateName::Certain,
@@ -127,19 +136,41 @@ fn classify_column(name: &str) -> (Subject, DateName) {
     (subject, date_name)
 }
 
+/// Also splits `PaymentDueDate`.
+fn list_name_words(name: &str) -> Vec<String> {
+    let characters = Vec::from_iter(name.chars());
+    let parts = characters.chunk_by(|first, second| !(first.is_lowercase() && second.is_uppercase()));
+    parts.flat_map(|part| list_words(&String::from_iter(part))).collect()
+}
+
+/// A pattern is a whole word, or its start before `*`, or its end after `*`.
+fn has_word(patterns: &str, words: &[String]) -> bool {
+    let is_match = |pattern: &str, word: &str| match (pattern.strip_prefix('*'), pattern.strip_suffix('*')) {
+        (Some(end), _) => word.ends_with(end),
+        (_, Some(start)) => word.starts_with(start),
+        _ => word == pattern,
+    };
+    patterns.split(' ').any(|pattern| words.iter().any(|word| is_match(pattern, word)))
+}
+
 /// Returns the earliest date that `cell` certainly means, and the latest that it may mean.
-fn find_date_range(cell: &str, date_name: DateName) -> (Option<Date>, Option<Date>) {
-    match (parse_date_readings(cell), date_name) {
+fn find_date_range(cell: &str, date_name: DateName, current_year: i16) -> (Option<Date>, Option<Date>) {
+    match (parse_date_readings(cell, current_year), date_name) {
         (DateReadings::Date { earliest, latest }, _) => (Some(earliest), Some(latest)),
         (DateReadings::DayOfMonth, _) => (None, Some(Date::MAX)),
-        (DateReadings::Digits { latest }, DateName::Absent) => {
-            (None, latest.filter(|_| cell.len() == 8 && cell.starts_with("20")))
+        (DateReadings::Digits(range), DateName::Absent) => {
+            (None, range.unzip().1.filter(|_| cell.len() == 8 && cell.starts_with("20")))
         }
-        (DateReadings::Digits { latest }, _) => (None, latest),
+        (DateReadings::Digits(range), DateName::Ambiguous) => (None, range.unzip().1),
+        (DateReadings::Digits(range), DateName::Certain) => range.unzip(),
         (DateReadings::Unknown, DateName::Absent) => (None, None),
-        (DateReadings::Unknown, DateName::Ambiguous) if is_quantity(cell) => (None, None),
+        (DateReadings::Unknown, DateName::Ambiguous) if is_quantity(cell) || is_time_of_day(cell) => (None, None),
         (DateReadings::Unknown, _) => (None, cell.contains(char::is_numeric).then_some(Date::MAX)),
     }
+}
+
+fn is_time_of_day(cell: &str) -> bool {
+    cell.contains(':') && cell.chars().all(|character| character == ':' || character.is_ascii_digit())
 }
 
 /// Returns whether the digits of `cell` form a count below 1,000, or a decimal number below 10,000 that is no day and month.

@@ -73,7 +73,7 @@ pub(crate) fn is_weekday_name(word: &str) -> bool {
 }
 
 /// Returns the runs of letters in `text`, in lower case and without accents.
-pub(crate) fn list_words(text: &str) -> Vec<String> {
+pub fn list_words(text: &str) -> Vec<String> {
     let text = if text.is_ascii() {
         text.to_ascii_lowercase()
     } else {

@@ -10,8 +10,11 @@ use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
 
 use iso_currency::{Currency, IntoEnumIterator};
 
-use crate::calendar_names::{is_day_period_name, is_month_name, is_weekday_name, list_words};
-pub use crate::date_readings::{DateReadings, parse_date_readings};
+use crate::calendar_names::{is_day_period_name, is_month_name, is_weekday_name};
+pub use crate::{
+    calendar_names::list_words,
+    date_readings::{DateReadings, parse_date_readings},
+};
 
 /// Excel's default format saves a longer integer in scientific notation.
 const MAX_INTEGER_LENGTH: usize = 11;

@@ -17,7 +17,11 @@ async fn column_that_may_be_a_value_date_or_a_key_is_refused() {
             "2100-01-02|02/01/2100|73052|2 Jan 2100",
             "may be the value_date",
         ),
-        ("Pay on|Not before|Valuta (ISO)|Scheduled for", "2100-01-02|2.1.00|20990102", "may be the value_date"),
+        (
+            "Pay on|Not before|Valuta (ISO)|Scheduled for|Date d'exécution",
+            "2100-01-02|2.1.00|20990102",
+            "may be the value_date",
+        ),
         (
             "Pay on|Execution",
             "15-Feb-99|15 Feb 2099|\"Feb 15, 2099\"|15. 2. 2099|Mon 16.02.2099",
@@ -94,7 +98,16 @@ async fn column_that_only_contains_a_date_stem_is_ignored() {
 #[tokio::test]
 async fn future_date_under_an_unknown_name_is_refused_until_the_rows_are_paid() {
     let (node, options) = (start_node(), FileOptions::default());
-    for (column, cell) in [("振込日", "2100-01-02"), ("Date", "2 Jan 2100"), ("Maksupäivä", "2.1.2100")] {
+    for (column, cell) in [
+        ("振込日", "2100-01-02"),
+        ("Date", "2 Jan 2100"),
+        ("Maksupäivä", "2.1.2100"),
+        ("Data de agendamento", "15/02/2100"),
+        ("Dividend date", "2100-02-15"),
+        ("Hold until", "2100-02-15"),
+        ("Valid from", "2100-02-15"),
+        ("Processing date", "20990215"),
+    ] {
         assert_refused(prepare_file(&node, &format_file(column, cell), &options).await, "may be the value_date");
     }
     assert!(prepare_file(&node, &format_file("振込日,value_date", "2100-01-02"), &options).await.is_ok());
@@ -115,6 +128,14 @@ async fn cell_that_is_no_future_value_date_is_ignored() {
         ("Fälligkeit", "02.01.2100"),
         ("Sort code", "30-12-28"),
         ("Customer", "20990215"),
+        ("Téléphone", "06 12 24 56 78"),
+        ("IP", "10.10.20.4"),
+        ("PaymentDueDate", "2100-01-02"),
+        ("Zahlungsziel", "02.01.2100"),
+        ("Payment ID", "20991015"),
+        ("Valid until", "2100-01-02"),
+        ("Transfer time", "14:30"),
+        ("Date of birth", "03/05/60"),
         ("Purpose", "Rent until 2100-01-02"),
     ] {
         assert!(prepare_file(&node, &format_file(column, cell), &FileOptions::default()).await.is_ok(), "{column}");
