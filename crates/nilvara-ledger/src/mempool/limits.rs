@@ -26,13 +26,18 @@ const CONGESTION_DIVISOR: usize = 2;
 const CONGESTED_SHARE_DIVISOR: usize = 4096;
 /// The same for a sender within its fair share of the traffic.
 const NORMAL_SHARE_DIVISOR: usize = 256;
-/// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
-const GOSSIP_RESERVE_DIVISOR: usize = 3;
-/// Each of these classes also leaves 1/24 to the next: excess traffic, that within its fair share, small transactions of senders with
-/// no other, and senders within their usual traffic. Part of a flood has the second class. Fair blocks drain the third at once.
-const CLIENT_RESERVE_DIVISOR: usize = 24;
-/// The limit on the estimated memory of such a small transaction.
-const MAX_SMALL_BYTES: usize = 2_048;
+/// Under congestion, each class of clients' transactions may fill this many 24ths of the mempool. The rest is for gossip.
+const EXCESS_PART_COUNT: usize = 13;
+/// Part of a flood has this priority.
+const NORMAL_PART_COUNT: usize = 14;
+/// A transaction of at most [`MAX_SINGLE_BYTES`] whose sender has no other. Fair blocks drain this class at once.
+const SINGLE_PART_COUNT: usize = 15;
+const MAX_SINGLE_BYTES: usize = 2_048;
+/// Senders within their usual traffic.
+const USUAL_PART_COUNT: usize = 16;
+/// Those of them that hold at most 1/1024 of the mempool. The concurrent requests of a flood can exceed the limits above.
+const LIGHT_PART_COUNT: usize = 20;
+const LIGHT_SHARE_DIVISOR: usize = 1_024;
 /// A client's transaction may follow a gap only while unexecutable ones fill at most 1/8 of the mempool. They would
 /// otherwise take the space in which reordered gossip waits. See `journal/overload.md`.
 const CLIENT_GAP_DIVISOR: usize = 8;
@@ -93,20 +98,21 @@ impl Mempool {
         }
         let sender = self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender);
         if self.is_congested() && !sender.has_successors(transaction) {
-            let is_only_small = sender.get_waiting_bytes() == 0 && estimate_memory(transaction) <= MAX_SMALL_BYTES;
-            let (share_divisor, reserve_count) = match priority {
-                Priority::Normal if self.traffic.is_usual_traffic(transaction) => (NORMAL_SHARE_DIVISOR, 0),
-                _ if is_only_small => (NORMAL_SHARE_DIVISOR, 1),
-                Priority::Normal => (NORMAL_SHARE_DIVISOR, 2),
-                Priority::Excess => (CONGESTED_SHARE_DIVISOR, 3),
+            let (waiting_bytes, byte_count) = (sender.get_waiting_bytes(), estimate_memory(transaction));
+            let is_usual = priority == Priority::Normal && self.traffic.is_usual_traffic(transaction);
+            let part_count = match priority {
+                _ if is_usual && waiting_bytes + byte_count <= max_bytes / LIGHT_SHARE_DIVISOR => LIGHT_PART_COUNT,
+                _ if is_usual => USUAL_PART_COUNT,
+                _ if waiting_bytes == 0 && byte_count <= MAX_SINGLE_BYTES => SINGLE_PART_COUNT,
+                Priority::Normal => NORMAL_PART_COUNT,
+                Priority::Excess => EXCESS_PART_COUNT,
             };
-            let reserved_bytes = max_bytes / CLIENT_RESERVE_DIVISOR * reserve_count;
-            if sender.get_waiting_bytes() > max_bytes / share_divisor {
+            let share_divisor =
+                if priority == Priority::Normal { NORMAL_SHARE_DIVISOR } else { CONGESTED_SHARE_DIVISOR };
+            if waiting_bytes > max_bytes / share_divisor {
                 return Err(AdmissionError::SenderLimit);
             }
-            if self.indexes.executable.get_counted_bytes() + reserved_bytes
-                > max_bytes - max_bytes / GOSSIP_RESERVE_DIVISOR
-            {
+            if self.indexes.executable.get_counted_bytes() > max_bytes / 24 * part_count {
                 return Err(AdmissionError::Full);
             }
         }

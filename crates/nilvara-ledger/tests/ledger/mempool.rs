@@ -138,6 +138,21 @@ fn a_flood_from_any_number_of_accounts_leaves_space_for_a_new_broker() {
 }
 
 #[test]
+fn a_light_sender_with_a_history_is_admitted_after_a_flood_has_exceeded_the_limit_of_clients() {
+    let mut setup = Setup::new(&Vec::from_iter((0..100).map(|account| (account, NATIVE_ASSET, 1_000_000))));
+    setup.limits.max_bytes = 4_096 * estimate_memory(&create_noop(0, 0));
+    let mut chain = setup.create_chain();
+    for sequence in 0..20 {
+        chain.admit_at(1_000 * sequence, &[create_noop(0, sequence)]);
+        chain.append_final(&[], WHOLE_MEMPOOL);
+    }
+    // Three quarters of the mempool.
+    (2..98).for_each(|sender| chain.admit_at(20_000, &Vec::from_iter((0..32).map(|index| create_noop(sender, index)))));
+    let results = chain.ledger.reader().precheck_transactions(&[create_noop(0, 20), create_noop(1, 0)]);
+    assert_eq!(results, [Ok(Admitted), Err(AdmissionError::Full)]);
+}
+
+#[test]
 fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
     let mut setup = Setup::new(&(0..40).map(|account| (account, NATIVE_ASSET, 1_000)).collect::<Vec<_>>());
     setup.limits.max_bytes = 200_000;
