@@ -92,11 +92,24 @@ impl Mempool {
         priority: Priority,
         follows_gap: bool,
     ) -> Result<(), AdmissionError> {
-        let max_bytes = self.limits.max_bytes;
         if !follows_gap && !self.limits_any_sender() {
             return Ok(());
         }
         let sender = self.find_sender(transaction.get_paying_account()).unwrap_or(&self.new_sender);
+        self.check_class_limit(sender, transaction, priority)?;
+        if follows_gap && self.indexes.unexecutable.is_exceeded() {
+            return Err(AdmissionError::Full);
+        }
+        self.check_client_share(sender, transaction, || follows_gap)
+    }
+
+    fn check_class_limit(
+        &self,
+        sender: &Sender,
+        transaction: &Transaction,
+        priority: Priority,
+    ) -> Result<(), AdmissionError> {
+        let max_bytes = self.limits.max_bytes;
         if self.is_congested() && !sender.has_successors(transaction) {
             let (waiting_bytes, byte_count) = (sender.get_waiting_bytes(), estimate_memory(transaction));
             let is_usual = priority == Priority::Normal && self.traffic.is_usual_traffic(transaction);
@@ -116,10 +129,22 @@ impl Mempool {
                 return Err(AdmissionError::Full);
             }
         }
-        if follows_gap && self.indexes.unexecutable.is_exceeded() {
-            return Err(AdmissionError::Full);
+        Ok(())
+    }
+
+    /// Repeats the limits of [`Self::check_congestion`] at the admission of a large transaction. Few signatures slow those down, so a
+    /// burst that has passed the precheck together could fill the space of every other class.
+    pub(super) fn check_large_transaction(
+        &self,
+        sender: &Sender,
+        transaction: &Transaction,
+        priority: Priority,
+    ) -> Result<(), AdmissionError> {
+        if estimate_memory(transaction) > MAX_SINGLE_BYTES {
+            self.check_class_limit(sender, transaction, priority)
+        } else {
+            Ok(())
         }
-        self.check_client_share(sender, transaction, || follows_gap)
     }
 
     /// Refuses a client's transaction if its sender exceeds its share of a budget, or if no memory remains beside a large state.

@@ -153,6 +153,18 @@ fn a_light_sender_with_a_history_is_admitted_after_a_flood_has_exceeded_the_limi
 }
 
 #[test]
+fn large_batches_that_pass_the_precheck_together_leave_space_for_a_single_payment() {
+    let mut setup = Setup::new(&Vec::from_iter((0..100).map(|account| (account, NATIVE_ASSET, 1_000_000))));
+    let payments = Vec::from_iter((0..256).map(|id| create_transfer_payment(id, 0, NATIVE_ASSET, 1)));
+    let batches = Vec::from_iter((1..100).map(|sender| create_batch(sender, 0, &payments)));
+    setup.limits.max_bytes = 120 * estimate_memory(&batches[0]);
+    let mut ledger = setup.create_ledger().unwrap();
+    assert!(ledger.reader().precheck_transactions(&batches).iter().all(Result::is_ok));
+    ledger.admit_transactions(&batches, Origin::Local, START);
+    assert_eq!(ledger.reader().precheck_transactions(&[create_noop(0, 0)]), [Ok(Admitted)]);
+}
+
+#[test]
 fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
     let mut setup = Setup::new(&(0..40).map(|account| (account, NATIVE_ASSET, 1_000)).collect::<Vec<_>>());
     setup.limits.max_bytes = 200_000;
