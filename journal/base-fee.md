@@ -48,7 +48,22 @@ The first 30 s let 3 to 5 million payments through, while the fee rises. No hist
 
 So the fee holds the use, but it overshoots the honest clients' maximum, and evicts their payments. Half of a flood has normal priority and needed no margin, so the spam went on up to the maximum itself.
 With the margin it is refused from 5,120 on. That helps less than we expected: the mempool holds about 35 s of the target rate in batches, which raises the fee by more than the margin's factor of two.
-The builds did not alternate. Not tried: a margin that grows with the mempool's backlog, or a limit on the waiting use units.
+The builds did not alternate.
+
+## Leaders stop the fee below the default maximum
+
+From 371 floors on, a leader gives a block only the target rate's use units, which its payers [share](fair-sharing.md#every-limit-of-a-block). So use is held as before, and the default maximum always covers the largest margin.
+This is local policy. A stop just below 1,024 floors was rejected on paper, since a sender without a history would still be refused from 512 on. The cost: a lasting flood pays 371 floors at most, and keeps the mempool congested.
+
+The row `rising-fee` on 4 nodes, for 100 to 120 s, one run each at load averages of 45 to 190:
+
+| Build | Intervals of 10 s with an honest p99 over 9 s | Worst, s | Honest refusals |
+|---|---|---|---|
+| `1e56fed8` | 4 of 12 | 29.3 | 377,000 |
+| The stop, in two runs | 3 of 12; 2 of 10 | 26.2; 12.2 | 2,240,000; 472,000 |
+| Also more of the mempool for light, established senders | 2 of 10 | 14.2 | 177,000 |
+
+The fee was no longer the cause in the second row. Whenever the mempool fell below congestion, the flood's concurrent requests passed the precheck together and filled three quarters of it, above every client's limit.
 
 ## What went wrong
 

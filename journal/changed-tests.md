@@ -150,3 +150,11 @@ The same check read every changed line of an existing test, fixture or checker. 
 
 It failed in one of five full runs. It read the new table from node 0, and required node 1 to show no pending handover at that instant. By reading, node 1 can store the boundary
 later, or count the previous key's last votes in the next epoch. Neither cause was reproduced. The test now allows node 1 until the second boundary from there, which is looser.
+
+## Three tests of the ledger's selection
+
+| Test | It asserted | It now asserts |
+|---|---|---|
+| `an_instruction_settles_only_from_its_earliest_time_to_its_deadline` | That a funded transfer expires in a window of one block | That it settles there, and that one whose window has no block expires |
+| `a_set_has_a_limit_on_its_payers_and_the_next_set_has_the_rest` | Two halves of 17,000 | 32,768 and 1,232 |
+| `growth_beyond_the_block_limit_waits_and_does_not_delay_other_payments` | The other sender's transaction after four that create state | The same five, with that one second |

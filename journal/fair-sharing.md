@@ -36,7 +36,8 @@ The builds of the first and last rows alternated, apart from the runs with 29.3 
 
 ## Open
 
-A spammer that is richer than the brokers and has built up a history wins both measures. A broker with neither history nor balance is treated like spam. Untested:
+A spammer that is richer than the brokers and has built up a history wins both measures. A third one, without a weight, gives priority to an account that sends under a quarter as much as the median traffic's account.
+That lifts a new broker beside one such spammer from no priority to the spammer's own, and fails if the spammer uses 20 accounts. Demoting the spammer was rejected on paper, since it looks like the largest broker. A broker with neither history nor balance is treated like spam. Untested:
 a spammer that only sends rivals, or one that runs its own node.
 
 ## Thousands of accounts in the mempool
@@ -45,6 +46,21 @@ Excess senders had 1/4,096 of the mempool each, so 2,700 accounts filled the cli
 
 The first fix kept 1/12 from excess traffic. The test passed, and failed after a payment had grown by 16 bytes: part of a flood has normal priority, and filled the reserve too.
 Now half of that reserve is only for senders within four times their usual bytes. No honest payment is refused at 41 mempool sizes from 15 to 35 MB. A client without a history has no such protection.
+
+A further 1/24 now takes a small transaction of a sender that has no other, so 3,000 accounts no longer lock a new broker out. About 5,000 more that each refill one after every block still do, by arithmetic.
+A threshold that falls with the free space was rejected on paper: 1,000 fresh accounts would exhaust it. Only evicting admitted transactions would end that.
+
+## Every limit of a block
+
+Shares in bytes left [new state](bugs/ledger-growth-limit-not-shared.md), [payment ids](bugs/ledger-full-batches-defeat-fair-share.md) and operations to the oldest backlog.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| The share of new state | Read every recipient of the backlog first; build the block twice; a first quarter by arrival, and the rest to the payer that has used least | The last. Only execution knows what is new, and most blocks stay within the quarter |
+| A batch above its share | The first may overshoot; it waits for a second pass | It waits. Four accounts with one batch each would use all new state |
+| The order of that pass | By arrival; by a pseudorandom part of the batch | The part. By arrival, a batch waits for the whole backlog of eight senders. Drawing for every payer broke "oldest first" among equals, so only a payer that has used less than its next batch draws |
+
+`ledger_benchmark` with 40,000 transfers per block, three alternating runs on a saturated machine: a build took 1.11 to 1.14 times as long as a check before, and 1.07 to 1.21 times after. With payment ids it was 1.12 to 1.26, and 1.06 to 1.13.
 
 ## On a quiet machine
 

@@ -55,3 +55,21 @@ The sender can still credit itself in every block. With a million instructions a
 
 With one deadline, the taker of an offer for a later value date held a free option until then. A shorter retention record does not end it, because anyone can extend one. A field in the instruction would change its content hash with each repetition.
 So the payment has an optional acceptance deadline, which only the check for expiry before queueing reads.
+
+## Cutting a set to its limits
+
+Halving a set until its payers fit [split others' sets](bugs/ledger-oversized-ring-splits-others-sets.md) and [kept too little](bugs/limits-many-payers-slow-settlement.md).
+
+| Option | Result |
+|---|---|
+| A share of the paying balances per account | Rejected on paper: a ring of 33,000 accounts has one each |
+| Connected components | Rejected on paper: anyone can join one by a transfer |
+| **Strongly connected components, short ones first** | Chosen. Rounds take whole components, and what fails uses none of the limits, so instructions that only the ring funds displace nothing |
+
+A ring can still join the component of a party that pays it and is paid by it. That component is then divided by size.
+
+## Skipping debits that nothing could fund
+
+The first remedy of [the search](#the-search) is now built, because it costs one sum per position and ends the measured case: a credit of 1 makes a search examine none of 1,000 debits of 60.
+One unfunded transfer to the spammer still defeats it (`an_unfunded_credit_does_not_make_a_search_examine_all_debits`). Discounting such credits by their payers' funds fails, on paper, against two accounts that owe each other 3X and twice 2X.
+Such spam looks like brokers before their last pay-in, so a back-off or a second thread would delay those too.

@@ -77,6 +77,30 @@ The small books take 5 to 30 ms, and the large ones 0.14 to 0.34 s instead of 0.
 Restoring does not help if all positions of a broker must end at exactly 0. The case that occurs in practice is a broker that passes each trade on. A last stage therefore joins two trades whose legs cancel for one account into one trade between the other two parties.
 With 20 unhedged trades beside the pairs, the test's share rose from 67% to over 95% of the gross value. Searching the pairs without the other remaining trades gave 93%. Trades that offset each other only in larger groups remain a subset-sum problem.
 
+For an account with many trades, a further stage solves the subset sum in each pair of its assets. It removes the largest trades within the imbalance, and then one trade of each direction whose difference is the rest.
+It fixes those groups, and searches again. If a counterparty cannot fund its part, the next round leaves it out. Percentages of the gross value, for 200,000 trades at identical prices:
+
+| Stage | All pay-ins at once, seeds 209 and 214 | In 10 stages | Time of one search, s |
+|---|---|---|---|
+| None (seed 209, from above) | 69 | 65 | 0.74 |
+| Up to 3 rounds | 91.8, 90.7 | 65.7, 65.7 | 0.8 to 1.1 |
+| **Up to 16 in a short book** | 91.8, 90.7 | 87.7, 87.7 | 0.9 to 1.3 |
+
+The load average was about 90. The rest is probably the imbalance of each pair, which only cycles through three assets could use. Choosing the result with more trades made one of the tests' books worse, so the larger relative size decides.
+
+## Restarts
+
+A book of up to 20,000 trades that loses 5 to 25% of them is searched again with price weights of 0.4 and 0.24. With 10,000 trades and a defaulter, in percent of the bound:
+
+| Searches | Worst of seeds 1 to 16 | Worst of seeds 401 to 430, not used for tuning | Longest time, s |
+|---|---|---|---|
+| One | 90.8 | 95.1 | 0.17 |
+| Three, always | 96.6 | | 1.25 |
+| Eight, also with other weights of deficits | 97.3 | | 1.5 |
+| **Three, after such a loss** | | 96.2 | 0.49 |
+
+Times are from the five or six worst seeds, on a saturated machine. Pay-ins in 10 stages still give only about 80 to 97%. The tail of 16.3 s in three regions was not examined.
+
 ## What each part gains
 
 Percentages of the gross value on seed 1, with a linear price factor that has since become exponential:

@@ -202,7 +202,7 @@ impl Mempool {
             // The precheck counts neither the rest of the request nor concurrent requests.
             let follows_gap = || sender.follows_gap(transaction, state);
             self.check_client_share(sender, transaction, follows_gap)?;
-            self.check_large_transaction(sender, transaction, priority)?;
+            self.check_large_batch(sender, transaction, priority)?;
         }
         let cancelled_time = match transaction.content() {
             Content::Plain(plain) => plain.body.is_cancellation().then(|| {

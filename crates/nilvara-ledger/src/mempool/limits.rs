@@ -132,15 +132,15 @@ impl Mempool {
         Ok(())
     }
 
-    /// Repeats the limits of [`Self::check_congestion`] at the admission of a large transaction. Few signatures slow those down, so a
-    /// burst that has passed the precheck together could fill the space of every other class.
-    pub(super) fn check_large_transaction(
+    /// Repeats the limits of [`Self::check_congestion`] at the admission of a large batch. Those need few signature checks, so a burst
+    /// that has passed the precheck together could fill the space of every other class. A refusal in a lane would leave a gap.
+    pub(super) fn check_large_batch(
         &self,
         sender: &Sender,
         transaction: &Transaction,
         priority: Priority,
     ) -> Result<(), AdmissionError> {
-        if estimate_memory(transaction) > MAX_SINGLE_BYTES {
+        if transaction.as_batch().is_some() && estimate_memory(transaction) > MAX_SINGLE_BYTES {
             self.check_class_limit(sender, transaction, priority)
         } else {
             Ok(())

@@ -23,6 +23,7 @@ use crate::{
 
 /// Bytes, operations, use units, payment ids and growth units.
 pub type Resources = [u64; 5];
+const ID_INDEX: usize = 3;
 pub const GROWTH_INDEX: usize = 4;
 /// The first pass may use this fraction of the limit on growth units.
 pub const FIRST_PASS_GROWTH_DIVISOR: u64 = 4;
@@ -38,7 +39,7 @@ fn compute_exact_cost(transaction: &Transaction, growth_unit_count: u64) -> Reso
     compute_cost(transaction, id_count, growth_unit_count)
 }
 
-/// Does not read the payments, which is slow for a long backlog.
+/// Ignores secondary ids, because reading the payments is slow for a long backlog.
 fn estimate_cost(transaction: &Transaction, growth_unit_count: u64) -> Resources {
     compute_cost(transaction, transaction.as_batch().map_or(0, |batch| batch.payments.len() as u64), growth_unit_count)
 }
@@ -80,9 +81,11 @@ pub struct BlockShares<'a> {
 
 impl<'a> BlockShares<'a> {
     pub fn new(candidates: &'a Candidates<'a>, capacity: Resources, height: u64) -> Self {
-        let compute_max_cost =
-            |transaction: &&Transaction| compute_cost(transaction, 2 * transaction.count_operations() as u64, 0);
-        let max_total = candidates.transactions.iter().map(compute_max_cost).fold([0; 5], add_resources);
+        let sum_costs = |compute: fn(&Transaction, u64) -> Resources| {
+            candidates.transactions.iter().map(|transaction| compute(transaction, 0)).fold([0; 5], add_resources)
+        };
+        let min_total = sum_costs(estimate_cost);
+        let has_spare_ids = 2 * min_total[ID_INDEX] <= capacity[ID_INDEX];
         let mut shares = Self {
             candidates,
             capacity,
@@ -94,7 +97,7 @@ impl<'a> BlockShares<'a> {
             weights: HashMap::default(),
             hasher: FixedState::with_seed(height),
         };
-        if !is_within(max_total, capacity) {
+        if !is_within(min_total, capacity) || !(has_spare_ids || is_within(sum_costs(compute_exact_cost), capacity)) {
             shares.divide_limits();
         }
         shares
