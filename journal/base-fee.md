@@ -62,6 +62,7 @@ The row `rising-fee` on 4 nodes, for 100 to 120 s, one run each at load averages
 | `1e56fed8` | 4 of 12 | 29.3 | 377,000 |
 | The stop, in two runs | 3 of 12; 2 of 10 | 26.2; 12.2 | 2,240,000; 472,000 |
 | Also more of the mempool for light, established senders | 2 of 10 | 14.2 | 177,000 |
+| Also the class limits again at the admission of a large batch (load average 370) | 0 of 10 | 8.4 | 86,000 |
 
 The fee was no longer the cause in the second row. Whenever the mempool fell below congestion, the flood's concurrent requests passed the precheck together and filled three quarters of it, above every client's limit.
 

@@ -106,7 +106,9 @@ struct Progress {
     is_timed_out: bool,
     is_selected: bool,
     is_prefetched: bool,
-    /// Whether a limit of the block has excluded it, or a candidate on which it may depend.
+    /// Whether a limit of the block has prevented its last execution.
+    is_limited: bool,
+    /// Whether that applies to it, or to a candidate on which it may depend.
     is_excluded: bool,
 }
 
@@ -175,6 +177,7 @@ pub fn select_transactions(
     selector.executor.limit_growth(capacity[GROWTH_INDEX]);
     selector.run_second_pass();
     selector.execute_postponed();
+    selector.expire_remaining_deadlines();
     selector.selected
 }
 
@@ -213,6 +216,22 @@ impl Selector<'_, '_> {
         }
     }
 
+    /// Ends the timeouts that have started in the second pass. Only what that has left out can still hold funds.
+    fn expire_remaining_deadlines(&mut self) {
+        if self.deadlines.first().is_some_and(|entry| entry.0 <= self.limits.end_time) {
+            self.progress.iter_mut().for_each(|progress| progress.is_excluded = false);
+            let unexamined = (0..self.progress.len()).filter(|&index| self.progress[index].is_limited).collect();
+            self.exclusions = Exclusions { unexamined, ..Exclusions::default() };
+            self.expire_deadlines(self.limits.end_time);
+            self.execute_postponed();
+        }
+    }
+
+    fn exclude_candidate(&mut self, index: CandidateIndex) {
+        self.progress[index].is_limited = true;
+        self.exclusions.unexamined.push(index);
+    }
+
     fn has_space(&self, transaction: &Transaction) -> bool {
         transaction.encoded_length() as u64 <= self.free_bytes || (self.selected.is_empty() && self.free_bytes > 0)
     }
@@ -228,7 +247,7 @@ impl Selector<'_, '_> {
         while !self.postponed.is_empty() {
             let indexes = std::mem::take(&mut self.postponed);
             let Some(budget) = self.postponed_execution_budget.checked_sub(indexes.len()) else {
-                return self.exclusions.unexamined.extend(indexes);
+                return indexes.into_iter().for_each(|index| self.exclude_candidate(index));
             };
             self.postponed_execution_budget = budget;
             indexes.into_iter().for_each(|index| self.execute_with_dependents(index));
@@ -246,8 +265,9 @@ impl Selector<'_, '_> {
             || (!self.selected.is_empty()
                 && self.shares.as_mut().is_some_and(|shares| shares.defer_if_over_share(index)))
         {
-            return self.exclusions.unexamined.push(index);
+            return self.exclude_candidate(index);
         }
+        self.progress[index].is_limited = false;
         let is_timed_out = progress.is_timed_out || self.limits.funding_timeout.is_zero();
         let overdraft = if is_timed_out { Overdraft::Reject } else { Overdraft::Defer };
         let first_growth_count = self.executor.count_growth_units();
@@ -274,9 +294,9 @@ impl Selector<'_, '_> {
             }
             Err(InclusionError::GrowthLimit) => {
                 self.shares.iter_mut().for_each(|shares| shares.record_growth_limit(index));
-                self.exclusions.unexamined.push(index);
+                self.exclude_candidate(index);
             }
-            Err(InclusionError::OperationLimit) => self.exclusions.unexamined.push(index),
+            Err(InclusionError::OperationLimit) => self.exclude_candidate(index),
             Err(_) => {}
         }
     }

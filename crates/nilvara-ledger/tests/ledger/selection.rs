@@ -319,3 +319,19 @@ fn a_sender_that_exhausts_the_postponed_executions_stops_no_timeout_of_another()
     }
     assert_eq!(chain.append_block(4_500, u64::MAX).rejections.0.len(), 100);
 }
+
+/// The overdraft creates 255 accounts before it fails. After the first transaction, that exceeds the first pass's new state.
+#[test]
+fn an_overdraft_that_only_the_second_pass_executes_is_rejected_after_its_timeout() {
+    let mut setup = Setup::new(&[0, 1].map(|account| (account, NATIVE_ASSET, 1 << 50)));
+    setup.genesis.parameters.block_interval_ms = 250;
+    for (time_ms, rejection_count) in [(2_999, 0), (3_000, 1)] {
+        let mut chain = setup.create_chain();
+        let openings =
+            |recipients: std::ops::Range<u32>| recipients.map(|index| create_transfer(index, NATIVE_ASSET, 1_000));
+        let overdraft = Vec::from_iter(openings(100..355).chain([create_transfer(1, USD, 1)]));
+        let first = create_transaction(0, 0, 0, &Vec::from_iter(openings(10..20)));
+        chain.admit_at(0, &[first, create_transaction(1, 0, 0, &overdraft)]);
+        assert_eq!(chain.append_block(time_ms, u64::MAX).rejections.0.len(), rejection_count);
+    }
+}
