@@ -37,7 +37,10 @@ A draft cannot wait. The ledger compares a batch with the state before it, so a 
 
 Their secondary id is a hash of the invoice, the amount and an ordinal, from which the ledger cannot derive the lock. Before version 5, `pay` therefore uses exactly those ids.
 From version 5 on, every such id conflicts with every exclusive lock of its account, and the loser searches again. Runs of the two releases thus alternate, and pay the fees of their rejected rows.
-Long-lived drafts are exempt, since any unrelated run would end them, so a signer refuses one without locks. So are shared locks, since a gateway cannot retry.
+A state record per account has the last height of each kind. Shared locks are exempt, since a gateway cannot retry, so a signer refuses a long-lived draft without locks.
+
+We first kept those heights in the window and exempted long-lived drafts, because any unrelated run of the other kind ends a draft. Such a draft then [paid twice](bugs/locks-retained-draft-ignores-other-release.md).
+A false rejection is the smaller harm. A height per recipient would make it rarer, but add a record for most rows.
 
 ## Cost
 

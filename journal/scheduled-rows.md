@@ -40,4 +40,4 @@ A node computed the account's positions for every page of the list, so the time 
 | With totals, s | 11.4 | 18.0 | 35.3 | 51.9, 50.1 |
 | Without, s | 10.2 | 12.2 | 13.7 | 11.9, 11.9, 12.0 |
 
-It still reads every open instruction of the account. A look-up by reference that covers them would replace the list.
+A run with up to 256 unpaid rows [has the node filter that list](bugs/x63-pay-reads-every-instruction.md). A larger one still reads it all.

@@ -19,4 +19,6 @@ or lost its slot, so neither answer has proof. Letting `from_height` discard the
 
 **With payment ids**, the index outlives the blocks, so the entry has an outcome: `abandoned_payment_whose_block_no_node_stores_has_an_outcome`.
 
-**Remains.** The entry of a plain transaction, from `--lane` or an earlier release, still needs its block. A transfer with an idempotency key is not blocked.
+**A plain transaction** is found by its reference in the index of a node that has pruned its block: `abandoned_plain_transaction_whose_block_no_node_stores_is_found_by_its_reference`, `test_old_entry_without_its_block_is_found_by_its_reference`.
+
+**Remains.** One that has no reference, has not settled, or needs `max_risk` still needs its block. The index has no key for it, and the lane's state is the same for every outcome.

@@ -122,6 +122,9 @@ pub struct InstructionQuery {
     pub deadline_ms: Option<u64>,
     /// Omits `positions`, and counts only the page. Otherwise the node reads all of the account's instructions for each page.
     pub page_only: Option<bool>,
+    /// Needs `page_only`. Up to 256 results of `hash_reference`, concatenated. A page then has only the instructions whose
+    /// reference or its ASCII copy has one of them, so it can be empty before the last. It ignores `limit`.
+    pub reference_hashes: Option<String>,
 }
 
 /// The open instructions in which an account is a party, after the final block at `height`.

@@ -79,6 +79,15 @@ pub fn strip_placeholders(reference: &str) -> Option<String> {
         .then(|| reference.chars().filter(|&character| character.is_ascii() && character != '?').collect())
 }
 
+pub const MAX_REFERENCE_HASH_COUNT: usize = 256;
+pub const REFERENCE_HASH_LENGTH: usize = 8;
+
+/// Returns the first hexadecimal digits of a hash that all spellings of `reference` have.
+pub fn hash_reference(reference: &str) -> String {
+    let hash = nilvara_types::Hash::compute(nilvara_types::Domain::PaymentRow, &unquote_reference(reference));
+    format!("{:08x}", hash.get_prefix() >> 32)
+}
+
 /// Yields what a file that ends inside `reference` may keep of it.
 pub fn list_truncations(reference: &str) -> impl Iterator<Item = &str> {
     let lengths = reference.char_indices().skip(1).map(|(length, _)| length);

@@ -18,13 +18,16 @@ impl FileDraft {
         let open_rows = file.look_up_ids(client, &sender, options, false).await?;
         let has_lock =
             self.list_payments().any(|payment| payment.secondary_id.and_then(PaymentLock::from_secondary_id).is_some());
-        // The ledger keeps the ids of an earlier release apart from locks, except in a long-lived batch.
+        // The ids of an earlier release exclude other rows, but no transfer. That is tolerable only for 256 heights.
         let exclusion =
             if has_lock || self.get_first_batch()?.is_long_lived { Exclusion::BatchLocks } else { Exclusion::Ordinals };
         let reconciliation = file.look_up_references(client, &sender, options, exclusion, open_rows).await?;
         let mut errors = reconciliation.errors;
         for (row, payment) in file.rows.iter().zip(self.list_payments()) {
-            let has_other_secondary_id = row.secondary_id.is_some_and(|id| payment.secondary_id != Some(id));
+            let has_other_secondary_id = row.secondary_id.is_some_and(|id| match PaymentLock::from_secondary_id(id) {
+                Some(lock) => payment.secondary_id.and_then(PaymentLock::from_secondary_id) != Some(lock),
+                None => payment.secondary_id != Some(id),
+            });
             let cause = match row.result.status {
                 RowStatus::AlreadyPaid if row.reported_id != Some(row.id) => "another payment has paid it",
                 RowStatus::Unpaid if has_other_secondary_id => {

@@ -135,7 +135,7 @@ impl FileDraft {
             if let Some((id, (transfer, _))) = payment.secondary_id.zip(find_draft_transfer(payment)) {
                 let row_id = compute_row_id(transfer);
                 let lock = PaymentLock { name: compute_lock_name(transfer, row_id), mode: LockMode::Exclusive };
-                if id != lock.to_secondary_id(payment.id) {
+                if PaymentLock::from_secondary_id(id) != Some(lock) {
                     groups.entry((row_id, transfer.amount)).or_default().insert(id);
                 }
             }

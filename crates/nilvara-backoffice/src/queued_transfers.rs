@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
-use nilvara_api::{InstructionQuery, InstructionView, strip_non_ascii, strip_placeholders};
+use nilvara_api::{
+    ErrorCode, InstructionQuery, InstructionView, MAX_REFERENCE_HASH_COUNT, hash_reference, strip_non_ascii,
+    strip_placeholders,
+};
 use nilvara_client::Client;
 use nilvara_types::{Amount, PaymentId, PublicKey, Transfer};
 
@@ -40,8 +43,18 @@ impl QueuedTransfers {
 }
 
 impl PaymentFile {
-    /// Omits the instructions that have the id of a row.
-    pub(crate) async fn read_queued_transfers(&self, client: &Client, sender: &PublicKey) -> Result<QueuedTransfers> {
+    /// Returns at least the instructions with the references of the rows at `indexes`. Omits those that have the id of a row.
+    pub(crate) async fn read_queued_transfers(
+        &self,
+        client: &Client,
+        sender: &PublicKey,
+        indexes: impl Iterator<Item = usize>,
+    ) -> Result<QueuedTransfers> {
+        let references = indexes.map(|index| &self.rows[index].transfer.reference);
+        let hashes = references
+            .flat_map(|text| [Some(hash_reference(text)), strip_placeholders(text).as_deref().map(hash_reference)]);
+        let hashes = Vec::from_iter(hashes.flatten().take(MAX_REFERENCE_HASH_COUNT + 1));
+        let mut reference_hashes = (hashes.len() <= MAX_REFERENCE_HASH_COUNT).then(|| hashes.concat());
         let (mut payment_ids, mut heights, mut next_number) = (HashMap::default(), (u64::MAX, 0), Some(0));
         let mut lossy_payment_ids = HashMap::default();
         while next_number.is_some() {
@@ -49,10 +62,18 @@ impl PaymentFile {
                 from_number: next_number,
                 limit: Some(nilvara_api::MAX_BATCH_LENGTH),
                 page_only: Some(true),
+                reference_hashes: reference_hashes.clone(),
                 ..InstructionQuery::default()
             };
-            let page =
-                client.list_instructions(sender, query).await.context("cannot read the account's queued payments")?;
+            let page = match client.list_instructions(sender, query).await {
+                // A node of an earlier release lacks the filter.
+                Err(error)
+                    if error.get_code() == Some(ErrorCode::MalformedRequest) && reference_hashes.take().is_some() =>
+                {
+                    continue;
+                }
+                result => result.context("cannot read the account's queued payments")?,
+            };
             (heights, next_number) = ((heights.0.min(page.height), heights.1.max(page.height)), page.next_number);
             for InstructionView { sender: owner, payment_id, legs, .. } in page.instructions {
                 if let Ok([leg]) = <[_; 1]>::try_from(legs)

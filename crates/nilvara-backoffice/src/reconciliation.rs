@@ -137,7 +137,7 @@ impl PaymentFile {
     ) -> Result<Reconciliation> {
         let (queries, query_indexes) = self.list_queries(client, open_rows.iter().map(|(index, _)| *index));
         // An instruction that is no longer listed has settled at a height that the next look-up covers.
-        let queued = self.read_queued_transfers(client, sender).await?;
+        let queued = self.read_queued_transfers(client, sender, open_rows.iter().map(|(index, _)| *index)).await?;
         let references =
             client.look_up_references(sender, &queries, options.from_height).await.map_err(describe_lookup_error)?;
         let (checked_height, withheld_reason) = (

@@ -55,8 +55,14 @@ pub async fn prepare_return(
     reason: &ReturnReason,
 ) -> Result<Payment> {
     let list = client.look_up_payments(sender, &[payment_id], None).await.context("cannot look up the payment")?;
-    if let Some(reason) = list.withheld_reason.filter(|_| list.results[0].status != PaymentState::Final) {
-        bail!(RequestError::WithheldFinality(reason));
+    match (list.results[0].status, list.withheld_reason) {
+        (PaymentState::Final, _) => {}
+        (_, Some(reason)) => bail!(RequestError::WithheldFinality(reason)),
+        // A node that was just cut off keeps a payment pending that is final elsewhere.
+        (PaymentState::Pending, None) => {
+            bail!(anyhow::Error::new(RequestError::Unconfirmed).context(format!("payment {payment_id} is pending")))
+        }
+        (_, None) => {}
     }
     let (status, id) = (&list.results[0], compute_return_id(sender, payment_id));
     let earlier_return =

@@ -73,6 +73,8 @@ impl SecondaryIds {
                 row.is_deferred = std::mem::replace(&mut state.has_leader, true) && !state.has_rejected_row;
             }
         }
-        row.secondary_id = Some(PaymentLock { name, mode }.to_secondary_id(row.id));
+        // Someone who chooses the keys could make the last bytes of two ids equal, and so their batch malformed.
+        let suffix = PaymentId((row.number as u128).to_be_bytes());
+        row.secondary_id = Some(PaymentLock { name, mode }.to_secondary_id(suffix));
     }
 }

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use nilvara_api::{
-    ActionKind, BlockPageQuery, ErrorCode, PaymentState, PaymentStatus, ReferenceLookupRequest, ReferenceQuery,
-    is_number, normalize_reference, unquote_reference,
+    ActionKind, BlockPageQuery, ErrorCode, PaymentState, PaymentStatus, ReferenceLookupRequest, is_number,
+    normalize_reference, unquote_reference,
 };
 use nilvara_types::{
     Action, Domain, Hash, LaneKey, LockMode, LockName, Payment, PaymentId, PaymentLock, PublicKey, RETIRED_LANES,
@@ -139,12 +139,8 @@ impl LegacyRows {
         if indexes.is_empty() {
             return Ok(rows);
         }
-        let create_query = |&index: &usize| {
-            let Transfer { recipient, asset, reference, .. } = transfers[index];
-            let asset = client.genesis().get_currency(asset).code.clone();
-            ReferenceQuery { recipient: *recipient, asset, reference: reference.clone(), amount: None }
-        };
-        let request = ReferenceLookupRequest { queries: indexes.iter().map(create_query).collect(), from_height };
+        let queries = indexes.iter().map(|&index| client.create_query(transfers[index])).collect();
+        let request = ReferenceLookupRequest { queries, from_height };
         for (index, matches) in indexes.into_iter().zip(node.look_up_references(sender, &request).await?.results) {
             let lane_keys =
                 Vec::from_iter(list_retired_lanes(transfers[index], None).map(|lane| LaneKey::new(sender, lane)));

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilvara_api::{Encoded, Reason, ReferenceQuery, TransactionStatus, WaitQuery, unquote_reference};
+use nilvara_api::{Encoded, Reason, ReferenceQuery, Status, TransactionStatus, WaitQuery, unquote_reference};
 use nilvara_types::{
     LEDGER_TIME_BLOCK_VERSION, LaneKey, Operation, PaymentId, PublicKey, RETIRED_LANES, Transaction, TransactionBody,
     TransactionId, Transfer, verify_transactions,
@@ -155,6 +155,31 @@ impl Client {
         Ok(status.into())
     }
 
+    /// Returns the settlement of `transaction` if the nodes lack its block, and their index has its reference.
+    pub(crate) async fn find_pruned_outcome(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<Option<PaymentOutcome>, RequestError> {
+        let (Some(transfer), id) = (get_sole_transfer(transaction), *transaction.id()) else { return Ok(None) };
+        if self.get_transaction(&id).await?.reason != Some(Reason::HistoryUnavailable) {
+            return Ok(None);
+        }
+        let list = self.look_up_references(transaction.sender(), &[self.create_query(transfer)], None).await?;
+        let position =
+            list.results.concat().into_iter().find(|other| other.transaction_id == id).and_then(|other| other.position);
+        let status = TransactionStatus {
+            reason: None,
+            position,
+            ..TransactionStatus::without_outcome(id, Status::Final, Reason::NotSeen)
+        };
+        Ok(position.map(|_| status.into()))
+    }
+
+    pub(crate) fn create_query(&self, transfer: &Transfer) -> ReferenceQuery {
+        let asset = self.genesis().get_currency(&transfer.asset).code.clone();
+        ReferenceQuery { recipient: transfer.recipient, asset, reference: transfer.reference.clone(), amount: None }
+    }
+
     async fn resolve_retired_transaction(
         &self,
         transaction: &Transaction,
@@ -214,13 +239,7 @@ impl Client {
         let (Some(guard), Some(transfer)) = (body.find_guard(), get_sole_transfer(transaction)) else {
             return Ok(None);
         };
-        let asset = self.genesis().get_currency(&transfer.asset).code.clone();
-        let query = ReferenceQuery {
-            recipient: transfer.recipient,
-            asset,
-            reference: transfer.reference.clone(),
-            amount: None,
-        };
+        let query = self.create_query(transfer);
         let list = self.look_up_references(&body.sender, &[query], Some(guard.read_height + 1)).await?;
         let is_retired =
             |id: &TransactionId| RETIRED_LANES.clone().any(|lane| LaneKey::new(&body.sender, lane) == id.lane_key);

@@ -135,6 +135,13 @@ impl Wallet {
         let (id, from_height) = match &stored.identity {
             Identity::Payment { id, from_height } => (*id, *from_height),
             Identity::Transaction(transaction) => {
+                if stored.is_resumed
+                    && options.wait.max_risk.is_none()
+                    && let Ok(Ok(Some(outcome))) =
+                        timeout(options.wait.timeout, self.client.find_pruned_outcome(transaction)).await
+                {
+                    return Ok(outcome);
+                }
                 match self.settle_stored_transaction(transaction, options, report_acceptance).await {
                     Err(Error::RetiredTransaction(_)) => derive_continuation(transaction),
                     result => return result,

@@ -50,6 +50,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns whether the node's previous process may have withdrawn the stored outcomes without a record of it.
     fn is_history_unconfirmed(&self) -> bool;
 
+    /// Returns whether the node's key has retired for a successor network.
+    fn has_retired_key(&self) -> bool;
+
     /// Records that a client waits for a lower `vote_risk`. A node that neither signs nor mines computes one only then.
     fn request_vote_risk(&self);
 

@@ -109,6 +109,7 @@ struct TestBackend {
     status_hook: Mutex<Box<dyn FnMut() + Send>>,
     is_congested: Mutex<bool>,
     is_history_unconfirmed: Mutex<bool>,
+    has_retired_key: Mutex<bool>,
     backfill_state: Mutex<BackfillState>,
     directory: TempDir,
 }
@@ -208,6 +209,7 @@ impl TestNode {
             status_hook: Mutex::new(Box::new(|| {})),
             is_congested: Mutex::default(),
             is_history_unconfirmed: Mutex::default(),
+            has_retired_key: Mutex::default(),
             backfill_state: Mutex::new(BackfillState::Complete),
             directory,
         });
@@ -293,6 +295,10 @@ impl TestNode {
 
     pub fn set_history_unconfirmed(&self) {
         *self.backend.is_history_unconfirmed.lock() = true;
+    }
+
+    pub fn retire_key(&self) {
+        *self.backend.has_retired_key.lock() = true;
     }
 
     pub fn set_backfill_state(&self, state: BackfillState) {
@@ -622,6 +628,10 @@ impl Backend for TestBackend {
 
     fn is_history_unconfirmed(&self) -> bool {
         *self.is_history_unconfirmed.lock()
+    }
+
+    fn has_retired_key(&self) -> bool {
+        *self.has_retired_key.lock()
     }
 
     fn request_vote_risk(&self) {}

@@ -13,7 +13,7 @@ use nilvara_types::{
     TransactionId, compute_max_use_units, split_payload,
 };
 
-pub use self::secondary_ids::count_ids;
+pub use self::secondary_ids::{count_ids, find_heights_key};
 use crate::{
     BlockContext, InclusionError, PayloadError,
     account::Field,

@@ -60,6 +60,7 @@ pub fn append_other_keys(transaction: &Transaction, keys: &mut Vec<Key>) {
         }
         Content::Plain(_) => {}
         Content::Batch(signed) => {
+            keys.extend(crate::execution::find_heights_key(&signed.batch));
             for payment in &signed.batch.payments {
                 if let Action::Retain(retention) = &payment.action {
                     keys.extend([

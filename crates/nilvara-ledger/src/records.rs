@@ -20,6 +20,7 @@
 //! | 11; 12 | Address and asset; address | The sum of its holds; the first instruction number after its last change of keys |
 //! | 13 | Number / 1,024 | A bitmap of resolved instructions, and the next entry of a stack. Each block pops entries until it has removed 1,024 more instructions than it has queued |
 //! | 14 | Address | The height of its last policy change, from block version 5 on |
+//! | 15 | Address | The heights of its last exclusive lock, and of its last secondary id that is no lock, from block version 5 on |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_state::{Key, Record};
@@ -57,6 +58,8 @@ pub const POLICY_CHANGE: u8 = 12;
 pub const RESOLVED: u8 = 13;
 /// The height of an account's last policy change.
 const POLICY_HEIGHT: u8 = 14;
+/// The last heights of an account's two kinds of secondary id.
+const SECONDARY_HEIGHTS: u8 = 15;
 
 /// This many consecutive entries of a list are one group, and so adjacent on disk.
 const LIST_GROUP_LENGTH: u64 = 64;
@@ -149,6 +152,10 @@ pub fn create_policy_change_key(address: &PublicKey) -> Key {
     Key::new(POLICY_CHANGE, &address.0, 0)
 }
 
+pub fn create_secondary_heights_key(address: &PublicKey) -> Key {
+    Key::new(SECONDARY_HEIGHTS, &address.0, 0)
+}
+
 pub fn create_policy_height_key(address: &PublicKey) -> Key {
     Key::new(POLICY_HEIGHT, &address.0, 0)
 }
@@ -172,6 +179,7 @@ pub fn is_well_formed(record: &Record) -> bool {
         (INSTRUCTION, _) => has_format::<OpenInstruction>(record),
         (RESOLVED, _) => has_format::<ResolvedGroup>(record),
         (INSTRUCTION_ID | HELD | POLICY_CHANGE | POLICY_HEIGHT, _) => has_format::<u64>(record),
+        (SECONDARY_HEIGHTS, _) => has_format::<[u64; 2]>(record),
         _ => false,
     }
 }

@@ -40,6 +40,7 @@ pub struct NodeBackend {
     pub tentative_changes: TentativeChanges,
     /// Whether the key has retired, and this data directory reports every block that its node has reported final.
     pub is_retired: bool,
+    pub has_retired_key: bool,
 }
 
 /// Refuses a transaction for its sender's funds or keys only if that still holds after a further final block. Without such
@@ -183,6 +184,10 @@ impl Backend for NodeBackend {
             return ConsensusStatus { withheld_reason, ..Arc::unwrap_or_clone(status) }.into();
         }
         status
+    }
+
+    fn has_retired_key(&self) -> bool {
+        self.has_retired_key
     }
 
     fn is_history_unconfirmed(&self) -> bool {

@@ -385,6 +385,7 @@ fn open_and_run_node(
         dropped_id_file,
         tentative_changes: Default::default(),
         is_retired: has_retired_log,
+        has_retired_key: recovered.is_retired,
     };
     let backend = Arc::new(backend);
     let result = runtime.block_on(serve_until_stopped(backend.clone(), failure_receiver));

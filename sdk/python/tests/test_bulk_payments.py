@@ -120,3 +120,8 @@ def test_every_kind_of_transfer_yields_to_a_row_that_settles_after_its_look_up(d
     with pytest.raises(RejectedError, match="conflict"):
         account.submit_draft(draft)
     assert devnet.client.get_balances(recipient)["USD"] == 30
+
+
+def test_keys_with_one_secondary_id_settle_in_separate_batches(devnet: Devnet) -> None:
+    transfers = dict.fromkeys(["order-1038292", "order-1282297"], Transfer(create_address(), "USD", 1, "FX"))
+    assert all(status.is_final for status in Wallet(devnet.client, devnet.keys[2]).send_transfers(transfers).values())

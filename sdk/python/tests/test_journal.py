@@ -275,6 +275,23 @@ def test_open_entry_of_a_release_pays_once(
     wait_for_all_nodes(devnet, outcome)
 
 
+def test_old_entry_without_its_block_is_found_by_its_reference(devnet: Devnet, tmp_path: Path) -> None:
+    wallet, transfer = Wallet(devnet.client, devnet.keys[1], 472), Transfer(create_address(), "USD", 1, "INV-8")
+    [transaction] = wallet.sign_transfers([transfer])
+    wait_for_all_nodes(devnet, *wallet.settle_transactions([transaction]))
+    (path := tmp_path / "payments-v1" / "entry.json").parent.mkdir()
+    path.write_text(json.dumps({"version": 1, "transaction": transaction.to_hex()}))
+
+    def prune_blocks(route: str, document: Any) -> Any:
+        for result in document["results"] if "transactions/lookup" in route else []:
+            result |= {"status": "unknown", "reason": "history_unavailable", "position": None}
+        return document
+
+    with run_proxy(devnet.urls[0], prune_blocks) as url:
+        assert Wallet(Client(url), devnet.keys[1]).send_transfer(transfer, is_retry=True).id == transaction.id
+    assert not path.exists()
+
+
 def test_guarded_entry_of_a_release_pays_once_from_any_copy(devnet: Devnet, release_sdk: Path, tmp_path: Path) -> None:
     sender, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1, "INV-7")
     leave_old_entry(devnet, release_sdk, transfer, 471)

@@ -445,3 +445,15 @@ async fn row_yields_to_a_transfer_that_settles_after_its_search() {
         assert_paid_once(&node, 1).await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn concurrent_runs_with_another_amount_pay_an_invoice_once_before_block_version_5() {
+    let node = start_node_at_version(4);
+    let mut run = prepare_run(&node, "@,USD,2,INV-1,a\n").await.unwrap();
+    pay_rows(&node, "@,USD,1,INV-1,c\n").await;
+    assert!(
+        node.finalize_until(run.settle_rows(|_| {})).await.is_err(),
+        "known issue: the secondary id has the amount"
+    );
+}

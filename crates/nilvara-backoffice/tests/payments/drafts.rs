@@ -238,6 +238,12 @@ async fn rows_of_one_reference_share_a_batch_and_all_conflict_with_another_run()
 }
 
 #[tokio::test]
+async fn rows_whose_ids_end_alike_share_a_batch() {
+    let (node, rows) = (start_node_with_policy().await, "@,USD,1,FX,order-1038292\n@,USD,1,FX,order-1282297\n");
+    assert_eq!(submit_draft(&node, rows, &create_signed_draft(&node, rows, false).await).await, [2, 0, 0]);
+}
+
+#[tokio::test]
 async fn draft_of_the_previous_release_is_signed_and_paid() {
     let (node, rows) = (start_node_with_policy().await, format_rows(0..1));
     let draft = edit_first_batch(&create_draft(&node, &rows, false).await, |batch| {

@@ -150,3 +150,12 @@ async fn node_that_withholds_finality_does_not_deny_a_payment() {
     let error = prepare_payment(&node, 1, PaymentId([1; 16]), "AC04").await.unwrap_err();
     assert!(error.is::<nilvara_client::RequestError>(), "{error:#}");
 }
+
+#[tokio::test]
+async fn pending_payment_is_not_denied() {
+    let (node, id) = (start_node(), PaymentId([1; 16]));
+    submit_transactions(&node, &[sign_action(&node, id, Action::Transfer(create_transfer(1, 5))).await]).await;
+    let (client, reason) = (create_client(&[&node]), "AC04".parse().unwrap());
+    let result = nilvara_backoffice::prepare_return(&client, &derive_address(1), &derive_address(0), id, &reason).await;
+    assert!(result.unwrap_err().is::<nilvara_client::RequestError>());
+}

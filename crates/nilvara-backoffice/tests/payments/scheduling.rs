@@ -298,14 +298,13 @@ async fn count_response_bytes(node: &TestNode) -> usize {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_run_of_one_row_does_not_read_every_open_instruction() {
     let node = start_node_in_2100();
     let initial_count = count_response_bytes(&node).await;
     let rows = String::from_iter((0..200).map(|index| format!("@,USD,0.01,INV-{index},order-{index},2100-01-02\n")));
     assert_eq!(schedule_rows(&node, &rows).await, [RowStatus::Queued; 200]);
     let byte_count = count_response_bytes(&node).await;
-    assert!(byte_count < 4 * initial_count, "known issue: it has read {byte_count} bytes instead of {initial_count}");
+    assert!(byte_count < 4 * initial_count, "it has read {byte_count} bytes instead of {initial_count}");
 }
 
 #[tokio::test]

@@ -133,3 +133,16 @@ async fn fee_payer_receives_no_instruction_of_other_accounts() {
         assert_eq!(follower.receive_event().await.unwrap().instructions.len(), expected_count);
     }
 }
+
+#[tokio::test]
+async fn follower_of_a_retired_node_gets_its_payments_and_then_an_error() {
+    let node = TestNode::start();
+    node.finalize_transactions(&create_unsigned_transfers(1));
+    node.retire_key();
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    let client = create_client(&[&node]).with_failover_timeout(Duration::from_secs(2));
+    let mut follower = client.follow_events(&[], Cursor::from_height(1));
+    follower.receive_payment().await.unwrap();
+    let result = timeout(WAIT.timeout / 4, follower.receive_payment()).await.expect("the follower waits silently");
+    assert!(result.unwrap_err().to_string().contains("has retired"));
+}

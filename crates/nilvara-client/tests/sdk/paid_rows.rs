@@ -178,3 +178,28 @@ async fn plain_transaction_yields_to_a_row() {
     let change = get_balance_change(&crate::create_client(&[&node]), 1, "USD").await;
     assert_eq!(change, 5, "known issue: a plain transaction has no secondary id");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn transfer_pays_an_invoice_whose_row_id_another_payment_has_taken() {
+    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
+    let payment = Payment::new(compute_row_id(&transfer), None, Action::Transfer(create_invoice_transfer("FEE-1")));
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![payment])]);
+    let result = node.finalize_until(create_wallet(&[&node]).send_transfer_once(transfer, "a", WAIT)).await;
+    result.expect("known issue: the check reads only the status of the row's id");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn transfer_yields_to_a_concurrent_row_without_a_lock() {
+    let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
+    let (wallet, mut submissions) = (create_wallet(&[&node]), crate::record_submissions(&node, false));
+    let row = Payment::new(compute_row_id(&transfer), None, Action::Transfer(transfer.clone()));
+    let settle_row_first = async {
+        let attempt = submissions.recv().await.unwrap();
+        node.finalize_transactions(&[node.sign_batch(0, 1, vec![row]), attempt]);
+    };
+    let _ = tokio::join!(wallet.send_transfer_once(transfer, "a", WAIT), settle_row_first);
+    let change = get_balance_change(wallet.client(), 1, "USD").await;
+    assert_eq!(change, 5, "known issue: rows have no lock in `1e56fed8`, or before block version 5");
+}

@@ -358,3 +358,14 @@ fn wallet_pays_after_a_runtime_has_dropped_its_dispatcher() {
     let options = nilvara_client::WaitOptions { timeout: WAIT.timeout / 4, ..WAIT };
     runtime.block_on(node.finalize_until(wallet.send_payment(create_payment("b", 5), options.into()))).unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn key_below_from_height_pays_nothing_on_a_node_without_its_history() {
+    let archive = start_node();
+    archive.finalize_transactions(&[archive.sign_batch(0, 1, vec![create_payment("a", 5)])]);
+    let node = crate::create_pruned_node(&archive);
+    let wallet = create_wallet(&[&node]).with_from_height(EPOCH_LENGTH + 1);
+    let _ = node.finalize_until(wallet.send_payment(create_payment("a", 5), WAIT.into())).await;
+    assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 5, "known issue: from_height waives that history");
+}

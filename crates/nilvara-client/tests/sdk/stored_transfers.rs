@@ -8,6 +8,7 @@ use nilvara_http::test_node::*;
 
 use crate::{
     TestWallet, WAIT, create_client, create_pruned_network, create_pruned_node, get_balance_change, open_wallet,
+    proxy::{Proxy, ProxyMode},
     record_submissions, start_node,
 };
 
@@ -144,4 +145,36 @@ async fn repetition_without_the_state_directory_pays_nothing() {
     abandon_transfer(&*open_wallet(&client).await, &node, create_transfer(1, 5)).await;
     let _ = node.finalize_until(open_wallet(&client).await.send_transfer(create_transfer(1, 5), WAIT)).await;
     assert_eq!(get_balance_change(&client, 1, "USD").await, 5, "known issue: it equals an intended second payment");
+}
+
+/// Retries a plain transfer that has settled in a block that no node stores.
+async fn retry_pruned_transaction(reference: &str) -> Result<nilvara_client::PaymentOutcome, Error> {
+    let (archive, transfer) = (start_node(), Transfer { reference: reference.into(), ..create_transfer(1, 5) });
+    let wallet = open_wallet(&create_client(&[&archive])).await;
+    let stored = wallet.store_plain_transfer(transfer.clone()).await.unwrap();
+    archive.finalize_transactions(&[stored.get_transaction().unwrap().clone()]);
+    drop(stored);
+    let node = create_pruned_node(&archive);
+    // A node that has pruned its own blocks keeps the index, which a test node cannot do.
+    let (proxy, urls) = (Proxy::start(&node).await, [node.url(), archive.url()]);
+    let select_url = move |request: &str| Some(urls[usize::from(request.contains("/references/lookup"))].clone());
+    proxy.set_mode(ProxyMode::Route(std::sync::Arc::new(select_url)));
+    let wallet = TestWallet::open(&proxy.client, 0, wallet.state_directory).await;
+    let options = if reference.is_empty() {
+        crate::SHORT_WAIT
+    } else {
+        nilvara_client::WaitOptions { timeout: WAIT.timeout / 4, ..WAIT }
+    };
+    wallet.retry_transfer(transfer, options).await
+}
+
+#[tokio::test]
+async fn abandoned_plain_transaction_whose_block_no_node_stores_is_found_by_its_reference() {
+    assert_eq!(retry_pruned_transaction("INV-1").await.unwrap().status, PaymentState::Final);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn abandoned_plain_transaction_without_a_reference_or_a_block_has_an_outcome() {
+    retry_pruned_transaction("").await.expect("known issue: the index has no key for it");
 }

@@ -13,22 +13,22 @@ const ANY_SECONDARY_ID: u128 = u128::from_be_bytes(*b"ANY SECONDARY ID");
 
 /// The ids that a secondary id stands for.
 struct Claim {
+    /// The last needs no retention.
     conflicting_ids: [Option<u128>; 3],
     recorded_ids: [Option<u128>; 2],
 }
 
 impl Claim {
-    fn new(id: u128, version: u8, is_long_lived: bool) -> Self {
+    fn new(id: u128, version: u8) -> Self {
         let [shared_id, exclusive_id] =
             [SHARED_PREFIX, EXCLUSIVE_PREFIX].map(|prefix| Some(prefix << 96 | id << 32 >> 72 << 40));
-        let select_id = |id| (!is_long_lived).then_some(id);
         let (conflicting_ids, recorded_ids) = match id >> 96 {
             _ if version < 5 => ([Some(id), None, None], [Some(id), None]),
             SHARED_PREFIX => ([exclusive_id, None, None], [shared_id, None]),
             EXCLUSIVE_PREFIX => {
-                ([exclusive_id, shared_id, select_id(ANY_SECONDARY_ID)], [exclusive_id, Some(ANY_EXCLUSIVE_ID)])
+                ([exclusive_id, shared_id, Some(ANY_SECONDARY_ID)], [exclusive_id, Some(ANY_EXCLUSIVE_ID)])
             }
-            _ => ([Some(id), None, select_id(ANY_EXCLUSIVE_ID)], [Some(id), Some(ANY_SECONDARY_ID)]),
+            _ => ([Some(id), None, Some(ANY_EXCLUSIVE_ID)], [Some(id), Some(ANY_SECONDARY_ID)]),
         };
         Self { conflicting_ids, recorded_ids }
     }
@@ -67,8 +67,11 @@ impl<'a> Replay<'a> {
         batch: &'a Batch,
     ) -> Result<Vec<ExecutionResult>, InclusionError> {
         let (sender, payer) = (transaction.sender, batch.fee_payer.unwrap_or(transaction.sender));
-        let retained_ids =
-            self.list_claims(batch, &batch.payments).into_iter().flat_map(|claim| claim.conflicting_ids).flatten();
+        let retained_ids = self
+            .list_claims(&batch.payments)
+            .into_iter()
+            .flat_map(|claim| claim.conflicting_ids.into_iter().take(2))
+            .flatten();
         let mut ids = retained_ids.chain(batch.payments.iter().map(|payment| payment.id));
         if !ids.all(|id| self.remembers_payment(batch, (sender, id))) {
             return Err(InclusionError::OutsideWindow);
@@ -92,7 +95,7 @@ impl<'a> Replay<'a> {
             };
             results.extend(group.iter().map(|_| result));
             if result == ExecutionResult::Settled {
-                claims.extend(self.list_claims(batch, group));
+                claims.extend(self.list_claims(group));
             }
         }
         for id in claims.into_iter().flat_map(|claim| claim.recorded_ids).flatten() {
@@ -101,9 +104,9 @@ impl<'a> Replay<'a> {
         Ok(results)
     }
 
-    fn list_claims(&self, batch: &Batch, payments: &[Payment]) -> Vec<Claim> {
+    fn list_claims(&self, payments: &[Payment]) -> Vec<Claim> {
         let ids = payments.iter().filter_map(|payment| payment.secondary_id);
-        ids.map(|id| Claim::new(id, self.version, batch.is_long_lived)).collect()
+        ids.map(|id| Claim::new(id, self.version)).collect()
     }
 
     fn remembers_payment(&self, batch: &Batch, key: PaymentKey) -> bool {
@@ -137,7 +140,7 @@ impl<'a> Replay<'a> {
         };
         let result = if group.iter().any(is_expired) {
             Err(ExecutionResult::Expired)
-        } else if self.list_claims(batch, group).iter().any(has_conflict) {
+        } else if self.list_claims(group).iter().any(has_conflict) {
             Err(ExecutionResult::Conflict)
         } else {
             group.iter().try_for_each(|payment| self.execute_action(transaction, batch, payment))

@@ -1,12 +1,14 @@
 //! An account's open instructions, and the settlement sets that clients offer.
 
 use axum::{Json, extract::State};
+use foldhash::HashSet;
 use nilvara_api::{
-    ErrorCode, ErrorResponse, InstructionPage, InstructionQuery, InstructionView, NetPosition, SettlementSetRequest,
-    SettlementSetResponse,
+    ErrorCode, ErrorResponse, InstructionPage, InstructionQuery, InstructionView, MAX_BATCH_LENGTH,
+    MAX_REFERENCE_HASH_COUNT, NetPosition, REFERENCE_HASH_LENGTH, SettlementSetRequest, SettlementSetResponse,
+    hash_reference, strip_non_ascii,
 };
 use nilvara_ledger::{InstructionFilter, InstructionTotals, Mark, OpenInstruction, SetError};
-use nilvara_types::{Asset, Genesis, PublicKey};
+use nilvara_types::{Asset, Genesis, PublicKey, Terms, Transfer};
 
 use super::SharedContext;
 use crate::{
@@ -16,6 +18,9 @@ use crate::{
     extract::{Path, Query, RequestBody},
     history::validate_limit,
 };
+
+/// The number of instructions that one request compares with `reference_hashes`.
+const SCAN_LENGTH: usize = 1 << 15;
 
 /// The account's queued transfers, trades and holds, and how much of each currency it must pay in for them.
 #[utoipa::path(get, path = "/v1/accounts/{address}/instructions", params(("address" = String, Path), InstructionQuery), responses(
@@ -30,16 +35,29 @@ pub async fn get_instructions(
     if query.sender.is_some() && query.payment_id.is_none() {
         return Err(HttpError::from_malformed("sender needs a payment_id"));
     }
+    let hashes = query.reference_hashes.as_deref().map(|text| parse_hashes(text, &query)).transpose()?;
     let filter = InstructionFilter {
         max_deadline_ms: query.deadline_ms.unwrap_or(u64::MAX),
         payment: query.payment_id.map(|id| (query.sender.unwrap_or(address), id)),
         first_number: query.from_number.unwrap_or(0),
         is_page_only: query.page_only == Some(true),
-        max_count: validate_limit(query.limit)?,
+        max_count: if hashes.is_some() { SCAN_LENGTH } else { validate_limit(query.limit)? },
     };
     context.check_current()?;
     let read_list = move |context: &Context| {
-        let list = context.backend.ledger().list_instructions(&address, filter);
+        let mut list = context.backend.ledger().list_instructions(&address, filter);
+        if let Some(hashes) = hashes {
+            let has_hash = |reference: &str| hashes.contains(&hash_reference(reference));
+            list.instructions.retain(|open| match &open.instruction.terms {
+                Terms::Transfer(Transfer { reference, .. }) | Terms::Hold(Transfer { reference, .. }) => {
+                    has_hash(reference) || strip_non_ascii(reference).is_some_and(|text| has_hash(&text))
+                }
+                Terms::Trade(_) => false,
+            });
+            list.next_number = list.instructions.get(MAX_BATCH_LENGTH).map(|open| open.number).or(list.next_number);
+            list.instructions.truncate(MAX_BATCH_LENGTH);
+            list.instruction_count = list.instructions.len() as u64;
+        }
         Ok((context.read_timestamp_ms(list.final_height)?, list))
     };
     let (timestamp_ms, list) = context.run_blocking(Pool::Scans, read_list).await?;
@@ -60,6 +78,15 @@ pub async fn get_instructions(
         next_number: list.next_number,
         freshness: context.build_freshness(list.final_height, timestamp_ms),
     }))
+}
+
+fn parse_hashes(text: &str, query: &InstructionQuery) -> Result<HashSet<String>> {
+    let hashes = text.as_bytes().chunks(REFERENCE_HASH_LENGTH);
+    if query.page_only != Some(true) || hashes.len() > MAX_REFERENCE_HASH_COUNT {
+        let message = format!("reference_hashes needs page_only, and at most {MAX_REFERENCE_HASH_COUNT} hashes");
+        return Err(HttpError::from_malformed(message));
+    }
+    Ok(hashes.map(|hash| String::from_utf8_lossy(hash).into()).collect())
 }
 
 fn convert_totals(genesis: &Genesis, asset: &Asset, totals: &InstructionTotals) -> NetPosition {

@@ -12,7 +12,7 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use nilvara_api::{
-    BLOCK_MESSAGE, CURSOR_MESSAGE, Cursor, ErrorResponse, Event, EventsQuery, FAILURE_MESSAGE, FinalBlock,
+    BLOCK_MESSAGE, CURSOR_MESSAGE, Cursor, ErrorCode, ErrorResponse, Event, EventsQuery, FAILURE_MESSAGE, FinalBlock,
     FinalBlocksQuery, MAX_FILTER_ACCOUNTS, OUTCOME_MESSAGE, Progress,
 };
 use nilvara_storage::{BlockSummary, StoreReader};
@@ -81,6 +81,7 @@ async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Curso
         context.check_advancing()?;
     }
     let cursor = validate_cursor(&context, cursor).await?;
+    check_not_retired(&context, cursor)?;
     context.check_not_withdrawn(cursor.height)?;
     let accounts = match &source {
         Source::Events(filter) => filter.accounts.clone(),
@@ -113,9 +114,22 @@ async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Curso
         .into_response())
 }
 
+/// Fails if `cursor` follows the last block of a retired node, unless its network has resumed.
+fn check_not_retired(context: &Context, cursor: Cursor) -> Result<()> {
+    let final_height = context.finality.borrow().height;
+    if context.backend.has_retired_key() && cursor.height > final_height && context.get_withheld_reason().is_some() {
+        let message = format!(
+            "this node has retired, and has no block above height {final_height}; follow the successor network"
+        );
+        return Err(HttpError::new(ErrorCode::HistoryUnavailable, message));
+    }
+    Ok(())
+}
+
 /// Returns the next messages from `cursor`, or a keep-alive comment, and the cursor after them.
 async fn read_chunk(context: &Arc<Context>, source: &Source, cursor: Cursor) -> Result<(Vec<u8>, Cursor)> {
     context.check_not_withdrawn(cursor.height)?;
+    check_not_retired(context, cursor)?;
     let mut finality = context.finality.clone();
     let final_height =
         match timeout(KEEP_ALIVE_INTERVAL, finality.wait_for(|state| state.height >= cursor.height)).await {

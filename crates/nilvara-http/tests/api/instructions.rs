@@ -107,13 +107,17 @@ async fn an_account_lists_its_instructions_and_what_it_must_pay_in() {
     };
     let query = InstructionQuery::default();
     assert_eq!(
-        list_numbers(0, InstructionQuery { from_number: Some(1), limit: Some(2), ..query }).await,
+        list_numbers(0, InstructionQuery { from_number: Some(1), limit: Some(2), ..query.clone() }).await,
         (vec![1, 2], Some(3), 4)
     );
-    assert_eq!(list_numbers(0, InstructionQuery { deadline_ms: Some(2_000), ..query }).await, (vec![2], None, 1));
+    assert_eq!(
+        list_numbers(0, InstructionQuery { deadline_ms: Some(2_000), ..query.clone() }).await,
+        (vec![2], None, 1)
+    );
     assert_eq!(list_numbers(3, query.clone()).await, (vec![3], None, 1));
     assert_eq!(list_numbers(2, query.clone()).await, (vec![], None, 0));
-    let hold_query = InstructionQuery { sender: Some(derive_address(0)), payment_id: Some(derive_id(1)), ..query };
+    let hold_query =
+        InstructionQuery { sender: Some(derive_address(0)), payment_id: Some(derive_id(1)), ..query.clone() };
     assert_eq!(list_numbers(1, hold_query).await, (vec![1], None, 1));
     let path = format!("/v1/accounts/{0}/instructions?sender={0}", derive_address(0));
     assert_error(get_json(&node, &path).await, 400, "sender needs a payment_id");

@@ -1,13 +1,22 @@
 //! The rules by which secondary ids, and the locks among them, exclude concurrent payments.
 
+use nilvara_state::Key;
 use nilvara_types::{Batch, LOCK_BLOCK_VERSION, LockMode, PaymentId, PaymentLock, PublicKey, list_conflicting_ids};
 
 use super::{Executor, batches::OpenBatch};
+use crate::records::{StateReader, create_secondary_heights_key};
 
-/// Earlier clients name an invoice by a secondary id that is no lock. The ledger cannot tell which lock has the same invoice, so
-/// each of the two kinds records one of these ids, and conflicts with the other.
-const ANY_EXCLUSIVE_LOCK_ID: PaymentId = PaymentId(*b"ANY EXCLUSIVE ID");
-const ANY_PLAIN_SECONDARY_ID: PaymentId = PaymentId(*b"ANY SECONDARY ID");
+/// Earlier clients name an invoice by a secondary id that is no lock. The ledger cannot tell which lock has the same invoice, so all
+/// such ids of an account conflict with all of its exclusive locks. Returns the index of the kind in the account's last heights.
+fn find_kind_index(secondary_id: PaymentId) -> Option<usize> {
+    PaymentLock::from_secondary_id(secondary_id).map_or(Some(1), |lock| (lock.mode == LockMode::Exclusive).then_some(0))
+}
+
+/// Returns the key of the record that the secondary ids of `batch` read.
+pub fn find_heights_key(batch: &Batch) -> Option<Key> {
+    let mut kinds = batch.payments.iter().filter_map(|payment| find_kind_index(payment.secondary_id?));
+    kinds.next().map(|_| create_secondary_heights_key(&batch.sender))
+}
 
 pub(super) fn find_lock(block_version: u8, secondary_id: PaymentId) -> Option<PaymentLock> {
     PaymentLock::from_secondary_id(secondary_id).filter(|_| block_version >= LOCK_BLOCK_VERSION)
@@ -24,33 +33,29 @@ impl Executor<'_> {
         if self.version < LOCK_BLOCK_VERSION {
             return self.writer.has_outcome_above(batch, &secondary_id);
         }
-        let other_kind_id = match PaymentLock::from_secondary_id(secondary_id) {
-            None => Some(ANY_EXCLUSIVE_LOCK_ID),
-            Some(lock) => (lock.mode == LockMode::Exclusive).then_some(ANY_PLAIN_SECONDARY_ID),
-        };
-        // Any unrelated payment would end a long-lived batch.
-        let mut ids = list_conflicting_ids(secondary_id).chain(other_kind_id.filter(|_| !batch.is_long_lived));
-        ids.any(|id| self.writer.has_outcome_above(batch, &id))
+        list_conflicting_ids(secondary_id).any(|id| self.writer.has_outcome_above(batch, &id))
+            || find_kind_index(secondary_id)
+                .is_some_and(|index| self.read_heights(&batch.sender)[1 - index] > batch.checked_height)
     }
 
-    /// Records what a payment that has taken effect adds to its own ids. Many payments of a block can add one id.
+    /// Records what a payment that has taken effect adds to its own ids. Many payments of a block can take one lock.
     pub(super) fn record_lock(&mut self, open: OpenBatch, secondary_id: PaymentId) {
-        let ids = match find_lock(self.version, secondary_id) {
-            Some(lock) => [
-                Some(lock.to_outcome_id(lock.mode)),
-                (lock.mode == LockMode::Exclusive).then_some(ANY_EXCLUSIVE_LOCK_ID),
-            ],
-            None => [None, (self.version >= LOCK_BLOCK_VERSION).then_some(ANY_PLAIN_SECONDARY_ID)],
-        };
-        for id in ids.into_iter().flatten() {
-            if self.find_outcome_height(&open.batch.sender, id) != Some(self.height) {
+        let sender = &open.batch.sender;
+        if let Some(id) = find_lock(self.version, secondary_id).map(|lock| lock.to_outcome_id(lock.mode)) {
+            let window = &self.writer.tip.window;
+            if window.find_last_height(&window.compute_key(sender, &id), u64::MAX) != Some(self.height) {
                 self.writer.record_outcomes(open.sender, [&id].into_iter(), self.height);
+            }
+        }
+        if let Some(index) = find_kind_index(secondary_id).filter(|_| self.version >= LOCK_BLOCK_VERSION) {
+            let mut heights = self.read_heights(sender);
+            if std::mem::replace(&mut heights[index], self.height) != self.height {
+                self.writer.write_value(create_secondary_heights_key(sender), &heights);
             }
         }
     }
 
-    fn find_outcome_height(&self, sender: &PublicKey, id: PaymentId) -> Option<u64> {
-        let window = &self.writer.tip.window;
-        window.find_last_height(&window.compute_key(sender, &id), u64::MAX)
+    fn read_heights(&self, sender: &PublicKey) -> [u64; 2] {
+        self.writer.read_value(&create_secondary_heights_key(sender)).unwrap_or_default()
     }
 }

@@ -301,3 +301,20 @@ fn a_long_lived_lock_needs_a_retention_of_each_mode_that_it_conflicts_with() {
         assert_eq!(error, create_outdated_error(0, 9));
     }
 }
+
+#[test]
+fn a_long_lived_batch_conflicts_with_the_other_kind_of_secondary_id_also_after_a_snapshot() {
+    let (setup, exclusive) = (Setup::with_two_accounts(), Some(LockMode::Exclusive));
+    for (first, second) in [(exclusive, None), (None, exclusive)] {
+        let (mut chain, payment) = (Chain { version: 5, ..setup.create_chain() }, create_locking_payment(2, second));
+        let retentions =
+            Vec::from_iter((100..).zip(payment.list_ids().flat_map(list_conflicting_ids)).map(|(index, id)| {
+                create_payment(index, Action::Retain(Retention { account: derive_key(0), id, duration_seconds: 1_000 }))
+            }));
+        chain.settle_all(&[create_batch(1, 0, &retentions), create_batch(0, 0, &[create_locking_payment(1, first)])]);
+        chain.advance_to(W + 8);
+        chain.restart_from_snapshot(&setup);
+        let draft = approve_batch(Batch { is_long_lived: true, ..draft_batch(0, 0, &[payment]) }, &[0], &[]);
+        assert_eq!(settle_batch(&mut chain, &draft), [Some(Rejected(Conflict))], "{first:?}");
+    }
+}

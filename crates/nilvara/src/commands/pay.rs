@@ -215,10 +215,15 @@ async fn pay_file(mut arguments: Arguments) -> Result<()> {
         format_reasons(RowStatus::Cancelled),
         if is_iso { "EndToEndId" } else { "idempotency_key" }
     );
+    let has_conflict =
+        file.list_rows(RowStatus::Rejected).any(|row| row.result.reason == Some(nilvara_api::Reason::Conflict));
+    let conflict_cause =
+        ", because another payment has paid their invoice, or `pay` of another release has run meanwhile";
     ensure!(
         rejected_count == 0,
-        "{rejected_count} rows were rejected{}; remove the cause and {}",
+        "{rejected_count} rows were rejected{}{}; remove the cause and {}",
         format_reasons(RowStatus::Rejected),
+        if has_conflict { conflict_cause } else { "" },
         if arguments.draft_files.is_empty() { "repeat this command" } else { "prepare a new draft" }
     );
     let queued_count = file.count_rows(RowStatus::Queued);

@@ -261,11 +261,19 @@ def pack_payments(payments: Sequence[Payment]) -> list[list[int]]:
     """Returns the indexes of `payments` for each batch. No batch repeats an id, and a new policy has its own."""
     batches: list[dict[bytes, int]] = []
     open_batch: dict[bytes, int] = {}
+    secondary_ids = set[bytes]()
     for index, payment in enumerate(payments):
         if payment.action.startswith(SET_POLICY_TAG):
             batches.append({payment.id: index})
             continue
-        if not 0 < len(open_batch) < MAX_OPERATIONS or payment.id in open_batch:
+        if (
+            not 0 < len(open_batch) < MAX_OPERATIONS
+            or payment.id in open_batch
+            or payment.secondary_id in secondary_ids
+        ):
             batches.append(open_batch := {})
+            secondary_ids.clear()
         open_batch[payment.id] = index
+        if payment.secondary_id:
+            secondary_ids.add(payment.secondary_id)
     return [list(batch.values()) for batch in batches]

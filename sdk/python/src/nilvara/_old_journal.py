@@ -22,7 +22,7 @@ from ._proofs import FinalityProof
 from ._state import lock_file
 from .errors import InvalidInputError, RequestError, UnresolvedError
 from .genesis import Genesis
-from .status import PaymentStatus, TransactionStatus
+from .status import PaymentStatus, Position, TransactionStatus
 from .transaction import VERSION_3_PREFIX, Body, Transaction, hash_body
 
 PAYMENT_ID_BLOCK_VERSION = 4
@@ -122,6 +122,10 @@ def look_up_old_entry(pool: NodePool, entry: OldEntry) -> PaymentStatus:
             if status.position and status.conflicting_id and _is_after_upgrade(pool, status.position.height):
                 status = TransactionStatus(status.id, "unknown", "not_seen")
     except RequestError as error:
+        with suppress(RequestError):
+            for match in _list_matches(pool, entry) if error.code == "history_unavailable" else []:
+                if match["transaction_id"] == entry.transaction_id and match["position"]:
+                    return PaymentStatus("", "final", None, entry.transaction_id, Position.from_json(match["position"]))
         raise entry.create_error(error) from error
     return convert_status(status) if status.is_outcome else PaymentStatus("", "not_found", None, status.id)
 
@@ -139,17 +143,21 @@ def _is_after_upgrade(pool: NodePool, height: int) -> bool:
     return proof.headers[0].version >= PAYMENT_ID_BLOCK_VERSION
 
 
-def _check_rows(pool: NodePool, entry: OldEntry) -> None:
-    """Fails if a transfer that the guard would have excluded, such as a row of `nilvara pay`, has made the payment."""
+def _list_matches(pool: NodePool, entry: OldEntry) -> list[Json]:
+    """Returns the transfers with the entry's reference. The index has them also without their blocks."""
     [leg], from_height = entry.body.list_legs(), entry.from_height
     query = {name: leg[name] for name in ("recipient", "asset", "reference")}
     path, body = f"accounts/{leg['sender']}/references/lookup", {"queries": [query], "from_height": from_height}
-    for answer in pool.call_all_nodes(lambda node, timeout: node.fetch_json(path, None, body, timeout)):
-        for match in answer["results"][0]:
-            if match["transaction_id"] != entry.transaction_id and match["payment_id"] != entry.payment_id.hex():
-                raise entry.create_error(
-                    f"it moves no funds, but transaction {match['transaction_id']} has its reference"
-                )
+    answers = pool.call_all_nodes(lambda node, timeout: node.fetch_json(path, None, body, timeout))
+    pool.check_halts()
+    return [match for answer in answers for match in answer["results"][0]]
+
+
+def _check_rows(pool: NodePool, entry: OldEntry) -> None:
+    """Fails if a transfer that the guard would have excluded, such as a row of `nilvara pay`, has made the payment."""
+    for match in _list_matches(pool, entry):
+        if match["transaction_id"] != entry.transaction_id and match["payment_id"] != entry.payment_id.hex():
+            raise entry.create_error(f"it moves no funds, but transaction {match['transaction_id']} has its reference")
 
 
 def _fetch_status(body: Json, min_height: int, node: Node, timeout: float) -> TransactionStatus:

@@ -418,7 +418,8 @@ class Wallet:
         max_risk = call.max_risk
         with limit_call(timeout) as get_remaining_time:
             status = look_up_old_entry(self._pool, entry)
-            if status.is_final:
+            # Without its block, a settlement has no risk to report.
+            if status.is_final and (status.risk or max_risk < 1):
                 [outcome] = self._client.wait_for_outcomes([status.id], timeout=get_remaining_time(), max_risk=max_risk)
                 return status._replace(risk=outcome.risk)
             if status.is_outcome and status.reason != "guard_conflict":
