@@ -121,6 +121,7 @@ Each entry records a problem, the options with their figures, and the choice, as
 - [Snapshots at the same height on every node](snapshot-pacing.md)
 - [Storage: a log with a watermark, and an index of merged runs](storage.md)
 - [Sync](sync.md)
+- [Sync at the link's rate](sync-rate.md)
 - [Sync against a faulty peer](sync-against-faulty-peers.md)
 - [Sync as a state machine](sync-state-machine.md)
 

@@ -27,9 +27,7 @@ A node without any peer waits 20 s.
 ## Pruning during a download
 
 A peer kept a replaced snapshot for its downloaders, but not the blocks above it. So a joiner could finish a download, find the next block pruned, and start another. Now `retained_heights` spares those blocks until twice the download's duration
-after its last read, which suffices while blocks take under two thirds of the joiner's link (computed). Any peer can cause that, so it ends after two hours, or when the disk is short of space. Peers that all prune for space can still outrun a joiner.
-
-Fetching the blocks during the download would need no help from peers, but a second log for blocks whose parent is not stored.
+after its last read, which suffices while blocks take under two thirds of the joiner's link (computed). Any peer can cause that, so it ends after two hours, or when the disk is short of space. Against peers that prune for space, the joiner [fetches those blocks during the download](bugs/sync-joiner-installs-snapshots-without-end.md).
 
 ## Measurements
 

@@ -33,13 +33,15 @@ peers are ahead, a lag of up to 24 heights counts for only 5 s without progress.
 
 | Job | When | What it fetches |
 |---|---|---|
-| Replay | By default | A commit certificate with up to 128 headers, then 16 blocks at a time |
+| Replay | By default | Commit certificates with up to 128 headers each, then compressed runs of blocks |
 | Snapshot | Half of the peers have pruned the next block, or offer an empty node their second snapshot or a later one; or five replays failed; or the history lacks `consensus.checkpoint` | The chain of epoch proofs, the headers above the stored block, then the newest certified snapshot |
 | Backfill | The node is not behind, and an old block is missing or damaged | Up to 32 certified ranges at once, compressed, in [this order](../docs/storage.md#backfill) |
 | Fork search | A peer has another hash at a common height | The first differing height, by bisection, and its certificate. If that is valid, the node [halts](../docs/protocol.md#f-final) |
 
 Every byte is checked against a certified header before it is stored, so sync needs no rules of any block version. A peer
 that sends anything else is penalized. Synced blocks have no `vote_risk` until a later block establishes one.
+
+After 20 s without power in a burst, a region of 200 nodes needed about 17 s to catch up.
 
 A node whose history lacks `consensus.checkpoint` runs no engine. It replays only after epoch proofs have led to that boundary, and only with
 `storage.replay_history` or if no snapshot above the boundary exists. An empty node waits for one while the network advances.
@@ -51,8 +53,7 @@ A node installs a snapshot only if certified headers lead from its stored block 
 Peers keep them when they [prune](../docs/storage.md#pruning). If they start at another block, the node halts. If no peer has them, it stays
 `syncing` and logs why: connect it to a node with older blocks, or start it with an empty data directory.
 
-Items travel in pieces of 8 KiB to 2 MiB, sized to take half a second on the link. An item that is overdue is requested from a
-further peer too, and the first valid response counts. A peer that was overtaken is asked last for five minutes. With a quarter of the
+Items travel in pieces of 8 KiB to 2 MiB, [at the link's rate](sync-rate.md). A peer that a hedge has overtaken is asked last for five minutes. With a quarter of the
 peers faulty, each [delays sync by under 5 s](sync-against-faulty-peers.md) in the tests' virtual time. A peer keeps serving a replaced snapshot until a minute after its last
 request. The requests are Borsh values on the network's request channel, listed in
 `crates/nilvara-core/src/sync/protocol.rs`.

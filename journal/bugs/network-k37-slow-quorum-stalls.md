@@ -64,3 +64,21 @@ which I did not trace: after about 17 s without a block, each block carries thou
 hides that. A limit on late votes while signers lag is untried.
 
 At `e33eeee`, three runs of 13 real nodes stalled for at most 31, 48 and 53 s at a load average near 45, and one of `dbad859` for 55 s. Two runs of a commit between them, at a load average over 100, stalled for 114 and 123 s.
+
+## Third attempt: a backlog of consensus frames
+
+A count of one real slow node's bytes, at load averages of 60 to 220, traced two causes:
+
+1. Its consensus streams were 20 to 60 s behind. Their frames bypass the send window, and the pings in that queue made it look like a long path, which enlarges the window. The node never counted as starved, so it kept getting 50 kB/s of signatures and echoes, and 50 to 120 kB/s of pushed blocks, on a link of 250 kB/s.
+2. After a long height, a block has 200 to 670 kB of late votes, which are too old for references. A few such rivals fill the link for the next long height.
+
+| Build | Longest stall per run (s) |
+|---|---|
+| Unchanged | 116, 141, and 56 in a shorter run |
+| A link is slow if pings take 0.5 s longer than packets | 20 |
+| The same from three round trips of packets plus 0.5 s, which allows for loss on a long path | 68, 70, 98 |
+| Such a link also gets only a quarter of the relayed votes, and no relayed transaction | 74, 154 |
+
+The detection removed the first cause, and left the second. Nothing was kept, because the gain is within the spread of the runs, and a false detection costs every block a round trip. A limit on late votes would remove the second cause, but it drops honest work at a time that the attacker chooses, so it needs an analysis of the signers' weights first.
+
+The expected failure is `finality_continues_although_a_withholding_attacker_makes_the_quorum_need_slow_nodes`: 58 s with two of seven simulated nodes at 1 Mbit/s.

@@ -41,6 +41,9 @@ busiest one has a backlog of up to 59 s while others have emptied their queues. 
 | It is at least 1/128 of the queue | 96 |
 | It does not decay below 1/64 of the queue | 92 |
 
+A later attempt started from 94 s. The clients then hold about 25,000 transactions. The links carry at most 1,130/s, of which the steady load takes 550, so 45 s need their peak rate throughout (computed). They average 880/s.
+Releasing 30% instead of 5% during congestion gave 87 s, a growth that rises with the node's backlog 84 s, and at most five times the base growth 69 s. None was kept: the last delays the return to full rate after any congestion.
+
 **Tests.** `the_queues_drain_soon_after_an_overload_with_large_requests`: 12 simulated seconds instead of 33, with 7 s. The expected failure is
 `the_clients_of_the_busiest_nodes_recover_within_45_seconds_of_an_overload`, whose clients never change their node.
 
