@@ -12,7 +12,7 @@ use nilvara_spreadsheet::{DateReadings, list_words, parse_date_readings};
 /// Parts of normalized names that refer to the execution of a payment.
 const EXECUTION_STEMS: &str = "val exec exctn esecuz ejecuc ausf durchf wertstell uitvoer pay pmt pymt paie pago pagam zahl \
                                betaal betaling settl sttlm sched effectiv release send transfer notbefore earliest reglem";
-/// Patterns of [`has_word`] for something else that can lie in the future. The first exclude an execution.
+/// Patterns of [`has_word`] for something else that can lie in the future. The first can outweigh an execution.
 const DEADLINE_WORDS: &str =
     "due* fallig* faellig* echeanc* scadenz* vencim* verval* *ziel bis expir* period* id number code";
 const UNRELATED_WORDS: &str = "invoice* rechnung* factur* fattur* end matur* deliver* arriv* ship* approv* contract* note* \
@@ -115,15 +115,22 @@ impl IgnoredDates {
 }
 
 fn classify_column(name: &str) -> (Subject, DateName) {
+    // The last noun outside brackets says what the column holds: `Payment due date`, but `Period pay date`.
+    let mut nouns = list_name_words(name.split(['(', '[']).next().unwrap_or_default());
+    nouns.retain(|word| !["date", "datum", "start", "end"].contains(&word.as_str()));
+    let is_deadline = has_word(DEADLINE_WORDS, nouns.pop().as_slice()) && !has_word("on", &nouns);
     let words = list_name_words(name);
     let name = words.concat();
     let has_stem = |stems: &str, name: &str| stems.split(' ').any(|stem| name.contains(stem));
     let remainder = EXEMPT_WORDS.split(' ').fold(name.clone(), |name, word| name.replace(word, " "));
-    let subject = if has_word(DEADLINE_WORDS, &words) {
+    let subject = if is_deadline {
         Subject::Unrelated
     } else if has_stem(EXECUTION_STEMS, &remainder) {
         Subject::Execution
-    } else if has_word(UNRELATED_WORDS, &words) || UNRELATED_NAMES.contains(&name.as_str()) {
+    } else if has_word(DEADLINE_WORDS, &words)
+        || has_word(UNRELATED_WORDS, &words)
+        || UNRELATED_NAMES.contains(&name.as_str())
+    {
         Subject::Unrelated
     } else {
         Subject::Unknown

@@ -107,6 +107,10 @@ async fn future_date_under_an_unknown_name_is_refused_until_the_rows_are_paid() 
         ("Hold until", "2100-02-15"),
         ("Valid from", "2100-02-15"),
         ("Processing date", "20990215"),
+        ("Periodic payment date", "2100-02-15"),
+        ("Pay date (period)", "2100-02-15"),
+        ("Due/Execution date", "2100-02-15"),
+        ("Pay on due date", "2100-02-15"),
     ] {
         assert_refused(prepare_file(&node, &format_file(column, cell), &options).await, "may be the value_date");
     }
