@@ -21,13 +21,14 @@ Only the chosen ones were built. The others were compared by reasoning.
 
 Symmetric ids cannot do it: two transfers need disjoint ids, and a row with only two ids must meet those of every transfer.
 
-A conflict now always means that a row of the invoice has settled, so no client retries. It names a keyless row, and otherwise reports `conflict`.
+A conflict now always means that a row of the invoice has settled. A client names a keyless row, and signs again after a keyed one. A gateway has one attempt, and reports `conflict`.
 A client looks the row up again before any later signature, because the lock covers only the heights above the signed one.
 
 ## Rows with one reference
 
 A run takes the lock exclusively with one row. The others follow with a shared lock, but only while the last row of that reference was paid by this run. Any other run must take the lock before it pays, which rejects
 the pending followers, and their run then searches again. So files that share a paid row exclude each other too, and 600 rows of `FX settlement` still take two rounds.
+A run that has just lost the lock skips a round, and waits for pending followers. Without that, [copies of one run alternated](bugs/locks-further-regressions.md).
 
 We first let a long-lived row see shared locks only inside the window, to save a retention, and [it paid twice](bugs/library-draft-without-lock-pays-twice.md).
 
@@ -36,7 +37,7 @@ A draft cannot wait. The ledger compares a batch with the state before it, so a 
 ## Rows of `1e56fed8`
 
 Their secondary id is a hash of the invoice, the amount and an ordinal, from which the ledger cannot derive the lock. Before version 5, `pay` therefore uses exactly those ids.
-From version 5 on, every such id conflicts with every exclusive lock of its account, and the loser searches again. Runs of the two releases thus alternate, and pay the fees of their rejected rows.
+From version 5 on, every such id conflicts with every exclusive lock of its account, and the loser searches again. The loser pays the fees of its rejected rows, and frequent runs of one release can starve the other.
 A state record per account has the last height of each kind. Shared locks are exempt, since a gateway cannot retry, so a signer refuses a long-lived draft without locks.
 
 We first kept those heights in the window and exempted long-lived drafts, because any unrelated run of the other kind ends a draft. Such a draft then [paid twice](bugs/locks-retained-draft-ignores-other-release.md).

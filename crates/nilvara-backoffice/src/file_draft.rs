@@ -187,6 +187,11 @@ impl FileDraft {
         );
         for status in list.results {
             ensure!(
+                !status.is_closed || status.position.is_some_and(|position| position.height > *checked_height),
+                "a gateway has reported payment {} as rejected, so it may have been made under another key; do not sign the draft",
+                status.payment_id
+            );
+            ensure!(
                 !matches!(status.status, PaymentState::Final | PaymentState::Cancelled | PaymentState::Queued)
                     || status.position.is_some_and(|position| position.height > *checked_height),
                 "payment {} was already {} when the draft was prepared, so the draft could pay it again; do not sign it",

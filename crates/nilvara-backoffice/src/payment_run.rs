@@ -237,7 +237,10 @@ impl PaymentRun {
     /// A positive `min_height` replaces the wait for other transfers.
     async fn check_rows_at(&mut self, mut min_height: u64) -> Result<()> {
         let (sender, mut is_confirmed) = (self.account.address, false);
-        let exclusion = if matches!(self.payer, Payer::Key(_)) { Exclusion::Locks } else { Exclusion::BatchLocks };
+        let exclusion = match self.payer {
+            Payer::Key(_) => Exclusion::Locks(Some(self.checked_height).filter(|&height| height > 0)),
+            Payer::Account(_) | Payer::Draft(_) => Exclusion::BatchLocks,
+        };
         loop {
             let queued_count = self.file.count_rows(RowStatus::Queued);
             let ends_expired_rows = self.find_cancelling_key().is_some();
@@ -357,6 +360,11 @@ impl PaymentRun {
         let (indexes, mut results) = if let Payer::Key(key) = &self.payer {
             let mut indexes = self.file.list_indexes(RowStatus::Unpaid);
             indexes.retain(|&index| !self.file.rows[index].is_deferred);
+            if indexes.is_empty() {
+                return Ok(self
+                    .wait_for_next_poll("another run is paying rows with the same references".into())
+                    .await?);
+            }
             let payments = indexes.iter().map(|&index| self.file.rows[index].to_payment()).collect();
             let options = PaymentOptions {
                 from_height: self.options.from_height,

@@ -10,8 +10,9 @@ use crate::{PaymentRow, RowStatus, row_identity::list_secondary_ids};
 pub(crate) enum Exclusion {
     /// Before block version 5, and as in `1e56fed8`: equal rows take numbered ids.
     Ordinals,
-    /// One row of a reference takes its lock, and the others follow with a shared one.
-    Locks,
+    /// One row of a reference takes its lock, and the others follow with a shared one. Holds the checked height of the run's
+    /// previous round, if it has one.
+    Locks(Option<u64>),
     /// All rows of a reference take its lock in one batch, because a draft cannot wait between them.
     BatchLocks,
 }
@@ -23,6 +24,7 @@ struct LockState {
     other_height: Option<u64>,
     has_rejected_row: bool,
     has_leader: bool,
+    has_pending_follower: bool,
 }
 
 pub(crate) struct SecondaryIds {
@@ -37,7 +39,9 @@ pub(crate) struct SecondaryIds {
 impl SecondaryIds {
     pub fn new(exclusion: Exclusion, rows: &[PaymentRow]) -> Self {
         let mut locks = HashMap::<_, LockState>::default();
-        for row in rows.iter().filter(|row| exclusion == Exclusion::Locks && row.result.status != RowStatus::Unpaid) {
+        for row in
+            rows.iter().filter(|row| matches!(exclusion, Exclusion::Locks(_)) && row.result.status != RowStatus::Unpaid)
+        {
             let state = locks.entry(row.compute_lock_name()).or_default();
             match (row.lock_height, row.result.status) {
                 (Some(height), _) => state.own_height = state.own_height.max(Some(height)),
@@ -52,6 +56,11 @@ impl SecondaryIds {
     pub fn add_matches(&mut self, matches: &[ReferenceMatch]) {
         let settled = matches.iter().filter(|transfer| transfer.position.is_some());
         self.used_ids.extend(settled.filter_map(|transfer| transfer.secondary_id));
+        let pending = matches.iter().filter(|transfer| transfer.position.is_none());
+        let locks = pending.filter_map(|transfer| PaymentLock::from_secondary_id(transfer.secondary_id?));
+        for lock in locks.filter(|lock| lock.mode == LockMode::Shared) {
+            self.locks.entry(lock.name).or_default().has_pending_follower = true;
+        }
     }
 
     pub fn assign_id(&mut self, row: &mut PaymentRow) {
@@ -63,11 +72,16 @@ impl SecondaryIds {
             return;
         }
         let (name, mut mode) = (row.compute_lock_name(), LockMode::Exclusive);
-        if self.exclusion == Exclusion::Locks {
+        if let Exclusion::Locks(previous_height) = self.exclusion {
             let state = self.locks.entry(name).or_default();
             // Any other run must take the lock before it pays, which rejects the shared rows that are still pending.
             if state.own_height > state.other_height {
-                mode = LockMode::Shared;
+                // Only an exclusive lock excludes a transfer, which must never join a keyless row.
+                mode = if row.has_key { LockMode::Shared } else { mode };
+            } else if state.has_pending_follower || (previous_height.is_some() && state.other_height > previous_height)
+            {
+                // Another run has just taken the lock. Taking it back would reject its followers, and the roles would alternate.
+                row.is_deferred = true;
             } else {
                 // After a rejection, each further row would otherwise take a round of its own.
                 row.is_deferred = std::mem::replace(&mut state.has_leader, true) && !state.has_rejected_row;

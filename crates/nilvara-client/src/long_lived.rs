@@ -221,7 +221,10 @@ impl Client {
 
     /// Returns a height above every final one that a reachable node knows.
     pub(crate) async fn get_next_height(&self, address: &PublicKey) -> Result<u64, RequestError> {
-        Ok(self.get_account(address).await?.height.saturating_add(1))
+        // This reports no outcome, so it awaits no probe.
+        let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
+        self.check_known_halts(u64::MAX)?;
+        Ok(accounts.iter().map(|account| account.height).fold(0, u64::max).saturating_add(1))
     }
 }
 

@@ -524,6 +524,8 @@ impl Group {
                 hash != entry.content_hash && !is_withdrawal(hash) && !is_withdrawal(entry.content_hash)
             })
         };
+        // The next signature checks the row. One with a key is another payment.
+        let has_met_row = status.reason == Some(Reason::Conflict) && entry.row_id.is_some();
         let cancels_instruction = status.status == PaymentState::Queued && entry.payment.action == Action::Cancel;
         // Whether the status ends the call, whichever attempt has caused it.
         let is_decisive = match status.status {
@@ -559,7 +561,7 @@ impl Group {
                     "an open hold or trade cannot be cancelled; its recipient, or both of its parties, can void it";
                 return Step::Fail(PaymentFailure::Invalid(cause.into()));
             }
-            (_, Some(id)) if (is_own && !is_superseded) || is_decisive => {
+            (_, Some(id)) if (is_own && !is_superseded && !has_met_row) || is_decisive => {
                 return match check_max_risk(self.options.max_risk, status.risk.as_ref()) {
                     Err(cause) => Step::Fail(cause.into()),
                     Ok(()) if status.meets_max_risk == Some(false) => Step::Wait,

@@ -23,7 +23,7 @@ pub struct PaymentOptions {
     /// Continues after `queued`, until the ledger settles, cancels or expires the instruction.
     pub waits_for_resolution: bool,
     /// Fails with [`PaymentFailure::PaidRow`] instead of paying the recipient, asset and reference of a row that `nilvara pay` has
-    /// paid without a key. A concurrent row with a key rejects the payment as a `conflict`. A transfer or hold with a reference is
+    /// paid without a key. A concurrent row with a key costs one attempt, as a `conflict`. A transfer or hold with a reference is
     /// then signed only while finality advances.
     pub refuses_paid_rows: bool,
     /// Set if the payment's deadline is this long after the local time, or after its `not_before_ms`. If a node shows that the

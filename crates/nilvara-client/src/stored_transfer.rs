@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Error, PaymentOptions, PaymentOutcome, TransactionFile, VersionedFile, WaitOptions, Wallet, is_same_payment,
+    Error, PaymentError, PaymentFailure, PaymentOptions, PaymentOutcome, SettlementFailure, TransactionFile,
+    VersionedFile, WaitOptions, Wallet, is_same_payment,
+    paid_rows::find_invoice_transfer,
     state_file::{LockedFile, UnclaimedFile, list_paths},
     stored_transaction::{TRANSACTIONS_DIRECTORY, derive_continuation, get_sole_transfer, list_stored_transactions},
 };
@@ -148,9 +150,21 @@ impl Wallet {
                 }
             }
         };
-        let payment = Payment::new(id, deadline_ms, stored.action.clone());
-        let options = PaymentOptions { from_height: Some(from_height), refuses_paid_rows: true, ..options };
-        Ok(self.send_payment(payment, options).await?)
+        let (payment, start_time) = (Payment::new(id, deadline_ms, stored.action.clone()), Instant::now());
+        let send_payment = |from_height| {
+            let wait = options.wait.subtract_elapsed(start_time);
+            self.send_payment(payment.clone(), PaymentOptions { from_height, refuses_paid_rows: true, wait, ..options })
+        };
+        // The random id needs no earlier history, but its row does. Only if no node has that, the call continues without it.
+        if find_invoice_transfer(&stored.action).is_some() {
+            match send_payment(options.from_height.or(self.client.from_height).min(Some(from_height))).await {
+                Err(PaymentError {
+                    cause: PaymentFailure::Unresolved(SettlementFailure::IncompleteIndex(_)), ..
+                }) => {}
+                result => return Ok(result?),
+            }
+        }
+        Ok(send_payment(Some(from_height)).await?)
     }
 
     /// Returns the `from_height` of `id`, if a call without a key has stored it.

@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from itertools import takewhile
 from pathlib import Path
 from threading import Event
 
@@ -92,7 +93,7 @@ def test_every_kind_of_transfer_yields_to_a_row_that_settles_after_its_look_up(d
     body = draft.body._replace(payments=[draft.body.payments[0]._replace(secondary_id=b"")])
     with pytest.raises(VerificationError, match="lacks the lock"):
         Draft(draft.genesis, draft.kind, draft.policy, body).add_signature(key, devnet.client)
-    submitted_ids, is_released = set[str](), Event()
+    submitted_ids, is_released, cursor = set[str](), Event(), devnet.client.get_latest_cursor()
 
     def hold_submissions(request: Request) -> None:
         if request.path.startswith("/v1/transactions") and not is_released.is_set():
@@ -114,14 +115,49 @@ def test_every_kind_of_transfer_yields_to_a_row_that_settles_after_its_look_up(d
             run_command("pay", path, "--key", devnet.key_files[2], "--node", devnet.urls[0])
         finally:
             is_released.set()
-        assert [type(call.exception()) for call in calls] == [PaidRowError] * 3 + [RejectedError] * 2
+        assert [type(call.exception()) for call in calls] == [PaidRowError] * 3 + [type(None)] * 2
+    # After a row with a key, the second attempt is another payment.
+    last_id = Wallet(devnet.client, key).cancel_payment(recipient).outcome.id
+    reasons = [
+        payment.reason
+        for event in takewhile(
+            lambda event: event.outcome.id != last_id, devnet.client.follow_events(key.address, cursor)
+        )
+        for payment in event.payments
+    ]
+    assert reasons.count("conflict") == len(calls)
     with pytest.raises(PaidRowError):
         Draft.from_json(draft.to_json()).add_signature(key, devnet.client)
     with pytest.raises(RejectedError, match="conflict"):
         account.submit_draft(draft)
-    assert devnet.client.get_balances(recipient)["USD"] == 30
+    assert devnet.client.get_balances(recipient)["USD"] == 40
 
 
 def test_keys_with_one_secondary_id_settle_in_separate_batches(devnet: Devnet) -> None:
     transfers = dict.fromkeys(["order-1038292", "order-1282297"], Transfer(create_address(), "USD", 1, "FX"))
     assert all(status.is_final for status in Wallet(devnet.client, devnet.keys[2]).send_transfers(transfers).values())
+
+
+def test_keyless_transfer_asks_for_the_history_of_its_row(devnet: Devnet, tmp_path: Path) -> None:
+    recipient, path, key = create_address(), tmp_path / "payments.csv", devnet.keys[2]
+    path.write_text(f"recipient,asset,amount,reference\n{recipient},USD,5.00,INV-1\n")
+    run_command("pay", path, "--key", devnet.key_files[2], "--node", devnet.urls[0])
+    has_history = True
+
+    def lack_history(request: Request) -> None:
+        document = request.forward_to(devnet.urls[0]).json()
+        if "payments/lookup" in request.path:
+            is_waived, results = json.loads(request.body)["from_height"], document["results"]
+            if is_waived and len(results) > 1:
+                results[1] |= {"status": "not_found", "position": None}
+            elif not (is_waived or has_history):
+                for result in results:
+                    result |= {"status": "unknown", "reason": "history_unavailable", "position": None}
+        request.send_json(document)
+
+    with run_server(lack_history) as url:
+        wallet = Wallet(Client(url, devnet.client.genesis), key)
+        with pytest.raises(PaidRowError):
+            wallet.send_transfer(Transfer(recipient, "USD", 5, "INV-1"))
+        has_history = False
+        assert wallet.send_transfer(Transfer(recipient, "USD", 5, "INV-2")).is_final

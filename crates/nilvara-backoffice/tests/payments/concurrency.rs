@@ -457,3 +457,41 @@ async fn concurrent_runs_with_another_amount_pay_an_invoice_once_before_block_ve
         "known issue: the secondary id has the amount"
     );
 }
+
+#[tokio::test]
+async fn run_does_not_take_the_lock_from_the_pending_followers_of_its_copy() {
+    let (node, rows) = (start_node(), "@,USD,1,FX,a\n@,USD,2,FX,b\n@,USD,3,FX,c\n");
+    let mut run = prepare_run(&node, rows).await.unwrap();
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    node.set_submit_hook(move |transaction| sender.send(transaction.clone()).ok().and(None));
+    tokio::select! {
+        result = run.settle_rows(|_| {}) => panic!("the run has ended without its followers' block: {result:?}"),
+        () = async {
+            let leader = receiver.recv().await.unwrap();
+            node.finalize_transactions(std::slice::from_ref(&leader));
+            while receiver.recv().await.unwrap() == leader {}
+        } => {}
+    }
+    let (client, id) = (create_client(&[&node]), PaymentId::from_idempotency_key("b").unwrap());
+    while client.look_up_payments(&derive_address(0), &[id], None).await.unwrap().results[0].transaction_id.is_none() {}
+    let mut copy = prepare_run_with(&[&node], rows, create_options_with_timeout(500)).await.unwrap();
+    assert!(copy.settle_rows(|_| {}).await.is_err_and(|error| error.is::<UncertainRows>()));
+    assert_eq!(node.finalize_mempool().payload.len(), 1);
+    assert_eq!(pay_rows(&node, rows).await, [0, 3, 0]);
+}
+
+#[tokio::test]
+async fn keyless_row_excludes_a_transfer_also_as_a_follower() {
+    let node = start_node();
+    assert_eq!(pay_rows(&node, "@,USD,1,INV-0 €,a\n@,USD,1,INV-0\n").await, [2, 0, 0]);
+    let (id, transfer) = (PaymentId([1; 16]), create_row_transfer(0));
+    let name = nilvara_client::compute_lock_name(&transfer, nilvara_backoffice::compute_row_id(&transfer));
+    let lock = nilvara_types::PaymentLock { name, mode: nilvara_types::LockMode::Shared };
+    let payment =
+        Payment { secondary_id: Some(lock.to_secondary_id(id)), ..Payment::new(id, None, Action::Transfer(transfer)) };
+    let ids = [PaymentId::from_idempotency_key("a").unwrap()];
+    let leader =
+        create_client(&[&node]).look_up_payments(&derive_address(0), &ids, None).await.unwrap().results.remove(0);
+    node.finalize_transactions(&[node.sign_batch(0, leader.position.unwrap().height, vec![payment])]);
+    assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 200);
+}

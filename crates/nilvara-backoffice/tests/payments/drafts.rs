@@ -238,6 +238,17 @@ async fn rows_of_one_reference_share_a_batch_and_all_conflict_with_another_run()
 }
 
 #[tokio::test]
+async fn draft_with_a_key_that_a_gateway_has_rejected_fails_the_check() {
+    let (node, id) = (start_node_in_2100(), PaymentId::from_idempotency_key("a").unwrap());
+    let mut batch = create_batch(&node, [(id, Action::Transfer(create_transfer(1, u64::MAX)))]).await;
+    batch.mark_last_attempt();
+    node.finalize_transactions(&[batch.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
+    let draft =
+        edit_first_batch(&create_draft(&node, "@,USD,1,FX,b\n", false).await, |batch| batch.payments[0].id = id);
+    assert!(draft.check_ids(&create_client(&[&node]), None).await.unwrap_err().to_string().contains("a gateway"));
+}
+
+#[tokio::test]
 async fn rows_whose_ids_end_alike_share_a_batch() {
     let (node, rows) = (start_node_with_policy().await, "@,USD,1,FX,order-1038292\n@,USD,1,FX,order-1282297\n");
     assert_eq!(submit_draft(&node, rows, &create_signed_draft(&node, rows, false).await).await, [2, 0, 0]);

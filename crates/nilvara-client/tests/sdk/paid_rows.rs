@@ -84,6 +84,7 @@ async fn transfer_and_hold_yield_to_a_row_that_settles_after_their_signature() {
             let attempt = submissions.recv().await.unwrap();
             node.finalize_transactions(std::slice::from_ref(&row));
             node.finalize_transactions(&[attempt]);
+            node.set_submit_hook(|_| None);
         };
         let send_payment = async {
             match kind {
@@ -92,11 +93,20 @@ async fn transfer_and_hold_yield_to_a_row_that_settles_after_their_signature() {
                 _ => wallet.create_hold(transfer, "a", Duration::from_secs(3_600), WAIT).await,
             }
         };
-        match (tokio::join!(send_payment, settle_row_first).0, row_key) {
-            (result, None) => assert_paid_row(result, &row),
-            (result, Some(_)) => assert_eq!(result.unwrap().reason, Some(Reason::Conflict)),
+        let mut call = std::pin::pin!(send_payment);
+        tokio::select! {
+            result = &mut call => panic!("the call has ended before a block: {result:?}"),
+            () = settle_row_first => {}
         }
-        assert_eq!(get_balance_change(wallet.client(), 1, "USD").await, 5, "{kind}");
+        match (node.finalize_until(call).await, row_key) {
+            (result, None) => assert_paid_row(result, &row),
+            (result, Some(_)) => assert_eq!(result.unwrap().status, PaymentState::Final),
+        }
+        assert_eq!(
+            get_balance_change(wallet.client(), 1, "USD").await,
+            if row_key.is_some() { 10 } else { 5 },
+            "{kind}"
+        );
     }
 }
 
@@ -202,4 +212,15 @@ async fn transfer_yields_to_a_concurrent_row_without_a_lock() {
     let _ = tokio::join!(wallet.send_transfer_once(transfer, "a", WAIT), settle_row_first);
     let change = get_balance_change(wallet.client(), 1, "USD").await;
     assert_eq!(change, 5, "known issue: rows have no lock in `1e56fed8`, or before block version 5");
+}
+
+#[tokio::test]
+async fn keyless_transfer_refuses_a_row_that_a_replaced_node_must_fetch() {
+    let (archive, transfer, directory) =
+        (crate::start_node(), create_invoice_transfer("INV-1"), tempfile::tempdir().unwrap());
+    let row = sign_row(&archive, &transfer, None);
+    archive.finalize_transactions(std::slice::from_ref(&row));
+    let [node, _peer] = crate::create_pruned_network(&archive).await;
+    let wallet = create_wallet(&[&node]).with_state_directory(directory.path());
+    assert_paid_row(node.finalize_until(wallet.send_transfer(transfer, WAIT)).await, &row);
 }

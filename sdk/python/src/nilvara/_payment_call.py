@@ -111,13 +111,6 @@ class PaymentCall:
         if self.is_unconfirmed:
             return None
         if self._is_result(status):
-            if self.row and status.reason == "conflict":
-                if not row:
-                    self.needs_row = True
-                    return None
-                if row["status"] in ("final", "queued"):
-                    self.finish(PaidRowError(row["transaction_id"]))
-                    return None
             self._report_outcome(status, bool(view.get("meets_max_risk")))
             return None
         # The node can lag behind one that has answered before.
@@ -152,6 +145,9 @@ class PaymentCall:
             return self.action != CANCEL
         if status.is_closed and status.position and self.action != CANCEL:
             return True
+        # The next signature checks the row. One with a key is another payment.
+        if self.row and status.reason == "conflict":
+            return False
         is_own = status.transaction_id in self._own_ids or self._is_same_instruction(status)
         return status.is_permanent or (is_own and self._is_above_attempt(status)) or self._is_above_queueing(status)
 

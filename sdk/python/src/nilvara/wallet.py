@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
+from copy import copy
 from datetime import datetime
 from pathlib import Path
 
@@ -402,6 +403,14 @@ class Wallet:
         call.assign_id(entry.payment_id)
         call.from_height = entry.from_height
         try:
+            # The random id needs no earlier history, but its row does. Only if no node has that, the call omits it.
+            if call.row:
+                fallback_call = copy(call)
+                call.from_height = self._from_height and min(self._from_height, entry.from_height)
+                self._engine.run_calls([call], on_status)
+                if call.attempt or len(call.failed_nodes) < len(self._pool.nodes):
+                    return call.get_outcome()
+                call = fallback_call
             return self._engine.run_call(call, on_status)
         except PaidRowError:
             _remove_entry(entry.path)
