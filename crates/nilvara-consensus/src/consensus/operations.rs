@@ -1,5 +1,7 @@
 //! Collects the signed parts of chain operations from heartbeats, and verifies the operations of other leaders.
 
+use std::{ops::RangeInclusive, time::Duration};
+
 use foldhash::HashMap;
 use nilvara_types::{
     BLOCK_VERSION, Block, ChainOperation, ClockProof, ClockReading, Domain, Hash, Heartbeat, KeyHandover,
@@ -17,15 +19,43 @@ use crate::{
 /// An approval expires this many epochs after that of its command: a default signer window.
 const APPROVAL_EPOCH_COUNT: u64 = 24;
 
+/// The reading of a restarted signer is usable at once unless it has gained over this many `Δ` on the previous one.
+const MAX_RESTART_GAIN_FACTOR: u32 = 4;
+
+struct ReceivedReading {
+    reading: ClockReading,
+    sequence: u32,
+    /// The monotonic times at which this node uses the reading (rule T5). The end is `forward_step_delay` after its arrival.
+    validity: RangeInclusive<Duration>,
+}
+
 /// What the latest verified heartbeat of each signer contributes to chain operations.
 #[derive(Default)]
 pub(super) struct OperationPool {
-    readings: HashMap<PublicKey, ClockReading>,
+    readings: HashMap<PublicKey, ReceivedReading>,
     approvals: HashMap<PublicKey, (ParameterProposal, ParameterApproval)>,
     handovers: HashMap<PublicKey, SignedHandover>,
 }
 
 impl OperationPool {
+    fn record_reading(&mut self, timing: &Timing, now: Duration, heartbeat: &Heartbeat) {
+        let end_time = now + timing.forward_step_delay;
+        let start_time = self.readings.get(&heartbeat.key).map_or(now, |previous| {
+            let gain = Duration::from_millis(heartbeat.timestamp_ms.saturating_sub(previous.reading.timestamp_ms))
+                .saturating_sub(end_time.saturating_sub(*previous.validity.end()));
+            // A signer that starts with a wrong clock cannot delay that step itself.
+            let is_step =
+                heartbeat.sequence <= previous.sequence && gain > MAX_RESTART_GAIN_FACTOR * timing.delay_bound;
+            if is_step { end_time } else { *previous.validity.start() }
+        });
+        let (reading, sequence) = (heartbeat.to_clock_reading(), heartbeat.sequence);
+        self.readings.insert(heartbeat.key, ReceivedReading { reading, sequence, validity: start_time..=end_time });
+    }
+
+    fn find_reading(&self, now: Duration, key: &PublicKey) -> Option<ClockReading> {
+        self.readings.get(key).filter(|received| received.validity.contains(&now)).map(|received| received.reading)
+    }
+
     pub fn retain_signers(&mut self, table: &SignerTable) {
         self.readings.retain(|key, _| table.find_index(key).is_some());
         self.approvals.retain(|key, _| table.find_index(key).is_some());
@@ -56,7 +86,7 @@ impl Consensus {
     pub(super) fn record_operation_parts(&mut self, heartbeat: &Heartbeat) {
         let (key, pool, network_id) =
             (heartbeat.key, &mut self.operation_pool, self.chain.pool.checkpoint().network_id);
-        pool.readings.insert(key, heartbeat.to_clock_reading());
+        pool.record_reading(&self.timing, self.now.monotonic, heartbeat);
         let previous = pool.approvals.remove(&key);
         let is_valid = |entry @ (proposal, approval): &(ParameterProposal, ParameterApproval)| {
             let message = proposal.compute_signing_hash(&network_id, approval.last_epoch);
@@ -79,8 +109,7 @@ impl Consensus {
     pub(super) fn is_before_genesis(&self) -> bool {
         let has_reached = |key: &PublicKey| {
             self.operation_pool
-                .readings
-                .get(key)
+                .find_reading(self.now.monotonic, key)
                 .is_some_and(|reading| reading.timestamp_ms >= self.genesis.timestamp_ms)
         };
         self.chain.tree.tip().height() == 0
@@ -89,7 +118,7 @@ impl Consensus {
 
     /// Returns the clock proof for a child of `parent`, if one is due and the latest readings suffice.
     pub(super) fn build_clock_proof(&self, parent: &ChainState) -> Option<ClockProof> {
-        parent.build_clock_proof(&self.genesis, |key| self.operation_pool.readings.get(key).copied())
+        parent.build_clock_proof(&self.genesis, |key| self.operation_pool.find_reading(self.now.monotonic, key))
     }
 
     /// Replaces the operator's approval, which this node's heartbeats carry from now on.

@@ -251,3 +251,22 @@ fn clocks_that_are_briefly_wrong_in_turn_neither_start_the_network_nor_move_the_
         assert!(is_correct, "errors of {error_seconds} s: tip_height {tip_height}, lead_ms {lead_ms}");
     }
 }
+
+#[test]
+fn a_corrected_clock_and_a_later_wrong_one_do_not_add_up_at_a_leader_with_a_wrong_clock() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::new(7);
+        cluster.nodes[..3].iter_mut().for_each(|node| node.clock_offset_ms = 10_800_000);
+        for index in [2, 3, 4, 5] {
+            cluster.run_seconds(16.0);
+            set_clock_offsets(&mut cluster, index..index + 1, 0);
+            cluster.run_seconds(0.5);
+            match is_restarted {
+                true => set_clock_offsets(&mut cluster, index + 1..index + 2, 10_800_000),
+                false => cluster.nodes[index + 1].clock_offset_ms = 10_800_000,
+            }
+        }
+        let (_, max_lead_ms) = measure_lead_range(&mut cluster, 16);
+        assert!(max_lead_ms <= 8_000, "is_restarted {is_restarted}: {max_lead_ms}");
+    }
+}
