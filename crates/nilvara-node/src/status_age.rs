@@ -7,6 +7,8 @@ use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_types::PendingReason;
 
+use crate::consensus_worker::STATUS_INTERVAL;
+
 #[derive(Default)]
 pub struct StatusAge {
     publication_time: Duration,
@@ -27,7 +29,7 @@ impl StatusAge {
     /// Records the committed height of a status that is published at the monotonic time `now`.
     pub fn record_commits(&mut self, now: Duration, status: &ConsensusStatus, delay_bound: Duration) {
         let previous_height = std::mem::replace(&mut self.committed_height, status.committed_height);
-        if self.commit_time.is_some() && now > self.publication_time + delay_bound {
+        if self.commit_time.is_some() && now > self.publication_time + delay_bound.max(2 * STATUS_INTERVAL) {
             self.pause = Some(self.pause.take().map_or(self.publication_time, |pause| pause.start)..now);
         }
         if status.withheld_reason == Some(PendingReason::Syncing) {
@@ -170,5 +172,17 @@ mod tests {
         assert_eq!(list_stale_seconds(|seconds| seconds.saturating_sub(10)), Vec::from_iter(9..=30));
         let get_reported_height = |seconds| if (5..20).contains(&seconds) { 4 } else { seconds };
         assert_eq!(list_stale_seconds(get_reported_height), Vec::from_iter(13..20));
+    }
+
+    #[test]
+    fn the_interval_between_two_statuses_is_no_pause_at_a_shorter_delay_bound() {
+        let mut age = StatusAge::default();
+        for committed_height in 1..10 {
+            let status = ConsensusStatus { committed_height, ..ConsensusStatus::default() };
+            let now = (STATUS_INTERVAL + Duration::from_millis(20)) * committed_height as u32;
+            age.record_commits(now, &status, Duration::from_millis(50));
+            age.record_status(now, &status, 0);
+        }
+        assert_eq!(age.pause, None);
     }
 }
