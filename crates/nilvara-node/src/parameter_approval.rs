@@ -8,7 +8,10 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use nilvara_consensus::{ApprovalStatus, ConsensusStatus, Input, compute_withheld_timeout};
 use nilvara_risk::{check_proposed_parameters, check_reference_hash_rate};
-use nilvara_types::{BLOCK_VERSION, MIN_APPROVED_TARGET_RATE, ParameterChange, ParameterProposal, check_fee_change};
+use nilvara_types::{
+    BLOCK_VERSION, LEDGER_TIME_BLOCK_VERSION, MIN_APPROVED_TARGET_RATE, ParameterChange, ParameterProposal,
+    check_fee_change,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{consensus_worker::ConsensusTask, context::Context, storage_worker::StorageTask};
@@ -215,7 +218,8 @@ pub fn approve_parameter_change(context: &Context, change: ParameterChange) -> R
     let sequence = status.proposal_count.saturating_sub(was_recorded.into());
     // The chain's reference hash rate moves by itself, and the operators must sign one proposal on either side of that.
     let new_values = remove_recorded_values(context, &status, change);
-    let change = match was_recorded {
+    // Earlier releases sign the whole change, and can be signers until the chain has scheduled version 5.
+    let change = match was_recorded || status.schedules.version.latest <= LEDGER_TIME_BLOCK_VERSION {
         true => change,
         false => ParameterChange { reference_hash_rate: change.reference_hash_rate, ..new_values },
     };
