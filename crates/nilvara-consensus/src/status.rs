@@ -25,8 +25,8 @@ pub struct ConsensusStatus {
     pub in_sync_duration: Option<Duration>,
     /// The lowest height that a known conflict may touch. `withheld_reason` is `syncing` until its evidence is durable.
     pub conflict_height: Option<u64>,
-    /// The conflict height of a third of the weight, if that has halted and finality has stalled. The driver withholds the
-    /// outcomes from there on.
+    /// The lowest final height that an unfollowed recovery discards, or that a halted third of the weight has withdrawn
+    /// while finality stalls. The driver withholds the outcomes from there on.
     pub disputed_height: Option<u64>,
     pub vote_work: Work,
     /// Votes per second, at `vote_work`.

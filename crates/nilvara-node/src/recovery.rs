@@ -33,7 +33,7 @@ pub struct RecoveryState {
     pub key_files: Mutex<KeyRecoveries>,
     /// The connected peers that have proven another history.
     pub rival_peer_count: AtomicUsize,
-    /// The lower of `Synchronizer::poll_disputed_height` and `ConsensusStatus::disputed_height`.
+    /// The result of `Synchronizer::poll_disputed_height`.
     disputed_height: Mutex<Option<u64>>,
 }
 
@@ -88,7 +88,8 @@ fn find_unconfirmed_proposal(context: &Context, status: &RecoveryStatus) -> Opti
 impl RecoveryState {
     /// Withdraws the disputed blocks as a halt does that is not stored yet. The engine does not learn of it, and goes on.
     pub fn apply_dispute(&self, status: Arc<ConsensusStatus>) -> Arc<ConsensusStatus> {
-        let conflict_height = self.disputed_height.lock().filter(|_| status.conflict_height.is_none());
+        let heights = (*self.disputed_height.lock()).into_iter().chain(status.disputed_height);
+        let conflict_height = heights.min().filter(|_| status.conflict_height.is_none());
         if conflict_height.is_none() {
             return status;
         }
@@ -105,6 +106,11 @@ pub fn record_disputed_height(context: &Context, height: Option<u64>) {
     if std::mem::replace(&mut *context.recovery.disputed_height.lock(), height) == height {
         return;
     }
+    publish_dispute(context, height);
+}
+
+/// Wakes the requests that wait, after a disputed height has changed to `height`.
+pub fn publish_dispute(context: &Context, height: Option<u64>) {
     context.finality.send_modify(|_| {});
     if let Some(height) = height {
         tracing::warn!(

@@ -69,9 +69,7 @@ impl SyncWorker {
             }
             // An upgrade runs without an engine, and a conflict height would stop its ballots.
             let has_engine = self.synchronizer.reference_hash_rate > 0.0;
-            let fork_height = self.synchronizer.poll_disputed_height(final_height).filter(|_| has_engine);
-            let halt_height = context.consensus_status.read().disputed_height.filter(|height| *height <= final_height);
-            let disputed_height = fork_height.into_iter().chain(halt_height).min();
+            let disputed_height = self.synchronizer.poll_disputed_height(final_height).filter(|_| has_engine);
             crate::recovery::record_disputed_height(&context, disputed_height);
             let rival_peer_count = self.synchronizer.count_rival_peers();
             if context.recovery.rival_peer_count.swap(rival_peer_count, Ordering::Relaxed) == 0 && rival_peer_count > 0

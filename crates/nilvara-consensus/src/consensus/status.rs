@@ -32,6 +32,8 @@ impl Consensus {
         });
         let withheld_reason = self.find_withheld_reason(now);
         let stall_time = self.get_stall_time().filter(|_| withheld_reason.is_none());
+        let halt_height = self.finality.halt_notices.disputed_height.filter(|_| !self.is_advancing(now));
+        let disputed_height = halt_height.into_iter().chain(self.recovery.find_discarded_height()).min();
         ConsensusStatus {
             final_level: self.finality.basis.final_level,
             final_height: self.finality.height,
@@ -43,7 +45,7 @@ impl Consensus {
             next_withheld_reason: stall_time.map(|time| (time, self.find_stall_reason(now))),
             in_sync_duration: self.is_in_sync().then(|| now.saturating_sub(self.out_of_sync_time)),
             conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
-            disputed_height: self.finality.halt_notices.disputed_height.filter(|_| !self.is_advancing(now)),
+            disputed_height: disputed_height.filter(|height| *height <= self.finality.height),
             vote_work,
             measured_vote_rate: self.finality.votes.hash_rate() / vote_work as f64,
             reference_vote_rate: self.finality.basis.hash_rate.to_attempts_per_second() / vote_work as f64,

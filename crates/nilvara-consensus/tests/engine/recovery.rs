@@ -810,3 +810,40 @@ fn a_confirmed_recovery_from_backups_keeps_every_final_block() {
     let base_height = cluster.begin_recovery(&[0, 1]).base_height;
     assert!(base_height >= final_height, "assumption: a reporter has the last final block");
 }
+
+#[test]
+fn a_listed_reporter_that_returns_through_a_snapshot_signs_again() {
+    let parameters = Parameters { initial_vote_work: 1, snapshot_interval: 16, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(8, parameters);
+    cluster.run_seconds(8.0);
+    cluster.lose_nodes([7]);
+    let hash = cluster.begin_recovery(&[0, 1, 2, 3, 4, 5, 6]).compute_hash();
+    cluster.lose_nodes([6]);
+    (0..6).for_each(|index| cluster.approve_proposal(index, hash, false).unwrap());
+    cluster.expect_finality(&[0], 24);
+    let (snapshot, signing_state) =
+        (cluster.nodes[0].latest_snapshot.clone(), cluster.nodes[6].disk.signing_state.clone());
+    cluster.nodes[6].disk = Disk { snapshot, signing_state, ..cluster.nodes[0].disk.clone() };
+    cluster.return_nodes([6]);
+    cluster.wait_until(20, |cluster| cluster.get_status(6).signing.is_signing);
+}
+
+#[test]
+fn a_node_disputes_the_blocks_that_a_known_recovery_discards_until_it_abandons_that() {
+    let mut cluster = start_cluster(5, 1_024);
+    let backups = [0, 1].map(|index| cluster.nodes[index].disk.clone());
+    cluster.run_seconds(8.0);
+    (cluster.nodes[0].side, cluster.nodes[1].side) = (1, 1);
+    backups.into_iter().enumerate().for_each(|(index, backup)| cluster.restart_node(index, Some(backup)));
+    let proposal = cluster.begin_recovery(&[0, 1]);
+    (0..2).for_each(|index| cluster.approve_proposal(index, proposal.compute_hash(), true).unwrap());
+    cluster.run_steps(8);
+    cluster.nodes[2].side = 1;
+    cluster.connect_nodes();
+    cluster.wait_until(20, |cluster| cluster.get_status(2).disputed_height.is_some());
+    cluster.nodes[2].side = 2;
+    cluster.restart_node(2, None);
+    assert_eq!(cluster.get_status(2).disputed_height, Some(proposal.base_height + 1));
+    cluster.run_command(2, build_begin_command(false, vec![proposal.compute_hash()])).unwrap();
+    assert_eq!(cluster.get_status(2).disputed_height, None);
+}

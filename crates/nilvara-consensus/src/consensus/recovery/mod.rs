@@ -100,7 +100,12 @@ impl Recovery {
         let candidates = pending.map(|known| (known.proposal.compute_hash(), known.clone()));
         let candidates = candidates.filter(|(hash, _)| !record.abandoned_hashes.contains(hash)).collect();
         let is_pledge_restored = new_nonce.is_some();
-        if !is_pledge_restored {
+        // A trusted disk, or one whose pledge a recovery lists, has run `begin` before that recovery.
+        let proposals = record.followed.values().map(|known| &known.proposal).chain(log.last_confirmed.as_deref());
+        let mut pledges = proposals.flat_map(|proposal| proposal.reporters.values());
+        let is_used = record.pledge.is_some_and(|own| own.is_binding || pledges.any(|pledge| *pledge == own));
+        drop(pledges);
+        if !is_pledge_restored && !is_used {
             record.renumber_pledge(log.count());
         }
         record.close_recoveries(log.count());
@@ -160,6 +165,12 @@ impl Recovery {
     pub fn list_confirmed_hashes(&self) -> impl Iterator<Item = Hash> {
         let certificates = self.record.followed.values().chain(self.promise.find_binding_certificate());
         certificates.map(|known| &known.proposal).chain(&self.record.approvals).map(RecoveryProposal::compute_hash)
+    }
+
+    /// Returns the lowest height that a known recovery discards, unless the node has followed or abandoned that.
+    pub fn find_discarded_height(&self) -> Option<u64> {
+        let proposal = &self.record.blocking.as_ref()?.proposal;
+        (!self.record.abandoned_hashes.contains(&proposal.compute_hash())).then_some(proposal.base_height + 1)
     }
 
     pub fn is_target(&self, hash: Hash) -> bool {
