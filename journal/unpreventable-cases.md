@@ -6,8 +6,8 @@ A model wrote these arguments. Those with a link to another entry were checked t
 ## Two histories
 
 **Over 26.6% hide final blocks from restored nodes.** A: restored signers and absent ones have 40%, all are honest, and the network stopped at `h`. B: the restored and the absent signers finalized `h + 5` with faulty ones, which now report `h`.
-A certificate has over 2/3 and the reporters 60%, so B needs over 26.6% in both. The price of requiring two thirds is a recovery whenever a third of the disks is lost, which the fault suite forbids. [Details](rollbacks.md#what-no-node-can-prevent).
-With one faulty key below a third, the price is that [the largest of three signers can never be restored](bugs/consensus-restored-nodes-fork-with-28-percent.md). Both attackers exceed `attacker_share`.
+A certificate has over 2/3 and the reporters 60%, so B needs over 26.6% in both. Requiring two thirds would close it, so this is a choice. A node without its `key-state` already needs them. The further price is a recovery whenever a third of the data directories is lost, which the fault suite's `empty-disks-third` forbids. [Details](rollbacks.md#what-no-node-can-prevent).
+With one faulty key below a third, the price is that [the largest of three signers can never be restored](bugs/consensus-restored-nodes-fork-with-28-percent.md). It now can be only beside its own `key-state`. Both attackers exceed `attacker_share`.
 
 **A false `--confirm-lost-signers`.** A: the other signers are destroyed. B: they are cut off, for longer than any timeout, and confirm too, or have final blocks that no reporter and no client of one has.
 The reporters receive nothing from them in either. Requiring over half would exclude two recoveries only without an attacker, and never the lost blocks. The price of refusing is that a network which loses 35% ends for good.
