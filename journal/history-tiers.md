@@ -39,6 +39,27 @@ archive. It now uses the local headers of deleted blocks.
 An extract is a pack with only their transactions, so one writer and one reader serve both. A table in the payment index's database would answer with one seek instead of one probe per pack,
 but would need its own rules for gaps, repairs and added accounts.
 
+## Served accounts without an archive
+
+| Option | Verdict |
+|---|---|
+| Refuse `served_accounts_file` beside pruning | Such nodes exist, and would not start after an upgrade |
+| Keep the default archive | It fills the disk that pruning is meant to bound |
+| Catalog entries without a pack | Every reader of the catalog, and a release after a rollback, would take the blocks for held |
+| A second catalog of extracts in `extracts/` | Chosen. It shares the writer, the reader and the search |
+
+A statement needs more than the account's transactions: dates need every header, and balances the account's votes. So these extracts have both. The catalog keeps the generations in which each account was served, so removing an account for one start hides nothing older.
+Blocks are extracted only just before their deletion, so a new account gets the whole retention. With `min_free_bytes` the oldest segment is extracted in advance, because a full disk has no space for that.
+
+Two wrong guesses, both found by `random-storage`. A damaged extract seemed beyond repair, but a peer may have its blocks, so pruning now waits a minute for them. And a damaged extract failed the searches of a node that had fetched all blocks again.
+
+## What pruning waits for
+
+Pruning for space had overridden the archive and the payment index, to keep the node running. That deleted the only copy of something that the operator had configured the node to keep. A stop can be undone, so it now waits, and `store/pruning.rs` alone decides.
+
+Waiting must not deadlock. So the index's flushes and the packs may use the last free bytes, and a short disk lets the archive take recent blocks in small packs. The index first copies the blocks that no pack has, and start-up reads its manifest to prune before the index runs.
+A damaged block holds neither the index nor, after a minute, the extracts.
+
 ## Not solved
 
 A plain transaction's id names no height, so its search probes the packs from the newest on. Merged slot indexes need 48-bit keys in every pack and about 4 bytes per level (computed), which would
@@ -59,6 +80,7 @@ cost much of the saving. The search remembers its progress instead.
 | `archive/*.log`, `*.heights`, `*.run` | [Blocks from peers](../docs/storage.md#backfill), until they are archived | Fetched again |
 | `archive/packs/` | The default archive | See [repair](../docs/storage.md#repair) |
 | `catalog/`, `served/` | The digests of the archive, and the history of served accounts | Rebuilt from the archive |
+| `extracts/` | Extracts without packs, and their catalog | The served accounts' pruned history is gone |
 | `epochs/*.proof` | The proof that closes each epoch | Fetched again |
 | `epochs/headers/` | The headers of 8 million [deleted](../docs/storage.md#pruning) blocks | Returning peers need another node |
 | `epochs/upgrade-3.record` | Signatures of the [upgrade](../CHANGELOG.md#upgrading-from-9b2e6f3) | Do not delete it |

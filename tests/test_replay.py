@@ -28,5 +28,6 @@ def test_seed_determines_the_run() -> None:
 
 def test_random_faults_with_power_losses_keep_every_promise() -> None:
     with ThreadPoolExecutor() as executor:
-        summaries = list(executor.map(replay_scenario, ["random"] * 2, [1, 2]))
+        summaries = list(executor.map(replay_scenario, ["random", "random", "random-storage"], [1, 2, 109]))
+    assert " 0 failed reads" not in summaries[-1]
     assert not any(" 0 power losses" in summary for summary in summaries)

@@ -13,4 +13,4 @@ the last signature, and `syncfs` would wait for other programs' writes.
 
 **Cost.** One `stat` per file at each start, and an fsync per recent file.
 
-**Remains.** A power loss between the restore and the start.
+A power loss between the restore and the start leaves damaged files, which are [repaired from peers](leads2-state-fetch-needs-lost-epochs.md).

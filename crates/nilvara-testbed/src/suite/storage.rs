@@ -188,6 +188,8 @@ impl Schedule<'_> {
         let prunes = storage.archive.is_none() && storage.retained_heights.or(storage.min_free_bytes).is_some();
         self.may_lack_served_history[node] |= prunes && storage.served_accounts_file.is_none();
         let Operator { harness, checker } = &mut self.operator;
+        // Like a new disk, it answers `syncing` for old outcomes until it has fetched their blocks.
+        harness.replaced_disks.extend((checker.may_prune(node) && !prunes).then_some(node));
         checker.set_pruning(node, prunes || checker.may_prune(node));
         harness.log_step(&format!("Node {node} gets {}", toml::to_string(&storage)?.replace('\n', "; ")));
         harness.edit_config(node, |config| config.storage = storage)?;

@@ -407,3 +407,30 @@ async fn the_blocks_of_every_release_are_archived_and_verify_on_another_node() {
         assert!(transaction_count > 0, "{name}");
     }
 }
+
+#[tokio::test]
+async fn the_packs_extracts_and_pruned_payments_of_release_1e56fed8_open_whole() {
+    let directory = extract_originals("1e56fed8-tiers").await;
+    let directory = directory.path();
+    let payment: Value = serde_json::from_slice(&fs::read(directory.join("payment.json")).unwrap()).unwrap();
+    let recipient = read_key_file(&directory.join("devnet/account-keys/1.key")).unwrap().public_key();
+    let check_nodes = async {
+        for (index, (_, url, _)) in start_nodes(directory, directory, 4).await.iter().enumerate() {
+            wait_for_finality(url, payment["position"]["height"].as_u64().unwrap()).await;
+            let options = format!("{KEY_OPTION} --node {url}");
+            let transfer =
+                format!("transfer {options} --to {recipient} --asset USD --amount 2 --json --idempotency-key");
+            assert_eq!(run_command(directory, &format!("{transfer} old")).await.parse_json(0)["id"], payment["id"]);
+            assert_eq!(
+                run_command(directory, &format!("{transfer} new-{index}")).await.parse_json(0)["status"],
+                "final"
+            );
+            let height = &payment["position"]["height"];
+            let output =
+                run_command(directory, &format!("statement {options} --to-height {height} --output new.csv")).await;
+            assert_eq!(output.exit_code == 0, index != 2, "only node 2 prunes: {}", output.stderr);
+            assert_eq!(read_statement(&directory.join("new.csv")), read_statement(&directory.join("statement.csv")));
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, check_nodes).await.unwrap();
+}
