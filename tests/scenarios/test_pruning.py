@@ -248,3 +248,17 @@ def find_first_commit_end(segment: bytes) -> int:
         kind, length = struct.unpack_from("<BQ", segment, offset)
         offset += 13 + length + 4 * math.ceil(length / 1024)
     return offset
+
+
+def test_pruning_node_rebuilds_the_index_of_a_served_account_without_a_peer(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        [node], recipient = found_network(stack, tmp_path, [1], *OPTIONS), create_address()
+        (tmp_path / "served.txt").write_text(f"{SecretKey.from_file(tmp_path / 'payer.key').address}\n")
+        node.settings |= PRUNING | {"storage.served_accounts_file": "../served.txt"}
+        start_and_wait(node)
+        outcome = send_payment(node, recipient)
+        wait_until(lambda: find_first_logged_height(node) > outcome.position.height)
+        node.stop()
+        shutil.rmtree(node.directory / "data/payment-index")
+        start_and_wait(node)
+        assert send_payment(node, recipient).transaction_id == outcome.transaction_id

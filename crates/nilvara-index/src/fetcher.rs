@@ -24,7 +24,7 @@ use crate::{
     account_copy::{AccountCopy, append_batch},
     handle::SharedState,
     manifest::AccountMark,
-    peer_protocol::{TransferEnd, request_batches},
+    peer_protocol::{ResponseTimeout, TransferEnd, request_batches},
     record::Record,
     table::TableWriter,
 };
@@ -37,10 +37,10 @@ const MAX_QUEUE_LENGTH: usize = 256;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_FACTOR: u32 = 10;
 const MAX_FAILURE_COUNT: usize = 4_096;
-/// A peer gets this time, plus a time for each payment that it has sent. Only the last one reveals a lie, so that time starts
+/// A peer gets the response timeout and this time, plus a time for each payment that it has sent. Only the last one reveals a lie, so that time starts
 /// near an honest peer's, and doubles with each peer that exceeds it. Beyond the maximum, it gets a last turn at half of
 /// its own rate, after all faster peers.
-const MIN_PEER_TIME: Duration = Duration::from_secs(3);
+const PEER_TIME_MARGIN: Duration = Duration::from_secs(1);
 const MIN_TIME_PER_PAYMENT: Duration = Duration::from_micros(64);
 const MAX_TIME_PER_PAYMENT: Duration = Duration::from_micros(2_048);
 /// For all last turns of an attempt, so that a slow lie does not keep the account from a source that returns. It doubles after
@@ -122,6 +122,7 @@ pub(crate) struct FetchQueue {
     failures: HashMap<(PublicKey, FetchScope), Failure>,
     /// The peer that has supplied the last account.
     preferred_peer: Option<PeerId>,
+    response_timeout: ResponseTimeout,
 }
 
 impl FetchQueue {
@@ -326,7 +327,7 @@ impl Fetch<'_> {
         // A pointer proves nothing for long if the store prunes, so another source must then supply its batch.
         let follows_pointers = source != Source::Index || !shared.options.stores_bodies;
         let reader = view.create_reader(follows_pointers.then_some(&shared.store), counts.outcomes.final_height);
-        let mut first_indexed_height = last_height + 1;
+        let (mut first_indexed_height, mut max_response_time) = (last_height + 1, Duration::ZERO);
         match source {
             Source::Index if view.is_retained => first_indexed_height = 0,
             // A merge may be dropping what the index has of any other account, so that is copied.
@@ -335,9 +336,14 @@ impl Fetch<'_> {
                 .scan_batches(Location::default(), |record| copy.add_record(&record).map(|()| true))?,
             Source::Peer(peer, own_time) => {
                 let time_per_payment = own_time.map_or(time_per_payment, |time| 2 * time);
-                if let Some(result) =
-                    self.copy_peer_batches(peer, last_height, time_per_payment, deadline, &mut copy)?
-                {
+                if let Some(result) = self.copy_peer_batches(
+                    peer,
+                    last_height,
+                    time_per_payment,
+                    deadline,
+                    &mut copy,
+                    &mut max_response_time,
+                )? {
                     return Ok(result);
                 }
             }
@@ -353,6 +359,9 @@ impl Fetch<'_> {
         // Only the chain makes a peer's batches trustworthy.
         if !has_batches && (!has_plain || matches!(source, Source::Peer(..))) {
             return Ok(SourceResult::Answered(AccountMark::default()));
+        }
+        if matches!(source, Source::Peer(..)) {
+            shared.fetch_queue.lock().response_timeout = ResponseTimeout::from_response_time(max_response_time);
         }
         let mark = AccountMark {
             batch_height: if has_batches { last_height } else { 0 },
@@ -373,6 +382,7 @@ impl Fetch<'_> {
         time_per_payment: Duration,
         deadline: Option<Instant>,
         copy: &mut AccountCopy,
+        max_response_time: &mut Duration,
     ) -> Result<Option<SourceResult>> {
         let Self { shared, view, counts, .. } = self;
         // After a short outage the gap is a small part of a large account.
@@ -389,21 +399,26 @@ impl Fetch<'_> {
             result => result?,
         }
         let (first_count, mut receive_time, mut peer_time) = (copy.chain.count, Instant::now(), Duration::ZERO);
-        let mut late_result = None;
+        let (mut late_result, timeout) = (None, shared.fetch_queue.lock().response_timeout.get_duration());
         let add_batch = |record| {
             // This node's own work, such as a merge, does not count.
             peer_time += receive_time.elapsed();
             copy.add_record(&record)?;
             receive_time = Instant::now();
             let payment_count = (copy.chain.count - first_count) as f64;
-            if peer_time >= MIN_PEER_TIME + time_per_payment.mul_f64(payment_count)
+            if peer_time >= timeout + PEER_TIME_MARGIN + time_per_payment.mul_f64(payment_count)
                 || deadline.is_some_and(|time| receive_time >= time)
             {
                 late_result = Some(SourceResult::Late(peer_time.div_f64(payment_count.max(1.0))));
             }
             Ok(copy.chain.count <= counts.outcomes.chain.count && late_result.is_none())
         };
-        Ok(match request_batches((&*shared.peers, peer), view.account, first_height..=last_height, add_batch)? {
+        let (peer, heights) = ((&*shared.peers, peer), first_height..=last_height);
+        let end = request_batches(peer, (timeout, max_response_time), view.account, heights, add_batch)?;
+        if *max_response_time >= timeout {
+            shared.fetch_queue.lock().response_timeout.record_expiry(timeout);
+        }
+        Ok(match end {
             TransferEnd::LastPage => None,
             TransferEnd::NoAnswer => Some(SourceResult::NoAnswer),
             TransferEnd::Aborted => late_result.or(Some(SourceResult::Answered(AccountMark::default()))),

@@ -25,7 +25,27 @@ const PAGE_BYTES: usize = 256 << 10;
 const PAGE_TIME: Duration = Duration::from_millis(200);
 /// A page and its last batch.
 const MAX_RESPONSE_BYTES: usize = 2 * PAGE_BYTES;
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The largest response takes half of this at 256 kbit/s.
+const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(32);
+
+/// Follows the node's links. Each expiry raises it by half, and only a verified transfer lowers it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ResponseTimeout(Duration);
+
+impl ResponseTimeout {
+    pub fn from_response_time(duration: Duration) -> Self {
+        Self(2 * duration)
+    }
+
+    pub fn get_duration(self) -> Duration {
+        self.0.clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT)
+    }
+
+    pub fn record_expiry(&mut self, expired_timeout: Duration) {
+        self.0 = self.0.max(expired_timeout * 3 / 2);
+    }
+}
 
 pub trait Peers: Send + Sync {
     fn list_peers(&self) -> Vec<PeerId>;
@@ -88,8 +108,10 @@ pub(crate) enum TransferEnd {
 }
 
 /// Calls `visit_batch` with what `peer` sends as the batches of `account` at `heights`, until it returns `false`.
+/// Raises `max_response_time` to the duration of each request.
 pub(crate) fn request_batches(
     (peers, peer): (&dyn Peers, PeerId),
+    (timeout, max_response_time): (Duration, &mut Duration),
     account: PublicKey,
     heights: RangeInclusive<u64>,
     mut visit_batch: impl FnMut(Record) -> Result<bool>,
@@ -97,9 +119,10 @@ pub(crate) fn request_batches(
     let (mut next, last_height) = (Some(Location::first_at(*heights.start())), *heights.end());
     while let Some(first) = next {
         let request = encode(&(REQUEST_TAG, Request { account, first, last_height }));
-        let Some(response) = peers.send_request(peer, request, RESPONSE_TIMEOUT) else {
-            return Ok(TransferEnd::NoAnswer);
-        };
+        let start_time = Instant::now();
+        let response = peers.send_request(peer, request, timeout);
+        *max_response_time = start_time.elapsed().max(*max_response_time);
+        let Some(response) = response else { return Ok(TransferEnd::NoAnswer) };
         let page = match (response.len() <= MAX_RESPONSE_BYTES).then(|| borsh::from_slice::<Option<Page>>(&response)) {
             Some(Ok(None)) => return Ok(TransferEnd::NoAnswer),
             Some(Ok(Some(page))) if page.next.is_none() || !page.records.is_empty() => page,

@@ -8,9 +8,9 @@ use std::{
 };
 
 use nilvara_http::test_node::*;
-use nilvara_index::{AccountView, IndexError, IndexOptions, IndexState, PaymentIndex};
+use nilvara_index::{AccountView, IndexError, IndexOptions, IndexState, PaymentIndex, Peers};
 use nilvara_storage::StoreOptions;
-use nilvara_types::{Action, Outcome};
+use nilvara_types::{Action, Outcome, PeerId};
 use tempfile::TempDir;
 
 use crate::payments::{create_payment, derive_id, pay};
@@ -257,4 +257,41 @@ async fn a_node_that_starts_to_prune_and_to_serve_an_account_copies_its_old_batc
     check_index(&node, create_options(&directory)).await;
     let served_accounts = Arc::new([derive_address(0)].into_iter().collect());
     check_index(&node, IndexOptions { stores_bodies: true, served_accounts, ..create_options(&directory) }).await;
+}
+
+/// Its round trip takes 2.5 s.
+struct DistantPeers(TestPeers);
+
+impl Peers for DistantPeers {
+    fn list_peers(&self) -> Vec<PeerId> {
+        self.0.list_peers()
+    }
+
+    fn send_request(&self, peer: PeerId, body: Vec<u8>, timeout: Duration) -> Option<Vec<u8>> {
+        let round_trip = Duration::from_millis(2_500);
+        std::thread::sleep(round_trip.min(timeout));
+        self.0.send_request(peer, body, timeout).filter(|_| round_trip < timeout)
+    }
+}
+
+#[tokio::test]
+async fn an_account_is_fetched_over_a_round_trip_above_the_first_timeout() {
+    let (source, node, directory) = (TestNode::start(), TestNode::start(), TempDir::new().unwrap());
+    finalize_outcomes(&source, EPOCH_LENGTH);
+    node.install_snapshot(&source);
+    let peers = TestPeers::default();
+    peers.add_node(&source, |_| ());
+    let (store, ledger) = (node.store().clone(), node.ledger().clone());
+    let index = PaymentIndex::start(create_options(&directory), store, ledger, Box::new(DistantPeers(peers))).unwrap();
+    index.set_final_height(EPOCH_LENGTH);
+    let repeat_request = async {
+        loop {
+            index.request_account(derive_address(0), false);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        view = wait_for_view(&node, &index) => check_outcomes(&node, &view, false),
+        () = repeat_request => {}
+    }
 }

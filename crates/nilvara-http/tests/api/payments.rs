@@ -480,3 +480,27 @@ async fn a_syncing_node_reports_an_attempt_that_it_holds_as_pending() {
     node.halt_finality(1);
     assert!(get_states().await.iter().all(|state| state.starts_with("unknown")));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn two_peers_that_each_lack_one_batch_supply_an_account_together() {
+    let [(source, _), first, second, (node, client)] = [(); 4].map(|()| start_node());
+    first.0.finalize_block(&source.finalize_transactions(&[source.sign_batch(0, 0, vec![pay(0, 1)])]));
+    finalize_until_height(&source, EPOCH_LENGTH);
+    second.0.install_snapshot(&source);
+    second.0.finalize_block(&source.finalize_transactions(&[source.sign_batch(0, EPOCH_LENGTH, vec![pay(1, 1)])]));
+    // A peer indexes its block before it skips the later ones.
+    for (_, client) in [&first, &second] {
+        look_up(client, 0, &build_lookup(&[2])).await;
+    }
+    finalize_until_height(&source, 2 * EPOCH_LENGTH);
+    [&first.0, &second.0, &node].iter().for_each(|node| node.install_snapshot(&source));
+    [&first.0, &second.0].iter().for_each(|peer| node.index_peers().add_node(peer, |_| ()));
+    let wait_for_answer = async { while read_states(&client, 0, &[0]).await == ["unknown syncing"] {} };
+    tokio::time::timeout(Duration::from_secs(100), wait_for_answer).await.unwrap();
+    assert_eq!(
+        read_states(&client, 0, &[0, 1]).await,
+        ["final"; 2],
+        "known issue: one peer must have all missing batches"
+    );
+}

@@ -18,7 +18,7 @@ use tokio::{process::Command, time::sleep};
 use walkdir::WalkDir;
 
 use super::{
-    harness::{Harness, run_command},
+    harness::{Harness, RECOVERY_TIMEOUT, run_command},
     operations::Operator,
     payers::Payers,
     queries::QueryChecker,
@@ -110,20 +110,33 @@ impl Schedule<'_> {
             self.payers.send_payments(node).await?;
             self.operator.harness.sleep_randomly(0.0..8.0).await;
         }
+        let was_large = self.find_large_archive(&nodes).is_some();
         self.check_accounts(&nodes).await?;
         // These must fetch their history again.
-        let pruning_nodes = Vec::from_iter(nodes.iter().copied().filter(|&node| self.operator.checker.may_prune(node)));
-        for &node in &pruning_nodes {
+        let mut unchecked_nodes =
+            Vec::from_iter(nodes.iter().copied().filter(|&node| self.operator.checker.may_prune(node)));
+        for &node in &unchecked_nodes {
             self.change_settings(node, false).await?;
         }
-        self.check_accounts(&pruning_nodes).await?;
-        let count_bytes = |node| {
-            let files = self.list_archive_paths(node).into_iter().flat_map(|path| Vec::from_iter(list_files(&path)));
-            files.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum::<u64>()
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let large_node = loop {
+            if let Some(node) = self.find_large_archive(&nodes) {
+                break node;
+            }
+            ensure!(Instant::now() < deadline, "no archive has ten times the {CACHE_BYTES} bytes of its cache");
+            sleep(POLL_INTERVAL).await;
         };
-        let byte_count = nodes.iter().copied().map(count_bytes).max().unwrap_or(0);
-        ensure!(byte_count >= 10 * CACHE_BYTES as u64, "the largest archive has only {byte_count} bytes");
-        Ok(())
+        unchecked_nodes.extend(Some(large_node).filter(|node| !was_large && !unchecked_nodes.contains(node)));
+        self.check_accounts(&unchecked_nodes).await
+    }
+
+    fn find_large_archive(&self, nodes: &[usize]) -> Option<usize> {
+        nodes.iter().copied().find(|&node| self.count_archive_bytes(node) >= 10 * CACHE_BYTES as u64)
+    }
+
+    fn count_archive_bytes(&self, node: usize) -> u64 {
+        let paths = self.list_archive_paths(node);
+        paths.iter().flat_map(|path| list_files(path)).filter_map(|entry| Some(entry.metadata().ok()?.len())).sum()
     }
 
     async fn check_accounts(&mut self, nodes: &[usize]) -> Result<()> {
