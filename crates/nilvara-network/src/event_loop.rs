@@ -37,6 +37,8 @@ pub enum Instruction {
 #[derive(Default)]
 pub struct Status {
     pub peers: Vec<PeerInfo>,
+    /// Of the peers that have answered a request, at their last response.
+    pub packet_round_trips: HashMap<PeerId, Duration>,
     pub statistics: Statistics,
     /// This and the next field are by priority.
     pub backlogs: [Duration; 2],
@@ -55,7 +57,7 @@ pub struct EventLoop<F> {
     pub status: Weak<Mutex<Status>>,
     pub handle_event: F,
     pub action_hook: Option<ActionHook>,
-    pub responders: HashMap<RequestId, Responder>,
+    pub responders: HashMap<RequestId, (PeerId, Responder)>,
 }
 
 impl<F: FnMut(Event) -> bool> EventLoop<F> {
@@ -74,7 +76,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
                 match instruction {
                     Instruction::Command(command) => self.protocol.handle_command(command),
                     Instruction::Request { peer, body, timeout, responder } => {
-                        self.responders.insert(self.protocol.send_request(peer, body, timeout), responder);
+                        self.responders.insert(self.protocol.send_request(peer, body, timeout), (peer, responder));
                     }
                     Instruction::SetActionHook(hook) => self.action_hook = Some(hook),
                     Instruction::Stop => return,
@@ -136,12 +138,17 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
                     if matches!(event, Event::PeerConnected(_) | Event::PeerDisconnected(_)) {
                         status.lock().peers = self.protocol.list_peers();
                     }
+                    if let Event::PeerDisconnected(peer) = event {
+                        status.lock().packet_round_trips.remove(&peer);
+                    }
                     if !(self.handle_event)(event) {
                         self.protocol.handle_dropped_event(receipt);
                     }
                 }
                 Action::Resolve(request_id, result) => {
-                    let responder = self.responders.remove(&request_id).expect("a request is resolved once");
+                    let (peer, responder) = self.responders.remove(&request_id).expect("a request is resolved once");
+                    let round_trip = self.transport.find_round_trip(peer).filter(|_| result.is_ok());
+                    status.lock().packet_round_trips.extend(round_trip.map(|round_trip| (peer, round_trip)));
                     // The caller may have dropped its future.
                     responder.send(result).ok();
                 }

@@ -185,6 +185,12 @@ impl Network {
         self.status.lock().peers.clone()
     }
 
+    /// Returns the smoothed round trip of packets at the last response from `peer`. It includes the path's queues, but no
+    /// retransmission, and no time that the peer took to answer.
+    pub fn get_packet_round_trip(&self, peer: PeerId) -> Option<Duration> {
+        self.status.lock().packet_round_trips.get(&peer).copied()
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         self.status.lock().statistics
     }

@@ -14,7 +14,11 @@ use nilvara_network::{Event, Network, RequestId};
 use nilvara_storage::{Lookup, Recovered, StorageError, StoreReader};
 use nilvara_types::{CommittedBatch, Genesis, OpeningBalances, PeerId};
 
-use crate::{runtime::start_network, stored_history::StoredHistory, sync_worker::PROGRESS_LOG_INTERVAL};
+use crate::{
+    runtime::start_network,
+    stored_history::StoredHistory,
+    sync_worker::{PROGRESS_LOG_INTERVAL, send_request},
+};
 
 /// Fewer opening balances load in about a second, which is less than the wait for peers.
 const MIN_FETCHED_ENTRY_COUNT: u32 = 1 << 18;
@@ -105,10 +109,9 @@ fn run_fetch(
         for effect in effects.drain(..) {
             match effect {
                 SyncEffect::Request { id, peer, body, timeout } => {
-                    let (response, sender) = (network.send_request(peer, body, timeout), sender.clone());
-                    runtime.spawn(async move {
-                        sender.send(Task::Input(SyncInput::Response { id, body: response.await.ok() })).ok();
-                    });
+                    let sender = sender.clone();
+                    let send_input = move |input| drop(sender.send(Task::Input(input)));
+                    runtime.spawn(send_request(network, id, peer, body, timeout, send_input));
                 }
                 SyncEffect::Penalize { peer, reason } => network.penalize_peer(peer, reason),
                 SyncEffect::RepairEpochProof(proof) => history.0.repair_epoch_proof(&proof)?,

@@ -9,7 +9,7 @@ use crossbeam_channel::Receiver;
 use nilvara_consensus::{Input, LaterBlocks};
 use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
 use nilvara_network::{Command, Network};
-use nilvara_types::{BackfillState, ConsensusMessage};
+use nilvara_types::{BackfillState, ConsensusMessage, PeerId};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -23,6 +23,25 @@ use crate::{
 };
 
 pub const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Starts a [`SyncEffect::Request`]. The future passes its result to `send_input`.
+pub fn send_request<F: Fn(SyncInput)>(
+    network: &Network,
+    id: u64,
+    peer: PeerId,
+    body: Vec<u8>,
+    timeout: Duration,
+    send_input: F,
+) -> impl Future<Output = ()> + use<F> {
+    let (response, network) = (network.send_request(peer, body, timeout), network.clone());
+    async move {
+        let body = response.await.ok();
+        if let Some(round_trip) = network.get_packet_round_trip(peer) {
+            send_input(SyncInput::PacketRoundTrip(peer, round_trip));
+        }
+        send_input(SyncInput::Response { id, body });
+    }
+}
 
 pub struct SyncWorker {
     pub context: Arc<Context>,
@@ -104,9 +123,9 @@ impl SyncWorker {
         let context = self.context.clone();
         match effect {
             SyncEffect::Request { id, peer, body, timeout } => {
-                let response = self.network.send_request(peer, body, timeout);
-                self.runtime
-                    .spawn(async move { context.send_to_sync(SyncInput::Response { id, body: response.await.ok() }) });
+                self.runtime.spawn(send_request(&self.network, id, peer, body, timeout, move |input| {
+                    context.send_to_sync(input)
+                }));
             }
             SyncEffect::Penalize { peer, reason } => self.network.penalize_peer(peer, reason),
             SyncEffect::SendVote { peer, vote } => {

@@ -34,6 +34,10 @@ const MIN_PIECE_BYTES: u64 = 8 << 10;
 /// A request is overdue after this time, plus [`OVERDUE_FACTOR`] times the typical duration of a response.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const OVERDUE_FACTOR: u32 = 3;
+/// These explain the delay of a response without a queue on the path.
+const MAX_RETRANSMISSION_COUNT: u32 = 3;
+const MAX_ANSWER_DURATION: Duration = Duration::from_millis(200);
+const MAX_SMOOTHING_ERROR: Duration = Duration::from_millis(40);
 /// Bounds the memory of one fetch.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// The minimum rate: an attempt has [`REQUEST_TIMEOUT`], and the time after which a request is overdue for each of these bytes.
@@ -68,6 +72,8 @@ pub struct Source {
     omits_signatures: bool,
     /// The shortest response since sync last left the link idle.
     round_trip: Option<Duration>,
+    /// The same for packets, and their latest round trip.
+    packet_round_trips: Option<(Duration, Duration)>,
     /// Of the last response of any kind.
     last_duration: Option<Duration>,
     /// The duration of the last piece, or the timeout after a failure.
@@ -83,6 +89,15 @@ pub struct Source {
 impl Source {
     fn count_open_bytes(&self) -> u64 {
         self.open_requests.values().map(|request| request.byte_count).sum()
+    }
+
+    /// Returns how much of a response's `delay` beyond the round trip is a queue. Only packets tell a queue from a retransmission.
+    fn estimate_queueing_delay(&self, delay: Duration) -> Duration {
+        let Some((shortest, latest)) = self.packet_round_trips else { return delay };
+        // Their round trip is smoothed, and so lags behind a growing queue.
+        let packet_delay = (latest - shortest) + (latest - shortest).min(MAX_SMOOTHING_ERROR);
+        // A longer delay is a queue within the peer's transport.
+        delay.min(packet_delay).max(delay.saturating_sub(MAX_RETRANSMISSION_COUNT * latest + MAX_ANSWER_DURATION))
     }
 
     fn has_space(&self) -> bool {
@@ -153,6 +168,7 @@ impl Downloader {
             is_refuted: false,
             omits_signatures: false,
             round_trip: None,
+            packet_round_trips: None,
             last_duration: None,
             expected_duration: REQUEST_TIMEOUT,
             window: RequestWindow::new(PEER_LIMITS),
@@ -166,6 +182,13 @@ impl Downloader {
     pub fn remove_source(&mut self, peer: PeerId) {
         self.sources.remove(&peer);
         self.fetches.values_mut().for_each(|fetch| fetch.attempts.retain(|attempt| attempt.peer != peer));
+    }
+
+    pub fn record_packet_round_trip(&mut self, peer: PeerId, round_trip: Duration) {
+        let is_link_idle = self.now > self.data_time + REQUEST_TIMEOUT;
+        let Some(source) = self.sources.get_mut(&peer) else { return };
+        let (shortest, previous) = source.packet_round_trips.unwrap_or((round_trip, round_trip));
+        source.packet_round_trips = Some((round_trip.min(if is_link_idle { previous } else { shortest }), round_trip));
     }
 
     pub fn handle_response(&mut self, request_id: u64, body: Option<Vec<u8>>) {
@@ -205,11 +228,13 @@ impl Downloader {
             let bound = if is_link_idle { previous_duration } else { source.round_trip };
             let round_trip = *source.round_trip.insert(duration.min(bound.unwrap_or(duration)));
             if !is_status(request.key) {
+                let delay = source.estimate_queueing_delay(duration - round_trip);
                 for window in [&mut source.window, &mut self.downlink_window] {
                     window.record_response(
                         now,
                         request.send_time,
                         round_trip,
+                        delay,
                         request.byte_count.min(piece.bytes.len() as u64),
                     );
                 }

@@ -103,6 +103,8 @@ pub enum SyncInput {
         id: u64,
         body: Option<Vec<u8>>,
     },
+    /// Precedes a response, if the driver's transport measures the round trip of packets.
+    PacketRoundTrip(PeerId, Duration),
     /// Answers each [`SyncEffect::StoreBatch`] and [`SyncEffect::InstallSnapshot`] once the driver has completed it.
     Applied,
     /// The certificate of an `Effect::CheckOldCertificate`.

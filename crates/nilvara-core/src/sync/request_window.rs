@@ -33,7 +33,7 @@ pub struct RequestWindow {
     byte_count: f64,
     /// `None` before the first response.
     round_start_time: Option<Duration>,
-    /// By how much each response of this round has exceeded the shortest round trip to its peer.
+    /// The queueing delay of each response of this round.
     delays: Vec<Duration>,
     /// In this round. A window that is not used does not grow.
     received_bytes: u64,
@@ -78,9 +78,16 @@ impl RequestWindow {
     }
 
     /// A round ends with the first response to a request that was sent in it. `round_trip` is the peer's, without a queue.
-    pub fn record_response(&mut self, now: Duration, send_time: Duration, round_trip: Duration, byte_count: u64) {
+    pub fn record_response(
+        &mut self,
+        now: Duration,
+        send_time: Duration,
+        round_trip: Duration,
+        delay: Duration,
+        byte_count: u64,
+    ) {
         self.received_bytes += byte_count;
-        self.delays.push(now - send_time - round_trip);
+        self.delays.push(delay);
         if self.round_start_time.is_some_and(|time| send_time < time) {
             return;
         }

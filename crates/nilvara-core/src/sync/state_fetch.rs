@@ -91,6 +91,7 @@ impl StateFetch {
         match input {
             SyncInput::PeerConnected(peer) => self.downloader.add_source(peer),
             SyncInput::PeerDisconnected(peer) => self.downloader.remove_source(peer),
+            SyncInput::PacketRoundTrip(peer, duration) => self.downloader.record_packet_round_trip(peer, duration),
             SyncInput::Response { id, body } => self.downloader.handle_response(id, body),
             _ => {}
         }

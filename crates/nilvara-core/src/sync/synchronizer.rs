@@ -169,6 +169,7 @@ impl Synchronizer {
         match input {
             SyncInput::PeerConnected(peer) => self.downloader.add_source(peer),
             SyncInput::PeerDisconnected(peer) => self.downloader.remove_source(peer),
+            SyncInput::PacketRoundTrip(peer, duration) => self.downloader.record_packet_round_trip(peer, duration),
             SyncInput::Response { id, body } => self.downloader.handle_response(id, body),
             SyncInput::Applied => self.unapplied_count -= 1,
             SyncInput::OldCertificate(_) if self.old_certificates.len() == MAX_OLD_CERTIFICATES => {}

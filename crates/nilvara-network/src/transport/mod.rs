@@ -286,6 +286,10 @@ impl Transport {
         });
     }
 
+    pub fn find_round_trip(&mut self, peer: PeerId) -> Option<Duration> {
+        find_link(&mut self.connections, peer).map(|connection| connection.quic.rtt())
+    }
+
     pub fn close_link(&mut self, now: Duration, peer: PeerId) {
         let Some(connection) = find_link(&mut self.connections, peer) else { return };
         // The link ends whether or not its last frames leave.

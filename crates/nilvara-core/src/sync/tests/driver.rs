@@ -29,6 +29,8 @@ pub struct Driver<'a> {
     /// Replaces `history` once the node is syncing, as when the engine stores its committed blocks.
     pub engine_history: Option<TestHistory>,
     pub bytes_per_second: f64,
+    /// If present, the driver reports the round trip of packets: this, plus the link's queue.
+    pub packet_round_trip: Option<Duration>,
     pub now: Duration,
     pub received_bytes: usize,
     /// The longest time for which the link has had bytes to deliver.
@@ -67,6 +69,7 @@ impl<'a> Driver<'a> {
             committed_height: 0,
             engine_history: None,
             bytes_per_second: f64::INFINITY,
+            packet_round_trip: None,
             now,
             received_bytes: 0,
             max_queueing_delay: Duration::ZERO,
@@ -135,6 +138,10 @@ impl<'a> Driver<'a> {
                 let transfer_duration = Duration::from_secs_f64(body.len() as f64 / self.bytes_per_second);
                 self.link_idle_time = self.link_idle_time.max(self.now) + transfer_duration;
                 self.max_queueing_delay = self.max_queueing_delay.max(self.link_idle_time - self.now);
+                if let Some(round_trip) = self.packet_round_trip {
+                    let input = SyncInput::PacketRoundTrip(peer, round_trip + (self.link_idle_time - self.now));
+                    self.synchronizer.handle_input(self.now, input);
+                }
                 let (arrival_time, deadline) = (self.link_idle_time + delay, self.now + timeout);
                 self.responses.insert((arrival_time.min(deadline), id), (arrival_time < deadline).then_some(body));
             }

@@ -125,3 +125,26 @@ fn a_joiner_installs_one_snapshot_although_its_peers_prune_the_next_blocks_durin
     assert_eq!((driver.history.get_snapshot_height(), driver.history.get_first_height()), (32, 33));
     assert_eq!(driver.history.epoch_proofs, later.epoch_proofs);
 }
+
+#[test]
+fn retransmissions_do_not_slow_a_replay_below_the_rate_of_the_link() {
+    let empty = create_empty_history(1_000);
+    let (source, cache, request_count) = (empty.clone().with_blocks(200, None), RunCache::default(), Cell::new(0));
+    let create_peer = |_| -> Peer {
+        Box::new(|request| {
+            // Nine of ten responses wait for one or two retransmissions.
+            let index = request_count.replace(request_count.get() + 1);
+            let delay = ROUND_TRIP * if index % 10 == 0 { 1 } else { 2 + index % 2 };
+            (delay, answer_with_cache(&source.genesis, &source, &cache, &encode(&request)).unwrap())
+        })
+    };
+    let mut driver = Driver::new(empty, (0..3).map(create_peer).collect(), |_| ());
+    (driver.bytes_per_second, driver.packet_round_trip) = (1e6, Some(ROUND_TRIP));
+    assert!(driver.run_until(1_000, |driver| driver.history.get_stored_height() > 60));
+    driver.max_queueing_delay = Duration::ZERO;
+    driver.reach_height(200, 1_000);
+    let link_share = driver.received_bytes as f64 / driver.bytes_per_second / driver.now.as_secs_f64();
+    assert!(link_share > 0.5, "the replay has used {link_share} of the link");
+    assert!(driver.max_queueing_delay < Duration::from_millis(300), "{:?}", driver.max_queueing_delay);
+    println!("{link_share} of the link, queue {:?}", driver.max_queueing_delay);
+}
