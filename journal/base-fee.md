@@ -55,16 +55,17 @@ The builds did not alternate.
 From 371 floors on, a leader gives a block only the target rate's use units, which its payers [share](fair-sharing.md#every-limit-of-a-block). So use is held as before, and the default maximum always covers the largest margin.
 This is local policy. A stop just below 1,024 floors was rejected on paper, since a sender without a history would still be refused from 512 on. The cost: a lasting flood pays 371 floors at most, and keeps the mempool congested.
 
-The row `rising-fee` on 4 nodes, for 100 to 120 s, one run each at load averages of 45 to 190:
+The row `rising-fee` on 4 nodes, for 100 to 120 s, at load averages of 45 to 370:
 
 | Build | Intervals of 10 s with an honest p99 over 9 s | Worst, s | Honest refusals |
 |---|---|---|---|
 | `1e56fed8` | 4 of 12 | 29.3 | 377,000 |
 | The stop, in two runs | 3 of 12; 2 of 10 | 26.2; 12.2 | 2,240,000; 472,000 |
 | Also more of the mempool for light, established senders | 2 of 10 | 14.2 | 177,000 |
-| Also the class limits again at the admission of a large batch (load average 370) | 0 of 10 | 8.4 | 86,000 |
+| Also the class limits again at the admission of a large batch, in two runs | 0 of 10; 1 of 10 | 8.4; 11.9 | 86,000; 96,000 |
 
 The fee was no longer the cause in the second row. Whenever the mempool fell below congestion, the flood's concurrent requests passed the precheck together and filled three quarters of it, above every client's limit.
+In the last run the one slow interval was that in which the stop began, and the next five had 2.9 to 3.6 s. Its cause was not traced.
 
 ## What went wrong
 

@@ -70,6 +70,8 @@ A ring can still join the component of a party that pays it and is paid by it. T
 
 ## Skipping debits that nothing could fund
 
-The first remedy of [the search](#the-search) is now built, because it costs one sum per position and ends the measured case: a credit of 1 makes a search examine none of 1,000 debits of 60.
+The first remedy of [the search](#the-search) is now built, because it costs one sum per position: a credit of 1 makes a search examine none of 1,000 debits of 60.
+Real nodes showed no gain. With seed 7342, a defaulter and the million's top-ups, the trades settled 8.9 s after the last pay-in, against 8.1 s at `1e56fed8`, at load averages of 85 to 175. A busier run took 12.6 s, with an ordinary p99 of up to 8.4 s.
+The settled value rose from 97.9 to 98.6% in the quieter run. The solver's CPU time was not measured.
 One unfunded transfer to the spammer still defeats it (`an_unfunded_credit_does_not_make_a_search_examine_all_debits`). Discounting such credits by their payers' funds fails, on paper, against two accounts that owe each other 3X and twice 2X.
 Such spam looks like brokers before their last pay-in, so a back-off or a second thread would delay those too.
