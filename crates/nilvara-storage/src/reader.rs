@@ -40,6 +40,8 @@ pub struct StoreReader {
     pub(crate) archive: Option<Arc<Archive>>,
     /// The extracts that have no pack.
     pub(crate) served_history: Option<Arc<Archive>>,
+    /// Those of an archive that the store has stopped using.
+    pub(crate) earlier_extracts: Option<Arc<Archive>>,
     pub(crate) options: StoreOptions,
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
@@ -267,12 +269,15 @@ impl StoreReader {
         drop(view);
         let logged = self.index.find_account_heights(account, logged_heights, max_count)?;
         let fetched = self.fetched_index.find_account_heights(account, heights, max_count)?;
-        let archived = self.find_archived_account_heights(false, account, archived_heights.clone(), max_count)?;
+        let archived =
+            self.find_archived_account_heights((&self.archive, false), account, archived_heights.clone(), max_count)?;
         // A damaged extract must not fail the search of blocks that have been held throughout the reads above.
         let last_unheld_height = first_contiguous_height.max(self.get_first_contiguous_height()) - 1;
         let unheld_heights = *archived_heights.start()..=last_height.min(last_unheld_height);
-        let extracted = self.find_archived_account_heights(true, account, unheld_heights, max_count)?;
-        Ok([logged, fetched, archived, extracted].into_iter().kmerge().dedup().take(max_count).collect())
+        let [extracted, earlier] = [&self.served_history, &self.earlier_extracts].map(|archive| {
+            self.find_archived_account_heights((archive, true), account, unheld_heights.clone(), max_count)
+        });
+        Ok([logged, fetched, archived, extracted?, earlier?].into_iter().kmerge().dedup().take(max_count).collect())
     }
 
     pub fn get_latest_snapshot(&self) -> Option<Arc<Snapshot>> {

@@ -139,6 +139,8 @@ impl Store {
             }
             None => Archive::open_unused(&directory.path, log.state.network_id, stored_height, &served_accounts)?,
         };
+        let open_extracts = || Archive::open_earlier_extracts(&directory.path, stored_height, &served_accounts);
+        let earlier_extracts = archive.is_none().then(open_extracts).transpose()?.flatten().map(Arc::new);
         let archive = archive.map(Arc::new);
         let extracted_accounts = if options.archive.is_some() { Arc::default() } else { served_accounts };
         let served_history = Archive::open_served_history(&directory.path, &extracted_accounts)?.map(Arc::new);
@@ -158,6 +160,7 @@ impl Store {
             fetched_index: open_index(ARCHIVE_DIRECTORY, min_height, true)?,
             archive,
             served_history,
+            earlier_extracts,
             options: options.clone(),
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),

@@ -115,15 +115,18 @@ impl StoreReader {
         local_result: Result<Lookup<T>>,
         read: impl Fn(ArchivedBlock) -> Result<T>,
     ) -> Result<Lookup<T>> {
-        match (self.continue_in_archive(height, local_result, &read), self.served_history.as_deref()) {
-            (Ok(Lookup::NotHeld), Some(archive))
-                if let Some(entry) = archive.catalog.find_pack(height)
-                    && accounts.iter().all(|account| archive.catalog.covers_account(&entry, account)) =>
-            {
-                read(ArchivedBlock { archive, entry: &entry, height }).map(Lookup::Found)
-            }
-            (result, _) => result,
+        let result = self.continue_in_archive(height, local_result, &read);
+        if !matches!(result, Ok(Lookup::NotHeld)) {
+            return result;
         }
+        for archive in [&self.served_history, &self.earlier_extracts].into_iter().flatten() {
+            if let Some(entry) = archive.find_covering_entry(height, accounts)
+                && archive.read_covered(&entry, true, |reader| reader.find_summary(height))?.is_some()
+            {
+                return read(ArchivedBlock { archive, entry: &entry, height }).map(Lookup::Found);
+            }
+        }
+        result
     }
 
     /// Returns the hash at `height` if a pack ends there, or starts above it. Reads nothing.
@@ -165,6 +168,7 @@ impl StoreReader {
         for (archive, scope, end_height) in [
             (&self.archive, SearchScope::Extracts, end_height),
             (&self.served_history, SearchScope::Extracts, self.get_first_contiguous_height()),
+            (&self.earlier_extracts, SearchScope::Extracts, self.get_first_contiguous_height()),
             (&self.archive, SearchScope::All, end_height),
         ] {
             let Some(archive) = archive.as_deref() else { continue };
@@ -190,15 +194,14 @@ impl StoreReader {
         Ok(None)
     }
 
-    /// Searches the extracts without packs if `is_extracted`, and otherwise the archive.
+    /// If `is_extracted`, searches only the extracts that have `account`.
     pub(crate) fn find_archived_account_heights(
         &self,
-        is_extracted: bool,
+        (archive, is_extracted): (&Option<Arc<Archive>>, bool),
         account: &PublicKey,
         heights: RangeInclusive<u64>,
         max_count: usize,
     ) -> Result<Vec<u64>> {
-        let archive = if is_extracted { &self.served_history } else { &self.archive };
         let (Some(archive), mut found) = (archive.as_deref(), Vec::new()) else { return Ok(Vec::new()) };
         let heights = *heights.start()..=(self.get_first_recent_height() - 1).min(*heights.end());
         let entries = archive.catalog.list_packs(*heights.start()..heights.end() + 1);

@@ -17,11 +17,11 @@ use nilvara_types::{Hash, PublicKey, encode};
 use rangemap::RangeSet;
 
 use super::{
-    Archive, ArchiveOptions,
+    Archive, ArchiveOptions, CATALOG_DIRECTORY, SERVED_DIRECTORY,
     archiver::{POLL_INTERVAL, RETRY_INTERVAL, create_bucket_error},
     bucket::{Bucket, BucketLocation},
     catalog::Catalog,
-    format::{FORMAT_DIRECTORY, PackEntry},
+    format::{FORMAT_DIRECTORY, IndexKey, PackEntry},
     inspection::check_objects,
     pack_reader::PackReader,
     pack_writer::{EncodedPack, PackWriter},
@@ -54,6 +54,33 @@ impl Archive {
             .map_err(StorageError::Archive)?;
         Ok(Some(Self::new(bucket.clone(), bucket, catalog)))
     }
+
+    /// Opens the extracts of an earlier run's archive, whose packs the store no longer reads. They have no votes, and only the
+    /// headers of the blocks with a served account's transactions.
+    pub fn open_earlier_extracts(
+        data_directory: &Path,
+        stored_height: u64,
+        served_accounts: &AccountSet,
+    ) -> Result<Option<Self>> {
+        if !data_directory.join(CATALOG_DIRECTORY).exists() {
+            return Ok(None);
+        }
+        let (location, timeout) = (data_directory.join(SERVED_DIRECTORY), ArchiveOptions::new(data_directory).timeout);
+        let bucket = Bucket::open(&BucketLocation::Directory(location), FORMAT_DIRECTORY, timeout)
+            .map_err(StorageError::Archive)?;
+        let catalog = Catalog::open(&data_directory.join(CATALOG_DIRECTORY), stored_height, served_accounts)?;
+        Ok(Some(Self::new(bucket.clone(), bucket, catalog)))
+    }
+
+    /// Returns the entry at `height`, if its extract has the history of all `accounts`.
+    pub(super) fn find_covering_entry<'a>(
+        &self,
+        height: u64,
+        accounts: impl IntoIterator<Item = &'a PublicKey>,
+    ) -> Option<Arc<PackEntry>> {
+        let entry = self.catalog.find_pack(height)?;
+        accounts.into_iter().all(|account| self.catalog.covers_account(&entry, account)).then_some(entry)
+    }
 }
 
 impl StoreReader {
@@ -66,15 +93,23 @@ impl StoreReader {
 
     /// Returns the heights at which an extract without a pack has the history of all `accounts`.
     pub(crate) fn list_extracted_heights(&self, accounts: &AccountSet) -> RangeSet<u64> {
-        self.served_history.as_ref().map(|history| history.catalog.list_covered_heights(accounts)).unwrap_or_default()
+        let archives = self.served_history.iter().chain(self.earlier_extracts.iter().filter(|_| !accounts.is_empty()));
+        archives.flat_map(|archive| archive.catalog.list_covered_heights(accounts)).collect()
     }
 
     /// If an extract without a pack has the first of `heights` for `miner`, returns the number of its rewarded votes in the part
     /// of `heights` that this extract has, and the last height of that part.
     pub fn count_extracted_votes(&self, miner: &PublicKey, heights: RangeInclusive<u64>) -> Result<Option<(u64, u64)>> {
-        let Some(history) = self.served_history.as_deref() else { return Ok(None) };
-        let entry = history.catalog.find_pack(*heights.start());
-        let Some(entry) = entry.filter(|entry| history.catalog.covers_account(entry, miner)) else { return Ok(None) };
+        let find_entry = |archive: &Option<Arc<Archive>>| {
+            archive.clone().and_then(|archive| Some((archive.find_covering_entry(*heights.start(), [miner])?, archive)))
+        };
+        let Some((entry, history)) = find_entry(&self.served_history) else {
+            let Some((entry, archive)) = find_entry(&self.earlier_extracts) else { return Ok(None) };
+            let has_votes = |reader: &PackReader| Ok(!reader.find_chunks(&IndexKey::Miner(*miner))?.is_empty());
+            return Ok(
+                (!archive.read_covered(&entry, true, has_votes)?).then_some((0, entry.last_height.min(*heights.end())))
+            );
+        };
         let count_votes = |reader: &PackReader| {
             let bytes = reader.find_attachment(VOTES_ATTACHMENT)?.unwrap_or_default();
             let votes: Vec<(u64, PublicKey)> = borsh::from_slice(&bytes)

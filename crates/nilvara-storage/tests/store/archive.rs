@@ -356,6 +356,22 @@ fn the_history_of_served_accounts_outlives_the_default_archive_of_an_earlier_run
 }
 
 #[test]
+fn the_extracts_of_an_archive_stay_readable_after_a_change_to_pruning_that_deletes_its_packs() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    serve_accounts(&mut fixture, &[RECIPIENT, 0]);
+    drop(archive_history(&fixture, HEIGHT));
+    fs::remove_dir_all(get_archive_path(&fixture)).unwrap();
+    (fixture.options.archive, fixture.options.retained_heights) = (None, Some(1));
+    let reader = fixture.open_store().unwrap().0.create_reader();
+    assert_eq!(list_account_ranges(&reader, RECIPIENT), [1..=u64::MAX]);
+    assert_eq!(list_account_ranges(&reader, 5), reader.list_held_ranges());
+    assert!(is_served_locally(&fixture, &reader, RECIPIENT, &list_recipient_heights(HEIGHT)));
+    // These extracts show only whether an account has votes.
+    let count_votes = |number| reader.count_extracted_votes(&create_account(number), 2..=2).unwrap();
+    assert_eq!([RECIPIENT, 0].map(count_votes), [Some((0, 2)), None]);
+}
+
+#[test]
 fn pruning_for_space_waits_for_the_archive_and_lets_it_take_recent_blocks() {
     let mut fixture = create_fixture(HEIGHT, None);
     (fixture.options.min_free_bytes, fixture.options.certificate_heights) = (u64::MAX, u64::MAX);
