@@ -277,3 +277,23 @@ async fn retained_draft_yields_to_a_transfer_that_has_left_the_window() {
     assert_eq!(node.finalize_transactions(&list_transactions(&draft)).rejections.0.len(), 1);
     assert_paid_once(&node, 1).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn row_that_is_paid_under_its_own_key_leaves_the_other_rows_of_its_reference() {
+    let (node, rows) = (start_node_in_2100(), "@,USD,1,INV-0,a\n@,USD,2,INV-0,b\n");
+    let draft = sign_draft(create_draft(&node, rows, false).await, &[0]).await;
+    pay_rows(&node, "@,USD,1,INV-0,a\n").await;
+    assert_eq!(submit_draft(&node, rows, &draft).await, [1, 1, 0], "known issue: a draft cannot take the lock again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn unrelated_row_of_the_previous_release_leaves_a_draft() {
+    let (node, rows, transfer) = (start_node_in_2100(), format_rows(0..1), create_row_transfer(1));
+    let draft = sign_draft(create_draft(&node, &rows, false).await, &[0]).await;
+    let secondary_id = Some(compute_ordinal_id(&transfer));
+    let payment = Payment { secondary_id, ..Payment::new(PaymentId([1; 16]), None, Action::Transfer(transfer)) };
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![payment])]);
+    assert_eq!(submit_draft(&node, &rows, &draft).await, [1, 0, 0], "known issue: all ids of the two kinds conflict");
+}

@@ -108,6 +108,22 @@ async fn an_invoice_that_a_row_has_paid_is_refused() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_payment_follows_a_concurrent_row_with_another_key() {
+    let (node, transfer) = (start_node(), Transfer { reference: "invoice 7".into(), ..create_transfer(1, 5) });
+    let name = nilvara_client::compute_lock_name(&transfer, nilvara_client::compute_row_id(&transfer));
+    let (id, lock) =
+        (PaymentId([1; 16]), nilvara_types::PaymentLock { name, mode: nilvara_types::LockMode::Exclusive });
+    let row =
+        Payment { secondary_id: Some(lock.to_secondary_id(id)), ..Payment::new(id, None, Action::Transfer(transfer)) };
+    let (gateway, body) = (TestGateway::start(&node).await, create_body(7));
+    gateway.wait_until_pending("order", &body).await;
+    node.finalize_transactions(&[node.sign_batch(0, 1, vec![row])]);
+    let response = describe_response(gateway.settle_payment(&node, "order", &body).await);
+    assert_eq!(response, "200 final", "known issue: a gateway has one attempt");
+}
+
+#[tokio::test]
 async fn a_payment_continues_after_its_request() {
     let node = start_node();
     let (gateway, other_gateway) = (TestGateway::start(&node).await, TestGateway::start(&node).await);
