@@ -232,6 +232,45 @@ async fn runs_with_changing_keys_pay_no_more_equal_rows_than_one_file_has_withou
     }
 }
 
+/// A run is killed after its first batch, or after that has settled and it has signed the next.
+#[tokio::test]
+async fn runs_with_changing_keys_pay_no_more_equal_rows_than_one_file_has_with_locks() {
+    for seed in 0..12 {
+        let (node, mut random, mut signed) = (start_node(), ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        let mut keys = ["a", "b", "c", "d"];
+        for _ in 0..12 {
+            keys.shuffle(&mut random);
+            let rows = String::from_iter(keys[..3].iter().map(|key| format!("@,USD,1,rent,{key}\n")));
+            let settles_first_batch = random.random_bool(0.5);
+            if let Ok(mut run) = prepare_run(&node, &rows).await {
+                let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+                node.set_submit_hook(move |transaction| sender.send(transaction.clone()).is_ok().then_some(Ok(())));
+                let record_batches = async {
+                    let mut transaction = receiver.recv().await.unwrap();
+                    if settles_first_batch {
+                        let first = transaction.clone();
+                        node.finalize_transactions(std::slice::from_ref(&first));
+                        while transaction == first {
+                            transaction = node.finalize_until(receiver.recv()).await.unwrap();
+                        }
+                    }
+                    let batch = transaction.as_batch().unwrap();
+                    let payments = batch.payments.iter().cloned();
+                    signed.extend(payments.map(|payment| node.sign_batch(0, batch.checked_height, vec![payment])));
+                };
+                tokio::select! {
+                    _ = run.settle_rows(|_| {}) => {}
+                    () = record_batches => {}
+                }
+            }
+            signed.shuffle(&mut random);
+            node.finalize_transactions(&signed[..1]);
+        }
+        node.finalize_transactions(&signed);
+        assert_eq!(get_dollar_balance(&node, RECIPIENT).await, 300, "seed {seed}");
+    }
+}
+
 #[tokio::test]
 async fn run_that_was_suspended_beyond_the_window_checks_its_references_again() {
     let node = start_node();

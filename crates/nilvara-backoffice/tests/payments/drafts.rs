@@ -297,3 +297,18 @@ async fn unrelated_row_of_the_previous_release_leaves_a_draft() {
     node.finalize_transactions(&[node.sign_batch(0, 1, vec![payment])]);
     assert_eq!(submit_draft(&node, &rows, &draft).await, [1, 0, 0], "known issue: all ids of the two kinds conflict");
 }
+
+#[tokio::test]
+async fn signer_refuses_a_draft_whose_second_row_of_a_reference_lacks_the_lock() {
+    let node = start_node_with_policy().await;
+    let draft = edit_first_batch(&create_draft(&node, "@,USD,0.50,INV-1,order-1\n", false).await, |batch| {
+        let mut payment = Payment { id: PaymentId([1; 16]), ..batch.payments[0].clone() };
+        let Action::Transfer(transfer) = &mut payment.action else { panic!("the row is a transfer") };
+        transfer.amount = 900;
+        payment.secondary_id = Some(compute_ordinal_id(transfer));
+        batch.payments.push(payment);
+    });
+    let error =
+        node.finalize_until(draft.check_references(&create_client(&[&node]), &create_options())).await.unwrap_err();
+    assert!(error.to_string().contains("row 2: it lacks the secondary id"), "{error}");
+}

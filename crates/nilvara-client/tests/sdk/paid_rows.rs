@@ -123,6 +123,20 @@ async fn keyed_transfer_refuses_a_row_that_only_its_second_node_has() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn keyed_transfer_refuses_a_row_without_a_lock_that_only_its_second_node_has() {
+    let ([cut_off, healthy], transfer) = ([(); 2].map(|()| crate::start_node()), create_invoice_transfer("INV-1"));
+    let row = Payment::new(compute_row_id(&transfer), None, Action::Transfer(transfer.clone()));
+    healthy.finalize_transactions(&[healthy.sign_batch(0, 1, vec![row])]);
+    let client = crate::create_client(&[&cut_off, &healthy])
+        .with_extra_hedge_delay(WAIT.timeout)
+        .with_failover_timeout(SHORT_WAIT.timeout);
+    let wallet = nilvara_client::Wallet::new(client, derive_account_key(0));
+    let result = healthy.finalize_until(wallet.send_transfer_once(transfer, "a", WAIT)).await;
+    assert!(result.is_err(), "known issue: a node that was just cut off hides the row");
+}
+
+#[tokio::test]
 async fn second_attempt_checks_the_row_again() {
     let (node, transfer) = (crate::start_node(), create_invoice_transfer("INV-1"));
     let (wallet, mut submissions) = (create_wallet(&[&node]), crate::record_submissions(&node, false));
