@@ -149,7 +149,7 @@ The same check read every changed line of an existing test, fixture or checker. 
 ## `two_of_four_signers_replace_their_keys_at_once`
 
 It failed in one of five full runs. It read the new table from node 0, and required node 1 to show no pending handover at that instant. By reading, node 1 can store the boundary
-later, or count the previous key's last votes in the next epoch. Neither cause was reproduced. The test now allows node 1 until the second boundary from there, which is looser.
+later, or count the previous key's last votes in the next epoch. Neither cause was reproduced. The test then allowed node 1 until the second boundary from there, which was looser. The [cause was a third one](bugs/consensus-late-votes-outlast-handover.md).
 
 ## Three tests of the ledger's selection
 
@@ -158,3 +158,25 @@ later, or count the previous key's last votes in the next epoch. Neither cause w
 | `an_instruction_settles_only_from_its_earliest_time_to_its_deadline` | That a funded transfer expires in a window of one block | That it settles there, and that one whose window has no block expires |
 | `a_set_has_a_limit_on_its_payers_and_the_next_set_has_the_rest` | Two halves of 17,000 | 32,768 and 1,232 |
 | `growth_beyond_the_block_limit_waits_and_does_not_delay_other_payments` | The other sender's transaction after four that create state | The same five, with that one second |
+
+## Tests changed since `3123b573`
+
+An independent, model-run check read every changed line of an existing test, scenario or checker.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `keyed_transfer_refuses_a_row_that_only_its_second_node_has` | Lost its expected failure, and its row gained a lock | Narrower: **the original row still pays twice**. That case is an expected failure again |
+| `runs_with_changing_keys_…` | Only block version 4 | Narrower. A second test has its seeds and assertion with locks, and fails if every lock is shared |
+| A draft with two rows of one reference | Is allowed. The edited draft, whose second row has no lock, was deleted | The first is the new rule. The second is restored, and still refused |
+| `two_of_four_signers_replace_their_keys_at_once` | Both nodes must have handed over at the table's boundary. It replaces the keys only in an epoch's first 6 heights | A stricter assertion, but a narrower workload. Only a unit test covers the late votes of a replaced key |
+| `past_pay_period_is_ignored` | Part of a larger test, with 1960 instead of 2020 | As strict: the cell is now compared with the ledger's time, which is 1970 there |
+| `a_delayed_duplicate_does_not_pay_after_a_rejection`, the three tests of selection above, a probe's displaced link | New expectations | They follow new rules. The old cases remain |
+| The former expected failures of `max_risk`, a survivor without its promise, and a replay of committed blocks | The driver supplies a new input, a flag, or the engine's blocks | As strict together with the tests of the flag and of the engine. `max_risk` has 5 s instead of 30 |
+| A served account's history under pruning | Runs on a follower, and compares seven routes | Stricter |
+| `pieces_grow_again_…` | Replaced with the code that it tested | As strict: the same round trips, measured on a whole replay |
+| Six tests of sync | Disturb runs of blocks instead of single blocks, which a replay no longer requests | The same assertions |
+| A slow peer's endless item; `pruning_for_space_waits_…` | Under 60 s instead of 120; no free space instead of half | Stricter |
+| `waiting_queries_of_a_large_account_…` | They wait for a block instead of a permit | As strict: 96 wait, and the others are refused |
+| The simulator | Block version 5 instead of 4. Its attacker sends no halt notices. One expected failure tries 100 seeds | As strict: the limits are the same, and the attacker had no notices before. No schedule has a false notice |
+| The history checker, and the models of the ledger and of recovery | Locks; a survivor with and without its promise | The earlier cases remain. The ledger's model never mixes locks with other secondary ids |
+| The other removed marks | The same inputs, or further ones | As strict or stricter |
