@@ -5,6 +5,8 @@ import os
 import select
 import signal
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -19,17 +21,37 @@ RELEASE_BINARY = os.environ.get("NILVARA_PREVIOUS_RELEASE_BINARY", "")
 EPOCH_LENGTH = 20
 
 
+def run_loads(directory: Path, is_finished: threading.Event) -> list[Path]:
+    """Repeats the release's load for as long as the upgrade takes, and returns the histories."""
+    history_files: list[Path] = []
+    while not is_finished.is_set():
+        history_files.append(directory / f"history-{len(history_files)}.jsonl")
+        options = [
+            "--rate=200",
+            "--duration=30s",
+            f"--seed={len(history_files)}",
+            "--history",
+            history_files[-1],
+            "--json",
+        ]
+        output = subprocess.check_output([RELEASE_BINARY, "load", "--devnet", directory, *options])
+        report = json.loads(output.splitlines()[-1])
+        assert report["pending_count"] == 0 and report["final_count"] > 0, report
+    return history_files
+
+
 @pytest.mark.skipif(not RELEASE_BINARY, reason="NILVARA_PREVIOUS_RELEASE_BINARY is not set")
 def test_clients_of_the_release_pay_once_through_the_upgrade(tmp_path: Path) -> None:
-    directory, history_file, recipient = tmp_path / "devnet", tmp_path / "history.jsonl", create_address()
+    directory, recipient = tmp_path / "devnet", create_address()
     with ExitStack() as stack:
         options = [f"--parameter=epoch_length={EPOCH_LENGTH}", "--parameter=snapshot_interval=10"]
         start_process(stack, [RELEASE_BINARY, "devnet", "--nodes=4", "--data-directory", directory, *options])
         wait_until((directory / "devnet.json").exists)
         nodes = json.loads((directory / "devnet.json").read_text())["nodes"]
         wait_until(lambda: all(is_ready(node["api_url"]) for node in nodes))
-        options = ["--rate=200", "--duration=70s", "--history", history_file, "--json"]
-        load = start_process(stack, [RELEASE_BINARY, "load", "--devnet", directory, *options], stdout=subprocess.PIPE)
+        executor, is_finished = stack.enter_context(ThreadPoolExecutor(1)), threading.Event()
+        stack.callback(is_finished.set)
+        loads = executor.submit(run_loads, directory, is_finished)
         key_file = min((directory / "account-keys").iterdir())
 
         def run_client(binary: str, node: Any, *arguments: object) -> Any:
@@ -64,6 +86,6 @@ def test_clients_of_the_release_pay_once_through_the_upgrade(tmp_path: Path) -> 
         pay_invoices(RELEASE_BINARY, nodes[0], 6)
         pay_invoices(BINARY, nodes[1], 7)
 
-        report = json.loads(load.communicate()[0].splitlines()[-1])
-        assert report["pending_count"] == 0 and report["final_count"] > 0, report
-        subprocess.check_call([BINARY, "check-history", history_file, "--intact-disks"])
+        is_finished.set()
+        for history_file in loads.result():
+            subprocess.check_call([BINARY, "check-history", history_file, "--intact-disks"])
