@@ -56,6 +56,7 @@ A first series showed no difference. It always paused the same node, which was s
 
 In the fault suite's `old-disks-third` on 32 nodes and one machine, finality stalls for 100 s, and `load` then fell 24 s behind its schedule, against 0.9 s before. From the code, nodes that are late again and again
 passed their whole backlog to each other, under the tracker's lock. A transaction now leaves each late node at most once. That was a wrong guess: a later run still lagged 26.6 s, and the cause is unknown.
+One run of `old-disks-most` at `3123b573`, on 32 nodes at 4,000/s and normal priority, passed at a load average of 83, and its progress lines showed no lag in a stall of 91 s.
 
 ## An overflow in Python
 

@@ -27,6 +27,15 @@ was not examined, and the fixes were not timed apart. The nodes' CPU time did no
 
 Preparing a draft uses only about 13 s of CPU time in both builds. What it waits for was not examined.
 
+The fixes at the limits, with the same commands, 60 s of load and three runs each:
+
+| Build | p99 of the worst minute, s | Cores per node | `pay`, s | Its repetition, s |
+|---|---|---|---|---|
+| `3123b573` | 3.23, 3.18, 3.29 | 0.51 to 0.61 | 10.8 to 11.1 | 2.3 to 2.5 |
+| `de2dfa8e` | 3.28, 3.13, 3.19 | 0.52 to 0.53 | 10.7 to 11.1 | 2.4 to 2.7 |
+
+No difference exceeds the range of the runs. `load` sends no [lock](invoice-locks.md), so the latency lacks that cost. `pay` ran once per devnet here, so its time is not comparable with the table above.
+
 ## The reproductions
 
 An independent, model-run test ran the 117 reproductions of the bugs of `1e56fed8` once, on `baf9ea82`.
