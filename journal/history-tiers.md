@@ -49,7 +49,7 @@ but would need its own rules for gaps, repairs and added accounts.
 | A second catalog of extracts in `extracts/` | Chosen. It shares the writer, the reader and the search |
 
 A statement needs more than the account's transactions: dates need every header, and balances the account's votes. So these extracts have both. The catalog keeps the generations in which each account was served, so removing an account for one start hides nothing older.
-Blocks are extracted only just before their deletion, so a new account gets the whole retention. With `min_free_bytes` the oldest segment is extracted in advance, because a full disk has no space for that.
+Blocks are extracted only just before their deletion, so a new account gets the whole retention. With `min_free_bytes` the oldest eight segments are extracted in advance, because a full disk has no space for that.
 
 Two wrong guesses, both found by `random-storage`. A damaged extract seemed beyond repair, but a peer may have its blocks, so pruning now waits a minute for them. And a damaged extract failed the searches of a node that had fetched all blocks again.
 

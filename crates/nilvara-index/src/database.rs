@@ -64,6 +64,21 @@ impl IndexOptions {
         }
     }
 
+    /// Deletes an index without copies if its node starts to prune and lacks the space for them. Does so only while `store` has every block.
+    pub fn free_pointer_tables(&self, store: &StoreReader) -> Result<()> {
+        let is_short = read_available_bytes(&self.directory).is_ok_and(|byte_count| byte_count < self.min_free_bytes);
+        if !(self.stores_bodies && is_short)
+            || store.get_first_intact_height() > 1
+            || Manifest::has_copy(&self.directory)?
+        {
+            return Ok(());
+        }
+        if Manifest::read(&self.directory, true)?.is_some_and(|manifest| !manifest.coverage.has_bodies()) {
+            discard_files(&self.directory, false)?;
+        }
+        Ok(())
+    }
+
     /// Returns whether the tables may have the only copy of a transaction, from this run or from an earlier one.
     pub(crate) fn has_bodies(&self) -> io::Result<bool> {
         Ok(self.stores_bodies || Manifest::has_copy(&self.directory)?)
@@ -334,8 +349,16 @@ impl IndexDatabase {
         state.discard_count += 1;
     }
 
+    /// On a full disk, small flushes let pruning return the space for the next ones.
+    pub(crate) fn compute_flush_bytes(&self) -> u64 {
+        let available_bytes = self.options.stores_bodies.then(|| read_available_bytes(&self.options.directory).ok());
+        available_bytes
+            .flatten()
+            .map_or(FLUSH_BYTES, |byte_count| (byte_count / 8).clamp(SMALL_TABLE_BYTES, FLUSH_BYTES))
+    }
+
     pub fn is_flush_due(&self) -> bool {
-        self.count_memory_bytes() >= FLUSH_BYTES || {
+        self.count_memory_bytes() >= self.compute_flush_bytes() || {
             let state = self.state.lock();
             state.tables.iter().filter(|table| !table.is_listed()).count() >= FLUSH_TABLE_COUNT
                 || state.coverage.height >= state.stored_coverage.height + FLUSH_TABLE_COUNT as u64
@@ -356,9 +379,8 @@ impl IndexDatabase {
             (state.coverage.clone(), state.tables.clone())
         };
         let (inputs, mut files): (Vec<_>, Vec<_>) = tables.iter().cloned().partition(|table| table.is_in_memory());
-        if !self.options.stores_bodies {
-            self.check_free_space(inputs.iter().map(|table| table.byte_count).sum())?;
-        }
+        let reserved_bytes = if self.options.stores_bodies { 0 } else { self.options.min_free_bytes };
+        self.require_free_bytes(reserved_bytes.saturating_add(inputs.iter().map(|table| table.byte_count).sum()))?;
         let merge = Merge::new(inputs);
         let output = (!merge.tables.is_empty()).then(|| self.write_table(&merge)).transpose()?;
         files.extend(output.clone());
@@ -479,7 +501,10 @@ impl IndexDatabase {
     }
 
     pub(crate) fn check_free_space(&self, byte_count: u64) -> io::Result<()> {
-        let required_bytes = self.options.min_free_bytes.saturating_add(byte_count);
+        self.require_free_bytes(self.options.min_free_bytes.saturating_add(byte_count))
+    }
+
+    fn require_free_bytes(&self, required_bytes: u64) -> io::Result<()> {
         match read_available_bytes(&self.options.directory) {
             Ok(available_bytes) if available_bytes < required_bytes => {
                 let message = format!("{available_bytes} bytes are free, expected at least {required_bytes}");

@@ -179,7 +179,7 @@ impl Indexer<'_> {
                 continue;
             };
             // The new blocks get the remaining memory.
-            if self.database.count_memory_bytes() > MAX_MEMORY_BYTES / 2 {
+            if self.database.count_memory_bytes() > 3 * self.database.compute_flush_bytes() {
                 thread::park_timeout(FLUSH_POLL_INTERVAL);
                 continue;
             }

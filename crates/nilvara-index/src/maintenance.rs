@@ -37,7 +37,9 @@ impl SharedState {
                 if database.is_flush_due() && Instant::now() >= flush_time {
                     let error = database.flush_tables(self.get_old_heights()).err();
                     if !is_flush_failing.swap(error.is_some(), Ordering::SeqCst) {
-                        error.iter().for_each(|error| tracing::warn!(%error, "cannot store the payment index"));
+                        let effect =
+                            if self.options.stores_bodies { ", so pruning waits; free some space" } else { "" };
+                        error.iter().for_each(|error| tracing::warn!(%error, "cannot store the payment index{effect}"));
                     }
                     flush_time = error.map_or(flush_time, |_| Instant::now() + RETRY_INTERVAL);
                 }

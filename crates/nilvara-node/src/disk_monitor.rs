@@ -3,8 +3,13 @@
 
 use std::{collections::VecDeque, path::PathBuf, time::Duration};
 
-use nilvara_storage::read_available_bytes;
+use nilvara_index::{IndexDatabase, IndexOptions};
+use nilvara_storage::{Store, read_available_bytes};
 
+const START_FREE_BYTES: u64 = 32 << 20;
+const START_PRUNING_COUNT: usize = 12;
+/// The threads that release blocks poll at this interval.
+const START_PRUNING_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_INTERVAL: Duration = Duration::from_mins(5);
 const MAX_SAMPLE_COUNT: usize = 13;
 const WARNING_HOURS: f64 = 24.0;
@@ -28,6 +33,21 @@ impl SpaceSamples {
         let elapsed_hours = (self.0.len() - 1) as f64 * SAMPLE_INTERVAL.div_duration_f64(Duration::from_hours(1));
         Some(elapsed_hours * available_bytes as f64 / consumed_bytes as f64)
     }
+}
+
+/// The start of a node needs space, which one with `min_free_bytes` frees only by pruning.
+pub fn free_start_space(store: &mut Store, index_options: &IndexOptions, min_free_bytes: u64) -> anyhow::Result<()> {
+    let reader = store.create_reader();
+    let index = index_options.free_pointer_tables(&reader).and_then(|()| IndexDatabase::open(index_options.clone()));
+    reader.set_pruning_limit(Some(index.map_or(0, |index| index.find_pruning_limit(&reader, &Default::default()))));
+    for _ in 0..START_PRUNING_COUNT {
+        store.prune_history()?;
+        if read_available_bytes(&reader.get_log_directory())? >= min_free_bytes.min(START_FREE_BYTES) {
+            break;
+        }
+        std::thread::sleep(START_PRUNING_INTERVAL);
+    }
+    Ok(())
 }
 
 pub async fn monitor_disk_space(data_directory: PathBuf, min_free_bytes: u64) {

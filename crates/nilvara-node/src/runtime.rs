@@ -7,7 +7,7 @@ use crossbeam_channel::bounded;
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
-use nilvara_index::{IndexDatabase, IndexOptions, PaymentIndex};
+use nilvara_index::{IndexOptions, PaymentIndex};
 use nilvara_migration::{ServedItems, UpgradeWorker, apply_retirement, has_retired_log, open_store};
 use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
 use nilvara_storage::{Recovered, get_address_path};
@@ -26,7 +26,7 @@ use crate::{
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
     control::start_control_server,
-    disk_monitor::monitor_disk_space,
+    disk_monitor::{free_start_space, monitor_disk_space},
     dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
     index_peers::IndexPeers,
@@ -178,10 +178,7 @@ fn open_and_run_node(
     let min_free_bytes = store_options.min_free_bytes;
     let index_options = IndexOptions::new(&pinned_config.data_directory, &store_options);
     if min_free_bytes > 0 {
-        // The remaining start needs space, which such a node frees only by pruning.
-        let (reader, index) = (store.create_reader(), IndexDatabase::open(index_options.clone()));
-        reader.set_pruning_limit(Some(index.map_or(0, |index| index.find_pruning_limit(&reader, &Default::default()))));
-        store.prune_history()?;
+        free_start_space(&mut store, &index_options, min_free_bytes)?;
     }
     let has_retired_log = has_retired_log(&store, &recovered);
     let state_store = StateStore::open(&pinned_config, lower_thread_priority)?;

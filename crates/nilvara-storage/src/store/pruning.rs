@@ -13,7 +13,7 @@ use crate::{
 /// While the disk is short of space, segments and packs end at this fraction of `segment_bytes`, so that pruning can go on sooner.
 pub const SHORT_SEGMENT_DIVISOR: u64 = 32;
 
-/// While the disk is short of space, the extracts run this far ahead, so that they do not slow the pruning down.
+/// With `min_free_bytes`, the extracts run this far ahead, because a full disk has no space for them.
 const EXTRACTED_SEGMENT_COUNT: usize = 8;
 
 impl Store {
@@ -50,7 +50,7 @@ impl Store {
         let logged_end = view.segments.get(1).map(|segment| segment.first_height);
         let (has_heights, retained_end) = (!view.active_entries.is_empty(), view.find_pruning_end(retained_height));
         let next_ends = view.segments.iter().map(|segment| segment.first_height).take(EXTRACTED_SEGMENT_COUNT + 1);
-        let next_end = next_ends.max().filter(|_| needs_space).unwrap_or(0);
+        let next_end = next_ends.max().unwrap_or(0);
         drop(view);
         let oldest_end = fetched_end.into_iter().chain(logged_end).min().unwrap_or(0);
         let archive = self.reader.archive.as_ref().filter(|_| options.archive.is_some());
@@ -61,7 +61,6 @@ impl Store {
             archive.is_space_short.store(needs_space, Ordering::SeqCst);
             copied_height = copied_height.min(archive.released_height.load(Ordering::SeqCst));
         } else if let Some(extracts) = self.reader.find_written_extracts() {
-            // The oldest segment is extracted in advance, because a full disk has no space for that.
             let end_height = retained_end.max(if options.min_free_bytes == 0 { 0 } else { oldest_end.max(next_end) });
             extracts
                 .max_height
