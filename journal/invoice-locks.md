@@ -47,3 +47,13 @@ A false rejection is the smaller harm. A height per recipient would make it rare
 
 A transfer with a reference has 16 more bytes and one more entry in the window. If that entry counted toward a block's 98,304 ids, the profile `k51` would carry only 3,277 such transfers per second, so it does not.
 The bound on the window's memory therefore doubles, to 1.9 GB (computed). A block records each lock once, because repeated keys would make the window's look-ups linear.
+
+Release builds on four real nodes and a shared 32-core VM, at load averages of 74 to 173. The builds alternate, and differ in more than the locks. The gateway and the Rust SDK were not timed.
+
+| Figure | `3123b573` | `1fd06137` |
+|---|---|---|
+| Python's `send_transfers` of 50,000 invoices (s) | 7.6, 6.1, 7.4 | 8.8, 7.6, 7.9 |
+| Its CPU time (s) | 7.3, 6.5, 6.4 | 7.7, 7.1, 6.6 |
+| `pay` of 200,000 rows after that (s) | 8.9, 9.4, 10.3 | 10.0, 10.2, 11.4 |
+| The same on a new network (s) | 9.7, 9.9, 9.4 | 9.3, 9.8, 9.6 |
+| The ledger threads of all four nodes in that run (s) | 1.63, 1.51, 1.53 | 1.95, 1.89, 2.01 |
