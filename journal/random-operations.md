@@ -84,3 +84,36 @@ They found no new bug. One run of `random-operations` on 8 real processes at 1,0
 - At first a disk replacement had no slow link. Over ten runs missed the early readiness, probably because the backfill of a short history ended during `syncing`.
 - At first a wrong setting spared one node, from which the old directories caught up, so they finalized no second history.
 - The first switch for the missing segment also disabled the backfill of gaps, and was "detected" for that reason. The narrower one is not.
+
+## Storage schedules
+
+`random-operations` never changed a storage setting, failed a read or restored a file, and its archive had no latency. `random-storage` leaves one node undisturbed, and draws eight steps for the others.
+
+| Step | Draws |
+|---|---|
+| Settings | A default, remote or no archive; `retained_heights` or `min_free_bytes`; served accounts; sizes |
+| Failed reads | For 12 s, one in 32 to 1,024 reads and opens fails with EIO, EMFILE, ENOMEM, EACCES or ESTALE |
+| Damage | As above, or files are deleted for one run and then put back |
+| Restore | Up to three subdirectories of a backup; or all of it, with a tenth to all of the files truncated, as by a power loss |
+| Empty disk | |
+
+A read of the remote archive takes 20 to 80 ms, and the packs of some node have ten times the 256 KiB of its cache. At the end three accounts, one of which the load also sends from, repeat every key and pay a new one through every node.
+Their events and past balances must equal the undisturbed node's. Only a pruning node may refuse them, and not for an account that it has always served, unless it has lost files. Those nodes then stop pruning, and are checked again.
+
+All runs used `nilvara-replay` with power losses and a development build, on a shared machine. A run took 100 to 390 s, of which about 90 s are CPU time for a short one.
+
+| Build | Runs | Failed | Cause |
+|---|---|---|---|
+| First | 5 | 5 | 3: [no start after a truncated restore](bugs/leads2-state-fetch-needs-lost-epochs.md). 2: the client's timeout |
+| Second | 16 | 3 | The client's timeout |
+| Third | 34 | 2 | A rollback below the pruning bound; a damaged extract that nothing repaired. The latter seed then showed that such an extract failed searches of held blocks |
+| With those fixes | 85 | 1 | The archive stayed under ten times the cache, so the scenario now waits for that |
+
+The last 85 runs simulated 4.9 hours, with 852 power losses, 290 failed syncs and 4,657 failed reads. CI runs one seed beside those of `random`.
+
+The timeouts were the test's fault. Its first cache was smaller than one decoded chunk, its latency twice the present one, and it gave a past balance 10 s and then 300 s, where `statement` allows 900 s.
+
+`random-storage-upgrade` starts from a release's devnet, on real processes, and so without failed reads or latency. One run passed from each of `c5a38ba`, `9d47542` and `1e56fed8`. From `9b2e6f3` the accounts' checks passed, but the history check refuses that release's risk figures.
+Its first runs showed that a node which stops pruning answers `syncing` for old outcomes during its backfill, so the check now treats it like a new disk.
+
+**Missed.** No run fills a disk, since `min_free_bytes` only exceeds the free space. So an independent, model-run test found [three](bugs/tiers-served-accounts-deadlock-full-disk.md) [deadlocks](bugs/tiers-returned-archive-never-frees-disk.md) [there](bugs/tiers-min-free-bytes-on-full-disk-never-prunes.md).

@@ -23,6 +23,8 @@ use crate::{
 
 /// Of encoded blocks. A pack is built in memory.
 pub const MAX_PACK_BYTES: u64 = 64 << 20;
+/// Pruning for space waits this multiple of the archive's timeout for the repair of a block, by default a minute.
+const REPAIR_TIMEOUT_FACTOR: u32 = 12;
 /// Heights beside a gap may still get neighbours. They form a short pack once they have not changed for this time.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -46,6 +48,10 @@ pub struct PackingState {
     suspect_height: u64,
     /// The epochs below this height have no unused extract.
     cleanup_height: u64,
+    /// Since when damaged blocks have kept pruning for space waiting.
+    damage_time: Option<Instant>,
+    /// The damaged blocks that no longer do so.
+    pub abandoned_heights: RangeSet<u64>,
 }
 
 /// Verified blocks, which are read once each, in order.
@@ -89,7 +95,14 @@ impl Archiver {
         let (now, epoch_length) = (Instant::now(), self.reader.epoch_length);
         let top_end = self.archive.max_height.load(Ordering::SeqCst) + 1;
         let packed = self.reader.history.view.read().packed_heights.clone();
-        let unpacked = &self.reader.list_local_ranges() & &RangeSet::from_iter(packed.gaps(&(1..top_end)));
+        let mut unpacked = &self.reader.list_local_ranges() & &RangeSet::from_iter(packed.gaps(&(1..top_end)));
+        // A peer may replace an abandoned block after all.
+        let view = self.reader.history.view.read();
+        let abandoned_heights = self.packing.abandoned_heights.iter().cloned().flatten();
+        let abandoned_heights = abandoned_heights.filter(|height| view.find_fetched_segment(*height).is_none());
+        self.packing.abandoned_heights = abandoned_heights.map(|height| height..height + 1).collect();
+        drop(view);
+        self.packing.abandoned_heights.iter().for_each(|heights| unpacked.remove(heights.clone()));
         let mut previous_candidates = std::mem::take(&mut self.packing.candidates);
         let mut due_heights = None;
         let split_by_epoch = |heights: &Range<u64>| {
@@ -132,10 +145,30 @@ impl Archiver {
         let Some(heights) = due_heights else { return Ok(false) };
         let result = self.check_identity().and_then(|()| self.build_pack(heights.clone(), &mut self.reader.clone()));
         let result = result.and_then(|pack| self.store_pack(pack, None));
-        if !result.as_ref().is_err_and(StorageError::is_damage) {
+        if !result.as_ref().is_err_and(StorageError::is_damage) || self.abandon_damaged_blocks(heights.clone()) {
             self.packing.candidates.remove(&heights.start);
         }
         result.map(|()| true)
+    }
+
+    /// Lets the blocks around the damaged ones in `heights` be packed, once the disk has been short of space for too long.
+    /// Returns whether there is one.
+    fn abandon_damaged_blocks(&mut self, heights: Range<u64>) -> bool {
+        let is_space_short = self.archive.is_space_short.load(Ordering::SeqCst);
+        let damage_time = self.packing.damage_time.unwrap_or_else(Instant::now);
+        self.packing.damage_time = is_space_short.then_some(damage_time);
+        if !is_space_short || damage_time.elapsed() < REPAIR_TIMEOUT_FACTOR * self.bucket.timeout {
+            return false;
+        }
+        let read_block =
+            |height| self.reader.read_executed_block(height).and_then(|_| self.reader.read_finality_proof(height));
+        let damaged_heights =
+            Vec::from_iter(heights.filter(|height| read_block(*height).is_err_and(|error| error.is_damage())));
+        for &height in &damaged_heights {
+            tracing::warn!(height, "no peer has replaced this damaged block, so pruning for space deletes it");
+            self.packing.abandoned_heights.insert(height..height + 1);
+        }
+        self.packing.damage_time.take_if(|_| !damaged_heights.is_empty()).is_some()
     }
 
     /// Returns whether the candidate fills a pack, which then ends at its `measured_end`.

@@ -44,6 +44,7 @@ impl Archiver {
         let height = first_kept.first_height.max(options.get_retained_height(view.get_stored_height()));
         logged.remove(0..view.get_first_height());
         // The log's segments go without these.
+        self.packing.abandoned_heights.iter().for_each(|heights| logged.remove(heights.clone()));
         view.fetched_segments.values().for_each(|segment| logged.remove(segment.first_height..segment.number + 1));
         let unarchived_height =
             logged.iter().find_map(|heights| intact.gaps(heights).next()).map_or(u64::MAX, |gap| gap.start);

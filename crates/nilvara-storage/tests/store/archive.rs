@@ -385,6 +385,34 @@ fn pruning_for_space_waits_for_the_archive_and_lets_it_take_recent_blocks() {
     assert_complete(&fixture, &store.create_reader(), HEIGHT);
 }
 
+#[test]
+fn pruning_for_space_archives_the_blocks_around_one_that_no_peer_repairs() {
+    let mut fixture = create_fixture(HEIGHT, None);
+    fixture.options.certificate_heights = u64::MAX;
+    finalize_heights(&fixture, &mut fixture.open_store().unwrap().0, 1..=40);
+    let path = &fixture.list_files("log", "log")[0];
+    let mut content = fs::read(path).unwrap();
+    content[10_000] ^= 1;
+    fs::write(path, content).unwrap();
+    fixture.options.min_free_bytes = u64::MAX;
+    configure_archive(&mut fixture, |options| options.timeout = Duration::from_secs(1));
+    let (mut store, _) = fixture.open_store().unwrap();
+    prune_until(&mut store, |reader| reader.get_first_recent_height() > 30);
+    assert_eq!(store.create_reader().list_held_ranges(), [2..=u64::MAX]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_pruning_store_fetches_the_history_of_served_accounts_that_a_snapshot_has_skipped() {
+    let fixture = create_pruning_fixture(&[RECIPIENT]);
+    let (mut store, _) = fixture.open_store().unwrap();
+    finalize_heights(&fixture, &mut store, 1..=20);
+    fixture.install_snapshot(&mut store, 60, 3).unwrap();
+    finalize_heights(&fixture, &mut store, 61..=HEIGHT);
+    prune_for_a_second(&mut store);
+    assert!(store.create_reader().take_missing_heights().is_some(), "known issue: the gap is below retained_heights");
+}
+
 fn has_lost_history(reader: &StoreReader) -> bool {
     reader.has_lost_history(reader.get_first_intact_height())
 }
