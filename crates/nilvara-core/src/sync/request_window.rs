@@ -23,10 +23,15 @@ pub struct WindowLimits {
     min_bytes: f64,
     initial_bytes: f64,
     piece_count: f64,
+    /// Per round of a slow start.
+    max_growth: f64,
 }
 
-pub const DOWNLINK_LIMITS: WindowLimits = WindowLimits { min_bytes: 32e3, initial_bytes: 128e3, piece_count: 12.0 };
-pub const PEER_LIMITS: WindowLimits = WindowLimits { min_bytes: 16e3, initial_bytes: 64e3, piece_count: 6.0 };
+pub const DOWNLINK_LIMITS: WindowLimits =
+    WindowLimits { min_bytes: 32e3, initial_bytes: 128e3, piece_count: 12.0, max_growth: 1.7 };
+/// Several nodes may start on one peer together, and each sees their common queue a round late.
+pub const PEER_LIMITS: WindowLimits =
+    WindowLimits { min_bytes: 16e3, initial_bytes: 64e3, piece_count: 6.0, max_growth: 1.3 };
 
 pub struct RequestWindow {
     limits: WindowLimits,
@@ -108,7 +113,7 @@ impl RequestWindow {
                 (path_round_trip + HIGH_DELAY).div_duration_f64(path_round_trip + queueing_delay).clamp(0.5, 0.85)
             }
             _ if queueing_delay > LOW_DELAY || 3.0 * (self.received_bytes as f64) < self.byte_count => 1.0,
-            _ if self.slow_round_count == 0 => 1.7,
+            _ if self.slow_round_count == 0 => self.limits.max_growth,
             _ => 1.15,
         };
         self.byte_count = (self.byte_count * factor).clamp(self.limits.min_bytes, MAX_WINDOW_BYTES);
