@@ -108,8 +108,9 @@ All runs used `nilvara-replay` with power losses and a development build, on a s
 | Second | 16 | 3 | The client's timeout |
 | Third | 34 | 2 | A rollback below the pruning bound; a damaged extract that nothing repaired. The latter seed then showed that such an extract failed searches of held blocks |
 | With those fixes | 85 | 1 | The archive stayed under ten times the cache, so the scenario now waits for that |
+| With the fixes for full disks | 8 | 0 | |
 
-The last 85 runs simulated 4.9 hours, with 852 power losses, 290 failed syncs and 4,657 failed reads. CI runs one seed beside those of `random`.
+Those 85 runs simulated 4.9 hours, with 852 power losses, 290 failed syncs and 4,657 failed reads. CI runs one seed beside those of `random`.
 
 The timeouts were the test's fault. Its first cache was smaller than one decoded chunk, its latency twice the present one, and it gave a past balance 10 s and then 300 s, where `statement` allows 900 s.
 

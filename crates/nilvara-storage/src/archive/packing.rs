@@ -36,6 +36,8 @@ struct Candidate {
     measured_end: u64,
     byte_count: u64,
     retry_time: Instant,
+    /// Since when its damaged blocks have kept pruning for space waiting.
+    damage_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -48,9 +50,7 @@ pub struct PackingState {
     suspect_height: u64,
     /// The epochs below this height have no unused extract.
     cleanup_height: u64,
-    /// Since when damaged blocks have kept pruning for space waiting.
-    damage_time: Option<Instant>,
-    /// The damaged blocks that no longer do so.
+    /// The damaged blocks for whose repair pruning for space no longer waits.
     pub abandoned_heights: RangeSet<u64>,
 }
 
@@ -122,6 +122,7 @@ impl Archiver {
                     measured_end: heights.start,
                     byte_count: 0,
                     retry_time: now,
+                    damage_time: None,
                 });
             if std::mem::replace(&mut candidate.end_height, heights.end) != heights.end {
                 candidate.change_time = now;
@@ -155,8 +156,9 @@ impl Archiver {
     /// Returns whether there is one.
     fn abandon_damaged_blocks(&mut self, heights: Range<u64>) -> bool {
         let is_space_short = self.archive.is_space_short.load(Ordering::SeqCst);
-        let damage_time = self.packing.damage_time.unwrap_or_else(Instant::now);
-        self.packing.damage_time = is_space_short.then_some(damage_time);
+        let Some(candidate) = self.packing.candidates.get_mut(&heights.start) else { return false };
+        let damage_time = candidate.damage_time.unwrap_or_else(Instant::now);
+        candidate.damage_time = is_space_short.then_some(damage_time);
         if !is_space_short || damage_time.elapsed() < REPAIR_TIMEOUT_FACTOR * self.bucket.timeout {
             return false;
         }
@@ -168,7 +170,7 @@ impl Archiver {
             tracing::warn!(height, "no peer has replaced this damaged block, so pruning for space deletes it");
             self.packing.abandoned_heights.insert(height..height + 1);
         }
-        self.packing.damage_time.take_if(|_| !damaged_heights.is_empty()).is_some()
+        !damaged_heights.is_empty()
     }
 
     /// Returns whether the candidate fills a pack, which then ends at its `measured_end`.
