@@ -169,11 +169,11 @@ An independent, model-run check read every changed line of an existing test, sce
 | `runs_with_changing_keys_…` | Only block version 4 | Narrower. A second test has its seeds and assertion with locks, and fails if every lock is shared |
 | A draft with two rows of one reference | Is allowed. The edited draft, whose second row has no lock, was deleted | The first is the new rule. The second is restored, and still refused |
 | `two_of_four_signers_replace_their_keys_at_once` | Both nodes must have handed over at the table's boundary. It replaces the keys only in an epoch's first 6 heights | A stricter assertion, but a narrower workload. Only a unit test covers the late votes of a replaced key |
-| `past_pay_period_is_ignored` | Part of a larger test, with 1960 instead of 2020 | As strict: the cell is now compared with the ledger's time, which is 1970 there |
+| The expected failure of `Pay period` | Part of `cell_that_is_no_future_value_date_is_ignored`, with 1960 instead of 2020 | As strict: the cell is now compared with the ledger's time, which is 1970 there |
 | `a_delayed_duplicate_does_not_pay_after_a_rejection`, the three tests of selection above, a probe's displaced link | New expectations | They follow new rules. The old cases remain |
 | The former expected failures of `max_risk`, a survivor without its promise, and a replay of committed blocks | The driver supplies a new input, a flag, or the engine's blocks | As strict together with the tests of the flag and of the engine. `max_risk` has 5 s instead of 30 |
 | A served account's history under pruning | Runs on a follower, and compares seven routes | Stricter |
-| `pieces_grow_again_…` | Replaced with the code that it tested | As strict: the same round trips, measured on a whole replay |
+| The expected failure of sync's piece size | Replaced by `a_replay_regains_its_rate_after_the_round_trip_has_risen`, since that code is gone | As strict: the same round trips, measured on a whole replay |
 | Six tests of sync | Disturb runs of blocks instead of single blocks, which a replay no longer requests | The same assertions |
 | A slow peer's endless item; `pruning_for_space_waits_…` | Under 60 s instead of 120; no free space instead of half | Stricter |
 | `waiting_queries_of_a_large_account_…` | They wait for a block instead of a permit | As strict: 96 wait, and the others are refused |

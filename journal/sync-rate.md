@@ -41,7 +41,7 @@ The first version took a response's delay for a queue, and [collapsed under loss
 
 ## Results
 
-Real processes of a development build, on one 32-core machine with a load average of 40 to 370. "Before" is from the finds' runs of `1e56fed8`. Each figure is one run.
+Real processes of a development build, on one 32-core machine with a load average of 40 to 370. "Before" is from the independent tests' runs of `1e56fed8`. Each figure is one run.
 
 | Case | Required | Before | After |
 |---|---|---|---|
