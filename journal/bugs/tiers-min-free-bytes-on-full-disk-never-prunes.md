@@ -10,4 +10,4 @@ Found by an independent, model-run test of the storage tiers. Caused by [the fix
 
 **Remains.** A batch takes more space in the index than in the log. In the test's run, pruning freed two of five old segments, and then waited for space again. Only the deletion of the payments' last copy would go further, so the operator must free some.
 
-**Test.** `test_node_prunes_for_space_when_it_starts_on_a_full_disk`.
+**Test.** `test_node_prunes_for_space_when_it_starts_on_a_full_disk`. Its third case shows what remains, and is expected to fail.

@@ -33,8 +33,19 @@ def test_replaced_node_is_not_ready_until_the_history_fits(tmp_path: Path) -> No
 
 
 @requires_root
-@pytest.mark.parametrize("has_served_account", [False, True])
-def test_node_prunes_for_space_when_it_starts_on_a_full_disk(tmp_path: Path, has_served_account: bool) -> None:
+@pytest.mark.parametrize(
+    ("has_served_account", "expects_all_pruned"),
+    [
+        (False, False),
+        (True, False),
+        pytest.param(
+            False, True, marks=pytest.mark.xfail(raises=AssertionError, reason="known issue: no space for the index")
+        ),
+    ],
+)
+def test_node_prunes_for_space_when_it_starts_on_a_full_disk(
+    tmp_path: Path, has_served_account: bool, expects_all_pruned: bool
+) -> None:
     """Without the served account, the node has had the default settings until then."""
     with ExitStack() as stack:
         mount_file_system(stack, "tmpfs", "size=256m", tmp_path / "node-0")
@@ -62,3 +73,6 @@ def test_node_prunes_for_space_when_it_starts_on_a_full_disk(tmp_path: Path, has
             node.settings["storage.served_accounts_file"] = "served.txt"
         node.start()
         wait_until(lambda: is_ready(node.url) and fetch_json(node.url, "status").get("first_stored_height", 0) > 1)
+        if expects_all_pruned:
+            # The log has less than min_free_bytes, so every segment but the newest must go.
+            wait_until(lambda: len(list((node.directory / "data/log").glob("*.log"))) <= 2, 30)
