@@ -67,7 +67,7 @@ A halt on fresh work is not transferable, so a node without a link to the rival 
 | Count heartbeats that neither sign nor report | Restored and stopped nodes send the same |
 | **A halted signer adds the conflict's height to its heartbeats** | Chosen. It is an echoed nonce with a reserved hold time, which earlier releases relay and ignore |
 
-Notices of a third include an honest one, and that weight stops finality anyway. The node withholds its outcomes until it finalizes again, and stores nothing, because it has no evidence.
+Notices of a third include an honest one, and that weight stops finality anyway. The node withholds its outcomes until it finalizes again, [also after a restart](bugs/notices-restart-forgets-halt-notices.md). It does not halt, because it has no evidence.
 At first it did so at once. The built-in attacker with 38% halts on its own twin blocks, and so made the answers of finalizing nodes flicker. Notices now count only in a stall, and that attacker hides its own.
 
 ## Why one side may go on

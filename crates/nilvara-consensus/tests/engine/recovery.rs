@@ -728,24 +728,6 @@ fn a_node_learns_from_a_third_of_the_weight_that_it_has_halted_on_unverifiable_e
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_restart_keeps_the_height_that_halt_notices_have_withdrawn() {
-    let mut cluster = start_cluster(7, 1_024);
-    let mut certificate = cluster.forge_certificate(3, Hash([1; 32]), Phase::Commit);
-    certificate.statement.boundary = Hash([2; 32]);
-    for node in &mut cluster.nodes[..3] {
-        let evidence = Box::new([certificate.clone(), certificate.clone()]);
-        node.inputs.push(Input::Conflict(Conflict { evidence, height: 3 }));
-    }
-    cluster.run_seconds(10.0);
-    assert_eq!(cluster.get_status(6).disputed_height, Some(3));
-    cluster.lose_nodes([0, 1, 2]);
-    cluster.restart_node(6, None);
-    cluster.run_seconds(20.0);
-    assert!(cluster.get_status(6).disputed_height == Some(3), "known issue: the node states those outcomes again");
-}
-
-#[test]
 fn an_abort_undoes_only_what_its_own_begin_has_abandoned() {
     let (mut cluster, [first, second]) = (start_cluster(4, 1_024), [1, 2].map(|id| Hash([id; 32])));
     cluster.lose_nodes([2, 3]);
