@@ -412,3 +412,46 @@ The scenario passed when the machine was idle enough, which does not clear the b
 | From 2 s after it | Over 150 s |
 
 My first guess, that a long round trip alone causes it, was wrong, as the second row shows.
+
+## 32 nodes at 4,000/s and normal priority
+
+A release build of `2c09a661` without LTO, one run each with seed 0 and unchanged limits. Three scenarios ran at once on one 32-core VM, beside other tests. The table omits the upgrades, `random-operations` and the random schedules of the storage.
+
+| Scenario | Longest recovery, s | Longest stall, s | p99, s | Load average |
+|---|---|---|---|---|
+| `account-operations` | 7.2 | 9.5 | 17.2 | 111 |
+| `bandwidth` | 5.1 | 3.8 | 68.4 | 95 |
+| `block-version` | 6.2 | 3.9 | 3.3 | 102 |
+| `catch-up` | 24.0 | 3.7 | 6.6 | 290 |
+| `clock-ahead` | 6.4 | 3.8 | 3.4 | 203 |
+| `clock-step` | 11.6 | 3.7 | 4.7 | 277 |
+| `delay` | 6.9 | 38.2 | 41.1 | 234 |
+| `empty-disk` | 17.2 | 3.4 | 6.2 | 281 |
+| `empty-disks-third` | 10.3 | 11.4 | 16.8 | 224 |
+| `full-disk` | 15.3 | 3.8 | 4.6 | 263 |
+| `isolated-pair` | 9.3 | 3.7 | 3.1 | 262 |
+| `kill` | 6.1 | 3.8 | 3.7 | 132 |
+| `kill-all` | 6.2 | 6.7 | 11.7 | 165 |
+| `loss` | 2.6 | 3.8 | 3.2 | 146 |
+| `old-disk` | 7.7 | 3.8 | 4.1 | 205 |
+| `old-disks-most` **failed** | 7.3 | 93.9 | 107.7 | 144 |
+| `old-disks-third` | 14.1 | 107.4 | 135.8 | 164 |
+| `parameter-change` | 5.8 | 3.8 | 3.4 | 128 |
+| `partition-flapping` | 17.5 | 17.9 | 30.5 | 217 |
+| `partition-half` | 9.4 | 38.3 | 41.3 | 132 |
+| `partition-minority` | 12.3 | 3.8 | 24.3 | 151 |
+| `partition-one-node` | 5.9 | 3.8 | 3.8 | 161 |
+| `partition-one-way` | 13.1 | 40.6 | 42.6 | 154 |
+| `pause` | 10.5 | 36.6 | 42.7 | 107 |
+| `pruning` | 7.2 | 3.7 | 4.8 | 264 |
+| `random` | 6.7 | 6.6 | 10.2 | 48 |
+| `recovery` | 8.3 | 12.6 | 15.8 | 124 |
+| `recovery-interrupted` | 7.7 | 20.4 | 37.6 | 120 |
+| `recovery-old-disks` | 6.1 | 14.7 | 18.8 | 104 |
+| `recovery-refused` | 5.3 | 12.1 | 17.7 | 127 |
+| `strong-miner` | 12.2 | 5.5 | 10.8 | 104 |
+| `vote-rate` | 6.7 | 3.8 | 3.3 | 103 |
+
+`old-disks-most` had no violation, but 1,599 of 580,206 transfers were pending 30 s after the last submission. Blocks still carried about 8,000 transfers a second then.
+Of those 1,599, 1,553 had one sender, and 1,573 went last to one node, which took the sampled ones only 6 s before the end. So the backlog of a stall of 94 s drained too slowly, and nothing was stuck.
+Whether a machine with enough cores suffices is not shown. The p99 of `bandwidth`, against 7.8 s at 1,000/s, was not examined.

@@ -32,9 +32,18 @@ The fixes at the limits, with the same commands, 60 s of load and three runs eac
 | Build | p99 of the worst minute, s | Cores per node | `pay`, s | Its repetition, s |
 |---|---|---|---|---|
 | `3123b573` | 3.23, 3.18, 3.29 | 0.51 to 0.61 | 10.8 to 11.1 | 2.3 to 2.5 |
-| `de2dfa8e` | 3.28, 3.13, 3.19 | 0.52 to 0.53 | 10.7 to 11.1 | 2.4 to 2.7 |
+| `1b097ba4` | 3.28, 3.13, 3.19 | 0.52 to 0.53 | 10.7 to 11.1 | 2.4 to 2.7 |
 
 No difference exceeds the range of the runs. `load` sends no [lock](invoice-locks.md), so the latency lacks that cost. `pay` ran once per devnet here, so its time is not comparable with the table above.
+
+Through the clients, on four nodes, with the locks and three runs each. The gateway (`scripts/measure_gateway.py http2 --seconds 15`) and the Rust SDK paid 10,000/s each, and Python sent 50,000 keyed transfers with references in one call:
+
+| Build | The gateway's p99, s | The Rust SDK's p99, s | Python, s |
+|---|---|---|---|
+| `3123b573` | 2.47 to 2.49 | 2.44 to 2.47 | 6.9 to 7.6 |
+| `1f9718f1` | 2.47 to 2.49 | 2.44 to 2.47 | 6.8 to 7.3 |
+
+So the slowdown of Python [on a busy machine](invoice-locks.md#cost) did not repeat on a quiet one.
 
 ## The reproductions
 
@@ -51,7 +60,10 @@ An independent, model-run test ran the 117 reproductions of the bugs of `1e56fed
 
 Another ran its own checker of clients' requests in eight runs with kills, pauses and partitions, on `295ed5cd` and `e5073f05`. No payment was lost or doubled.
 The checker was adapted to the new rules for totals, cancellations and policy changes, and still detected 12 of 12 corrupted records.
-In one run, a node that had been paused for 18 s gave outdated answers without a `withheld_reason` for 2.4 s. That did not repeat in 36 pauses.
+In one run, a node that had been paused for 18 s gave outdated answers without a `withheld_reason` for 2.4 s. That did not repeat in 36 pauses, and [its cause](bugs/records-paused-node-omits-withheld-reason.md) is fixed.
+
+On `bae493cb`, another independent, model-run test repeated those 117 reproductions. 105 passed, and 10 passed in a copy that was adapted to a deliberate refusal. One was inconclusive, and the one of camt.053's rewards failed.
+Of 73 reproductions of later finds, 68 passed, 3 passed in an adapted copy, one was inconclusive, and [one that only the manual answers](bugs/operations-checkpoint-hash-leaves-joiner-syncing.md) failed.
 
 ## The upgrade
 

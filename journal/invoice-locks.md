@@ -50,7 +50,7 @@ The bound on the window's memory therefore doubles, to 1.9 GB (computed). A bloc
 
 Release builds on four real nodes and a shared 32-core VM, at load averages of 74 to 173. The builds alternate, and differ in more than the locks. The gateway and the Rust SDK were not timed.
 
-| Figure | `3123b573` | `1fd06137` |
+| Figure | `3123b573` | `70a8a510` |
 |---|---|---|
 | Python's `send_transfers` of 50,000 invoices (s) | 7.6, 6.1, 7.4 | 8.8, 7.6, 7.9 |
 | Its CPU time (s) | 7.3, 6.5, 6.4 | 7.7, 7.1, 6.6 |
