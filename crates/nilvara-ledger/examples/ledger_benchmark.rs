@@ -22,6 +22,7 @@ use nilvara_state::{DiskBackend, DiskOptions};
 use nilvara_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -49,7 +50,18 @@ struct Arguments {
     /// Sends batches of payments with ids instead of plain transactions. The window is full after 256 blocks.
     #[arg(long, conflicts_with = "fill_lanes")]
     payment_ids: bool,
-    /// Eight accounts send half of the transactions, and this many send the rest. Default: all accounts.
+    /// Gives each payment the shared lock of its invoice, as the SDKs do.
+    #[arg(long, requires = "payment_ids")]
+    invoice_locks: bool,
+    #[arg(long, default_value_t = BLOCK_VERSION)]
+    block_version: u8,
+    /// Builds and binds each block, instead of checking it.
+    #[arg(long, conflicts_with = "rivals")]
+    leader: bool,
+    /// The share of the transactions that eight accounts send.
+    #[arg(long, default_value_t = 0.5)]
+    busy_share: f64,
+    /// The accounts that send the other transactions. Default: all.
     #[arg(long)]
     senders: Option<usize>,
     /// The lanes of each sender.
@@ -64,6 +76,8 @@ struct Arguments {
     /// Rival blocks per height, each with the transactions of the winning block.
     #[arg(long, default_value_t = 0)]
     rivals: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
 }
 
 fn derive_key(index: usize) -> PublicKey {
@@ -89,7 +103,10 @@ fn create_transaction(
     if arguments.payment_ids {
         let payments = transfers.map(|(id, transfer)| Payment {
             id,
-            secondary_id: None,
+            secondary_id: arguments.invoice_locks.then(|| {
+                let name = *id.0.first_chunk().unwrap();
+                PaymentLock { name, mode: LockMode::Shared }.to_secondary_id(id)
+            }),
             acceptance_deadline_ms: None,
             deadline_ms: Some(u64::MAX),
             action: Action::Transfer(transfer),
@@ -134,8 +151,17 @@ fn evict_files(path: &Path) {
     }
 }
 
-/// Queries about 20,000 accounts a second until `is_stopped`, and returns the latencies in nanoseconds.
-fn measure_queries(reader: &LedgerReader, account_count: usize, is_stopped: &AtomicBool) -> Histogram<u64> {
+fn read_clock(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap()
+}
+
+/// Returns the CPU time of all threads but the caller's.
+fn read_other_threads_time() -> Duration {
+    read_clock(ClockId::ProcessCPUTime).saturating_sub(read_clock(ClockId::ThreadCPUTime))
+}
+
+/// Queries about 20,000 accounts a second until `is_stopped`. Returns the latencies in nanoseconds, and its CPU time.
+fn measure_queries(reader: &LedgerReader, account_count: usize, is_stopped: &AtomicBool) -> (Histogram<u64>, Duration) {
     let mut latencies = Histogram::new(3).unwrap();
     while !is_stopped.load(Ordering::Relaxed) {
         for _ in 0..22 {
@@ -145,22 +171,31 @@ fn measure_queries(reader: &LedgerReader, account_count: usize, is_stopped: &Ato
         }
         thread::sleep(Duration::from_millis(1));
     }
-    latencies
+    (latencies, read_clock(ClockId::ThreadCPUTime))
 }
 
 #[derive(Default)]
-struct Timings(BTreeMap<&'static str, Vec<Duration>>);
+struct Timings {
+    stages: BTreeMap<&'static str, Vec<Duration>>,
+    /// Of the calling thread, in all stages.
+    cpu_time: Duration,
+}
 
 impl Timings {
     fn measure_stage<T>(&mut self, stage: &'static str, action: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
+        let (start, start_cpu_time) = (Instant::now(), read_clock(ClockId::ThreadCPUTime));
         let result = action();
-        self.0.entry(stage).or_default().push(start.elapsed());
+        self.record_duration(stage, start.elapsed());
+        self.cpu_time += read_clock(ClockId::ThreadCPUTime) - start_cpu_time;
         result
     }
 
-    fn print_stages(self, transfers_per_block: usize) {
-        for (stage, mut durations) in self.0 {
+    fn record_duration(&mut self, stage: &'static str, duration: Duration) {
+        self.stages.entry(stage).or_default().push(duration);
+    }
+
+    fn print_stages(&mut self, transfers_per_block: usize) {
+        for (stage, mut durations) in std::mem::take(&mut self.stages) {
             durations.sort_unstable();
             let median = durations[durations.len() / 2];
             match durations[..] {
@@ -207,11 +242,11 @@ fn main() {
         .unwrap();
     println!("resident at genesis: {} MB", read_resident_megabytes());
 
-    let (mut sequences, mut rng) = (vec![0; lane_count], ChaCha8Rng::seed_from_u64(1));
+    let (mut sequences, mut rng) = (vec![0; lane_count], ChaCha8Rng::seed_from_u64(arguments.seed));
     let (mut tip, mut tentative_blocks) = (genesis.build_block(), VecDeque::new());
     let create_child = |parent: &Block, payload| {
         let header = BlockHeader {
-            version: BLOCK_VERSION,
+            version: arguments.block_version,
             height: parent.height() + 1,
             parent: parent.hash(),
             payload,
@@ -219,26 +254,31 @@ fn main() {
         };
         Block::new(header, BlockBody::default(), parent.signature()).unwrap()
     };
+    let create_context = |parent: &Block| BlockContext {
+        version: arguments.block_version,
+        ..BlockContext::new(parent.hash(), parent.height() + 1, 0)
+    };
     for first_index in (0..lane_count).step_by(FILL_BLOCK_LENGTH).take(fill_block_count as usize) {
         let arguments = Arguments { transfers_per_transaction: 1, ..arguments };
         let lane_indexes = (first_index..lane_count).take(FILL_BLOCK_LENGTH);
         let transactions: Vec<_> =
             lane_indexes.map(|index| create_transaction(&arguments, &mut sequences, index, 0, &mut rng)).collect();
-        let built = ledger.build_payload(
-            BlockContext::new(tip.hash(), tip.height() + 1, 0),
-            &[],
-            Selection::Given(&transactions),
-        );
+        let built = ledger.build_payload(create_context(&tip), &[], Selection::Given(&transactions));
         tip = create_child(&tip, built.unwrap().commitment());
         ledger.apply_final(&tip, Arc::new(transactions)).unwrap();
     }
     let (reader, is_stopped) = (ledger.reader(), AtomicBool::new(false));
-    let latencies = thread::scope(|scope| {
+    let (start_own_time, start_other_time) = (timings.cpu_time, read_other_threads_time());
+    let (latencies, query_time) = thread::scope(|scope| {
         let queries = scope.spawn(|| measure_queries(&reader, arguments.accounts, &is_stopped));
         for height in 1..=arguments.blocks {
             let now = Duration::from_secs(height);
             let draw_transaction = |_| {
-                let sender_count = if rng.random() { 8 } else { arguments.senders.unwrap_or(arguments.accounts) };
+                let sender_count = if rng.random_bool(arguments.busy_share) {
+                    8
+                } else {
+                    arguments.senders.unwrap_or(arguments.accounts)
+                };
                 let lane_index = rng.random_range(0..sender_count * usize::from(arguments.lanes));
                 create_transaction(&arguments, &mut sequences, lane_index, ledger.final_height(), &mut rng)
             };
@@ -250,21 +290,40 @@ fn main() {
             let results =
                 timings.measure_stage("admit", || ledger.admit_transactions(&transactions, Origin::Peer, now));
             assert!(results.iter().all(|result| *result == Ok(Admission::Admitted)));
-            let selection = Selection::Mempool { arrived_by: now, max_bytes: u64::MAX };
-            let built = timings.measure_stage("build (leader only)", || {
-                ledger.build_payload(BlockContext::new(tip.hash(), tip.height() + 1, 0), &[], selection)
-            });
-            tip = create_child(&tip, built.unwrap().commitment());
-            let create_rival = |timestamp_ms| {
-                Block::new(BlockHeader { timestamp_ms, ..*tip.header() }, BlockBody::default(), tip.signature())
-                    .unwrap()
-            };
-            let payload = Arc::new(transactions);
-            timings.measure_stage("check", || {
-                for block in (1..=arguments.rivals).map(create_rival).chain([tip.clone()]) {
-                    ledger.check_payload(&block, payload.clone(), now).unwrap();
-                }
-            });
+            if arguments.leader {
+                let selection = Selection::Mempool { arrived_by: now, max_bytes: u64::MAX };
+                let (start, mut report) = (Instant::now(), None);
+                timings.measure_stage("build", || {
+                    let report_payload = |built| report = Some((built, start.elapsed()));
+                    ledger.build_and_report_payload(create_context(&tip), &[], selection, report_payload).unwrap()
+                });
+                let (built, duration) = report.unwrap();
+                timings.record_duration("build, until the proposal", duration);
+                assert_eq!(built.transactions().len(), transactions.len());
+                tip = create_child(&tip, built.commitment());
+                timings.measure_stage("bind", || ledger.bind_payload(built, &tip, now).unwrap());
+            } else {
+                let commitment = PayloadCommitment {
+                    transaction_count: transactions.len() as u32,
+                    transactions_root: compute_transactions_root(&transactions),
+                    rejections_hash: Rejections::default().compute_hash(),
+                    state_root: None,
+                    base_fee: genesis.operation_fee,
+                };
+                tip = create_child(&tip, commitment);
+                let create_rival = |timestamp_ms| {
+                    Block::new(BlockHeader { timestamp_ms, ..*tip.header() }, BlockBody::default(), tip.signature())
+                        .unwrap()
+                };
+                let (payload, start, mut duration) = (Arc::new(transactions), Instant::now(), Duration::ZERO);
+                timings.measure_stage("check", || {
+                    for block in (1..=arguments.rivals).map(create_rival).chain([tip.clone()]) {
+                        let report_validity = |_: &_| duration = start.elapsed();
+                        ledger.check_and_report_payload(&block, payload.clone(), now, report_validity).unwrap();
+                    }
+                });
+                timings.record_duration("check, until the verdict", duration);
+            }
             tentative_blocks.push_back(tip.hash());
             if tentative_blocks.len() > TENTATIVE_BLOCK_COUNT {
                 let hash = tentative_blocks.pop_front().unwrap();
@@ -278,17 +337,23 @@ fn main() {
         queries.join().unwrap()
     });
 
-    let built = timings.measure_stage("state root", || {
-        ledger.build_payload(BlockContext::new(tip.hash(), tip.height() + 1, 0), &[], Selection::Given(&[]))
-    });
+    let transfer_count = arguments.blocks as u32 * (transaction_count * arguments.transfers_per_transaction) as u32;
+    println!(
+        "CPU time per transfer: {:?} on the ledger's thread, {:?} on others",
+        (timings.cpu_time - start_own_time) / transfer_count,
+        (read_other_threads_time() - start_other_time).saturating_sub(query_time) / transfer_count,
+    );
+    let built =
+        timings.measure_stage("state root", || ledger.build_payload(create_context(&tip), &[], Selection::Given(&[])));
     tip = create_child(&tip, built.unwrap().commitment());
     for hash in tentative_blocks {
         ledger.finalize_block(&hash).unwrap();
     }
     ledger.apply_final(&tip, Payload::default()).unwrap();
     let export = timings.measure_stage("snapshot capture", || ledger.export_snapshot());
+    timings.print_stages(transaction_count * arguments.transfers_per_transaction);
+    println!("snapshot: {} chunks, root {:?}", export.manifest().count_chunks(), tip.header().payload.state_root);
     let mut importer = SnapshotImporter::new(tip.header(), export.manifest().clone()).unwrap();
-    println!("snapshot: {} chunks", export.manifest().count_chunks());
     let restored = timings.measure_stage("snapshot encoding and import", || {
         importer.set_backend(backend);
         for index in importer.list_missing_chunks() {
@@ -300,7 +365,7 @@ fn main() {
     let currency_balances = balances.filter(|balance| balance.0 != NATIVE_ASSET);
     assert_eq!(currency_balances.map(|balance| u128::from(balance.1)).sum::<u128>(), currency_supply);
 
-    timings.print_stages(transaction_count * arguments.transfers_per_transaction);
+    timings.print_stages(1);
     let [p50, p99, maximum] =
         [0.5, 0.99, 1.0].map(|quantile| Duration::from_nanos(latencies.value_at_quantile(quantile)));
     println!("{} queries: p50 {p50:.1?}, p99 {p99:.1?}, maximum {maximum:.1?}", latencies.len());
