@@ -44,6 +44,7 @@ use crate::{
     stored_history::StoredHistory,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
+    thread_priority::{lower_thread_priority, set_background_priority},
     verifier::{Submission, Submitter, run_verifier},
 };
 
@@ -53,13 +54,6 @@ const MAX_VERIFIED_BATCHES: usize = 16;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// How long open HTTP requests may delay a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Lets the consensus, network and ledger threads preempt the calling thread. Only Linux has per-thread priorities.
-pub(crate) fn lower_thread_priority() {
-    if cfg!(target_os = "linux") {
-        rustix::process::nice(5).ok();
-    }
-}
 
 /// Routes a network event. Returns `false` if it was dropped at a full queue.
 fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event) -> bool {
@@ -176,12 +170,16 @@ fn open_and_run_node(
     // The payment index starts last, and may have to copy the blocks that `retained_heights` excludes.
     store.create_reader().set_pruning_limit(Some(0));
     let min_free_bytes = store_options.min_free_bytes;
-    let index_options = IndexOptions::new(&pinned_config.data_directory, &store_options);
+    // Every look-up waits until the index has the final block.
+    let index_options = IndexOptions {
+        initialize_thread: lower_thread_priority,
+        ..IndexOptions::new(&pinned_config.data_directory, &store_options)
+    };
     if min_free_bytes > 0 {
         free_start_space(&mut store, &index_options, min_free_bytes)?;
     }
     let has_retired_log = has_retired_log(&store, &recovered);
-    let state_store = StateStore::open(&pinned_config, lower_thread_priority)?;
+    let state_store = StateStore::open(&pinned_config, set_background_priority)?;
     let public_keys = [&key].into_iter().chain(&previous_key).map(SecretKey::public_key);
     let key_recoveries = KeyRecoveries::open(public_keys.zip(&key_state_directories), genesis.compute_network_id())?;
     let recovery_options = EngineOptions {

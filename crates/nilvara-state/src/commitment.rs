@@ -98,6 +98,7 @@ fn update_leaves(leaves: &mut [Leaf], list: &ChangeList, direction: Direction) {
 }
 
 /// Leaves that cover all positions, in ascending order.
+#[derive(Clone)]
 pub struct Commitment(pub Vec<Leaf>);
 
 impl Commitment {

@@ -56,9 +56,9 @@ impl RecordSet {
     /// Returns the manifest of the final records with the changes of `overlay`.
     pub fn build_manifest(&mut self, overlay: &Overlay) -> Manifest {
         self.hasher.follow_branch(&overlay.branch);
-        let mut commitment = self.hasher.wait_for_commitment();
+        let commitment = self.hasher.finish_jobs();
         while let Some(node) = commitment.find_longest_leaf(MAX_CHUNK_BYTES as u64) {
-            self.split_leaf(&mut commitment, node);
+            Self::split_leaf(&self.cache, overlay, commitment, node);
         }
         commitment.build_manifest()
     }
@@ -66,7 +66,7 @@ impl RecordSet {
     /// Preserves the final records. The work is proportional to the changes since the last batch, and runs in the background.
     pub fn create_checkpoint(&mut self, label: &str) -> Arc<dyn Checkpoint> {
         self.hasher.follow_branch(&[].into());
-        self.cache.queue_batch(self.hasher.wait_for_commitment().take_unwritten_leaves());
+        self.cache.queue_batch(self.hasher.finish_jobs().take_unwritten_leaves());
         self.cache.store.queue_checkpoint(label)
     }
 
@@ -81,19 +81,17 @@ impl RecordSet {
         self.write_result = if is_behind { self.cache.store.wait_for_writes() } else { Ok(()) };
     }
 
-    /// `commitment` is that of the hasher after all jobs.
-    fn split_leaf(&self, commitment: &mut Commitment, node: Node) {
+    /// `commitment` covers the final records with the changes of `overlay`.
+    fn split_leaf(cache: &RecordCache, overlay: &Overlay, commitment: &mut Commitment, node: Node) {
         let positions = node.get_positions();
-        let mut records = self.cache.require(self.cache.scan_records(positions.clone()));
-        for list in self.hasher.list_branch() {
+        let mut records = cache.require(cache.scan_records(positions.clone()));
+        for list in &overlay.branch {
             let changes = list.get_positions().iter().zip(&list.changes).filter(|change| positions.contains(change.0));
             records.extend(changes.map(|(&position, change)| (position, change.new.clone())));
         }
         merge_records(&mut records);
         if !commitment.split_leaf(node, &records) {
-            self.cache
-                .store
-                .abort_process(StoreError::Damaged(format!("the records of {node:?} do not match their hash")));
+            cache.store.abort_process(StoreError::Damaged(format!("the records of {node:?} do not match their hash")));
         }
     }
 }

@@ -1,0 +1,1 @@
+# Thread priorities and huge pages
