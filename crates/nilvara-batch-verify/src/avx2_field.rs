@@ -12,9 +12,20 @@ pub const LIMB_COUNT: usize = 10;
 pub type Register = __m256i;
 type Limbs = [__m256i; LIMB_COUNT];
 
-/// Limb `i` has the weight 2^ceil(25.5 i), and is below 2^width + 2^18, so 38 times a limb fits 32 bits.
+/// Limb `i` has the weight 2^ceil(25.5 i), and is below 3 * 2^width + 2^18. So 19 times a limb fits 32 bits, and so does 38
+/// times an odd one.
 #[derive(Clone, Copy)]
 pub struct FieldVector(pub Limbs);
+
+/// Each limb is below 2^width + 2^18, so a sum or a difference of two products needs no carry.
+#[derive(Clone, Copy)]
+pub struct Product(pub Limbs);
+
+/// The bounds on limb `index` of a [`FieldVector`] and of a [`Product`].
+#[cfg(test)]
+pub fn get_limb_bounds(index: usize) -> [u64; 2] {
+    [3, 1].map(|factor| (factor << get_limb_width(index)) + (1 << 18))
+}
 
 const fn get_limb_width(index: usize) -> usize {
     26 - index % 2
@@ -66,7 +77,7 @@ fn scale_limbs(mut limbs: Limbs, factor: i32) -> Limbs {
     limbs
 }
 
-/// Returns one 64-bit column of the product of the even lanes. It is below 10 * 2^27 * 2^31, and so below 2^62.
+/// Returns one 64-bit column of the product of the even lanes. It is below 125 * (3.01 * 2^26)^2, and so below 2^63.
 ///
 /// A product of two odd limbs counts twice, and one that wraps around counts 19 times. A square computes each product
 /// of two different limbs once.
@@ -124,7 +135,7 @@ fn multiply_half<const SHIFT: i32, const IS_SQUARE: bool>(left: &Limbs, right: &
         sum_column::<8, IS_SQUARE>(left, right),
         sum_column::<9, IS_SQUARE>(left, right),
     ];
-    // Two interleaved carry chains. The last carries, into limbs 1 and 6, are below 2^16.
+    // Two interleaved carry chains. The last carries, into limbs 1 and 6, are below 2^17.
     carry_column::<0>(&mut columns);
     carry_column::<5>(&mut columns);
     carry_column::<1>(&mut columns);
@@ -163,13 +174,77 @@ pub fn transpose_words(rows: [__m256i; LANE_COUNT]) -> [__m256i; LANE_COUNT] {
     columns
 }
 
+/// Takes the lanes in `mask` from `other`.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn blend_limbs(limbs: &mut Limbs, mask: LaneMask, other: &Limbs) {
+    let mask = expand_mask(mask);
+    for index in 0..LIMB_COUNT {
+        limbs[index] = _mm256_blendv_epi8(limbs[index], other[index], mask);
+    }
+}
+
+/// Moves lane `i ^ distance` to lane `i`.
+#[target_feature(enable = "avx2")]
+pub fn swap_limb_lanes(limbs: &mut Limbs, distance: usize) {
+    let sources = _mm256_xor_si256(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(distance as i32));
+    for limb in limbs {
+        *limb = _mm256_permutevar8x32_epi32(*limb, sources);
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_limbs(left: &Limbs, right: &Limbs) -> Limbs {
+    let mut limbs = *left;
+    for index in 0..LIMB_COUNT {
+        limbs[index] = _mm256_add_epi32(left[index], right[index]);
+    }
+    limbs
+}
+
+/// Adds `multiple` times p first, whose limbs must exceed those of `right`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn subtract_limbs(left: &Limbs, right: &Limbs, multiple: i32) -> Limbs {
+    let mut limbs = *left;
+    for index in 0..LIMB_COUNT {
+        let offset = _mm256_set1_epi32(multiple * (get_limb_mask(index) - if index == 0 { 18 } else { 0 }));
+        limbs[index] = _mm256_sub_epi32(_mm256_add_epi32(left[index], offset), right[index]);
+    }
+    limbs
+}
+
+impl Product {
+    #[inline]
+    pub fn to_factor(self) -> FieldVector {
+        FieldVector(self.0)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn add(&self, other: &Self) -> FieldVector {
+        FieldVector(add_limbs(&self.0, &other.0))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn sub(&self, other: &Self) -> FieldVector {
+        FieldVector(subtract_limbs(&self.0, &other.0, 2))
+    }
+}
+
 impl FieldVector {
     /// Ignores bit 255.
     #[target_feature(enable = "avx2")]
     pub fn from_bytes(bytes: &LaneBytes) -> Self {
         let mut limbs = [_mm256_setzero_si256(); LIMB_COUNT];
         for index in 0..LIMB_COUNT {
-            let [a, b, c, d, e, f, g, h] = bytes.each_ref().map(|lane| extract_limb(lane, index));
+            let mut lanes = [0; LANE_COUNT];
+            for lane in 0..LANE_COUNT {
+                lanes[lane] = extract_limb(&bytes[lane], index);
+            }
+            let [a, b, c, d, e, f, g, h] = lanes;
             limbs[index] = _mm256_setr_epi32(a, b, c, d, e, f, g, h);
         }
         Self(limbs)
@@ -201,85 +276,43 @@ impl FieldVector {
     #[inline]
     #[target_feature(enable = "avx2")]
     pub fn add(&self, other: &Self) -> Self {
-        let mut limbs = self.0;
-        for index in 0..LIMB_COUNT {
-            limbs[index] = _mm256_add_epi32(limbs[index], other.0[index]);
-        }
-        Self::from_wide_limbs(limbs)
+        Self::from_wide_limbs(add_limbs(&self.0, &other.0))
     }
 
-    /// Adds 2p first, whose limbs exceed those of `other`.
     #[inline]
     #[target_feature(enable = "avx2")]
     pub fn sub(&self, other: &Self) -> Self {
-        let mut limbs = self.0;
-        for index in 0..LIMB_COUNT {
-            let offset = _mm256_set1_epi32(2 * (get_limb_mask(index) - if index == 0 { 18 } else { 0 }));
-            limbs[index] = _mm256_sub_epi32(_mm256_add_epi32(limbs[index], offset), other.0[index]);
-        }
-        Self::from_wide_limbs(limbs)
+        Self::from_wide_limbs(subtract_limbs(&self.0, &other.0, 4))
     }
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn multiply_lanes<const IS_SQUARE: bool>(&self, other: &Self) -> Self {
+    fn multiply_lanes<const IS_SQUARE: bool>(&self, other: &Self) -> Limbs {
         let mut limbs = multiply_half::<0, IS_SQUARE>(&self.0, &other.0);
         let odd_limbs = multiply_half::<32, IS_SQUARE>(&self.0, &other.0);
         for index in 0..LIMB_COUNT {
             limbs[index] = _mm256_or_si256(limbs[index], odd_limbs[index]);
         }
-        Self(limbs)
+        limbs
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
-    pub fn mul(&self, other: &Self) -> Self {
-        self.multiply_lanes::<false>(other)
+    pub fn compute_product(&self, other: &Self) -> Product {
+        Product(self.multiply_lanes::<false>(other))
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx2")]
     pub fn square_in_place(&mut self) {
-        *self = self.multiply_lanes::<true>(self);
+        self.0 = self.multiply_lanes::<true>(self);
     }
 
-    /// Takes the lanes in `mask` from `other`.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    pub fn blend_lanes(&self, mask: LaneMask, other: &Self) -> Self {
-        let (mut limbs, mask) = (self.0, expand_mask(mask));
-        for index in 0..LIMB_COUNT {
-            limbs[index] = _mm256_blendv_epi8(limbs[index], other.0[index], mask);
-        }
-        Self(limbs)
-    }
-
-    /// Returns `lane` of `other` in the lanes in `mask`, and `lane` of `self` in the rest.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    pub fn broadcast_lane(&self, lane: usize, mask: LaneMask, other: &Self) -> Self {
-        let (mut limbs, sources, mask) = (self.0, _mm256_set1_epi32(lane as i32), expand_mask(mask));
-        for index in 0..LIMB_COUNT {
-            let other_limb = _mm256_permutevar8x32_epi32(other.0[index], sources);
-            limbs[index] = _mm256_blendv_epi8(_mm256_permutevar8x32_epi32(limbs[index], sources), other_limb, mask);
-        }
-        Self(limbs)
-    }
-
-    /// Returns lane `i ^ distance` in lane `i`.
-    #[target_feature(enable = "avx2")]
-    pub fn swap_lanes(mut self, distance: usize) -> Self {
-        let lanes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
-        for limb in &mut self.0 {
-            *limb = _mm256_permutevar8x32_epi32(*limb, _mm256_xor_si256(lanes, _mm256_set1_epi32(distance as i32)));
-        }
-        self
-    }
-
-    /// Returns the representative below p. The value is below 2p, so p is subtracted at most once: exactly if adding 19
+    /// Returns the representative below p. After one carry the value is below 2p, so p is subtracted at most once: exactly if adding 19
     /// carries into bit 255.
     #[target_feature(enable = "avx2")]
     pub fn to_canonical(mut self) -> Self {
+        self = Self::from_wide_limbs(self.0);
         let mut carry = _mm256_set1_epi32(19);
         for index in 0..LIMB_COUNT {
             carry = split_limb(_mm256_add_epi32(self.0[index], carry), index).1;

@@ -15,6 +15,16 @@ pub type Register = __m512i;
 #[derive(Clone, Copy)]
 pub struct FieldVector(pub [__m512i; 5]);
 
+/// The limbs of a product before its carries, each below 2^61. A sum of products thus needs one carry instead of three.
+#[derive(Clone, Copy)]
+pub struct Product(pub [__m512i; 5]);
+
+/// The bounds on limb `index` of a [`FieldVector`] and of a [`Product`].
+#[cfg(test)]
+pub fn get_limb_bounds(_: usize) -> [u64; 2] {
+    [(1 << 51) + (1 << 18), 1 << 61]
+}
+
 pub const fn get_limb_offset(index: usize) -> usize {
     51 * index
 }
@@ -25,7 +35,11 @@ pub const fn get_limb_offset(index: usize) -> usize {
 fn load_words(bytes: &LaneBytes) -> [__m512i; 4] {
     let mut words = [_mm512_setzero_si512(); 4];
     for index in 0..4 {
-        let [a, b, c, d, e, f, g, h] = bytes.each_ref().map(|lane| i64::from_le_bytes(lane.as_chunks().0[index]));
+        let mut lanes = [0; LANE_COUNT];
+        for lane in 0..LANE_COUNT {
+            lanes[lane] = i64::from_le_bytes(bytes[lane].as_chunks().0[index]);
+        }
+        let [a, b, c, d, e, f, g, h] = lanes;
         words[index] = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
     }
     words
@@ -54,6 +68,66 @@ pub fn transpose_words(mut rows: [__m512i; LANE_COUNT]) -> [__m512i; LANE_COUNT]
         }
     }
     rows
+}
+
+/// Takes the lanes in `mask` from `other`.
+#[inline]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+pub fn blend_limbs(limbs: &mut [__m512i; 5], mask: LaneMask, other: &[__m512i; 5]) {
+    for index in 0..5 {
+        limbs[index] = _mm512_mask_blend_epi64(mask, limbs[index], other[index]);
+    }
+}
+
+/// Moves lane `i ^ distance` to lane `i`.
+#[target_feature(enable = "avx512dq,avx512ifma")]
+pub fn swap_limb_lanes(limbs: &mut [__m512i; 5], distance: usize) {
+    let sources = _mm512_xor_si512(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(distance as i64));
+    for limb in limbs {
+        *limb = _mm512_permutexvar_epi64(sources, *limb);
+    }
+}
+
+impl Product {
+    /// Each of the ten columns is below 2^56, so `low + 19 * high` is below 2^61.
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    fn from_columns(columns: [__m512i; 10]) -> Self {
+        let mut limbs = [_mm512_setzero_si512(); 5];
+        for index in 0..5 {
+            limbs[index] =
+                _mm512_add_epi64(columns[index], _mm512_mullo_epi64(columns[index + 5], _mm512_set1_epi64(19)));
+        }
+        Self(limbs)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn to_factor(self) -> FieldVector {
+        FieldVector::from_wide_limbs(self.0)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn add(&self, other: &Self) -> FieldVector {
+        let mut limbs = self.0;
+        for index in 0..5 {
+            limbs[index] = _mm512_add_epi64(limbs[index], other.0[index]);
+        }
+        FieldVector::from_wide_limbs(limbs)
+    }
+
+    /// Adds 2^11 p first, whose limbs exceed those of `other`.
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn sub(&self, other: &Self) -> FieldVector {
+        let mut limbs = self.0;
+        for index in 0..5 {
+            let offset = _mm512_set1_epi64(if index == 0 { LIMB_MASK - 18 } else { LIMB_MASK } << 11);
+            limbs[index] = _mm512_sub_epi64(_mm512_add_epi64(limbs[index], offset), other.0[index]);
+        }
+        FieldVector::from_wide_limbs(limbs)
+    }
 }
 
 impl FieldVector {
@@ -104,44 +178,22 @@ impl FieldVector {
         Self(limbs)
     }
 
-    /// Reduces the ten columns of a product. Each is below 2^56, so `low + 19 * high` is below 2^61.
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn from_columns(columns: [__m512i; 10]) -> Self {
-        let mut limbs = [_mm512_setzero_si512(); 5];
-        for index in 0..5 {
-            limbs[index] =
-                _mm512_add_epi64(columns[index], _mm512_mullo_epi64(columns[index + 5], _mm512_set1_epi64(19)));
-        }
-        Self::from_wide_limbs(limbs)
-    }
-
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add(&self, other: &Self) -> Self {
-        let mut limbs = self.0;
-        for index in 0..5 {
-            limbs[index] = _mm512_add_epi64(limbs[index], other.0[index]);
-        }
-        Self::from_wide_limbs(limbs)
+        Product(self.0).add(&Product(other.0))
     }
 
-    /// Adds 2p first, whose limbs exceed those of `other`.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn sub(&self, other: &Self) -> Self {
-        let mut limbs = self.0;
-        for index in 0..5 {
-            let offset = _mm512_set1_epi64(2 * if index == 0 { LIMB_MASK - 18 } else { LIMB_MASK });
-            limbs[index] = _mm512_sub_epi64(_mm512_add_epi64(limbs[index], offset), other.0[index]);
-        }
-        Self::from_wide_limbs(limbs)
+        Product(self.0).sub(&Product(other.0))
     }
 
     /// The high half of a limb product has weight 2^52, so it counts twice in the next column.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn mul(&self, other: &Self) -> Self {
+    pub fn compute_product(&self, other: &Self) -> Product {
         let mut columns = [_mm512_setzero_si512(); 10];
         for i in 0..5 {
             for j in 0..5 {
@@ -154,7 +206,7 @@ impl FieldVector {
                 columns[i + j] = _mm512_madd52lo_epu64(columns[i + j], self.0[i], other.0[j]);
             }
         }
-        Self::from_columns(columns)
+        Product::from_columns(columns)
     }
 
     /// Each product of two different limbs is computed once and counts twice.
@@ -176,40 +228,7 @@ impl FieldVector {
         for i in 0..5 {
             columns[2 * i] = _mm512_madd52lo_epu64(columns[2 * i], limbs[i], limbs[i]);
         }
-        *self = Self::from_columns(columns);
-    }
-
-    /// Takes the lanes in `mask` from `other`.
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn blend_lanes(&self, mask: LaneMask, other: &Self) -> Self {
-        let mut limbs = self.0;
-        for index in 0..5 {
-            limbs[index] = _mm512_mask_blend_epi64(mask, limbs[index], other.0[index]);
-        }
-        Self(limbs)
-    }
-
-    /// Returns `lane` of `other` in the lanes in `mask`, and `lane` of `self` in the rest.
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn broadcast_lane(&self, lane: usize, mask: LaneMask, other: &Self) -> Self {
-        let sources = _mm512_mask_set1_epi64(_mm512_set1_epi64(lane as i64), mask, (LANE_COUNT + lane) as i64);
-        let mut limbs = self.0;
-        for index in 0..5 {
-            limbs[index] = _mm512_permutex2var_epi64(limbs[index], sources, other.0[index]);
-        }
-        Self(limbs)
-    }
-
-    /// Returns lane `i ^ distance` in lane `i`.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn swap_lanes(mut self, distance: usize) -> Self {
-        let sources = _mm512_xor_si512(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(distance as i64));
-        for limb in &mut self.0 {
-            *limb = _mm512_permutexvar_epi64(sources, *limb);
-        }
-        self
+        *self = Product::from_columns(columns).to_factor();
     }
 
     /// Returns the 51-bit limbs of the representative below p. The value is below 2p, so p is subtracted at most once:

@@ -52,6 +52,8 @@ pub type Claim<'a> = (&'a [u8; 32], &'a [u8; 64], &'a [u8; 32]);
 macro_rules! define_backend {
     ($name:ident, $field:ident, $features:literal) => {
         mod $name {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+
             use crate::{multiscalar::*, point::*, $field::*, *};
 
             define_points!($features);
@@ -115,8 +117,9 @@ impl VectorVerifier {
         terms.extend(key_coefficients.iter().map(|(key, coefficient)| (coefficient.to_scalar(), **key)));
         terms.push((-response_sum.to_scalar(), ED25519_BASEPOINT_COMPRESSED.0));
         terms.reverse();
-        let widths = select_window_widths(terms.len());
-        self.has_small_order_sum(&mut terms, key_coefficients.len() + 1, widths)
+        let key_count = key_coefficients.len() + 1;
+        let layouts = [terms.len(), key_count].map(select_window_widths);
+        self.has_small_order_sum(&mut terms, key_count, layouts)
     }
 
     #[allow(unsafe_code)]
@@ -130,12 +133,12 @@ impl VectorVerifier {
     }
 
     #[allow(unsafe_code)]
-    fn has_small_order_sum(self, terms: &mut [Term], key_count: usize, widths: WindowWidths) -> bool {
+    fn has_small_order_sum(self, terms: &mut [Term], key_count: usize, layouts: [WindowWidths; 2]) -> bool {
         // SAFETY: `self` proves that the processor has the function's target features.
         unsafe {
             match self.0 {
-                Backend::Ifma => ifma::has_small_order_sum(terms, key_count, widths),
-                Backend::Avx2 => avx2::has_small_order_sum(terms, key_count, widths),
+                Backend::Ifma => ifma::has_small_order_sum(terms, key_count, layouts),
+                Backend::Avx2 => avx2::has_small_order_sum(terms, key_count, layouts),
             }
         }
     }

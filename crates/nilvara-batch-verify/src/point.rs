@@ -1,15 +1,38 @@
 //! Eight independent points of the curve -x² + y² = 1 + d x² y².
 
+use crate::{LANE_COUNT, LaneBytes, Term};
+
 /// -121665 / 121666.
 pub const CURVE_D: [u64; 4] = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
 pub const SQRT_MINUS_ONE: [u64; 4] = [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
+/// 2^-1.
+pub const ONE_HALF: [u64; 4] = [0xfffffffffffffff7, u64::MAX, u64::MAX, 0x3fffffffffffffff];
+
+/// Returns the compressed points of `terms`. Unused lanes repeat the first.
+pub fn list_encodings<const VECTOR_COUNT: usize>(terms: &[Term]) -> [LaneBytes; VECTOR_COUNT] {
+    let mut encodings = [[terms[0].1; LANE_COUNT]; VECTOR_COUNT];
+    encodings.as_flattened_mut().iter_mut().zip(terms).for_each(|(encoding, term)| *encoding = term.1);
+    encodings
+}
 
 macro_rules! define_points {
     ($features:literal) => {
-        const PACKED_LENGTH: usize = (4 * LIMB_COUNT).div_ceil(LANE_COUNT);
+        const PACKED_LENGTH: usize = (3 * LIMB_COUNT).div_ceil(LANE_COUNT);
 
-        /// The limbs of one point, and padding.
-        type PackedPoint = [Register; PACKED_LENGTH];
+        /// One point with z = 1, as the limbs of (y - x) / 2, (y + x) / 2 and d x y, and padding. It fills two cache lines.
+        #[derive(Clone, Copy)]
+        #[repr(align(64))]
+        struct PackedPoint([Register; PACKED_LENGTH]);
+
+        impl PackedPoint {
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn prefetch_limbs(&self) {
+                for index in [0, PACKED_LENGTH / 2] {
+                    _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(&self.0[index]).cast());
+                }
+            }
+        }
 
         impl FieldVector {
             /// Returns the 64-bit words of each lane, least significant first.
@@ -37,6 +60,20 @@ macro_rules! define_points {
             #[target_feature(enable = $features)]
             fn square(mut self) -> Self {
                 self.square_in_place();
+                self
+            }
+
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn mul(&self, other: &Self) -> Self {
+                self.compute_product(other).to_factor()
+            }
+
+            /// Takes the lanes in `mask` from `other`.
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn blend_lanes(mut self, mask: LaneMask, other: &Self) -> Self {
+                blend_limbs(&mut self.0, mask, &other.0);
                 self
             }
 
@@ -84,10 +121,6 @@ macro_rules! define_points {
             square_and_multiply(&ones_250, 2, values)
         }
 
-        /// Points with z = 1, as y - x, y + x, 2 d x y and its negative.
-        #[derive(Clone, Copy)]
-        struct AffineVector([FieldVector; 4]);
-
         /// Returns the numerator and the denominator of x².
         #[inline]
         #[target_feature(enable = $features)]
@@ -107,24 +140,30 @@ macro_rules! define_points {
             square_and_multiply(&compute_root_powers(&products), 0, &roots)
         }
 
-        impl AffineVector {
-            /// Returns `None` unless every lane is on the curve and `root` is a square root of its x² or -x². As ZIP 215
-            /// requires, y may be unreduced, and x = 0 may have either sign.
-            #[target_feature(enable = $features)]
-            fn from_compressed(bytes: &LaneBytes, root: &FieldVector) -> Option<Self> {
-                let y = FieldVector::from_bytes(bytes);
-                let (numerator, denominator) = &compute_quotient(&y);
-                let find_solved_lanes = |x: &FieldVector| x.square().mul(denominator).sub(numerator).find_zero_lanes();
-                let x =
-                    root.mul(&FieldVector::from_constant(SQRT_MINUS_ONE)).blend_lanes(find_solved_lanes(root), root);
-                let sign_mask = bytes.iter().rfold(0, |mask, lane| mask << 1 | lane[31] >> 7);
-                let x = x.blend_lanes(x.find_odd_lanes() ^ sign_mask, &x.neg());
-                if find_solved_lanes(&x) != LaneMask::MAX {
-                    return None;
-                }
-                let scaled_t = x.add(&x).mul(&y).mul(&FieldVector::from_constant(CURVE_D));
-                Some(Self([y.sub(&x), y.add(&x), scaled_t, scaled_t.neg()]))
+        /// Returns `None` unless every lane is on the curve and `root` is a square root of its x² or -x². As ZIP 215
+        /// requires, y may be unreduced, and x = 0 may have either sign.
+        #[target_feature(enable = $features)]
+        fn decompress_lanes(bytes: &LaneBytes, root: &FieldVector) -> Option<[PackedPoint; LANE_COUNT]> {
+            let y = FieldVector::from_bytes(bytes);
+            let (numerator, denominator) = &compute_quotient(&y);
+            let find_solved_lanes = |x: &FieldVector| x.square().mul(denominator).sub(numerator).find_zero_lanes();
+            let x = root.mul(&FieldVector::from_constant(SQRT_MINUS_ONE)).blend_lanes(find_solved_lanes(root), root);
+            let sign_mask = bytes.iter().rfold(0, |mask, lane| mask << 1 | lane[31] >> 7);
+            let x = x.blend_lanes(x.find_odd_lanes() ^ sign_mask, &x.neg());
+            if find_solved_lanes(&x) != LaneMask::MAX {
+                return None;
             }
+            let one_half = FieldVector::from_constant(ONE_HALF);
+            let scaled_t = x.mul(&y).mul(&FieldVector::from_constant(CURVE_D));
+            let coordinates = [y.sub(&x).mul(&one_half).0, y.add(&x).mul(&one_half).0, scaled_t.0, scaled_t.0];
+            let mut points = [PackedPoint([y.0[0]; PACKED_LENGTH]); LANE_COUNT];
+            for index in 0..PACKED_LENGTH {
+                let rows = transpose_words(coordinates.as_flattened().as_chunks().0[index]);
+                for lane in 0..LANE_COUNT {
+                    points[lane].0[index] = rows[lane];
+                }
+            }
+            Some(points)
         }
 
         /// Extended coordinates: the point is (x / z, y / z), and x y = z t.
@@ -132,99 +171,86 @@ macro_rules! define_points {
         /// The formulas for addition and doubling are complete: they hold for equal points and for points of small order too.
         #[derive(Clone, Copy)]
         struct PointVector {
-            x: FieldVector,
-            y: FieldVector,
-            z: FieldVector,
-            t: FieldVector,
+            x: Product,
+            y: Product,
+            z: Product,
+            t: Product,
         }
 
         impl PointVector {
             #[inline]
             #[target_feature(enable = $features)]
             fn create_identity() -> Self {
-                let (zero, one) = (FieldVector::from_integer(0), FieldVector::from_integer(1));
+                let (zero, one) = (Product(FieldVector::from_integer(0).0), Product(FieldVector::from_integer(1).0));
                 Self { x: zero, y: one, z: one, t: zero }
             }
 
+            /// Takes the lanes in `mask` from `other`.
             #[inline]
             #[target_feature(enable = $features)]
-            fn from_packed(points: [&PackedPoint; LANE_COUNT]) -> Self {
-                let mut matrices = [[points[0][0]; LANE_COUNT]; PACKED_LENGTH];
-                for index in 0..PACKED_LENGTH {
-                    for lane in 0..LANE_COUNT {
-                        matrices[index][lane] = points[lane][index];
-                    }
-                    matrices[index] = transpose_words(matrices[index]);
-                }
-                let get_coordinate = |index: usize| FieldVector(matrices.as_flattened().as_chunks().0[index]);
-                Self { x: get_coordinate(0), y: get_coordinate(1), z: get_coordinate(2), t: get_coordinate(3) }
+            fn copy_lanes(&mut self, mask: LaneMask, other: &Self) {
+                blend_limbs(&mut self.x.0, mask, &other.x.0);
+                blend_limbs(&mut self.y.0, mask, &other.y.0);
+                blend_limbs(&mut self.z.0, mask, &other.z.0);
+                blend_limbs(&mut self.t.0, mask, &other.t.0);
             }
 
+            /// The last step of addition and doubling.
             #[inline]
             #[target_feature(enable = $features)]
-            fn pack_identity() -> [PackedPoint; LANE_COUNT] {
-                let mut points = [[FieldVector::from_integer(0).0[0]; PACKED_LENGTH]; LANE_COUNT];
-                Self::create_identity().pack_lanes(|lane, index, words| points[lane][index] = words);
-                points
-            }
-
-            /// Passes each lane, each index of its [`PackedPoint`] and the words at that index to `store_words`.
-            #[inline]
-            #[target_feature(enable = $features)]
-            fn pack_lanes(&self, mut store_words: impl FnMut(usize, usize, Register)) {
-                let coordinates = [&self.x, &self.y, &self.z, &self.t, &self.t];
-                for index in 0..PACKED_LENGTH {
-                    let get_limb = |offset: usize| coordinates[offset / LIMB_COUNT].0[offset % LIMB_COUNT];
-                    let rows = transpose_words(std::array::from_fn(|row| get_limb(index * LANE_COUNT + row)));
-                    for lane in 0..LANE_COUNT {
-                        store_words(lane, index, rows[lane]);
-                    }
-                }
-            }
-
-            /// Adds the point with the given y - x, y + x and 2 d t. `z_product` is twice the product of both z.
-            #[inline]
-            #[target_feature(enable = $features)]
-            fn add_coordinates(&self, [difference, sum, scaled_t]: &[FieldVector; 3], z_product: &FieldVector) -> Self {
-                let (a, b, c) =
-                    (self.y.sub(&self.x).mul(difference), self.y.add(&self.x).mul(sum), self.t.mul(scaled_t));
-                let (e, f, g, h) = (b.sub(&a), z_product.sub(&c), z_product.add(&c), b.add(&a));
-                Self { x: e.mul(&f), y: g.mul(&h), z: f.mul(&g), t: e.mul(&h) }
+            fn set_products(&mut self, e: &FieldVector, f: &FieldVector, g: &FieldVector, h: &FieldVector) {
+                self.x = e.compute_product(f);
+                self.y = g.compute_product(h);
+                self.z = f.compute_product(g);
+                self.t = e.compute_product(h);
             }
 
             #[target_feature(enable = $features)]
             fn add_assign(&mut self, Self { x, y, z, t }: &Self) {
-                let scaled_t = t.add(t).mul(&FieldVector::from_constant(CURVE_D));
-                *self = self.add_coordinates(&[y.sub(x), y.add(x), scaled_t], &z.add(z).mul(&self.z));
+                let (a, b) =
+                    (self.y.sub(&self.x).compute_product(&y.sub(x)), self.y.add(&self.x).compute_product(&y.add(x)));
+                let c = self.t.to_factor().compute_product(&t.add(t).mul(&FieldVector::from_constant(CURVE_D)));
+                let d = self.z.to_factor().compute_product(&z.add(z));
+                self.set_products(&b.sub(&a), &d.sub(&c), &d.add(&c), &b.add(&a));
             }
 
-            /// Adds the point in `lane` of `points` to every lane, but subtracts it from those in `negative_mask`.
+            /// Adds one of `points` to each lane, or subtracts it. The negative of a point has the opposite x, which swaps its
+            /// first two coordinates and negates the third.
             #[inline]
             #[target_feature(enable = $features)]
-            fn add_affine_lane(
-                &self,
-                AffineVector(points): &AffineVector,
-                lane: usize,
-                negative_mask: LaneMask,
-            ) -> Self {
-                let get_coordinate =
-                    |index: usize| points[index].broadcast_lane(lane, negative_mask, &points[index ^ 1]);
-                let coordinates = [get_coordinate(0), get_coordinate(1), get_coordinate(2)];
-                self.add_coordinates(&coordinates, &self.z.add(&self.z))
+            fn add_packed(&mut self, points: &[PackedPoint], &Step { term_indexes, negative_mask }: &Step) {
+                let mut matrices = [[self.x.0[0]; LANE_COUNT]; PACKED_LENGTH];
+                for lane in 0..LANE_COUNT {
+                    for index in 0..PACKED_LENGTH {
+                        matrices[index][lane] = points[term_indexes[lane] as usize].0[index];
+                    }
+                }
+                for index in 0..PACKED_LENGTH {
+                    matrices[index] = transpose_words(matrices[index]);
+                }
+                let limbs = matrices.as_flattened().as_chunks().0;
+                let (difference, sum, scaled_t) = (FieldVector(limbs[0]), FieldVector(limbs[1]), FieldVector(limbs[2]));
+                let a = self.y.sub(&self.x).compute_product(&difference.blend_lanes(negative_mask, &sum));
+                let b = self.y.add(&self.x).compute_product(&sum.blend_lanes(negative_mask, &difference));
+                let c = self.t.to_factor().compute_product(&scaled_t);
+                let (f, g) = (self.z.sub(&c), self.z.add(&c));
+                let (f, g) = (f.blend_lanes(negative_mask, &g), g.blend_lanes(negative_mask, &f));
+                self.set_products(&b.sub(&a), &f, &g, &b.add(&a));
             }
 
             /// Doubling does not read t, so only the last one computes it.
             #[target_feature(enable = $features)]
             fn double_repeatedly(&mut self, count: usize) {
                 for remaining_count in (0..count).rev() {
-                    let (x_squared, y_squared, z_squared) = (self.x.square(), self.y.square(), self.z.square());
+                    let (x_squared, y_squared) = (self.x.to_factor().square(), self.y.to_factor().square());
+                    let z_squared = self.z.to_factor().square();
                     let (g, h) = (x_squared.sub(&y_squared), x_squared.add(&y_squared));
                     let (e, f) = (h.sub(&self.x.add(&self.y).square()), z_squared.add(&z_squared).add(&g));
-                    self.x = e.mul(&f);
-                    self.y = g.mul(&h);
-                    self.z = f.mul(&g);
+                    self.x = e.compute_product(&f);
+                    self.y = g.compute_product(&h);
+                    self.z = f.compute_product(&g);
                     if remaining_count == 0 {
-                        self.t = e.mul(&h);
+                        self.t = e.compute_product(&h);
                     }
                 }
             }
@@ -233,7 +259,7 @@ macro_rules! define_points {
             #[target_feature(enable = $features)]
             fn swap_lanes(mut self, distance: usize) -> Self {
                 for coordinate in [&mut self.x, &mut self.y, &mut self.z, &mut self.t] {
-                    *coordinate = coordinate.swap_lanes(distance);
+                    swap_limb_lanes(&mut coordinate.0, distance);
                 }
                 self
             }
@@ -241,7 +267,9 @@ macro_rules! define_points {
             /// The degenerate value with z = 0 is not the identity.
             #[target_feature(enable = $features)]
             fn find_identity_lanes(&self) -> LaneMask {
-                self.x.find_zero_lanes() & self.y.sub(&self.z).find_zero_lanes() & !self.z.find_zero_lanes()
+                self.x.to_factor().find_zero_lanes()
+                    & self.y.sub(&self.z).find_zero_lanes()
+                    & !self.z.to_factor().find_zero_lanes()
             }
         }
     };

@@ -18,8 +18,8 @@ fn run_on_backends(run_test: impl Fn(VectorVerifier, &mut ChaCha8Rng)) {
 
 /// Returns the verdict on which all window layouts agree. The first fills the cache of roots for the others.
 fn has_small_order_sum(verifier: VectorVerifier, terms: &[Term]) -> bool {
-    let verdicts =
-        WINDOW_LAYOUTS.map(|(_, widths)| verifier.has_small_order_sum(&mut terms.to_vec(), terms.len(), widths));
+    let layouts = [[0, 0], [1, 1], [2, 2], [1, 0], [2, 1]].map(|indexes| indexes.map(|index| WINDOW_LAYOUTS[index].1));
+    let verdicts = layouts.map(|layouts| verifier.has_small_order_sum(&mut terms.to_vec(), terms.len(), layouts));
     assert!(verdicts.iter().all(|&verdict| verdict == verdicts[0]), "{verdicts:?}");
     verdicts[0]
 }
@@ -30,21 +30,18 @@ macro_rules! define_field_check {
         use rand::seq::IndexedRandom;
         use rand_chacha::ChaCha8Rng;
 
-        /// By how much a limb may exceed its radix.
-        const LIMB_EXCESS: u64 = 1 << 18;
-
         fn get_radix(index: usize) -> u64 {
             1 << (get_limb_offset(index + 1) - get_limb_offset(index))
         }
 
-        /// Returns values whose limbs are mostly extreme.
+        /// Returns values whose limbs are mostly extreme. `bound_index` selects one of `get_limb_bounds`.
         #[target_feature(enable = $features)]
-        fn draw_values(rng: &mut ChaCha8Rng) -> FieldVector {
+        fn draw_values(rng: &mut ChaCha8Rng, bound_index: usize) -> FieldVector {
             let mut vector = FieldVector::from_integer(0);
             for lane in 0..LANE_COUNT {
                 let (common_index, common_share) = (rng.random_range(0..3), *[0.5, 0.9].choose(rng).unwrap());
                 for index in 0..LIMB_COUNT {
-                    let (radix, bound) = (get_radix(index), get_radix(index) + LIMB_EXCESS);
+                    let (radix, bound) = (get_radix(index), get_limb_bounds(index)[bound_index]);
                     let values =
                         [0, radix - 1, bound - 1, 1, radix - 20, radix - 19, radix, rng.random_range(0..bound)];
                     let choice = if rng.random_bool(common_share) { common_index } else { rng.random_range(0..8) };
@@ -55,11 +52,11 @@ macro_rules! define_field_check {
         }
 
         #[target_feature(enable = $features)]
-        fn read_lane(vector: FieldVector, lane: usize, limb_excess: u64) -> BigUint {
+        fn read_lane(vector: FieldVector, lane: usize, get_bound: fn(usize) -> u64) -> BigUint {
             let mut value = BigUint::ZERO;
             for index in 0..LIMB_COUNT {
                 let limb = vector.get_limb(index, lane);
-                assert!(limb < get_radix(index) + limb_excess);
+                assert!(limb < get_bound(index));
                 value += BigUint::from(limb) << get_limb_offset(index);
             }
             value
@@ -68,19 +65,28 @@ macro_rules! define_field_check {
         #[target_feature(enable = $features)]
         pub fn check_field_operations(rng: &mut ChaCha8Rng) {
             let modulus: BigUint = (BigUint::from(1_u8) << 255) - 19_u8;
-            let (left, right) = (draw_values(rng), draw_values(rng));
+            let (left, right) = (draw_values(rng, 0), draw_values(rng, 0));
+            let (left_product, right_product) = (Product(draw_values(rng, 1).0), Product(draw_values(rng, 1).0));
             for lane in 0..LANE_COUNT {
-                let (a, b) = (&read_lane(left, lane, LIMB_EXCESS), &read_lane(right, lane, LIMB_EXCESS));
+                let read_factor = |vector| read_lane(vector, lane, |index| get_limb_bounds(index)[0]);
+                let read_product =
+                    |Product(limbs)| read_lane(FieldVector(limbs), lane, |index| get_limb_bounds(index)[1]);
+                let (a, b) = (&read_factor(left), &read_factor(right));
+                let (c, d) = (&read_product(left_product), &read_product(right_product));
+                assert_eq!(read_product(left.compute_product(&right)) % &modulus, a * b % &modulus);
                 for (actual, expected) in [
                     (left, a.clone()),
                     (left.add(&right), a + b),
-                    (left.sub(&right), a + &modulus * 2_u8 - b),
+                    (left.sub(&right), a + &modulus * 4_u8 - b),
                     (left.mul(&right), a * b),
                     (left.square(), a * a),
+                    (left_product.to_factor(), c.clone()),
+                    (left_product.add(&right_product), c + d),
+                    (left_product.sub(&right_product), c + (&modulus << 11) - d),
                 ] {
                     let expected = expected % &modulus;
-                    assert_eq!(read_lane(actual, lane, LIMB_EXCESS) % &modulus, expected);
-                    assert_eq!(read_lane(actual.to_canonical(), lane, 0), expected);
+                    assert_eq!(read_factor(actual) % &modulus, expected);
+                    assert_eq!(read_lane(actual.to_canonical(), lane, get_radix), expected);
                     assert_eq!(actual.find_zero_lanes() >> lane & 1 == 1, expected == BigUint::ZERO);
                     assert_eq!(actual.find_odd_lanes() >> lane & 1 == 1, expected.bit(0));
                 }
