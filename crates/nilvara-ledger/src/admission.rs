@@ -9,7 +9,7 @@ use nilvara_types::{
 
 use crate::{
     WindowError,
-    account::Field,
+    account::{Account, Field},
     execution::{
         check_signer_order, find_unknown_asset, has_retired_format, is_noncanonical_exchange, list_credits,
         needs_deadline_version,
@@ -199,42 +199,53 @@ impl SenderState {
     /// With `tip`, the native balance is the larger of the final one and that at the tip.
     #[inline]
     pub fn read(genesis: &Genesis, tables: &Tables, tip: Option<&Tip>, transaction: &Transaction) -> Self {
+        let read_state = |account: &Account| Self::from_account(genesis, tables, tip, transaction, account);
+        tables.inspect_account(transaction.get_paying_account(), read_state)
+    }
+
+    /// `account` is the final one of the paying account.
+    #[inline]
+    pub fn from_account(
+        genesis: &Genesis,
+        tables: &Tables,
+        tip: Option<&Tip>,
+        transaction: &Transaction,
+        account: &Account,
+    ) -> Self {
         let address = transaction.get_paying_account();
-        tables.inspect_account(address, |account| {
-            let get_value = |field| tables.find_cell_value(address, account, field).unwrap_or(0);
-            let tip_balance = tip.and_then(|tip| tip.find_changed_balance(tables, address));
-            let state = Self {
-                has_account: account.is_open || tip_balance.is_some(),
-                native_balance: get_value(Field::NATIVE_BALANCE).max(tip_balance.unwrap_or(0)),
-                ..Self::default()
-            };
-            let prices = PriceSchedule::from_final_state(genesis, tables);
-            let byte_reserve = compute_byte_reserve(prices.operation_fee, transaction);
-            let create_price =
-                |lane, reserve| InclusionPrice::new(prices, account, get_value(Field::RESERVE), lane, reserve);
-            match transaction.content() {
-                Content::Plain(plain) => {
-                    let lane = Field::Sequence(plain.body.lane);
-                    let inclusion_price =
-                        (plain.body.sequence == 0 || byte_reserve > 0).then(|| create_price(lane, byte_reserve));
-                    Self { next_sequence: get_value(lane), inclusion_price, ..state }
-                }
-                Content::Batch(signed) => {
-                    let opens_account =
-                        signed.batch.fee_payer.is_some() && !tables.view_state(tip).has_account(&signed.batch.sender);
-                    let reserve = byte_reserve.saturating_add(if opens_account {
-                        prices.compute_row_price(RowKind::Account)
-                    } else {
-                        0
-                    });
-                    Self {
-                        is_ahead: signed.batch.checked_height > tables.final_height + MAX_EXECUTABLE_LEAD,
-                        inclusion_price: (reserve > 0).then(|| create_price(Field::NATIVE_BALANCE, reserve)),
-                        ..state
-                    }
+        let get_value = |field| tables.find_cell_value(address, account, field).unwrap_or(0);
+        let tip_balance = tip.and_then(|tip| tip.find_changed_balance(tables, address));
+        let state = Self {
+            has_account: account.is_open || tip_balance.is_some(),
+            native_balance: get_value(Field::NATIVE_BALANCE).max(tip_balance.unwrap_or(0)),
+            ..Self::default()
+        };
+        let prices = PriceSchedule::from_final_state(genesis, tables);
+        let byte_reserve = compute_byte_reserve(prices.operation_fee, transaction);
+        let create_price =
+            |lane, reserve| InclusionPrice::new(prices, account, get_value(Field::RESERVE), lane, reserve);
+        match transaction.content() {
+            Content::Plain(plain) => {
+                let lane = Field::Sequence(plain.body.lane);
+                let inclusion_price =
+                    (plain.body.sequence == 0 || byte_reserve > 0).then(|| create_price(lane, byte_reserve));
+                Self { next_sequence: get_value(lane), inclusion_price, ..state }
+            }
+            Content::Batch(signed) => {
+                let opens_account =
+                    signed.batch.fee_payer.is_some() && !tables.view_state(tip).has_account(&signed.batch.sender);
+                let reserve = byte_reserve.saturating_add(if opens_account {
+                    prices.compute_row_price(RowKind::Account)
+                } else {
+                    0
+                });
+                Self {
+                    is_ahead: signed.batch.checked_height > tables.final_height + MAX_EXECUTABLE_LEAD,
+                    inclusion_price: (reserve > 0).then(|| create_price(Field::NATIVE_BALANCE, reserve)),
+                    ..state
                 }
             }
-        })
+        }
     }
 }
 
@@ -331,6 +342,16 @@ pub fn check_includable(
     tip: Option<&Tip>,
     transaction: &Transaction,
 ) -> Result<SenderState, AdmissionError> {
+    check_includable_with(genesis, tables, transaction, || SenderState::read(genesis, tables, tip, transaction))
+}
+
+#[inline]
+pub fn check_includable_with(
+    genesis: &Genesis,
+    tables: &Tables,
+    transaction: &Transaction,
+    read_state: impl FnOnce() -> SenderState,
+) -> Result<SenderState, AdmissionError> {
     if transaction.is_resolution() {
         return Err(AdmissionError::Resolution);
     }
@@ -353,7 +374,7 @@ pub fn check_includable(
     if let Some(asset) = find_unknown_asset(genesis, transaction) {
         return Err(AdmissionError::UnknownAsset(asset));
     }
-    let state = SenderState::read(genesis, tables, tip, transaction);
+    let state = read_state();
     let (sequence, next_sequence) = (transaction.id().sequence, state.next_sequence);
     match transaction.as_batch() {
         Some(batch) => check_height_range(tables, batch)?,

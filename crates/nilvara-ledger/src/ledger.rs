@@ -14,8 +14,8 @@ use std::{
 
 use nilvara_state::{Backend, MemoryBackend, run_concurrently};
 use nilvara_types::{
-    Block, BlockHeader, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment, Priority,
-    PublicKey, Transaction, compute_transactions_root,
+    Block, BlockHeader, Genesis, Hash, OpeningBalance, OpeningBalances, Payload, PayloadCommitment, PublicKey,
+    Transaction, compute_transactions_root,
 };
 use parking_lot::RwLock;
 
@@ -28,7 +28,7 @@ use crate::{
     execution::{ExecutionResults, Executor, count_payload_bytes},
     instructions::InstructionFeed,
     mempool::{Access, EntryIndex, Mempool, get_slot},
-    prefetch::{BATCH_OPERATION_COUNT, prefetch_senders, split_batches},
+    prefetch::{prefetch_senders, split_batches},
     recent_payloads::RecentPayloads,
     records::StateReader,
     selection::{Candidates, SelectionLimits, select_transactions},
@@ -247,14 +247,6 @@ impl Ledger {
         self.mempool.write().traffic.record_congestion(now);
     }
 
-    /// Returns the priority that each of the pending `transactions` got at its admission.
-    pub fn list_priorities(&self, transactions: &[Transaction]) -> Vec<Priority> {
-        let mempool = self.mempool.read();
-        let batches =
-            transactions.chunks(BATCH_OPERATION_COUNT).inspect(|batch| mempool.prefetch_batch(batch, Access::Entry));
-        batches.flatten().map(|transaction| mempool.get_priority(transaction.id())).collect()
-    }
-
     /// Keeps the transactions of local clients that arrived at or after the time of their priority out of built payloads, because
     /// no peer has them yet.
     pub fn exclude_unsent(&mut self, unsent_times: [Option<Duration>; 2]) {
@@ -343,9 +335,12 @@ impl Ledger {
         let parent_version = self.tree.check_context(context)?;
         self.tree.activate_branch(&mut self.state, &context.parent)?;
         self.tree.mark_superseded_rivals(&self.state);
-        let mempool = self.mempool.read();
+        let (mempool, funding_timeout) = (&self.mempool, self.mempool.read().limits.funding_timeout);
         let candidates = match selection {
-            Selection::Mempool { arrived_by, .. } => mempool.list_candidates(&self.tree, arrived_by),
+            Selection::Mempool { arrived_by, .. } => Candidates {
+                get_balance: Box::new(|index| mempool.read().get_payer_balance(index)),
+                ..mempool.read().list_candidates(&self.tree, arrived_by)
+            },
             Selection::Given(transactions) => Candidates::from_given(transactions),
         };
         let max_payload_bytes = self.genesis.parameters.max_payload_bytes;
@@ -355,13 +350,13 @@ impl Ledger {
             .later_blocks
             .extend(active_blocks.map(|block| (block.height, block.delta.instruction_changes.clone())));
         let max_signed_bytes = max_payload_bytes - proposal.compute_reserved_bytes(max_payload_bytes);
-        let limits = SelectionLimits::new(selection, max_signed_bytes, mempool.limits.funding_timeout);
+        let limits = SelectionLimits::new(selection, max_signed_bytes, funding_timeout);
         let mut executor = Executor::new(&self.genesis, &mut self.state, parent_version, context, rewarded_miners);
         let mut transactions = select_transactions(&mut executor, &candidates, limits);
         executor.append_resolutions(&mut transactions, &proposal, selection);
         let ExecutionResults { rejections, equivalent_times, base_fee, use_unit_count } = executor.take_results();
-        drop(candidates);
-        drop(mempool);
+        // They are deallocated after the report.
+        let _transactions = { candidates }.transactions;
         let commitment = PayloadCommitment {
             transaction_count: transactions.len() as u32,
             transactions_root: compute_transactions_root(&transactions),

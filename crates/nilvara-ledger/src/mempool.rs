@@ -12,8 +12,9 @@ mod limits;
 use std::{collections::BTreeSet, hash::BuildHasher, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::quality::RandomState;
+use nilvara_state::prefetch_value;
 use nilvara_types::{
-    Content, Genesis, Hash, LaneKey, Priority, PublicKey, Transaction, TransactionBody, TransactionId,
+    Amount, Content, Genesis, Hash, LaneKey, Priority, PublicKey, Transaction, TransactionBody, TransactionId,
 };
 use smallvec::SmallVec;
 
@@ -71,6 +72,12 @@ pub enum Access {
     Admission,
 }
 
+/// What the mempool does with a transaction that it does not refuse.
+enum Verdict {
+    Duplicate(EntryIndex),
+    New { sender_index: Option<SenderIndex>, priority: Priority, is_executable: bool },
+}
+
 struct Entry {
     transaction: Transaction,
     sender: SenderIndex,
@@ -94,6 +101,16 @@ impl Entry {
 
 pub fn is_checked_above(transaction: &Transaction, height: u64) -> bool {
     transaction.as_batch().is_some_and(|batch| batch.checked_height > height)
+}
+
+/// An atomic increment waits for its cache line, so the misses would not overlap without the prefetch.
+fn clone_transactions(transactions: &[&Transaction]) -> Vec<Transaction> {
+    const PREFETCH_DISTANCE: usize = 16;
+    let mut later_transactions = transactions.iter().skip(PREFETCH_DISTANCE);
+    Vec::from_iter(transactions.iter().map(|&transaction| {
+        later_transactions.next().into_iter().for_each(|later| prefetch_value(later.borrow_allocation()));
+        transaction.clone()
+    }))
 }
 
 fn find_body(transaction: &Transaction) -> Option<&TransactionBody> {
@@ -182,15 +199,39 @@ impl Mempool {
         state: SenderState,
         now: Duration,
     ) -> Result<Admission, AdmissionError> {
+        self.check_entry(transaction, origin, state)
+            .map(|verdict| self.apply_verdict(transaction, origin, state, verdict, now))
+    }
+
+    /// Like [`Self::admit_transaction`], but does nothing if a greater balance or other signers could change the result.
+    pub fn admit_if_executable(
+        &mut self,
+        transaction: &Transaction,
+        origin: Origin,
+        state: SenderState,
+        now: Duration,
+    ) -> Option<Admission> {
+        let verdict = self.check_entry(transaction, origin, state).ok().filter(|verdict| match *verdict {
+            Verdict::Duplicate(index) => self.entries[index].transaction == *transaction,
+            Verdict::New { is_executable, .. } => is_executable,
+        })?;
+        Some(self.apply_verdict(transaction, origin, state, verdict, now))
+    }
+
+    #[inline]
+    fn check_entry(
+        &self,
+        transaction: &Transaction,
+        origin: Origin,
+        state: SenderState,
+    ) -> Result<Verdict, AdmissionError> {
         let mut rival_count = 0;
         let duplicate = self
             .list_entries(get_slot(transaction.id()))
             .inspect(|_| rival_count += 1)
             .find(|(_, entry)| entry.transaction.id() == transaction.id());
         if let Some((index, _)) = duplicate {
-            let entry = &mut self.entries[index];
-            entry.origin = entry.origin.max(Some(origin));
-            return Ok(Admission::Duplicate);
+            return Ok(Verdict::Duplicate(index));
         }
         let sender_index = self.find_sender_index(transaction.get_paying_account());
         let sender = sender_index.map_or(&self.new_sender, |index| &self.indexes.senders[index]);
@@ -204,6 +245,26 @@ impl Mempool {
             self.check_client_share(sender, transaction, follows_gap)?;
             self.check_large_batch(sender, transaction, priority)?;
         }
+        Ok(Verdict::New { sender_index, priority, is_executable })
+    }
+
+    #[inline]
+    fn apply_verdict(
+        &mut self,
+        transaction: &Transaction,
+        origin: Origin,
+        state: SenderState,
+        verdict: Verdict,
+        now: Duration,
+    ) -> Admission {
+        let (sender_index, priority, is_executable) = match verdict {
+            Verdict::New { sender_index, priority, is_executable } => (sender_index, priority, is_executable),
+            Verdict::Duplicate(index) => {
+                let entry = &mut self.entries[index];
+                entry.origin = entry.origin.max(Some(origin));
+                return Admission::Duplicate;
+            }
+        };
         let cancelled_time = match transaction.content() {
             Content::Plain(plain) => plain.body.is_cancellation().then(|| {
                 let rivals = self.list_entries(get_slot(transaction.id()));
@@ -217,7 +278,7 @@ impl Mempool {
         self.entries[index].priority = priority;
         self.indexes.senders[self.entries[index].sender].native_balance = state.native_balance;
         self.traffic.record_transaction(transaction, state.native_balance, now);
-        Ok(Admission::Admitted)
+        Admission::Admitted
     }
 
     /// Records that the validated `block` contains `transaction`, and returns the transaction's arrival time.
@@ -310,8 +371,9 @@ impl Mempool {
                 && has_reached(self.unsent_times[entry.priority as usize]))
     }
 
-    /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks.
-    pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Candidates<'_> {
+    /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks. The caller
+    /// sets `get_balance`, so that it need not hold the lock during the selection.
+    pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Candidates<'static> {
         let mut withheld_time = Duration::MAX;
         let waiting = self.indexes.waiting.list_until(arrived_by).filter(|&(arrival, index)| {
             let is_withheld = self.is_withheld(&self.entries[index], arrival.to_time());
@@ -323,12 +385,17 @@ impl Mempool {
         let mut candidates = Vec::from_iter(waiting.map(|(arrival, index)| (arrival, &self.entries[index])));
         candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, entry)));
         candidates.sort_by_key(|candidate| candidate.0);
-        let (arrival_times, transactions, payer_indexes) = candidates
+        let (arrival_times, transactions, payer_indexes): (_, Vec<_>, _) = candidates
             .into_iter()
             .map(|(arrival, entry)| (arrival.to_time(), &entry.transaction, entry.sender))
             .collect();
-        let get_balance = Box::new(|index| self.indexes.senders[index].native_balance);
-        Candidates { transactions, arrival_times, payer_indexes, get_balance, withheld_time }
+        let transactions = clone_transactions(&transactions);
+        Candidates { transactions, arrival_times, payer_indexes, get_balance: Box::new(|_| 0), withheld_time }
+    }
+
+    /// `index` is one of [`Candidates::payer_indexes`]. No transaction may have been removed since.
+    pub fn get_payer_balance(&self, index: SenderIndex) -> Amount {
+        self.indexes.senders[index].native_balance
     }
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {

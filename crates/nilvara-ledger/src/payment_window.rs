@@ -20,7 +20,7 @@ const RECENT_KEY_COUNT: usize = 1_024;
 pub type WindowKey = [u8; 16];
 
 #[inline]
-fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
+pub fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
     *Hash::compute(Domain::WindowKey, &(sender, id)).0.first_chunk().expect("a hash has 32 bytes")
 }
 
@@ -39,7 +39,7 @@ impl Segment {
         (0..).map(|part_index| create_window_part_key(self.height, part_index)).zip(self.records.iter().cloned())
     }
 
-    fn list_parts(&self) -> impl Iterator<Item = &[WindowKey]> {
+    pub fn list_parts(&self) -> impl Iterator<Item = &[WindowKey]> {
         self.records.iter().map(|record| record.value().as_chunks().0)
     }
 

@@ -1,4 +1,4 @@
-//! Queries from other threads. No query holds two locks at once.
+//! Queries from other threads. No query holds two locks at once. An admission locks the tables, and then the mempool.
 
 use std::{
     ops::{Range, RangeInclusive},
@@ -8,7 +8,7 @@ use std::{
 use foldhash::HashSet;
 use nilvara_types::{
     Action, Amount, Content, Genesis, InvalidKey, IssuedCurrency, LaneKey, Operation, OutcomeChain, Payment, PaymentId,
-    PublicKey, Transaction, TransactionId,
+    Priority, PublicKey, Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
@@ -197,6 +197,14 @@ impl LedgerReader {
     /// In use units per second.
     pub fn get_target_rate(&self) -> u32 {
         self.tables.read().globals.get_target_rate(&self.genesis).get()
+    }
+
+    /// Returns the priority that each of the pending `transactions` got at its admission.
+    pub fn list_priorities(&self, transactions: &[Transaction]) -> Vec<Priority> {
+        let mempool = self.mempool.read();
+        let batches =
+            transactions.chunks(BATCH_OPERATION_COUNT).inspect(|batch| mempool.prefetch_batch(batch, Access::Entry));
+        batches.flatten().map(|transaction| mempool.get_priority(transaction.id())).collect()
     }
 
     pub fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {

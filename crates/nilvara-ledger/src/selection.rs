@@ -50,7 +50,7 @@ pub enum Selection<'a> {
 
 /// Transactions by ascending arrival time.
 pub struct Candidates<'a> {
-    pub transactions: Vec<&'a Transaction>,
+    pub transactions: Vec<Transaction>,
     pub arrival_times: Vec<Duration>,
     /// Identifies the paying account of each transaction.
     pub payer_indexes: Vec<u32>,
@@ -65,7 +65,7 @@ impl<'a> Candidates<'a> {
         let arrival_times = vec![Duration::ZERO; transactions.len()];
         let (payer_indexes, get_balance) = (vec![0; transactions.len()], Box::new(|_| 0));
         Self {
-            transactions: transactions.iter().collect(),
+            transactions: transactions.to_vec(),
             arrival_times,
             payer_indexes,
             get_balance,
@@ -188,7 +188,7 @@ impl Selector<'_, '_> {
             let indexes = first_index..first_index + batch.len();
             let is_over_share = |index| self.shares.as_ref().is_some_and(|shares| shares.is_over_share(index));
             let is_prefetched =
-                indexes.clone().any(|index| self.has_space(batch[index - first_index]) && !is_over_share(index));
+                indexes.clone().any(|index| self.has_space(&batch[index - first_index]) && !is_over_share(index));
             if is_prefetched {
                 self.executor.prefetch_batch(batch);
             }
@@ -255,7 +255,7 @@ impl Selector<'_, '_> {
     }
 
     fn execute_candidate(&mut self, index: CandidateIndex) {
-        let (transaction, progress) = (self.candidates.transactions[index], self.progress[index]);
+        let (transaction, progress) = (&self.candidates.transactions[index], self.progress[index]);
         let sender = transaction.get_paying_account();
         if progress.is_selected || transaction.encoded_length() as u64 > self.limits.max_transaction_bytes {
             return;
@@ -302,7 +302,7 @@ impl Selector<'_, '_> {
     }
 
     fn record_inclusion(&mut self, index: CandidateIndex, is_settled: bool) {
-        let transaction = self.candidates.transactions[index];
+        let transaction = &self.candidates.transactions[index];
         let (byte_count, (lane_key, sequence)) = (transaction.encoded_length() as u64, get_slot(transaction.id()));
         self.progress[index].is_selected = true;
         self.selected.push(transaction.clone());
@@ -340,7 +340,7 @@ impl Selector<'_, '_> {
             if std::mem::replace(&mut self.progress[index].is_excluded, true) {
                 continue;
             }
-            let transaction = self.candidates.transactions[index];
+            let transaction = &self.candidates.transactions[index];
             for (recipient, ..) in list_credits(transaction).filter(|credit| recipients.insert(credit.0)) {
                 unexamined.extend(self.awaiting_credit.get(recipient).into_iter().flatten());
             }
@@ -351,7 +351,7 @@ impl Selector<'_, '_> {
             }
         }
         self.progress[index].is_excluded
-            || list_authorizers(self.candidates.transactions[index]).any(|account| recipients.contains(account))
+            || list_authorizers(&self.candidates.transactions[index]).any(|account| recipients.contains(account))
     }
 
     fn compute_last_deadline(&self, index: CandidateIndex) -> Duration {
@@ -386,7 +386,7 @@ impl Selector<'_, '_> {
 
     fn delays_funded_payment(&self, index: CandidateIndex) -> bool {
         let list_coverage =
-            |index: CandidateIndex| self.executor.list_debit_coverage(self.candidates.transactions[index]);
+            |index: CandidateIndex| self.executor.list_debit_coverage(&self.candidates.transactions[index]);
         if let Some(batch) = self.candidates.transactions[index].as_batch() {
             return !batch.is_atomic && batch.payments.len() > 1 && list_coverage(index).any(|is_covered| is_covered);
         }

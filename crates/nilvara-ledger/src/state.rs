@@ -20,6 +20,7 @@ use crate::{
     legacy::{LegacyDelta, LegacyRows},
     opening_state::build_opening_rows,
     payment_window::{PaymentWindow, Segment},
+    recent_outcomes::RecentOutcomes,
     records::{
         StateReader, create_account_key, create_cell_key, create_globals_key, decode_account, decode_cell, decode_value,
     },
@@ -97,6 +98,7 @@ impl State {
             final_height,
             final_time_ms,
             final_version: header.version,
+            recent_outcomes: RecentOutcomes::new(final_height).into(),
         };
         let tip = Tip { globals, window: PaymentWindow::read_final(&tables), legacy, ..Tip::default() };
         Ok(Self { tables: Arc::new(RwLock::new(tables)), tip, records, opening_balances })
@@ -175,6 +177,9 @@ impl State {
             write_records();
             (tables.globals, tables.final_height, tables.final_time_ms) = (delta.globals, height, time_ms);
             tables.final_version = version;
+            if let Some(segment) = &delta.segment {
+                tables.recent_outcomes = tables.recent_outcomes.with_segment(segment.clone()).into();
+            }
         });
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use nilvara_state::{Key, Record, RecordCache};
 use nilvara_types::{Amount, FeeSchedule, Genesis};
 
-use crate::{globals::Globals, records::StateReader, state::Tip};
+use crate::{globals::Globals, recent_outcomes::RecentOutcomes, records::StateReader, state::Tip};
 
 /// The records change only under the write lock of the shared instance, together with its `final_height`.
 #[derive(Clone)]
@@ -15,6 +15,7 @@ pub struct Tables {
     pub final_height: u64,
     pub final_time_ms: u64,
     pub final_version: u8,
+    pub recent_outcomes: Arc<RecentOutcomes>,
 }
 
 impl Tables {

@@ -1,4 +1,4 @@
-//! The thread that owns the ledger. Work on blocks goes before admission to the mempool.
+//! The thread that owns the ledger. Work on blocks goes before the admissions that need the tentative state.
 
 use std::{
     sync::Arc,
@@ -9,14 +9,12 @@ use crossbeam_channel::{Receiver, select_biased};
 use foldhash::HashMap;
 use nilvara_consensus::{ChainSnapshot, Input, PayloadContent, PayloadRequest, PayloadVerdict};
 use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
-use nilvara_http::SubmitError;
-use nilvara_ledger::{
-    Admission, AdmissionError, BlockContext, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection, split_batches,
-};
-use nilvara_network::{Network, Priority};
-use nilvara_types::{Block, CommittedBatch, Hash, Payload, PeerId, PublicKey, Transaction};
+use nilvara_ledger::{BlockContext, BuiltPayload, ExecutedPayload, Ledger, Selection};
+use nilvara_network::Network;
+use nilvara_types::{Block, CommittedBatch, Hash, Payload, PublicKey};
 
 use crate::{
+    admission::{admit_submission, publish_transactions},
     consensus_worker::ConsensusTask,
     context::Context,
     engine_launcher::has_current_rules,
@@ -24,7 +22,7 @@ use crate::{
     snapshots::SnapshotAssembler,
     storage_worker::{BatchOrigin, StorageTask},
     task_timer::time_task,
-    verifier::{Submission, Submitter},
+    verifier::Submission,
 };
 
 const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -147,6 +145,7 @@ impl LedgerWorker {
             } else if self.last_admission_time.elapsed() > MAX_ADMISSION_PAUSE {
                 submissions.try_recv().into_iter().for_each(|batch| self.admit_batch(batch));
             }
+            self.context.verifier.record_ledger_progress();
             let evicted = self.ledger.take_evicted();
             if !evicted.is_empty() {
                 self.network.forget_transactions(evicted);
@@ -375,58 +374,11 @@ impl LedgerWorker {
         self.last_admission_time = Instant::now();
     }
 
-    fn admit_submission(&mut self, Submission { transactions, submitter }: Submission) {
-        let is_verified = |transaction: &Transaction| transaction.is_verified(&self.context.network_id);
-        let verified: Vec<_> =
-            split_batches(&transactions).flatten().filter(|transaction| is_verified(transaction)).cloned().collect();
-        let (origin, source) = match submitter {
-            Submitter::Peer(peer) => (Origin::Peer, Some(peer)),
-            Submitter::Client(_) => (Origin::Local, None),
-        };
-        let results = self.ledger.admit_transactions(&verified, origin, self.get_time());
-        let admitted: Vec<_> = verified
-            .into_iter()
-            .zip(&results)
-            .filter(|entry| *entry.1 == Ok(Admission::Admitted))
-            .map(|entry| entry.0)
-            .collect();
-        crate::phase_log::log_transactions("admitted", &admitted, None);
-        self.publish_transactions(admitted, source);
-        match submitter {
-            Submitter::Peer(peer) if results.len() < transactions.len() => {
-                self.network.penalize_peer(peer, "invalid transaction signature")
-            }
-            Submitter::Peer(peer) => {
-                // A sender can give an honest peer other candidates for a slot than this node has.
-                let is_charged =
-                    |error: AdmissionError| !error.is_retryable() && error != AdmissionError::TooManyConflicts;
-                let refusal_count = results.iter().filter(|result| result.is_err_and(is_charged)).count();
-                if refusal_count > 0 {
-                    self.context.verifier.record_refusals(peer, refusal_count);
-                }
-            }
-            Submitter::Client(reply) => {
-                let mut results = results.into_iter().map(|result| result.map(drop).map_err(SubmitError::Admission));
-                let get_result = |transaction| {
-                    is_verified(transaction)
-                        .then(|| results.next())
-                        .flatten()
-                        .unwrap_or(Err(SubmitError::InvalidSignature))
-                };
-                reply.send(transactions.iter().map(get_result).collect()).ok();
-            }
-        }
-    }
-
-    fn publish_transactions(&self, transactions: Vec<Transaction>, source: Option<PeerId>) {
-        let mut priorities = self.ledger.list_priorities(&transactions).into_iter();
-        let (normal, excess): (Vec<_>, Vec<_>) =
-            transactions.into_iter().partition(|_| priorities.next() == Some(Priority::Normal));
-        for (transactions, priority) in [(normal, Priority::Normal), (excess, Priority::Excess)] {
-            if !transactions.is_empty() {
-                self.network.publish_transactions(transactions, source, priority);
-            }
-        }
+    fn admit_submission(&mut self, submission: Submission) {
+        let now = self.get_time();
+        admit_submission(&self.context, &self.network, submission, |transactions, origin| {
+            self.ledger.admit_transactions(transactions, origin, now).into_iter().map(Some).collect()
+        });
     }
 
     fn regossip_transactions(&mut self) {
@@ -449,7 +401,7 @@ impl LedgerWorker {
         let mut waiting = self.ledger.list_local_waiting(arrived_by, MAX_REGOSSIP_COUNT);
         if !waiting.is_empty() {
             waiting.truncate(compute_regossip_count(waiting.len(), self.ledger.count_regossip_candidates()));
-            self.publish_transactions(waiting, None);
+            publish_transactions(&self.context, &self.network, waiting, None);
         }
     }
 }

@@ -317,10 +317,10 @@ fn open_and_run_node(
     spawn_worker("ledger", &failures, move || ledger.run_tasks(&queues.ledger, &submission_receiver))?;
     let storage_thread = spawn_worker("storage", &failures, move || storage.run_tasks(&queues.storage))?;
     for _ in 0..config.ledger.verifier_thread_count.map_or(default_thread_count, usize::from) {
-        let (context, submission_sender) = (context.clone(), submission_sender.clone());
+        let (context, network, submission_sender) = (context.clone(), network.clone(), submission_sender.clone());
         spawn_worker("verifier", &failures, move || {
             lower_thread_priority();
-            run_verifier(&context, &submission_sender)
+            run_verifier(&context, &network, &submission_sender)
         })?;
     }
 

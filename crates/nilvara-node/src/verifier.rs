@@ -1,4 +1,5 @@
-//! Batched verification of transaction signatures. Block payloads go before gossip and client submissions.
+//! Batched verification of transaction signatures, and the admission that follows it. Block payloads go before gossip and
+//! client submissions.
 
 use std::{
     collections::VecDeque,
@@ -14,12 +15,12 @@ use crossbeam_channel::{SendTimeoutError, Sender};
 use foldhash::HashMap;
 use nilvara_http::{MAX_CLIENT_BACKLOG_BYTES, SubmitError, compute_backlog_charge};
 use nilvara_ledger::{LedgerReader, MAX_SLOT_CANDIDATES, estimate_memory};
-use nilvara_network::{Rate, TokenBucket};
+use nilvara_network::{Network, Rate, TokenBucket};
 use nilvara_types::{Hash, NetworkId, Payload, PeerId, Transaction, verify_transactions};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use crate::{context::Context, ledger_worker::LedgerTask};
+use crate::{admission::admit_submission, context::Context, ledger_worker::LedgerTask};
 
 /// Larger batches gain little per signature.
 const MAX_BATCH_SIZE: usize = 4096;
@@ -42,7 +43,7 @@ const GOSSIP_BATCH_DELAY: Duration = Duration::from_millis(1);
 const SHARED_BATCH_DELAY_FACTOR: u32 = 4;
 /// How often a thread whose batch waits for the ledger looks for payloads.
 const PAYLOAD_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// If submissions wait longer for a busy ledger, clients are refused, so that they use another node.
+/// If submissions wait longer for a busy ledger, or one of its tasks takes longer, clients are refused, so that they use another node.
 const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(2);
 /// Clients are refused long before gossip is dropped, so that overload stops where it enters the network.
 const MAX_GOSSIP_BACKLOG_BYTES: usize = 96 << 20;
@@ -103,6 +104,8 @@ struct Backlog {
     last_batch_duration: Duration,
     /// Until then clients are refused, because the ledger is too far behind.
     refusal_end_time: Option<Instant>,
+    /// When the ledger's thread last ended a task. It has several per second even if idle.
+    ledger_progress_time: Option<Instant>,
     transaction_count: usize,
     byte_count: usize,
 }
@@ -118,7 +121,10 @@ impl Backlog {
     }
 
     fn refuses_clients(&self) -> bool {
-        self.byte_count >= MAX_CLIENT_BACKLOG_BYTES || self.refusal_end_time.is_some_and(|time| Instant::now() < time)
+        let now = Instant::now();
+        self.byte_count >= MAX_CLIENT_BACKLOG_BYTES
+            || self.refusal_end_time.is_some_and(|time| now < time)
+            || self.ledger_progress_time.is_some_and(|time| now > time + MAX_ADMISSION_DELAY)
     }
 
     fn has_full_batch(&self) -> bool {
@@ -252,6 +258,10 @@ impl VerifierQueue {
         self.backlog.lock().payload_batches.pop_front()
     }
 
+    pub fn record_ledger_progress(&self) {
+        self.backlog.lock().ledger_progress_time = Some(Instant::now());
+    }
+
     /// Records that the ledger's queue of verified batches is full.
     fn record_blocked_admission(&self) {
         let (mut backlog, now) = (self.backlog.lock(), Instant::now());
@@ -356,8 +366,12 @@ fn verify_payload_batch(context: &Context, PayloadBatch { transactions, check }:
     }
 }
 
-/// Runs one verifier thread.
-pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submission>>) -> anyhow::Result<()> {
+/// Runs one verifier thread. `verified_submissions` gets those whose admission needs the ledger's thread.
+pub fn run_verifier(
+    context: &Context,
+    network: &Network,
+    verified_submissions: &Sender<Vec<Submission>>,
+) -> anyhow::Result<()> {
     loop {
         let mut submissions = match context.verifier.wait_for_batch() {
             Batch::Payload(batch) => {
@@ -374,8 +388,13 @@ pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submiss
             .ledger
             .prefetch_records(transactions.filter(|transaction| transaction.is_verified(&context.network_id)));
         context.verifier.backlog.lock().last_batch_duration = start_time.elapsed();
+        let now = context.started_at.elapsed();
+        let admit_transactions =
+            |transactions: &[Transaction], origin| context.ledger.try_admit_transactions(transactions, origin, now);
+        let admit_next = |submission| admit_submission(context, network, submission, admit_transactions);
+        submissions = submissions.into_iter().filter_map(admit_next).collect();
         // A ledger that is busy with blocks admits nothing. If its next payloads waited for that, it would never catch up.
-        loop {
+        while !submissions.is_empty() {
             match verified_submissions.send_timeout(submissions, PAYLOAD_POLL_INTERVAL) {
                 Ok(()) => break,
                 Err(SendTimeoutError::Disconnected(_)) => return Ok(()),
@@ -496,6 +515,17 @@ mod tests {
         queue.backlog.lock().refusal_end_time = Some(Instant::now() + 1000 * MAX_ADMISSION_DELAY);
         assert!(queue.refuses_clients() && !push_batch(&queue, Submitter::Client(oneshot::channel().0)));
         assert!(push_batch(&queue, Submitter::Peer(PeerId(0))));
+    }
+
+    #[test]
+    fn clients_are_refused_while_the_ledger_ends_no_task() {
+        let queue = VerifierQueue::new(Duration::ZERO);
+        for (time, expected) in
+            [(Instant::now() + 1000 * MAX_ADMISSION_DELAY, false), (queue.started_at - MAX_ADMISSION_DELAY, true)]
+        {
+            queue.backlog.lock().ledger_progress_time = Some(time);
+            assert_eq!(queue.refuses_clients(), expected);
+        }
     }
 
     #[test]

@@ -484,7 +484,7 @@ async fn conflicting_gossip_does_not_exhaust_the_budget_of_its_peer() {
 async fn gossip_above_the_candidate_limit_of_its_slot_is_not_verified() {
     let node = Node::start();
     let (context, submissions) = (node.context.clone(), node.submissions.clone());
-    thread::spawn(move || run_verifier(&context, &submissions));
+    thread::spawn(move || run_verifier(&context, &start_network(&context), &submissions));
     let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
     let mut fees = body.fee..;
     let recipient = create_key().public_key();
@@ -518,7 +518,7 @@ async fn gossip_above_the_candidate_limit_of_its_slot_is_not_verified() {
 async fn gossip_of_a_pending_transaction_is_not_verified_again() {
     let node = Node::start();
     let (context, submissions) = (node.context.clone(), node.submissions.clone());
-    thread::spawn(move || run_verifier(&context, &submissions));
+    thread::spawn(move || run_verifier(&context, &start_network(&context), &submissions));
     let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
     for expected in [true, false] {
         let transaction = body.clone().sign(&network_id, &create_key()).unwrap();
@@ -621,8 +621,10 @@ fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an_equal
 fn a_payload_is_verified_while_the_ledger_admits_nothing() {
     let node = Node::start();
     let (context, (sender, _receiver)) = (node.context.clone(), crossbeam_channel::bounded(0));
-    thread::spawn(move || run_verifier(&context, &sender));
+    thread::spawn(move || run_verifier(&context, &start_network(&context), &sender));
     let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
+    // Only the ledger's thread admits a transaction that follows a gap.
+    let body = TransactionBody { sequence: body.sequence + 1, ..body.clone() };
     let [gossip, chunk] = [(); 2].map(|()| body.clone().sign(&network_id, &create_key()).unwrap());
     let wait_until_verified = |transaction: &nilvara_types::Transaction| {
         let deadline = std::time::Instant::now() + Duration::from_secs(60);
@@ -636,4 +638,33 @@ fn a_payload_is_verified_while_the_ledger_admits_nothing() {
     wait_until_verified(&gossip);
     node.context.verifier.push_chunk(vec![chunk.clone()]);
     wait_until_verified(&chunk);
+}
+
+#[tokio::test]
+async fn only_a_submission_with_an_unexecutable_transaction_waits_for_the_ledger() {
+    let (node, mut worker, _tasks, deferred) = Node::start_without_ledger();
+    let (context, submissions) = (node.context.clone(), node.submissions.clone());
+    thread::spawn(move || run_verifier(&context, &start_network(&context), &submissions));
+    let (body, network_id) = (&node.history.blocks[&1].payload[0].as_plain().unwrap().body, node.context.network_id);
+    let sign_body = |sequence| TransactionBody { sequence, ..body.clone() }.sign(&network_id, &create_key()).unwrap();
+    let submit_transactions = |transactions| {
+        let (reply, results) = tokio::sync::oneshot::channel();
+        assert!(
+            node.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) })
+        );
+        tokio::time::timeout(TIMEOUT, results)
+    };
+    let is_pending = |sequence| node.context.ledger.find_pending(sign_body(sequence).id()).is_some();
+    assert!(matches!(submit_transactions(vec![sign_body(0)]).await.unwrap().unwrap()[..], [Ok(())]));
+
+    let forged = Transaction::new(TransactionBody { sequence: 2, ..body.clone() }, Signature([1; 64])).unwrap();
+    let results = submit_transactions(vec![sign_body(1), forged, sign_body(3)]);
+    let batch = deferred.recv_timeout(TIMEOUT).unwrap();
+    assert_eq!([0, 1, 2, 3].map(is_pending), [true, true, false, false]);
+    worker.admit_batch(batch);
+    assert!(matches!(
+        results.await.unwrap().unwrap()[..],
+        [Ok(()), Err(nilvara_http::SubmitError::InvalidSignature), Ok(())]
+    ));
+    assert_eq!([0, 1, 2, 3].map(is_pending), [true, true, false, true]);
 }

@@ -30,8 +30,8 @@ impl Mempool {
         ids.flat_map(move |id| self.batches.list_by_payment(sender, id))
     }
 
-    /// Returns the waiting batches whose checked height is below `min_checked_height`, or that have one of `indexes`. No
-    /// transaction may have been added since [`Self::list_rival_indexes`] yielded those.
+    /// Returns the waiting batches whose checked height is below `min_checked_height`, or that have one of `indexes`. An
+    /// index of [`Self::list_rival_indexes`] may belong to a later transaction by now.
     pub fn list_affected_batches(&self, mut indexes: Vec<EntryIndex>, min_checked_height: u64) -> Vec<Transaction> {
         indexes.extend(self.batches.list_checked_below(min_checked_height));
         indexes.sort_unstable();

@@ -125,7 +125,7 @@ impl<'a> BlockShares<'a> {
         if !self.has_shares || self.is_second_pass {
             return false;
         }
-        let transaction = self.candidates.transactions[index];
+        let transaction = &self.candidates.transactions[index];
         let payer = self.payers.entry(self.candidates.payer_indexes[index]).or_default();
         payer.is_over_share = payer.is_over_share
             || !is_within(add_resources(payer.used, compute_exact_cost(transaction, 0)), payer.share);
@@ -143,7 +143,7 @@ impl<'a> BlockShares<'a> {
         if self.is_second_pass {
             self.used[GROWTH_INDEX] = self.capacity[GROWTH_INDEX];
         } else {
-            let transaction = self.candidates.transactions[index];
+            let transaction = &self.candidates.transactions[index];
             let cost = estimate_cost(transaction, ACCOUNT_UNITS * transaction.count_operations() as u64);
             self.payers.entry(self.candidates.payer_indexes[index]).or_default().queue.push_back((index, cost));
         }
@@ -152,7 +152,7 @@ impl<'a> BlockShares<'a> {
     #[inline]
     pub fn record_inclusion(&mut self, index: CandidateIndex, growth_unit_count: u64) {
         if self.has_shares || self.is_second_pass || growth_unit_count > 0 {
-            let cost = compute_exact_cost(self.candidates.transactions[index], growth_unit_count);
+            let cost = compute_exact_cost(&self.candidates.transactions[index], growth_unit_count);
             let payer = self.payers.entry(self.candidates.payer_indexes[index]).or_default();
             (payer.used, self.used) = (add_resources(payer.used, cost), add_resources(self.used, cost));
         }
@@ -170,7 +170,7 @@ impl<'a> BlockShares<'a> {
     pub fn add_dependent(&mut self, index: CandidateIndex) {
         let payer = self.candidates.payer_indexes[index];
         let queue = &mut self.payers.entry(payer).or_default().queue;
-        queue.push_front((index, estimate_cost(self.candidates.transactions[index], 0)));
+        queue.push_front((index, estimate_cost(&self.candidates.transactions[index], 0)));
         if queue.len() == 1 {
             self.schedule_payer(payer);
         }

@@ -6,6 +6,7 @@ mod batches;
 mod blocks;
 mod cancellation;
 mod capacity;
+mod concurrent_admission;
 mod currencies;
 mod execution;
 mod fee_changes;

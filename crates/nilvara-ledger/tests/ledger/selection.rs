@@ -34,7 +34,7 @@ fn withheld_excess_stops_the_funding_timeout_of_an_earlier_payment() {
     let [payment, credit] = [create_usd_transfer(1, 0, 2, 5), create_usd_transfer(0, 0, 1, 5)];
     chain.admit_at(0, std::slice::from_ref(&payment));
     chain.admit_at(1_000, std::slice::from_ref(&credit));
-    assert_eq!(chain.ledger.list_priorities(std::slice::from_ref(&credit)), [nilvara_types::Priority::Excess]);
+    assert_eq!(chain.ledger.reader().list_priorities(std::slice::from_ref(&credit)), [nilvara_types::Priority::Excess]);
     chain.ledger.exclude_excess(Some(Duration::from_secs(1)));
     assert_eq!(*chain.append_block(9_000, u64::MAX).transactions, []);
     chain.ledger.exclude_excess(None);

@@ -196,7 +196,12 @@ impl Simulation {
 
     fn admit_transaction(&mut self) {
         let transaction = self.generate_transaction();
-        if self.leader.admit_one(&transaction).is_ok() {
+        // The ledger repeats every check of the state for a duplicate, so it confirms the result of the reader.
+        let (reader, transactions) = (self.leader.ledger.reader(), std::slice::from_ref(&transaction));
+        let reader_result = reader.try_admit_transactions(transactions, Origin::Local, START)[0];
+        let result = self.leader.admit_one(&transaction);
+        assert!(reader_result.is_none_or(|expected| result == expected.map(|_| Admission::Duplicate)), "{result:?}");
+        if result.is_ok() {
             self.admitted.push(transaction);
         }
     }
