@@ -4,7 +4,7 @@ use std::{hash::BuildHasher, sync::Arc};
 
 use borsh::BorshSerialize;
 use foldhash::{HashMap, HashSet, quality::RandomState};
-use nilvara_state::{Change, ChangeList, Key, Record, RecordCache, prefetch_value};
+use nilvara_state::{Change, ChangeListBuilder, Key, Record, RecordCache, RecordView, prefetch_value};
 use nilvara_types::{Hash, PublicKey, encode};
 
 use crate::{
@@ -13,14 +13,16 @@ use crate::{
     hashed_slab::IndexTable,
     instructions::InstructionChanges,
     legacy::{LegacyRows, LegacySavepoint},
-    prefetch::BATCH_OPERATION_COUNT,
     pricing::Growth,
     records::{StateReader, create_account_key, create_globals_key, decode_account},
     state::{Delta, Tip},
 };
 
-/// Limits [`Tip::account_buffer`] to 35 MB.
+/// Limits [`Tip::account_buffer`] and [`Tip::record_buffer`] to 50 MB.
 const MAX_BUFFERED_ACCOUNT_COUNT: usize = 1 << 17;
+const MAX_BUFFERED_RECORD_BYTES: usize = 100 * MAX_BUFFERED_ACCOUNT_COUNT;
+/// What the encoding of a block's changes reserves for each, beyond twice its old record: the lengths, and a first outcome chain.
+const RESERVED_CHANGE_BYTES: usize = 40;
 
 /// An account that one [`DeltaWriter`] has loaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,8 @@ pub struct AccountIndex(u32);
 pub struct LoadedAccount {
     address: PublicKey,
     account: Account,
-    parent_record: Option<Record>,
+    /// The end of its record in [`DeltaWriter::parent_records`]. It starts at the end of the previous account's.
+    parent_record_end: u32,
     is_changed: bool,
 }
 
@@ -65,6 +68,8 @@ pub struct DeltaWriter<'a> {
     /// The state of `tip.legacy` in the parent. Present before block version 4.
     legacy_start: Option<LegacySavepoint>,
     accounts: Vec<LoadedAccount>,
+    /// The concatenated records of `accounts` in the parent.
+    parent_records: Vec<u8>,
     account_indexes: IndexTable,
     hasher: RandomState,
     /// Of all records but accounts.
@@ -95,6 +100,7 @@ impl<'a> DeltaWriter<'a> {
             final_records,
             globals: tip.globals,
             accounts: std::mem::take(&mut tip.account_buffer),
+            parent_records: std::mem::take(&mut tip.record_buffer),
             tip,
             growth: Growth::default(),
             depositor: None,
@@ -131,15 +137,18 @@ impl<'a> DeltaWriter<'a> {
             index.inspect(|&&index| prefetch_value(&self.accounts[index as usize])).is_none()
         });
         let mut keys = Vec::from_iter(addresses.iter().map(|(_, address)| create_account_key(address)));
-        let tip_records = Vec::from_iter(self.tip.overlay.find_records(&keys).into_iter().map(Option::<&_>::cloned));
+        let tip_records = Vec::from_iter(
+            self.tip.overlay.find_records(&keys).into_iter().map(|view| view.map(RecordView::to_record)),
+        );
         let mut is_final = tip_records.iter().map(Option::is_none);
         keys.retain(|_| is_final.next() == Some(true));
         keys.extend(other_keys);
-        let mut final_records = final_records.read_records(&keys).into_iter();
-        for ((hash, address), tip_record) in addresses.into_iter().zip(tip_records) {
-            let record = tip_record.or_else(|| final_records.next());
+        let final_records = final_records.read_records(&keys);
+        let mut final_records = final_records.iter();
+        for ((hash, address), tip_record) in addresses.into_iter().zip(&tip_records) {
+            let record = tip_record.as_ref().or_else(|| final_records.next()).expect("each key has a record");
             if self.find_loaded_account(hash, address).is_none() {
-                self.insert_account(hash, address, record);
+                self.insert_account(hash, address, record.to_view());
             }
         }
     }
@@ -149,8 +158,7 @@ impl<'a> DeltaWriter<'a> {
     pub fn load_account(&mut self, address: &PublicKey) -> AccountIndex {
         let hash = self.hash_address(address);
         self.find_loaded_account(hash, address).unwrap_or_else(|| {
-            let record = self.final_records.is_some().then(|| self.read_parent_record(&create_account_key(address)));
-            self.insert_account(hash, address, record)
+            self.insert_account(hash, address, self.read_parent_record(&create_account_key(address)).to_view())
         })
     }
 
@@ -217,14 +225,14 @@ impl<'a> DeltaWriter<'a> {
     /// Applies the delta to the tip.
     pub fn into_delta(mut self) -> Delta {
         let (parent_globals, segment) = (self.tip.globals, self.tip.window.close_segment());
-        let mut changes = self.take_changes();
-        let [old, new] =
-            [parent_globals, self.globals].map(|globals| Record::new(&create_globals_key(), &encode(&globals)));
-        changes.extend((old != new).then_some(Change { old, new }));
-        let added_records = segment.iter().flat_map(|segment| segment.list_records());
-        changes.extend(added_records.map(|(key, new)| Change { old: Record::new(&key, &[]), new }));
-        changes.shrink_to_fit();
-        let changes = ChangeList::new(changes);
+        let added_records = Vec::from_iter(segment.iter().flat_map(|segment| segment.list_records()));
+        let mut changes = self.take_changes(added_records.iter().map(|(_, record)| record.as_bytes().len()).sum());
+        changes.push_change(
+            Record::new(&create_globals_key(), &encode(&parent_globals)).to_view(),
+            &encode(&self.globals),
+        );
+        added_records.iter().for_each(|(key, record)| changes.push_addition(key, record.value()));
+        let changes = changes.finish();
         self.tip.overlay.apply_changes(&changes);
         self.tip.globals = self.globals;
         let legacy = self.tip.legacy.as_mut().zip(self.legacy_start).map(|(rows, start)| rows.take_delta(start));
@@ -245,7 +253,7 @@ impl<'a> DeltaWriter<'a> {
     pub fn into_records(mut self) -> Vec<Record> {
         self.tip.globals = self.globals;
         self.tip.legacy.iter_mut().for_each(LegacyRows::clear_log);
-        self.take_changes().into_iter().map(|change| change.new).collect()
+        self.take_changes(0).list_new_records().map(RecordView::to_record).collect()
     }
 
     /// Removes the record `old` with `key`, without reading it. This cannot be rolled back.
@@ -254,31 +262,35 @@ impl<'a> DeltaWriter<'a> {
         self.changes.insert(key, Change { old, new });
     }
 
-    fn take_changes(&mut self) -> Vec<Change> {
-        let (mut changes, mut bytes) =
-            (Vec::with_capacity(self.accounts.len() * 33 / 32 + self.changes.len()), Vec::new());
-        for accounts in self.accounts.chunks_mut(BATCH_OPERATION_COUNT) {
-            prefetch_value(accounts);
-            accounts.iter().flat_map(|loaded| &loaded.parent_record).for_each(Record::prefetch_bytes);
-            for loaded in accounts.iter_mut().filter(|loaded| loaded.is_changed) {
-                let key = create_account_key(&loaded.address);
+    /// The result has space for `added_byte_count` more bytes of records.
+    fn take_changes(&mut self, added_byte_count: usize) -> ChangeListBuilder {
+        let count_bytes = |change: &Change| change.old.as_bytes().len() + change.new.as_bytes().len();
+        let change_count = self.accounts.len() * 33 / 32 + self.changes.len() + 8;
+        let byte_count =
+            2 * self.parent_records.len() + self.changes.values().map(count_bytes).sum::<usize>() + added_byte_count;
+        let mut changes =
+            ChangeListBuilder::with_capacity(change_count, byte_count + RESERVED_CHANGE_BYTES * change_count);
+        let (mut bytes, mut start) = (Vec::new(), 0);
+        for loaded in self.accounts.drain(..) {
+            let end = loaded.parent_record_end as usize;
+            if loaded.is_changed {
                 loaded.account.encode(&mut bytes);
-                let old = loaded.parent_record.take().unwrap_or_else(|| Record::new(&key, &[]));
-                if old.value() != bytes {
-                    changes.push(Change { old, new: Record::new(&key, &bytes) });
-                }
+                changes.push_change(RecordView::from_bytes(&self.parent_records[start..end]), &bytes);
             }
+            start = end;
         }
-        self.accounts.clear();
         self.accounts.shrink_to(MAX_BUFFERED_ACCOUNT_COUNT);
+        self.parent_records.clear();
+        self.parent_records.shrink_to(MAX_BUFFERED_RECORD_BYTES);
         self.tip.account_buffer = std::mem::take(&mut self.accounts);
-        changes.extend(std::mem::take(&mut self.changes).into_values().filter(|change| change.old != change.new));
+        self.tip.record_buffer = std::mem::take(&mut self.parent_records);
+        self.changes.drain().for_each(|(_, Change { old, new })| changes.push_change(old.to_view(), new.value()));
         changes
     }
 
     fn read_parent_record(&self, key: &Key) -> Record {
         let Some(final_records) = &self.final_records else { return Record::new(key, &[]) };
-        self.tip.overlay.find_record(key).cloned().unwrap_or_else(|| final_records.read_record(key))
+        self.tip.overlay.find_record(key).map_or_else(|| final_records.read_record(key), RecordView::to_record)
     }
 
     #[inline]
@@ -292,10 +304,11 @@ impl<'a> DeltaWriter<'a> {
         indexes.find(|&index| self.get_address(index) == address)
     }
 
-    fn insert_account(&mut self, hash: u32, address: &PublicKey, parent_record: Option<Record>) -> AccountIndex {
-        let (index, account) =
-            (self.accounts.len() as u32, parent_record.as_ref().map(decode_account).unwrap_or_default());
-        self.accounts.push(LoadedAccount { address: *address, account, parent_record, is_changed: false });
+    fn insert_account(&mut self, hash: u32, address: &PublicKey, parent_record: RecordView) -> AccountIndex {
+        let (index, account) = (self.accounts.len() as u32, decode_account(&parent_record));
+        self.parent_records.extend_from_slice(parent_record.as_bytes());
+        let parent_record_end = self.parent_records.len().try_into().expect("the loaded accounts have less than 4 GiB");
+        self.accounts.push(LoadedAccount { address: *address, account, parent_record_end, is_changed: false });
         self.account_indexes.insert_value(hash, index);
         AccountIndex(index)
     }

@@ -27,7 +27,6 @@ pub fn create_window_key(sender: &PublicKey, id: &PaymentId) -> WindowKey {
 /// The keys that got an outcome in one block, in execution order.
 pub struct Segment {
     pub height: u64,
-    /// The state shares them.
     records: Vec<Record>,
     /// Includes the keys that the window had already.
     repeated_keys: Vec<WindowKey>,

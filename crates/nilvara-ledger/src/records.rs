@@ -190,7 +190,7 @@ pub fn decode_value<T: BorshDeserialize>(record: &Record) -> Option<T> {
 }
 
 #[inline]
-pub fn decode_account(record: &Record) -> Account {
+pub fn decode_account(record: &Record<impl AsRef<[u8]>>) -> Account {
     Account::decode(record.value()).expect("every record is well-formed")
 }
 

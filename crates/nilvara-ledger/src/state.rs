@@ -51,8 +51,9 @@ pub struct Tip {
     pub window: PaymentWindow,
     /// Present from the first block before version 4 until one of that version is final.
     pub legacy: Option<LegacyRows>,
-    /// Empty. Each block reuses its memory, whose page faults would cost as much as the decoding.
+    /// Empty. Each block reuses their memory, whose page faults would cost as much as the decoding.
     pub account_buffer: Vec<LoadedAccount>,
+    pub record_buffer: Vec<u8>,
 }
 
 impl Tip {
@@ -61,10 +62,12 @@ impl Tip {
     pub fn find_changed_balance(&self, tables: &Tables, address: &PublicKey) -> Option<Amount> {
         let state = tables.view_state(Some(self));
         let Some(record) = self.overlay.find_record(&create_account_key(address)) else {
-            return decode_cell(self.overlay.find_record(&create_cell_key(address, Field::NATIVE_BALANCE))?)
-                .map(|cell| cell.1);
+            return decode_cell(
+                &self.overlay.find_record(&create_cell_key(address, Field::NATIVE_BALANCE))?.to_record(),
+            )
+            .map(|cell| cell.1);
         };
-        let account = Some(decode_account(record)).filter(|account| account.is_open)?;
+        let account = Some(decode_account(&record)).filter(|account| account.is_open)?;
         Some(state.find_cell_value(address, &account, Field::NATIVE_BALANCE).unwrap_or(0))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilvara_state::{Key, Record, RecordCache};
+use nilvara_state::{Key, Record, RecordCache, RecordView};
 use nilvara_types::{Amount, FeeSchedule, Genesis};
 
 use crate::{globals::Globals, recent_outcomes::RecentOutcomes, records::StateReader, state::Tip};
@@ -58,6 +58,7 @@ pub struct StateView<'a> {
 impl StateReader for StateView<'_> {
     #[inline]
     fn read_record(&self, key: &Key) -> Record {
-        self.tip.and_then(|tip| tip.overlay.find_record(key)).cloned().unwrap_or_else(|| self.tables.read_record(key))
+        let tip_record = self.tip.and_then(|tip| tip.overlay.find_record(key));
+        tip_record.map_or_else(|| self.tables.read_record(key), RecordView::to_record)
     }
 }

@@ -5,7 +5,6 @@
 
 use std::{
     collections::VecDeque,
-    hash::BuildHasher,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -13,15 +12,14 @@ use std::{
     },
 };
 
-use foldhash::quality::RandomState;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Change, ChangeList, Key, Node, Position, ProbingTable, Record, Result, Store, WriteBatch,
+    ChangeList, Key, Node, Position, ProbingTable, Record, RecordView, Result, Store, WriteBatch,
     commitment::Leaf,
+    memory_prefetch::prefetch_bytes,
     prefetch_value,
-    record::{PREFETCH_COUNT, PositionedRecord, merge_records},
-    run_concurrently,
+    record::{PREFETCH_COUNT, PositionedRecord, hash_key, merge_records},
 };
 
 /// A thread waits while another evicts from a shard or grows it, so shards are small.
@@ -30,11 +28,20 @@ const SHARD_COUNT: usize = 256;
 const EVICTION_DIVISOR: usize = 8;
 
 struct Entry {
-    record: Record,
+    /// Nothing shares it, so a change of the same length overwrites it.
+    record: Record<Box<[u8]>>,
     /// The batch with the last change, or 0.
     batch_serial: u32,
     /// The shard's `insertion_count` at the last access.
     last_use: u32,
+}
+
+impl Entry {
+    /// Prefetches as many bytes as an ordinary account has.
+    #[inline]
+    fn prefetch_record(&self) {
+        prefetch_bytes(self.record.0.as_ptr(), self.record.0.len().min(128));
+    }
 }
 
 #[derive(Default)]
@@ -50,7 +57,9 @@ impl Shard {
     #[inline]
     fn find_entry(&mut self, hash: u64, key: &[u8]) -> Option<&mut Entry> {
         let entry = self.entries.find_value_mut(hash as u32, |entry| entry.record.key_bytes() == key)?;
-        entry.last_use = self.insertion_count;
+        if entry.last_use != self.insertion_count {
+            entry.last_use = self.insertion_count;
+        }
         Some(entry)
     }
 
@@ -65,7 +74,7 @@ impl Shard {
             let min_age = *ages.select_nth_unstable(index).1;
             let is_evicted = |entry: &Entry| find_age(entry) >= Some(min_age);
             for entry in self.entries.list_all_values().filter(|entry| is_evicted(entry)) {
-                entry.record.prefetch_bytes();
+                entry.prefetch_record();
                 self.memory_bytes -= entry.record.estimate_memory();
             }
             self.entries.retain_values(|entry| !is_evicted(entry));
@@ -90,7 +99,6 @@ struct UnwrittenBatches {
 pub struct RecordCache {
     pub(crate) store: Arc<dyn Store>,
     shards: Box<[AlignedShard]>,
-    hasher: RandomState,
     pub(crate) max_bytes: usize,
     /// Whether the cache has every present record. It is cleared under the lock of the first shard that evicts.
     is_complete: AtomicBool,
@@ -105,7 +113,6 @@ impl RecordCache {
         Self {
             store,
             shards,
-            hasher: RandomState::default(),
             max_bytes,
             is_complete: false.into(),
             written_serial: 0.into(),
@@ -121,9 +128,10 @@ impl RecordCache {
                 return self.is_complete.store(false, SeqCst);
             };
             for records in records.chunks(PREFETCH_COUNT) {
-                let hashes = self.prefetch_entries(records.iter().map(|(_, record)| record.key_bytes()));
+                let hashes = Vec::from_iter(records.iter().map(|(_, record)| hash_key(record.key_bytes())));
+                self.prefetch_entries(&hashes);
                 for (hash, (_, record)) in hashes.into_iter().zip(records) {
-                    self.insert_entry(&mut self.get_shard(hash).lock(), hash, record.clone(), 0);
+                    self.insert_entry(&mut self.get_shard(hash).lock(), hash, record.to_view(), 0);
                 }
             }
         }
@@ -131,7 +139,7 @@ impl RecordCache {
 
     #[inline]
     pub fn read_record(&self, key: &Key) -> Record {
-        let cached = self.find_cached(self.hasher.hash_one(key.as_bytes()), key);
+        let cached = self.find_cached(hash_key(key.as_bytes()), key);
         cached.unwrap_or_else(|| self.read_records(std::slice::from_ref(key)).remove(0))
     }
 
@@ -139,7 +147,8 @@ impl RecordCache {
     pub fn read_records(&self, keys: &[Key]) -> Vec<Record> {
         let (written_serial, mut cached) = (self.written_serial.load(SeqCst), Vec::with_capacity(keys.len()));
         for keys in keys.chunks(2 * PREFETCH_COUNT) {
-            let hashes = self.prefetch_entries(keys.iter().map(Key::as_bytes));
+            let hashes = Vec::from_iter(keys.iter().map(|key| hash_key(key.as_bytes())));
+            self.prefetch_entries(&hashes);
             cached.extend(hashes.into_iter().zip(keys).map(|(hash, key)| self.find_cached(hash, key)));
         }
         let missing_keys =
@@ -147,13 +156,13 @@ impl RecordCache {
         let loaded =
             if missing_keys.is_empty() { Vec::new() } else { self.require(self.store.read_records(&missing_keys)) };
         for record in &loaded {
-            let hash = self.hasher.hash_one(record.key_bytes());
+            let hash = hash_key(record.key_bytes());
             let mut shard = self.get_shard(hash).lock();
             // After a further batch, the record may have been changed, written and evicted since it was read.
             if shard.find_entry(hash, record.key_bytes()).is_none()
                 && self.written_serial.load(SeqCst) == written_serial
             {
-                self.insert_entry(&mut shard, hash, record.clone(), 0);
+                self.insert_entry(&mut shard, hash, record.to_view(), 0);
             }
         }
         let mut loaded = loaded.into_iter();
@@ -184,7 +193,7 @@ impl RecordCache {
     pub(crate) fn scan_records(&self, positions: RangeInclusive<Position>) -> Result<Vec<PositionedRecord>> {
         let unwritten = self.unwritten.read();
         let batches = unwritten.queued.iter().map(Arc::as_ref).chain([&unwritten.open]);
-        let changes = Vec::from_iter(batches.flat_map(|batch| batch.list_changes(positions.clone())).cloned());
+        let changes = Vec::from_iter(batches.flat_map(|batch| batch.list_changes(positions.clone())));
         drop(unwritten);
         let mut records = self.store.scan_records(positions)?;
         if !changes.is_empty() {
@@ -206,35 +215,30 @@ impl RecordCache {
     pub(crate) fn write_records(&self, list: &ChangeList) {
         let mut unwritten = self.unwritten.write();
         let batch_serial = self.written_serial.load(SeqCst) + unwritten.queued.len() as u32 + 1;
-        let batch = &mut unwritten.open;
-        let log_changes = || {
-            for (changes, positions) in
-                list.changes.chunks(PREFETCH_COUNT).zip(list.get_positions().chunks(PREFETCH_COUNT))
-            {
-                changes.iter().for_each(|change| change.new.prefetch_bytes());
-                for (change, &position) in changes.iter().zip(positions) {
-                    batch.push_record(position, change.new.clone());
-                }
-            }
-        };
-        run_concurrently(list.changes.len(), || self.update_entries(&list.changes, batch_serial), log_changes);
-    }
-
-    fn update_entries(&self, changes: &[Change], batch_serial: u32) {
-        for changes in changes.chunks(PREFETCH_COUNT) {
-            changes.iter().for_each(|change| change.new.prefetch_bytes());
-            let hashes = self.prefetch_entries(changes.iter().map(|change| change.new.key_bytes()));
-            for (hash, record) in hashes.into_iter().zip(changes.iter().map(|change| &change.new)) {
-                let mut shard = self.get_shard(hash).lock();
-                if let Some(entry) = shard.find_entry(hash, record.key_bytes()) {
-                    entry.batch_serial = batch_serial;
-                    let old_record = std::mem::replace(&mut entry.record, record.clone());
-                    shard.memory_bytes = shard.memory_bytes + record.estimate_memory() - old_record.estimate_memory();
-                } else {
-                    self.insert_entry(&mut shard, hash, record.clone(), batch_serial);
-                }
+        let mut positions = list.get_positions().iter();
+        for (hashes, offsets) in list.hashes.chunks(PREFETCH_COUNT).zip(list.offsets.chunks(PREFETCH_COUNT)) {
+            offsets.iter().for_each(|&offset| list.prefetch_new_record(offset));
+            self.prefetch_entries(hashes);
+            for ((&hash, &offset), &position) in hashes.iter().zip(offsets).zip(&mut positions) {
+                let record = list.get_new_record(offset);
+                unwritten.open.push_record(position, record);
+                self.write_entry(hash, record, batch_serial);
             }
         }
+    }
+
+    #[inline]
+    fn write_entry(&self, hash: u64, record: RecordView, batch_serial: u32) {
+        let mut shard = self.get_shard(hash).lock();
+        let Some(entry) = shard.find_entry(hash, record.key_bytes()) else {
+            return self.insert_entry(&mut shard, hash, record, batch_serial);
+        };
+        entry.batch_serial = batch_serial;
+        if entry.record.0.len() == record.0.len() {
+            return entry.record.0.copy_from_slice(record.0);
+        }
+        let old_record = std::mem::replace(&mut entry.record, Record(record.0.into()));
+        shard.memory_bytes = shard.memory_bytes + record.estimate_memory() - old_record.estimate_memory();
     }
 
     /// Passes the open batch to the store.
@@ -266,34 +270,35 @@ impl RecordCache {
         &self.shards[(hash >> 32) as usize % SHARD_COUNT].0
     }
 
-    /// Returns the hashes of `keys`.
-    fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u64> {
-        let hashes = Vec::from_iter(keys.map(|key| self.hasher.hash_one(key)));
+    fn prefetch_entries(&self, hashes: &[u64]) {
         hashes.iter().for_each(|&hash| prefetch_value(self.get_shard(hash)));
         hashes.iter().for_each(|&hash| self.get_shard(hash).lock().entries.prefetch_slots(hash as u32));
-        for &hash in &hashes {
+        for &hash in hashes {
             if let Some(entry) = self.get_shard(hash).lock().entries.list_values(hash as u32).next() {
-                entry.record.prefetch_bytes();
+                entry.prefetch_record();
             }
         }
-        hashes
     }
 
     /// Returns `None` if only the store knows the record.
     #[inline]
     fn find_cached(&self, hash: u64, key: &Key) -> Option<Record> {
-        let cached = self.get_shard(hash).lock().find_entry(hash, key.as_bytes()).map(|entry| entry.record.clone());
+        let cached = self
+            .get_shard(hash)
+            .lock()
+            .find_entry(hash, key.as_bytes())
+            .map(|entry| entry.record.to_view().to_record());
         cached.or_else(|| self.is_complete.load(SeqCst).then(|| Record::new(key, &[])))
     }
 
-    fn insert_entry(&self, shard: &mut Shard, hash: u64, record: Record, batch_serial: u32) {
+    fn insert_entry(&self, shard: &mut Shard, hash: u64, record: RecordView, batch_serial: u32) {
         if shard.memory_bytes > shard.next_eviction_bytes.max(self.max_bytes / SHARD_COUNT) {
             self.is_complete.store(false, SeqCst);
             shard.evict_entries(self.written_serial.load(SeqCst));
         }
         shard.memory_bytes += record.estimate_memory();
         shard.insertion_count = shard.insertion_count.wrapping_add(1);
-        let entry = Entry { record, batch_serial, last_use: shard.insertion_count };
+        let entry = Entry { record: Record(record.0.into()), batch_serial, last_use: shard.insertion_count };
         shard.entries.insert_value(hash as u32, entry);
     }
 }

@@ -6,7 +6,7 @@
 use std::{sync::Arc, thread};
 
 use crate::{
-    Change, ChangeList, MAX_CHUNK_BYTES, Manifest, Node, Position, Record,
+    Change, ChangeList, MAX_CHUNK_BYTES, Manifest, Node, Position, RecordView,
     concurrency::start_task,
     manifest::ChunkSummary,
     multiset_hash::{Digest, MultisetHash, SUM_BYTES},
@@ -39,7 +39,7 @@ pub struct Leaf {
 impl Leaf {
     pub fn from_records(node: Node, records: &[PositionedRecord]) -> Self {
         let mut sum = MultisetHash::default();
-        records.iter().for_each(|(_, record)| sum.add_record(record));
+        records.iter().for_each(|(_, record)| sum.add_record(record.to_view()));
         let byte_count = records.iter().map(|(_, record)| record.count_chunk_bytes()).sum();
         Self { node, byte_count, sum: (byte_count > 0).then(|| sum.into()), is_unwritten: true }
     }
@@ -53,7 +53,7 @@ impl Leaf {
         [&[self.node.depth][..], &self.byte_count.to_le_bytes(), sum].concat()
     }
 
-    fn replace_record(&mut self, old: &Record, new: &Record) {
+    fn replace_record(&mut self, old: RecordView, new: RecordView) {
         let sum = Arc::make_mut(self.sum.get_or_insert_default());
         sum.remove_record(old);
         sum.add_record(new);
@@ -82,13 +82,14 @@ fn find_leaf(leaves: &[Leaf], position: Position) -> usize {
 /// Applies or reverts those changes of `list` that lie in `leaves`, which are consecutive.
 fn update_leaves(leaves: &mut [Leaf], list: &ChangeList, direction: Direction) {
     let positions = leaves[0].node.start..=leaves[leaves.len() - 1].node.get_last();
-    let changes = list.get_positions().iter().zip(&list.changes).filter(|change| positions.contains(change.0));
-    let mut changes = Vec::from_iter(changes.map(|(&position, change)| (find_leaf(leaves, position), change)));
+    let changes = list.get_positions().iter().zip(&list.offsets).filter(|change| positions.contains(change.0));
+    let mut changes = Vec::from_iter(changes.map(|(&position, &offset)| (find_leaf(leaves, position), offset)));
     // The sums of a large state exceed the processor's cache.
     changes.sort_unstable_by_key(|change| change.0);
     for changes in changes.chunks(PREFETCH_COUNT) {
-        changes.iter().for_each(|(_, change)| change.prefetch_records());
-        for &(index, Change { old, new }) in changes {
+        changes.iter().for_each(|change| list.prefetch_change(change.1));
+        for &(index, offset) in changes {
+            let Change { old, new } = list.get_change(offset);
             match direction {
                 Direction::Apply => leaves[index].replace_record(old, new),
                 Direction::Revert => leaves[index].replace_record(new, old),

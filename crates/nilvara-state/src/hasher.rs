@@ -33,7 +33,7 @@ enum Job {
 
 impl Job {
     fn count_changes(&self) -> usize {
-        if let Self::Hash(list, _) = self { list.changes.len() } else { 0 }
+        if let Self::Hash(list, _) = self { list.count_changes() } else { 0 }
     }
 
     fn run_on(&self, commitment: &mut Commitment) {
@@ -158,7 +158,7 @@ impl Hasher {
         self.worker = None;
         for job in self.jobs.drain(..) {
             let Job::Hash(list, direction) = job else { continue };
-            let thread_count = match list.changes.len() / MIN_CHANGES_PER_THREAD {
+            let thread_count = match list.count_changes() / MIN_CHANGES_PER_THREAD {
                 0 | 1 => 1,
                 count => thread::available_parallelism().map_or(1, usize::from).min(count).min(MAX_THREAD_COUNT),
             };
@@ -240,7 +240,7 @@ mod tests {
                 thread::yield_now();
                 hasher.collect_results();
             }
-            let record_bytes = create_list(0, 1).changes[0].new.count_chunk_bytes();
+            let record_bytes = create_list(0, 1).get_new_record(0).count_chunk_bytes();
             assert_eq!(hasher.commitment.count_bytes(), record_bytes * (1_000 + change_count as u64));
         }
     }

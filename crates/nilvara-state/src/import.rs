@@ -47,7 +47,7 @@ impl BulkLoader {
     }
 
     fn append_records(&mut self, records: Vec<PositionedRecord>) {
-        records.into_iter().for_each(|(position, record)| self.batch.push_record(position, record));
+        records.iter().for_each(|(position, record)| self.batch.push_record(*position, record.to_view()));
         if self.batch.memory_bytes > BATCH_MEMORY_BYTES {
             self.queue_batch();
         }

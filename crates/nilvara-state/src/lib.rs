@@ -21,6 +21,7 @@
 //! | Manifest | The version `u8` (3), and the list of each chunk's depth `u8`, length `u32` and digest |
 
 mod cache;
+mod change_list;
 mod commitment;
 mod concurrency;
 mod disk;
@@ -40,6 +41,7 @@ mod trie;
 mod vector_keystream;
 
 pub use cache::RecordCache;
+pub use change_list::{Change, ChangeList, ChangeListBuilder};
 pub use concurrency::run_concurrently;
 pub use disk::{DiskBackend, DiskCheckpoint, DiskOptions};
 pub use import::{BulkLoader, ChunkImporter, InvalidChunk};
@@ -48,7 +50,7 @@ pub use memory::MemoryBackend;
 pub use memory_prefetch::prefetch_value;
 pub use overlay::Overlay;
 pub use probing_table::ProbingTable;
-pub use record::{Change, ChangeList, Key, MAX_VALUE_BYTES, Record};
+pub use record::{Key, MAX_VALUE_BYTES, Record, RecordView};
 pub use record_set::RecordSet;
 pub use store::{Backend, Checkpoint, Result, Store, StoreError, WriteBatch};
 pub use trie::{Node, Position};

@@ -12,7 +12,7 @@ use crate::{
     Checkpoint, Node, Record, Result,
     commitment::Leaf,
     multiset_hash::Digest,
-    record::{FRAME_BYTES, PositionedRecord},
+    record::{FRAME_BYTES, PositionedRecord, append_frame},
 };
 
 pub const MAX_CHUNK_BYTES: usize = 2 << 20;
@@ -59,8 +59,7 @@ impl Manifest {
         let Some(chunk) = self.0.get(index) else { return Ok(None) };
         let mut bytes = Vec::with_capacity(MAX_CHUNK_BYTES.min(chunk.byte_count as usize));
         for (_, record) in checkpoint.scan_records(chunk.node.get_positions())? {
-            bytes.extend((record.as_bytes().len() as u16).to_le_bytes());
-            bytes.extend(record.as_bytes());
+            append_frame(&mut bytes, record.as_bytes(), &[]);
         }
         Ok(Some(bytes))
     }

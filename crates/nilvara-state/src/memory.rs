@@ -52,12 +52,12 @@ impl Store for MemoryStore {
 
     fn queue_batch(&self, batch: Arc<WriteBatch>) {
         let mut records = self.0.write();
-        for (position, record) in batch.list_records().cloned() {
+        for (position, record) in batch.list_records() {
             let records = &mut Arc::make_mut(&mut records).0;
             let entry = records.entry(position).or_default();
             entry.retain(|other| other.key_bytes() != record.key_bytes());
-            entry.extend(Some(record).filter(Record::is_present));
-            entry.sort();
+            entry.extend(record.is_present().then(|| record.to_record()));
+            entry.sort_by(|left, right| left.key_bytes().cmp(right.key_bytes()));
             if entry.is_empty() {
                 records.remove(&position);
             }

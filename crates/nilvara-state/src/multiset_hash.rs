@@ -10,7 +10,7 @@ use aes::{
     cipher::{BlockCipherEncrypt, KeyInit},
 };
 
-use crate::{Record, commitment::Direction};
+use crate::{RecordView, commitment::Direction};
 
 pub const SUM_BYTES: usize = 2_048;
 const ELEMENT_KEY: &[u8; 32] = b"nilvara state 1: record element ";
@@ -36,7 +36,7 @@ impl Default for MultisetHash {
 static COUNTERS: LazyLock<[aes::Block; SUM_BYTES / 16]> =
     LazyLock::new(|| std::array::from_fn(|index| (index as u128).to_le_bytes().into()));
 
-fn derive_key(record: &Record) -> [u8; 32] {
+fn derive_key(record: RecordView) -> [u8; 32] {
     blake3::keyed_hash(ELEMENT_KEY, record.as_bytes()).into()
 }
 
@@ -58,12 +58,12 @@ impl MultisetHash {
     }
 
     /// Ignores an absent record.
-    pub fn add_record(&mut self, record: &Record) {
+    pub fn add_record(&mut self, record: RecordView) {
         self.combine_record(record, Direction::Apply);
     }
 
     /// Ignores an absent record.
-    pub fn remove_record(&mut self, record: &Record) {
+    pub fn remove_record(&mut self, record: RecordView) {
         self.combine_record(record, Direction::Revert);
     }
 
@@ -75,7 +75,7 @@ impl MultisetHash {
         *self.digest.get_or_init(|| blake3::keyed_hash(DIGEST_KEY, self.as_bytes()).into())
     }
 
-    fn combine_record(&mut self, record: &Record, direction: Direction) {
+    fn combine_record(&mut self, record: RecordView, direction: Direction) {
         if !record.is_present() {
             return;
         }
@@ -103,12 +103,12 @@ impl MultisetHash {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Key;
+    use crate::{Key, Record};
 
     /// OpenSSL has computed the expected blocks from the record's hash, which starts with `e8c92bdd`.
     #[test]
     fn a_record_expands_to_the_encrypted_counters() {
-        let lanes = expand_key(&derive_key(&Record::new(&Key::new(1, &[2; 32], 0), &[3; 60])));
+        let lanes = expand_key(&derive_key(Record::new(&Key::new(1, &[2; 32], 0), &[3; 60]).to_view()));
         let blocks = lanes.as_flattened().as_chunks().0;
         let expected = [0xc5aecbb4b67a53301b4f6c33046de34c, 0x833e659a4ff0938dc18a0d2f535602ff];
         assert_eq!([blocks[0], blocks[127]].map(u128::from_be_bytes), expected);
@@ -119,10 +119,10 @@ mod tests {
         let (mut sum, mut expected) = (MultisetHash::default(), MultisetHash::default());
         for byte in 1..=u8::MAX {
             let [added, removed] = [1, 2].map(|kind| Record::new(&Key::new(kind, &[byte], 0), &[byte]));
-            sum.add_record(&added);
-            sum.remove_record(&removed);
-            expected.combine_lanes(&expand_key(&derive_key(&added)), u16::wrapping_add);
-            expected.combine_lanes(&expand_key(&derive_key(&removed)), u16::wrapping_sub);
+            sum.add_record(added.to_view());
+            sum.remove_record(removed.to_view());
+            expected.combine_lanes(&expand_key(&derive_key(added.to_view())), u16::wrapping_add);
+            expected.combine_lanes(&expand_key(&derive_key(removed.to_view())), u16::wrapping_sub);
             assert_eq!(sum.compute_digest(), expected.compute_digest());
         }
     }

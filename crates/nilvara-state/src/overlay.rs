@@ -1,113 +1,157 @@
 //! The records that the tentative blocks of one branch have changed. A read costs one look-up at any branch length.
 
-use std::{collections::VecDeque, hash::BuildHasher, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
-use foldhash::quality::RandomState;
+use crate::{
+    ChangeList, Key, ProbingTable, RecordView,
+    record::{PREFETCH_COUNT, hash_key},
+};
 
-use crate::{Change, ChangeList, Key, ProbingTable, Record, record::PREFETCH_COUNT};
-
-struct Entry {
-    /// At the tip.
-    record: Record,
-    /// The number of applied changes to the record.
-    change_count: u32,
+/// Where the applied lists have a record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Location {
+    list_serial: u32,
+    offset: u32,
 }
 
 #[derive(Default)]
 pub struct Overlay {
-    entries: ProbingTable<Entry>,
-    hasher: RandomState,
+    /// The last change of each key.
+    locations: ProbingTable<Location>,
     /// The applied lists, oldest first.
     pub(crate) branch: VecDeque<Arc<ChangeList>>,
+    /// For each list of `branch`, the entries of `locations` that it has replaced.
+    replaced_entries: VecDeque<Vec<(u32, Location)>>,
+    /// That of the first list of `branch`. Serial numbers wrap.
+    first_serial: u32,
 }
 
 impl Overlay {
     /// Returns `None` if the record at the tip is the final one.
     #[inline]
-    pub fn find_record(&self, key: &Key) -> Option<&Record> {
-        self.find_by_hash(self.hash_key(key.as_bytes()), key)
+    pub fn find_record(&self, key: &Key) -> Option<RecordView<'_>> {
+        self.find_by_hash(hash_key(key.as_bytes()), key)
     }
 
     /// Like [`Self::find_record`] for each of `keys`, whose cache misses overlap.
-    pub fn find_records(&self, keys: &[Key]) -> Vec<Option<&Record>> {
-        let hashes = self.prefetch_entries(keys.iter().map(Key::as_bytes));
+    pub fn find_records(&self, keys: &[Key]) -> Vec<Option<RecordView<'_>>> {
+        let hashes = Vec::from_iter(keys.iter().map(|key| hash_key(key.as_bytes())));
+        self.prefetch_entries(&hashes);
         hashes.into_iter().zip(keys).map(|(hash, key)| self.find_by_hash(hash, key)).collect()
     }
 
     /// Moves the tip past `list`.
     pub fn apply_changes(&mut self, list: &Arc<ChangeList>) {
+        let (list_serial, mut replaced_entries) = (self.get_next_serial(), Vec::new());
         self.branch.push_back(list.clone());
-        self.update_entries(list.changes.chunks(PREFETCH_COUNT), |entries, hash, Change { new, .. }| {
-            if let Some(entry) = entries.find_value_mut(hash, |entry| entry.record.has_same_key(new)) {
-                *entry = Entry { record: new.clone(), change_count: entry.change_count + 1 };
-            } else {
-                entries.insert_value(hash, Entry { record: new.clone(), change_count: 1 });
+        self.locations.reserve_values(list.count_changes());
+        for (hashes, offsets) in list.hashes.chunks(PREFETCH_COUNT).zip(list.offsets.chunks(PREFETCH_COUNT)) {
+            self.prefetch_entries(hashes);
+            for (&hash, &offset) in hashes.iter().zip(offsets) {
+                let has_same_key = |other: &Location| {
+                    let other_record = get_list(&self.branch, self.first_serial, other).get_new_record(other.offset);
+                    other_record.key_bytes() == list.get_new_record(offset).key_bytes()
+                };
+                let replaced =
+                    self.locations.replace_value(hash as u32, Location { list_serial, offset }, has_same_key);
+                replaced_entries.extend(replaced.map(|location| (hash as u32, location)));
             }
-        });
+        }
+        self.replaced_entries.push_back(replaced_entries);
     }
 
     /// Moves the tip before `list`, which is the newest applied list.
     pub fn revert_changes(&mut self, list: &Arc<ChangeList>) {
         assert!(self.branch.pop_back().is_some_and(|newest| Arc::ptr_eq(&newest, list)));
-        self.update_entries(list.changes.chunks(PREFETCH_COUNT), |entries, hash, change| {
-            if let Some(entry) = release_change(entries, hash, change) {
-                entry.record = change.old.clone();
+        self.remove_locations(list, self.get_next_serial());
+        for (hash, location) in self.replaced_entries.pop_back().into_iter().flatten() {
+            let is_tentative = (location.list_serial.wrapping_sub(self.first_serial) as usize) < self.branch.len();
+            if is_tentative {
+                self.locations.insert_value(hash, location);
             }
-        });
+        }
     }
 
     /// Removes `list`, which is the oldest applied list and has become final.
     pub fn finalize_changes(&mut self, list: &Arc<ChangeList>) {
         assert!(self.branch.pop_front().is_some_and(|oldest| Arc::ptr_eq(&oldest, list)));
-        self.update_entries(list.changes.chunks(PREFETCH_COUNT), |entries, hash, change| {
-            release_change(entries, hash, change);
-        });
+        self.replaced_entries.pop_front();
+        self.remove_locations(list, self.first_serial);
+        self.first_serial = self.first_serial.wrapping_add(1);
         // A long stall leaves a large table.
-        self.entries.shrink_slots((self.entries.count_values() + list.changes.len()).max(1 << 15));
+        self.locations.shrink_slots((self.locations.count_values() + list.count_changes()).max(1 << 15));
+    }
+
+    fn get_next_serial(&self) -> u32 {
+        self.first_serial.wrapping_add(self.branch.len() as u32)
     }
 
     #[inline]
-    fn hash_key(&self, key: &[u8]) -> u32 {
-        self.hasher.hash_one(key) as u32
+    fn find_by_hash(&self, hash: u64, key: &Key) -> Option<RecordView<'_>> {
+        (self.locations.list_values(hash as u32))
+            .map(|location| get_list(&self.branch, self.first_serial, location).get_new_record(location.offset))
+            .find(|record| record.key_bytes() == key.as_bytes())
     }
 
-    #[inline]
-    fn find_by_hash(&self, hash: u32, key: &Key) -> Option<&Record> {
-        self.entries.list_values(hash).map(|entry| &entry.record).find(|record| record.key_bytes() == key.as_bytes())
+    fn prefetch_entries(&self, hashes: &[u64]) {
+        hashes.iter().for_each(|&hash| self.locations.prefetch_slots(hash as u32));
+        for location in hashes.iter().filter_map(|&hash| self.locations.list_values(hash as u32).next()) {
+            get_list(&self.branch, self.first_serial, location).prefetch_new_record(location.offset);
+        }
     }
 
-    /// Returns the hashes of `keys`.
-    fn prefetch_entries<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u32> {
-        let hashes = Vec::from_iter(keys.map(|key| self.hash_key(key)));
-        hashes.iter().for_each(|&hash| self.entries.prefetch_slots(hash));
-        hashes
-            .iter()
-            .filter_map(|&hash| self.entries.list_values(hash).next())
-            .for_each(|entry| entry.record.prefetch_bytes());
-        hashes
-    }
-
-    fn update_entries<'a>(
-        &mut self,
-        chunks: impl Iterator<Item = &'a [Change]>,
-        update: impl Fn(&mut ProbingTable<Entry>, u32, &Change),
-    ) {
-        for changes in chunks {
-            changes.iter().for_each(Change::prefetch_records);
-            let hashes = self.prefetch_entries(changes.iter().map(|change| change.new.key_bytes()));
-            hashes.into_iter().zip(changes).for_each(|(hash, change)| update(&mut self.entries, hash, change));
+    /// Removes the entries of `list` that no later list has replaced. Reads no record.
+    fn remove_locations(&mut self, list: &ChangeList, list_serial: u32) {
+        for (hashes, offsets) in list.hashes.chunks(PREFETCH_COUNT).zip(list.offsets.chunks(PREFETCH_COUNT)) {
+            hashes.iter().for_each(|&hash| self.locations.prefetch_slots(hash as u32));
+            for (&hash, &offset) in hashes.iter().zip(offsets) {
+                self.locations.remove_value(hash as u32, |&other| other == Location { list_serial, offset });
+            }
         }
     }
 }
 
-/// Returns the entry of `change` if other applied changes remain in it.
 #[inline]
-fn release_change<'a>(entries: &'a mut ProbingTable<Entry>, hash: u32, change: &Change) -> Option<&'a mut Entry> {
-    let is_match = |entry: &Entry| entry.record.has_same_key(&change.new);
-    if entries.remove_value(hash, |entry| entry.change_count == 1 && is_match(entry)).is_some() {
-        return None;
+fn get_list<'a>(branch: &'a VecDeque<Arc<ChangeList>>, first_serial: u32, location: &Location) -> &'a ChangeList {
+    &branch[location.list_serial.wrapping_sub(first_serial) as usize]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::ChangeListBuilder;
+
+    #[test]
+    fn a_read_finds_the_last_tentative_change_while_the_serial_numbers_wrap() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut overlay, mut branch) =
+            (Overlay { first_serial: u32::MAX - 100, ..Overlay::default() }, VecDeque::new());
+        let create_key = |byte: u8| Key::new(1, &[byte], 0);
+        for step in 0..2_000_u32 {
+            match rng.random_range(0..9) {
+                0..4 => {
+                    let bytes = Vec::from_iter((0..40).filter(|_| rng.random_bool(0.3)));
+                    let mut builder = ChangeListBuilder::default();
+                    bytes.iter().for_each(|&byte| builder.push_addition(&create_key(byte), &step.to_le_bytes()));
+                    let list = builder.finish();
+                    overlay.apply_changes(&list);
+                    branch.push_back((list, bytes, step.to_le_bytes()));
+                }
+                4..7 => branch.pop_front().into_iter().for_each(|entry| overlay.finalize_changes(&entry.0)),
+                _ => branch.pop_back().into_iter().for_each(|entry| overlay.revert_changes(&entry.0)),
+            }
+            let mut expected = BTreeMap::new();
+            branch
+                .iter()
+                .for_each(|(_, bytes, value)| expected.extend(bytes.iter().map(|&byte| (byte, value.to_vec()))));
+            let find_value = |byte| Some((byte, overlay.find_record(&create_key(byte))?.value().to_vec()));
+            assert_eq!(BTreeMap::from_iter((0..40).filter_map(find_value)), expected, "step {step}");
+            assert_eq!(overlay.locations.count_values(), expected.len());
+        }
+        assert!(overlay.first_serial < 2_000);
     }
-    let entry = entries.find_value_mut(hash, is_match).expect("the changes of a list on the branch are applied");
-    entry.change_count -= 1;
-    Some(entry)
 }

@@ -57,10 +57,29 @@ impl<T> ProbingTable<T> {
 
     #[inline]
     pub fn insert_value(&mut self, hash: u32, value: T) {
-        if 4 * (self.length + 1) > 3 * self.slots.len() {
-            self.rebuild_slots(self.slots.len() + self.slots.len() / 2, |_| true);
-        }
+        self.grow_if_full();
         self.fill_slot(normalize_hash(hash), value);
+    }
+
+    /// Replaces and returns the first value with `hash` for which `is_match` holds, or else inserts `value`.
+    #[inline]
+    pub fn replace_value(&mut self, hash: u32, value: T, mut is_match: impl FnMut(&T) -> bool) -> Option<T> {
+        self.grow_if_full();
+        let hash = normalize_hash(hash);
+        let mut index = self.get_first_index(hash);
+        while self.slots[index].as_ref().is_some_and(|slot| slot.0 != hash || !is_match(&slot.1)) {
+            index = self.get_next_index(index);
+        }
+        let replaced = self.slots[index].replace((hash, value));
+        self.length += usize::from(replaced.is_none());
+        replaced.map(|slot| slot.1)
+    }
+
+    /// Keeps half of the slots free for `count` more values, which shortens the probe sequences of a table that can afford it.
+    pub fn reserve_values(&mut self, count: usize) {
+        if 2 * (self.length + count) > self.slots.len() {
+            self.rebuild_slots(4 * (self.length + count), |_| true);
+        }
     }
 
     /// Removes the first value with `hash` for which `is_match` holds.
@@ -89,6 +108,13 @@ impl<T> ProbingTable<T> {
         let slot_count = 2 * value_count.max(self.length);
         if self.slots.len() > 8 * slot_count {
             self.rebuild_slots(slot_count, |_| true);
+        }
+    }
+
+    #[inline]
+    fn grow_if_full(&mut self) {
+        if 4 * (self.length + 1) > 3 * self.slots.len() {
+            self.rebuild_slots(self.slots.len() + self.slots.len() / 2, |_| true);
         }
     }
 

@@ -86,8 +86,8 @@ impl RecordSet {
         let positions = node.get_positions();
         let mut records = cache.require(cache.scan_records(positions.clone()));
         for list in &overlay.branch {
-            let changes = list.get_positions().iter().zip(&list.changes).filter(|change| positions.contains(change.0));
-            records.extend(changes.map(|(&position, change)| (position, change.new.clone())));
+            let changes = list.get_positions().iter().copied().zip(list.list_new_records());
+            records.extend(changes.filter(|new| positions.contains(&new.0)).map(|new| (new.0, new.1.to_record())));
         }
         merge_records(&mut records);
         if !commitment.split_leaf(node, &records) {

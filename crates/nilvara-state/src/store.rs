@@ -10,9 +10,10 @@ use std::{
 };
 
 use crate::{
-    Key, Position, Record,
+    Key, Position, Record, RecordView,
     commitment::Leaf,
-    record::{PositionedRecord, merge_records},
+    memory_prefetch::prefetch_bytes,
+    record::{PositionedRecord, append_frame, merge_records, split_frame},
 };
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -99,7 +100,7 @@ const LOG_BITS: u32 = 8;
 /// Changed records, and the leaves of the commitment after those changes.
 pub struct WriteBatch {
     /// By the first bits of the position, so that a scan reads few of them. Each is in the order of the changes.
-    logs: Vec<Vec<PositionedRecord>>,
+    logs: Vec<Log>,
     pub(crate) leaves: Vec<Leaf>,
     pub(crate) memory_bytes: usize,
     is_written: AtomicBool,
@@ -107,7 +108,12 @@ pub struct WriteBatch {
 
 impl Default for WriteBatch {
     fn default() -> Self {
-        Self { logs: vec![Vec::new(); 1 << LOG_BITS], leaves: Vec::new(), memory_bytes: 0, is_written: false.into() }
+        Self {
+            logs: vec![Log::default(); 1 << LOG_BITS],
+            leaves: Vec::new(),
+            memory_bytes: 0,
+            is_written: false.into(),
+        }
     }
 }
 
@@ -115,23 +121,44 @@ fn get_log_index(position: Position) -> usize {
     (position >> (Position::BITS - LOG_BITS)) as usize
 }
 
+#[derive(Clone, Default)]
+struct Log {
+    /// The position of each record, plus the offset of its frame in the 32 bits that every position has zero.
+    entries: Vec<Position>,
+    frames: Vec<u8>,
+}
+
+impl Log {
+    fn list_records(&self, positions: RangeInclusive<Position>) -> impl Iterator<Item = (Position, RecordView<'_>)> {
+        let entries = self.entries.iter().map(|&entry| (entry >> 32 << 32, entry as u32 as usize));
+        (entries.filter(move |entry| positions.contains(&entry.0)))
+            .map(|(position, offset)| (position, split_frame(&self.frames[offset..]).0))
+    }
+}
+
 impl WriteBatch {
-    pub(crate) fn push_record(&mut self, position: Position, record: Record) {
+    #[inline]
+    pub(crate) fn push_record(&mut self, position: Position, record: RecordView) {
         self.memory_bytes += record.estimate_memory();
-        self.logs[get_log_index(position)].push((position, record));
+        let Log { entries, frames } = &mut self.logs[get_log_index(position)];
+        entries.push(position | Position::from(u32::try_from(frames.len()).expect("a log has less than 4 GiB")));
+        append_frame(frames, record.as_bytes(), &[]);
+        // The processor follows far fewer streams than there are logs.
+        prefetch_bytes(frames.as_ptr_range().end.wrapping_add(64), 65);
+        prefetch_bytes(entries.as_ptr_range().end.cast(), 1);
     }
 
     /// Yields the changes at `positions`, those of one key oldest first.
-    pub(crate) fn list_changes(&self, positions: RangeInclusive<Position>) -> impl Iterator<Item = &PositionedRecord> {
+    pub(crate) fn list_changes(&self, positions: RangeInclusive<Position>) -> impl Iterator<Item = PositionedRecord> {
         let logs = &self.logs[get_log_index(*positions.start())..=get_log_index(*positions.end())];
-        logs.iter().flatten().filter(move |change| positions.contains(&change.0))
+        let changes = logs.iter().flat_map(move |log| log.list_records(positions.clone()));
+        changes.map(|(position, record)| (position, record.to_record()))
     }
 
     /// Yields the last record of each key in ascending order. An absent one removes its key.
-    pub fn list_records(&self) -> impl Iterator<Item = &PositionedRecord> {
+    pub fn list_records(&self) -> impl Iterator<Item = (Position, RecordView<'_>)> {
         self.logs.iter().flat_map(|log| {
-            log.iter().for_each(|(_, record)| record.prefetch_bytes());
-            let mut records = Vec::from_iter(log);
+            let mut records = Vec::from_iter(log.list_records(0..=Position::MAX));
             merge_records(&mut records);
             records
         })

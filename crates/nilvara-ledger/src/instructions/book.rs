@@ -6,7 +6,7 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use nilvara_state::{ChangeList, Record};
+use nilvara_state::{ChangeList, Record, RecordView};
 use nilvara_types::{Amount, Asset, InstructionNumber, InstructionResult, PaymentId, PublicKey};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -52,7 +52,7 @@ impl InstructionFeed {
         let Some(Changes { lists, change_count, height: last_height }) = &mut *changes else { return };
         if delta.parent_globals.instructions.open_count > 0 || delta.globals.instructions.open_count > 0 {
             lists.extend_from_slice(&delta.changes);
-            *change_count += delta.changes.iter().map(|list| list.changes.len()).sum::<usize>();
+            *change_count += delta.changes.iter().map(|list| list.count_changes()).sum::<usize>();
             self.proposal.lock().later_blocks.push((height, delta.instruction_changes.clone()));
         }
         *last_height = height;
@@ -108,13 +108,14 @@ impl InstructionBook {
     }
 
     fn apply_changes(&mut self, list: &ChangeList) {
-        let is_relevant = |record: &&Record| matches!(record.kind(), ACCOUNT | INSTRUCTION | POLICY_CHANGE | RESOLVED);
-        let mut records = Vec::from_iter(list.changes.iter().map(|change| &change.new).filter(is_relevant));
+        let is_relevant =
+            |record: &RecordView| matches!(record.kind(), ACCOUNT | INSTRUCTION | POLICY_CHANGE | RESOLVED);
+        let mut records = Vec::from_iter(list.list_new_records().filter(is_relevant));
         // An instruction that the block has queued or marked, and then resolved, must end up absent.
         records.sort_by_key(|record| record.kind());
         for record in records {
             if matches!(record.kind(), INSTRUCTION | RESOLVED) {
-                self.apply_record(record);
+                self.apply_record(&record.to_record());
             } else if let Some(log) = self.log.get_mut() {
                 let account = PublicKey(record.identifier().try_into().expect("the group is an address"));
                 let accounts =

@@ -168,7 +168,7 @@ impl Tree {
     pub fn write_batch(&self, batch: &WriteBatch) -> Result<()> {
         let mut ingestion = self.tree.ingestion()?;
         for (position, record) in batch.list_records() {
-            let key = encode_record_key(*position, record.key_bytes());
+            let key = encode_record_key(position, record.key_bytes());
             if record.is_present() {
                 ingestion.write(&key[..], record.value())
             } else {
