@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::{
     Key, Position, Record, RecordView,
     memory_prefetch::prefetch_bytes,
-    record::{append_frame, hash_key, split_frame},
+    record::{append_frame, compute_positions, hash_key, split_frame},
 };
 
 /// The frame of an ordinary account has fewer bytes.
@@ -52,7 +52,7 @@ impl ChangeListBuilder {
     }
 
     pub fn finish(self) -> Arc<ChangeList> {
-        let positions = Vec::from_iter(self.list_new_records().map(|record| record.compute_position()));
+        let positions = compute_positions(self.list_new_records());
         let Self { bytes, offsets, hashes } = self;
         Arc::new(ChangeList { bytes, offsets, hashes, positions })
     }

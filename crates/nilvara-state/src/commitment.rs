@@ -9,7 +9,8 @@ use crate::{
     Change, ChangeList, MAX_CHUNK_BYTES, Manifest, Node, Position, RecordView,
     concurrency::start_task,
     manifest::ChunkSummary,
-    multiset_hash::{Digest, MultisetHash, SUM_BYTES},
+    multiset_hash::{Digest, ElementKey, MultisetHash, SUM_BYTES, derive_element_keys},
+    prefetch_value,
     record::{PREFETCH_COUNT, PositionedRecord},
     trie::MAX_DEPTH,
 };
@@ -39,7 +40,10 @@ pub struct Leaf {
 impl Leaf {
     pub fn from_records(node: Node, records: &[PositionedRecord]) -> Self {
         let mut sum = MultisetHash::default();
-        records.iter().for_each(|(_, record)| sum.add_record(record.to_view()));
+        for records in records.chunks(PREFETCH_COUNT) {
+            let keys = derive_element_keys(records.iter().map(|(_, record)| record.to_view()));
+            keys.iter().flatten().for_each(|key| sum.combine_element(key, Direction::Apply));
+        }
         let byte_count = records.iter().map(|(_, record)| record.count_chunk_bytes()).sum();
         Self { node, byte_count, sum: (byte_count > 0).then(|| sum.into()), is_unwritten: true }
     }
@@ -53,10 +57,10 @@ impl Leaf {
         [&[self.node.depth][..], &self.byte_count.to_le_bytes(), sum].concat()
     }
 
-    fn replace_record(&mut self, old: RecordView, new: RecordView) {
+    fn replace_record(&mut self, [old, new]: [RecordView; 2], [old_key, new_key]: &[Option<ElementKey>; 2]) {
         let sum = Arc::make_mut(self.sum.get_or_insert_default());
-        sum.remove_record(old);
-        sum.add_record(new);
+        old_key.iter().for_each(|key| sum.combine_element(key, Direction::Revert));
+        new_key.iter().for_each(|key| sum.combine_element(key, Direction::Apply));
         self.byte_count = self.byte_count + new.count_chunk_bytes() - old.count_chunk_bytes();
         self.sum.take_if(|_| self.byte_count == 0);
         self.is_unwritten = true;
@@ -82,18 +86,22 @@ fn find_leaf(leaves: &[Leaf], position: Position) -> usize {
 /// Applies or reverts those changes of `list` that lie in `leaves`, which are consecutive.
 fn update_leaves(leaves: &mut [Leaf], list: &ChangeList, direction: Direction) {
     let positions = leaves[0].node.start..=leaves[leaves.len() - 1].node.get_last();
+    let starts = Vec::from_iter(leaves.iter().map(|leaf| leaf.node.start));
     let changes = list.get_positions().iter().zip(&list.offsets).filter(|change| positions.contains(change.0));
-    let mut changes = Vec::from_iter(changes.map(|(&position, &offset)| (find_leaf(leaves, position), offset)));
-    // The sums of a large state exceed the processor's cache.
-    changes.sort_unstable_by_key(|change| change.0);
+    let find_index = |position| starts.partition_point(|start| start <= position) - 1;
+    let changes = Vec::from_iter(changes.map(|(position, &offset)| (find_index(position) as u32, offset)));
     for changes in changes.chunks(PREFETCH_COUNT) {
         changes.iter().for_each(|change| list.prefetch_change(change.1));
-        for &(index, offset) in changes {
-            let Change { old, new } = list.get_change(offset);
-            match direction {
-                Direction::Apply => leaves[index].replace_record(old, new),
-                Direction::Revert => leaves[index].replace_record(new, old),
-            }
+        let records = Vec::from_iter(changes.iter().map(|change| match (list.get_change(change.1), direction) {
+            (Change { old, new }, Direction::Apply) => [old, new],
+            (Change { old, new }, Direction::Revert) => [new, old],
+        }));
+        let keys = derive_element_keys(records.as_flattened().iter().copied());
+        for (index, (records, keys)) in records.into_iter().zip(keys.as_chunks().0).enumerate() {
+            // The sums of a large state exceed the processor's cache.
+            let next_sum = changes.get(index + 1).and_then(|next| leaves[next.0 as usize].sum.as_deref());
+            next_sum.into_iter().for_each(prefetch_value);
+            leaves[changes[index].0 as usize].replace_record(records, keys);
         }
     }
 }

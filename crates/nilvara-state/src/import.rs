@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use crate::{
     Backend, Manifest, Node, Record, RecordSet, Result, Store, WriteBatch,
     commitment::{Commitment, Leaf, build_leaves},
-    record::{PositionedRecord, merge_records},
+    record::{PositionedRecord, compute_positions, merge_records},
 };
 
 const BATCH_MEMORY_BYTES: usize = 128 << 20;
@@ -26,8 +26,9 @@ impl BulkLoader {
 
     /// Adds all records of `node`, in any order. It must start where the previous one has ended.
     pub fn append_node(&mut self, node: Node, records: impl Iterator<Item = Record>) {
-        let records = records.filter(Record::is_present);
-        let mut records = Vec::from_iter(records.map(|record| (record.compute_position(), record)));
+        let mut records = Vec::from_iter(records.filter(Record::is_present).map(|record| (0, record)));
+        let positions = compute_positions(records.iter().map(|(_, record)| record.to_view()));
+        records.iter_mut().zip(positions).for_each(|(record, position)| record.0 = position);
         assert!(records.iter().all(|record| node.get_positions().contains(&record.0)), "a record is outside {node:?}");
         merge_records(&mut records);
         build_leaves(node, &records, &mut self.leaves);

@@ -9,6 +9,7 @@ use aes::{
     Aes256Enc,
     cipher::{BlockCipherEncrypt, KeyInit},
 };
+use nilvara_batch_hash::compute_blake3;
 
 use crate::{RecordView, commitment::Direction};
 
@@ -19,7 +20,9 @@ const DIGEST_KEY: &[u8; 32] = b"nilvara state 1: chunk digest   ";
 pub type Digest = [u8; 32];
 type Lanes = [[u8; 2]; SUM_BYTES / 2];
 
+/// No vector of its lanes crosses a cache line.
 #[derive(Clone)]
+#[repr(C, align(64))]
 pub struct MultisetHash {
     /// Little-endian.
     lanes: Lanes,
@@ -36,8 +39,18 @@ impl Default for MultisetHash {
 static COUNTERS: LazyLock<[aes::Block; SUM_BYTES / 16]> =
     LazyLock::new(|| std::array::from_fn(|index| (index as u128).to_le_bytes().into()));
 
-fn derive_key(record: RecordView) -> [u8; 32] {
-    blake3::keyed_hash(ELEMENT_KEY, record.as_bytes()).into()
+/// What a present record expands from.
+pub type ElementKey = [u8; 32];
+
+/// Returns `None` for each absent record, which is no element.
+pub fn derive_element_keys<'a>(records: impl Iterator<Item = RecordView<'a>>) -> Vec<Option<ElementKey>> {
+    let messages = Vec::from_iter(records.map(|record| record.0));
+    let keys = compute_blake3(Some(ELEMENT_KEY), &messages);
+    messages
+        .into_iter()
+        .zip(keys)
+        .map(|(bytes, key)| RecordView::from_bytes(bytes).is_present().then_some(key))
+        .collect()
 }
 
 /// AES-256 in counter mode. Without AVX-512, BLAKE3's own output takes several times as long.
@@ -57,16 +70,6 @@ impl MultisetHash {
         self.lanes.as_flattened()
     }
 
-    /// Ignores an absent record.
-    pub fn add_record(&mut self, record: RecordView) {
-        self.combine_record(record, Direction::Apply);
-    }
-
-    /// Ignores an absent record.
-    pub fn remove_record(&mut self, record: RecordView) {
-        self.combine_record(record, Direction::Revert);
-    }
-
     pub fn add_set(&mut self, other: &Self) {
         self.combine_lanes(&other.lanes, u16::wrapping_add);
     }
@@ -75,19 +78,15 @@ impl MultisetHash {
         *self.digest.get_or_init(|| blake3::keyed_hash(DIGEST_KEY, self.as_bytes()).into())
     }
 
-    fn combine_record(&mut self, record: RecordView, direction: Direction) {
-        if !record.is_present() {
-            return;
-        }
-        let key = derive_key(record);
+    pub fn combine_element(&mut self, key: &ElementKey, direction: Direction) {
         #[cfg(target_arch = "x86_64")]
-        if crate::vector_keystream::combine_keystream(bytemuck::cast_mut(&mut self.lanes), &key, direction) {
+        if crate::vector_keystream::combine_keystream(bytemuck::cast_mut(&mut self.lanes), key, direction) {
             self.digest.take();
             return;
         }
         match direction {
-            Direction::Apply => self.combine_lanes(&expand_key(&key), u16::wrapping_add),
-            Direction::Revert => self.combine_lanes(&expand_key(&key), u16::wrapping_sub),
+            Direction::Apply => self.combine_lanes(&expand_key(key), u16::wrapping_add),
+            Direction::Revert => self.combine_lanes(&expand_key(key), u16::wrapping_sub),
         }
     }
 
@@ -105,6 +104,10 @@ mod tests {
     use super::*;
     use crate::{Key, Record};
 
+    fn derive_key(record: RecordView) -> ElementKey {
+        derive_element_keys([record].into_iter())[0].unwrap()
+    }
+
     /// OpenSSL has computed the expected blocks from the record's hash, which starts with `e8c92bdd`.
     #[test]
     fn a_record_expands_to_the_encrypted_counters() {
@@ -119,8 +122,8 @@ mod tests {
         let (mut sum, mut expected) = (MultisetHash::default(), MultisetHash::default());
         for byte in 1..=u8::MAX {
             let [added, removed] = [1, 2].map(|kind| Record::new(&Key::new(kind, &[byte], 0), &[byte]));
-            sum.add_record(added.to_view());
-            sum.remove_record(removed.to_view());
+            sum.combine_element(&derive_key(added.to_view()), Direction::Apply);
+            sum.combine_element(&derive_key(removed.to_view()), Direction::Revert);
             expected.combine_lanes(&expand_key(&derive_key(added.to_view())), u16::wrapping_add);
             expected.combine_lanes(&expand_key(&derive_key(removed.to_view())), u16::wrapping_sub);
             assert_eq!(sum.compute_digest(), expected.compute_digest());

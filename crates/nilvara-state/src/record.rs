@@ -11,6 +11,7 @@ use std::{
 };
 
 use foldhash::quality::RandomState;
+use nilvara_batch_hash::compute_blake3;
 use smallvec::SmallVec;
 
 use crate::{Node, Position};
@@ -95,10 +96,27 @@ fn get_member(key: &[u8]) -> u32 {
     key[get_group_end(key)..].first_chunk().map_or(0, |bytes| u32::from_be_bytes(*bytes))
 }
 
-fn compute_position(key: &[u8]) -> Position {
-    let hash = blake3::hash(get_group(key));
-    let prefix = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+fn create_position(key: &[u8], group_hash: &[u8; 32]) -> Position {
+    let prefix = u64::from_be_bytes(*group_hash.first_chunk().expect("a hash has 32 bytes"));
     Position::from(prefix) << 64 | Position::from(get_member(key)) << 32
+}
+
+fn compute_position(key: &[u8]) -> Position {
+    create_position(key, blake3::hash(get_group(key)).as_bytes())
+}
+
+/// Like [`Record::compute_position`] for each of `records`, in less time.
+pub(crate) fn compute_positions<'a>(mut records: impl Iterator<Item = RecordView<'a>>) -> Vec<Position> {
+    let mut positions = Vec::with_capacity(records.size_hint().0);
+    loop {
+        let keys =
+            Vec::from_iter(records.by_ref().take(PREFETCH_COUNT).map(|record| &record.0[..get_key_length(record.0)]));
+        let hashes = compute_blake3(None, &Vec::from_iter(keys.iter().copied().map(get_group)));
+        positions.extend(keys.iter().zip(&hashes).map(|(key, hash)| create_position(key, hash)));
+        if keys.len() < PREFETCH_COUNT {
+            return positions;
+        }
+    }
 }
 
 /// The storage of an owned [`Record`]. An ordinary one needs no allocation, and no reference count that threads would share.

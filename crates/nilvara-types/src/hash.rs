@@ -132,6 +132,18 @@ impl Hash {
         Self(Sha256::new_with_prefix([domain as u8]).chain_update(bytes).finalize().into())
     }
 
+    /// Returns [`Self::compute`] of each of `values`, in less time. `LENGTH` is one more than the length of each encoding.
+    #[inline]
+    pub fn compute_many<const LENGTH: usize>(domain: Domain, values: impl Iterator<Item: BorshSerialize>) -> Vec<Self> {
+        let messages = values.map(|value| {
+            let mut message = [domain as u8; LENGTH];
+            let mut rest = &mut message[1..];
+            assert!(value.serialize(&mut rest).is_ok() && rest.is_empty(), "expected {} encoded bytes", LENGTH - 1);
+            message
+        });
+        nilvara_batch_hash::compute_sha256(messages).into_iter().map(Self).collect()
+    }
+
     /// Returns the first eight bytes as a big-endian integer, which orders like the hash.
     pub fn get_prefix(&self) -> u64 {
         u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))

@@ -10,7 +10,10 @@ fn hash_pair(left: &Hash, right: &Hash) -> Hash {
 }
 
 fn compute_parent_level(level: &[Hash]) -> Vec<Hash> {
-    level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| hash_pair(&pair[0], right))).collect()
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    let mut parents = Hash::compute_many::<65>(Domain::MerkleNode, pairs.iter().map(|[left, right]| (left, right)));
+    parents.extend(unpaired);
+    parents
 }
 
 /// Returns the root over `leaves`, or [`Hash::ZERO`] if there are none.
